@@ -1,11 +1,8 @@
 //! Threads for work on files.
 
 use understudy_budget::Budget;
-use understudy_host::real::Priority;
+use understudy_host::real::ThreadKind;
 use understudy_values::{Result, SqlError};
-
-/// As much as a query's thread has, since a load evaluates a table's defaults and checks.
-const STACK_BYTES: usize = 16 << 20;
 
 /// Starts `work` at once on a thread of its own, of low priority. Files may be on a slow or hung
 /// mount, which must hold up nothing else. Dropping the future does not stop the work.
@@ -15,12 +12,10 @@ pub fn aside<T: Send + 'static, E: From<SqlError> + Send + 'static>(
     let (sender, receiver) = tokio::sync::oneshot::channel();
     let runtime = tokio::runtime::Handle::try_current().ok();
     let run = move || {
-        Priority::Compute.adopt();
         let _entered = runtime.as_ref().map(|runtime| runtime.enter());
         drop(sender.send(work()));
     };
-    let started =
-        std::thread::Builder::new().name("files".to_owned()).stack_size(STACK_BYTES).spawn(run);
+    let started = ThreadKind::Files.spawn(run);
     async move {
         started.map_err(SqlError::internal)?;
         receiver.await.map_err(|_| SqlError::internal("the work on a file failed"))?

@@ -2,21 +2,17 @@
 
 use std::io;
 
-use tokio::runtime::{Builder, Handle, Runtime};
-use understudy_host::real::Priority;
+use tokio::runtime::{Handle, Runtime};
+use understudy_budget::MAX_THREADS;
+use understudy_host::real::ThreadKind;
 use understudy_placement::NodeId;
 
 use crate::system::System;
 
-/// Planning and the query engine recurse over statements, whose depth the parser bounds.
-const GATEWAY_STACK_BYTES: usize = 32 << 20;
-/// Brief tasks of queries start on this thread, and recurse over their plans.
-const STREAMS_STACK_BYTES: usize = 16 << 20;
 /// Linux may allow only 32,768 threads in all.
 const DISK_THREADS_ON_A_MACHINE: usize = 4096;
 /// On a machine more crowded than this, a second thread for each worker would only cost memory.
 const WORKERS_PER_CORE: usize = 4;
-const TASKS_BETWEEN_POLLS: u32 = 7;
 
 pub struct NodeRuntimes {
     pub protocol: Runtime,
@@ -38,47 +34,24 @@ pub fn is_crowded(system: &System) -> bool {
 
 impl NodeRuntimes {
     pub fn start(system: &System, node: NodeId) -> io::Result<NodeRuntimes> {
-        let (mut protocol, mut streams) = (Builder::new_current_thread(), None);
-        match node {
+        let workers = system.machine.workers as usize;
+        let has_streams =
+            matches!(node, NodeId::Worker(_)) && workers <= WORKERS_PER_CORE * cores();
+        let for_disk = || Some((DISK_THREADS_ON_A_MACHINE / workers).max(2));
+        let (kind, threads, on_demand) = match node {
             NodeId::Gateway(_) => {
-                protocol = Builder::new_multi_thread();
-                protocol
-                    .worker_threads((cores() / 2).clamp(2, 16))
-                    .max_blocking_threads(understudy_budget::MAX_THREADS)
-                    .thread_stack_size(GATEWAY_STACK_BYTES);
+                (ThreadKind::GatewayProtocol, (cores() / 2).clamp(2, 16), Some(MAX_THREADS))
             }
             NodeId::Council(_) if system.has_own_session(node) => {
-                protocol = Builder::new_multi_thread();
-                protocol.worker_threads(cores().min(4));
+                (ThreadKind::Protocol, cores().min(4), None)
             }
-            NodeId::Worker(_) => {
-                let workers = system.machine.workers as usize;
-                protocol.max_blocking_threads((DISK_THREADS_ON_A_MACHINE / workers).max(2));
-                if workers <= WORKERS_PER_CORE * cores() {
-                    streams = Some(
-                        Builder::new_multi_thread()
-                            .worker_threads(1)
-                            .thread_name("streams")
-                            .thread_stack_size(STREAMS_STACK_BYTES)
-                            .on_thread_start(|| Priority::Quick.adopt())
-                            .enable_all()
-                            .build()?,
-                    );
-                } else {
-                    // By default a busy thread runs 61 tasks between looks at its sockets. With
-                    // bulk rows to move and a small share of a core, that leaves small requests
-                    // waiting for seconds.
-                    protocol
-                        .event_interval(TASKS_BETWEEN_POLLS)
-                        .global_queue_interval(TASKS_BETWEEN_POLLS);
-                }
-            }
-            NodeId::Council(_) | NodeId::Operator => {}
-        }
-        Ok(NodeRuntimes {
-            protocol: protocol.thread_name("protocol").enable_all().build()?,
-            streams,
-        })
+            NodeId::Worker(_) if has_streams => (ThreadKind::Protocol, 0, for_disk()),
+            NodeId::Worker(_) => (ThreadKind::CrowdedProtocol, 0, for_disk()),
+            NodeId::Council(_) | NodeId::Operator => (ThreadKind::Protocol, 0, None),
+        };
+        let streams = has_streams.then(|| ThreadKind::Streams.runtime(1, None, || ()));
+        let protocol = kind.runtime(threads, on_demand, || ())?;
+        Ok(NodeRuntimes { protocol, streams: streams.transpose()? })
     }
 
     pub fn streams(&self) -> Handle {

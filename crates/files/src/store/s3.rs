@@ -17,7 +17,7 @@ use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, P
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Runtime;
-use understudy_host::real::Priority;
+use understudy_host::real::ThreadKind;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Listing, StoredFile, Wanted, not_found};
@@ -27,15 +27,12 @@ use crate::Location;
 const PART_BYTES: usize = 16 << 20;
 const SAMPLES_AT_ONCE: usize = 16;
 
-/// Carries the connections, so that their TLS never runs on the threads that carry commits.
 static CONNECTIONS: LazyLock<Runtime> = LazyLock::new(|| {
     // `reqwest` is built without ciphers of its own, and uses the ones that the process installs.
     #[expect(deprecated, reason = "`ring` is the provider that the server is built with")]
     let provider = rustls::crypto::ring::default_provider();
     _ = provider.install_default();
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(2).thread_name("s3").on_thread_start(|| Priority::Compute.adopt());
-    builder.enable_all().build().expect("threads can be started")
+    ThreadKind::ObjectStore.runtime(2, None, || ()).expect("threads can be started")
 });
 
 static BUCKETS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());

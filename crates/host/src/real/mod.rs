@@ -15,6 +15,7 @@ mod outbox;
 mod pool;
 mod priority;
 mod proxy;
+mod thread_table;
 mod threads;
 
 use std::io;
@@ -33,6 +34,7 @@ pub use network::{AddressBook, Peers, Tls};
 pub use other_release::refusal_as_other_release;
 pub use pool::{ConnectionPool, Slot};
 pub use priority::Priority;
+pub use thread_table::ThreadKind;
 
 use crate::Host;
 use crate::codec::DecodeError;

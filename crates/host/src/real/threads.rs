@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Handle, Runtime};
 use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
 use super::bulk_cpus::BulkCpuSet;
-use super::{OpenError, Priority};
+use super::{OpenError, ThreadKind};
 use crate::Tasks;
 use crate::network::Channel;
 
@@ -26,7 +26,7 @@ pub struct Threads {
     /// Only its pool of blocking threads is used, which starts them on demand and lets them go when
     /// idle.
     compute: Option<Runtime>,
-    /// Likewise. Its threads are apart because they may be kept to the bulk CPU set.
+    /// Likewise.
     bulk: Option<Runtime>,
     bulk_cpus: Arc<BulkCpuSet>,
     heartbeats: Option<Runtime>,
@@ -56,25 +56,12 @@ impl Threads {
         let cores = std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2));
         let sharers = if matches!(node, NodeId::Worker(_)) { nodes_on_machine.max(1) } else { 1 };
         let threads = (COMPUTE_THREADS_ON_A_MACHINE / sharers).clamp(1, cores);
-        let pool = |name: &str| {
-            Builder::new_current_thread()
-                .max_blocking_threads(threads)
-                .thread_name(name)
-                .on_thread_start(|| Priority::Compute.adopt())
-                .build()
-                .map(Some)
-                .map_err(OpenError::Threads)
+        let pool = |kind: ThreadKind| {
+            kind.runtime(0, Some(threads), || ()).map(Some).map_err(OpenError::Threads)
         };
-        let (compute, bulk, bulk_cpus) =
-            (pool("compute")?, pool("bulk")?, Arc::new(BulkCpuSet::new()));
-        let apart = || {
-            Builder::new_multi_thread()
-                .worker_threads(1)
-                .thread_name("heartbeats")
-                .on_thread_start(|| Priority::Heartbeats.adopt())
-                .enable_all()
-                .build()
-        };
+        let (compute, bulk) = (pool(ThreadKind::Compute)?, pool(ThreadKind::Bulk)?);
+        let bulk_cpus = Arc::new(BulkCpuSet::new());
+        let apart = || ThreadKind::Heartbeats.runtime(1, None, || ());
         let heartbeats =
             (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
         Ok(Threads { protocol: Handle::current(), compute, bulk, bulk_cpus, heartbeats })

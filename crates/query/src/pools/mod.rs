@@ -36,10 +36,10 @@ use futures::future::{AbortHandle, Abortable, BoxFuture, poll_fn};
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use understudy_budget::Budget;
-use understudy_host::real::Priority;
+use understudy_host::real::ThreadKind;
 
 use crate::failure::Failure;
 use charging::{charged, charging};
@@ -58,9 +58,6 @@ pub(crate) const QUICK_FOR_A_TASK: Duration = Duration::from_millis(5);
 pub(crate) const QUICK_FOR_A_QUERY: Duration = Duration::from_millis(15);
 const STEADY_ALLOWANCE: Duration = Duration::from_millis(300);
 
-/// Plans are trees, and are walked by recursion.
-const STACK_BYTES: usize = 16 << 20;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum PriorityPool {
     Quick,
@@ -70,15 +67,22 @@ pub(crate) enum PriorityPool {
 }
 
 impl PriorityPool {
-    /// Makes the calling thread one of this pool's.
-    fn adopt(self) {
-        CURRENT.set(Some(self));
-        if self == PriorityPool::Quick {
-            Priority::Quick.adopt();
-        } else {
-            understudy_budget::threads::mark_as_background();
-            Priority::Compute.adopt();
-        }
+    fn start(self, threads: usize) -> Runtime {
+        let kind = match self {
+            PriorityPool::Quick => ThreadKind::QuickPool,
+            PriorityPool::Steady => ThreadKind::SteadyPool,
+            PriorityPool::Heavy => ThreadKind::HeavyPool,
+            PriorityPool::Bulk => ThreadKind::BulkPool,
+        };
+        let run_queue = RunQueue::new(threads);
+        let prepare = move || {
+            CURRENT.set(Some(self));
+            if self != PriorityPool::Quick {
+                understudy_budget::threads::mark_as_background();
+                run_queue.adopt_thread();
+            }
+        };
+        kind.runtime(threads, None, prepare).expect("the process can start threads")
     }
 }
 
@@ -222,24 +226,8 @@ impl PriorityPools {
     }
 
     fn runtime(&self, pool: PriorityPool) -> &Runtime {
-        self.runtimes[pool as usize - PriorityPool::Steady as usize].get_or_init(|| {
-            let run_queue = RunQueue::new(self.threads);
-            Builder::new_multi_thread()
-                .worker_threads(self.threads)
-                .thread_name(format!("{pool:?}-pool").to_lowercase())
-                .thread_stack_size(STACK_BYTES)
-                .on_thread_start(move || {
-                    pool.adopt();
-                    run_queue.adopt_thread();
-                })
-                // Work arrives from other threads, and must not wait while long work takes turn
-                // after turn.
-                .global_queue_interval(1)
-                .event_interval(4)
-                .enable_time()
-                .build()
-                .expect("the process can start threads")
-        })
+        self.runtimes[pool as usize - PriorityPool::Steady as usize]
+            .get_or_init(|| pool.start(self.threads))
     }
 }
 

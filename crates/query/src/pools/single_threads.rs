@@ -2,13 +2,14 @@
 //!
 //! Threads that share a runtime wake each other in case there is work to steal. For a task of half
 //! a millisecond that added a fifth to its cost. Here a task wakes one thread, the least busy, and
-//! stays on it.
+//! stays on it. The runtimes are of the multi-threaded kind, because only that can replace its
+//! thread.
 
 use std::sync::{Arc, OnceLock};
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 
-use super::{PriorityPool, STACK_BYTES};
+use super::PriorityPool;
 
 pub struct SingleThreadRuntimes(Vec<Thread>);
 
@@ -31,28 +32,11 @@ impl SingleThreadRuntimes {
             .min_by_key(|thread| Arc::strong_count(&thread.load))
             .expect("a pool has a thread");
         let load = thread.load.clone();
-        thread.runtime.get_or_init(start_runtime).spawn(async move {
+        thread.runtime.get_or_init(|| PriorityPool::Quick.start(1)).spawn(async move {
             work.await;
             drop(load);
         });
     }
-}
-
-/// A runtime of one thread. It is of the multi-threaded kind, because only that can replace its
-/// thread.
-fn start_runtime() -> Runtime {
-    Builder::new_multi_thread()
-        .worker_threads(1)
-        .thread_name("quick-pool")
-        .thread_stack_size(STACK_BYTES)
-        .on_thread_start(|| PriorityPool::Quick.adopt())
-        // Work arrives from other threads, and must not wait while earlier work takes turn after
-        // turn.
-        .global_queue_interval(1)
-        .event_interval(4)
-        .enable_time()
-        .build()
-        .expect("the process can start threads")
 }
 
 impl Drop for Thread {

@@ -1,0 +1,120 @@
+//! Every kind of thread that a node has, with its priority. All of them are started here.
+//!
+//! The reasons for the kinds are in `journal/threads.md`.
+
+use std::io;
+
+use tokio::runtime::{Builder, Runtime};
+
+use super::Priority;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ThreadKind {
+    /// Pings and their answers.
+    Heartbeats,
+    /// Replication and commits, and calls to the disk.
+    Protocol,
+    /// The same on a worker that has no [`Streams`](Self::Streams) thread.
+    CrowdedProtocol,
+    /// The same on a gateway, with its sessions and planning.
+    GatewayProtocol,
+    /// A worker's messages for queries and bulk rows, and the start of its briefest tasks.
+    Streams,
+    /// The priority pools of queries.
+    QuickPool,
+    SteadyPool,
+    HeavyPool,
+    BulkPool,
+    /// Flushes, compaction and catch-up.
+    Compute,
+    /// The steps of large writes. They are apart because they may be kept to the bulk CPU set.
+    Bulk,
+    /// One for each load, export or backup of a file, which may be on a hung mount.
+    Files,
+    /// Connections to object stores, whose TLS must not run on the threads that carry commits.
+    ObjectStore,
+}
+
+/// What Rust gives a thread unless it is told otherwise.
+const USUAL_STACK: usize = 2 << 20;
+/// Plans and expressions are trees, and are walked by recursion.
+const PLAN_STACK: usize = 16 << 20;
+/// So are statements, whose depth the parser bounds.
+const STATEMENT_STACK: usize = 32 << 20;
+
+/// What a runtime's threads wait for.
+#[derive(Clone, Copy)]
+enum Events {
+    Sockets,
+    /// By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move
+    /// and a small share of a core, that leaves small requests waiting for seconds.
+    SocketsOften,
+    /// Work from other threads, which must not wait while earlier work takes turn after turn.
+    Work,
+}
+
+impl ThreadKind {
+    fn row(self) -> (&'static str, Priority, usize, Events) {
+        use {Events::*, ThreadKind::*};
+        match self {
+            Heartbeats => ("heartbeats", Priority::Heartbeats, USUAL_STACK, Sockets),
+            Protocol => ("protocol", Priority::Protocol, USUAL_STACK, Sockets),
+            CrowdedProtocol => ("protocol", Priority::Protocol, USUAL_STACK, SocketsOften),
+            GatewayProtocol => ("protocol", Priority::Protocol, STATEMENT_STACK, Sockets),
+            Streams => ("streams", Priority::Quick, PLAN_STACK, Sockets),
+            QuickPool => ("quick-pool", Priority::Quick, PLAN_STACK, Work),
+            SteadyPool => ("steady-pool", Priority::Compute, PLAN_STACK, Work),
+            HeavyPool => ("heavy-pool", Priority::Compute, PLAN_STACK, Work),
+            BulkPool => ("bulk-pool", Priority::Compute, PLAN_STACK, Work),
+            Compute => ("compute", Priority::Compute, USUAL_STACK, Work),
+            Bulk => ("bulk", Priority::Compute, USUAL_STACK, Work),
+            Files => ("files", Priority::Compute, PLAN_STACK, Work),
+            ObjectStore => ("s3", Priority::Compute, USUAL_STACK, Sockets),
+        }
+    }
+
+    fn priority(self) -> Priority {
+        self.row().1
+    }
+
+    /// A runtime with so many `workers`, and up to `on_demand` more threads for work that blocks,
+    /// which go when they are idle. With no workers, its tasks run on whichever thread drives it.
+    /// Each of its threads first calls `prepare`.
+    pub fn runtime(
+        self,
+        workers: usize,
+        on_demand: Option<usize>,
+        prepare: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<Runtime> {
+        let (name, priority, stack_bytes, events) = self.row();
+        let mut builder = Builder::new_current_thread();
+        if workers > 0 {
+            builder = Builder::new_multi_thread();
+            builder.worker_threads(workers);
+        }
+        if let Some(threads) = on_demand {
+            builder.max_blocking_threads(threads);
+        }
+        match events {
+            Events::Sockets => builder.enable_all(),
+            Events::SocketsOften => builder.enable_all().global_queue_interval(7).event_interval(7),
+            Events::Work => builder.enable_time().global_queue_interval(1).event_interval(4),
+        };
+        builder.thread_name(name).thread_stack_size(stack_bytes).on_thread_start(move || {
+            priority.adopt();
+            prepare();
+        });
+        builder.build()
+    }
+
+    /// Starts a thread that does nothing but `work`.
+    pub fn spawn(self, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let (name, _, stack_bytes, _) = self.row();
+        let builder = std::thread::Builder::new().name(name.to_owned()).stack_size(stack_bytes);
+        let run = move || {
+            self.priority().adopt();
+            work();
+        };
+        builder.spawn(run).map(drop)
+    }
+}
