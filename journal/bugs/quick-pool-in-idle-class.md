@@ -9,6 +9,6 @@ one's class and niceness, and only a privileged process may raise them again.
 **Fix.** That of [the starved batch](starved-batch.md). All lowered threads have one niceness, so it
 no longer matters which starts which.
 
-**Test.** `no_thread_has_a_smaller_share_than_those_of_short_queries`.
+**Test.** `every_thread_has_its_share_without_privileges`.
 
 **Cost.** As there.

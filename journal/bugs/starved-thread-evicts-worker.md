@@ -9,7 +9,7 @@ and did not run again for seconds. The commit thread waited for that lock.
 **Fix.** That of [the starved batch](starved-batch.md). The locks of the allocator and the kernel
 cannot be removed, so no thread may starve.
 
-**Test.** `no_thread_has_a_smaller_share_than_those_of_short_queries`.
+**Test.** `every_thread_has_its_share_without_privileges`.
 
 **Cost.** As there.
 

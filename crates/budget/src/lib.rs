@@ -96,6 +96,7 @@ struct Shared {
     /// Whether it is among the large budgets, which a shortage may be blamed on.
     is_listed: AtomicBool,
     is_frugal: AtomicBool,
+    holds_locks: AtomicBool,
     times: Times,
     owner: AtomicU64,
     processor_nanoseconds: AtomicU64,
@@ -132,6 +133,7 @@ impl Budget {
             is_abandoned,
             is_listed: AtomicBool::new(false),
             is_frugal: AtomicBool::new(false),
+            holds_locks: AtomicBool::new(false),
             times: Times::new(),
             owner: AtomicU64::new(blame::current_owner().unwrap_or(blame::UNNUMBERED)),
             processor_nanoseconds,
@@ -220,6 +222,16 @@ impl Budget {
     /// As last given to [`set_frugal`](Self::set_frugal).
     pub fn is_frugal(&self) -> bool {
         self.0.is_frugal.load(Ordering::Relaxed)
+    }
+
+    /// Tells whoever schedules the work whether commits may be waiting for it to end.
+    pub fn set_holds_locks(&self, holds_locks: bool) {
+        self.0.holds_locks.store(holds_locks, Ordering::Relaxed);
+    }
+
+    /// As last given to [`set_holds_locks`](Self::set_holds_locks).
+    pub fn holds_locks(&self) -> bool {
+        self.0.holds_locks.load(Ordering::Relaxed)
     }
 
     /// Asks that only one of the work's tasks compute at a time. Each may need much memory for the

@@ -96,6 +96,7 @@ impl TaskRegistry {
             .insert(handle.number, Entry { open: sender, pages: None, materialized: None });
         let (row_counts, budget) = (query.row_counts.clone(), query.budget.budget());
         budget.set_frugal(handle.query.is_frugal);
+        budget.set_holds_locks(handle.query.holds_locks);
         budget.set_owner(handle.query.number);
         if handle.query.is_frugal {
             budget.use_one_thread();

@@ -23,6 +23,8 @@ use understudy_storage::{Applied, BulkAction, Edit, Operations};
 /// the epochs from the gateway's map *after* getting the view.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadView {
+    /// Whether the transaction may hold locks. It decides only the priority of the read.
+    pub holds_locks: bool,
     /// The read sees the commits at or before this timestamp.
     pub snapshot: Timestamp,
     /// If the transaction has written: it sees its own changes from before this statement.

@@ -10,15 +10,30 @@
 //! queries, so with equal shares a flood of queries would leave the commits a fraction of a core.
 //! Only a privileged process may raise a thread's priority, so all the others are lowered instead.
 //!
-//! None is lowered further than another. All threads share the allocator's locks and the kernel's,
-//! so one that starves while it holds such a lock stops the commits and the heartbeats too. And a
-//! thread inherits the niceness of whichever one starts it, and may be unable to leave it.
+//! Long queries are lowered most, since short ones otherwise spend most of their slowest waits
+//! behind them. They still keep a share. All threads use the allocator's locks and the kernel's, so
+//! one that starves while it holds such a lock stops the commits and the heartbeats too. The
+//! figures are in `journal/resources.md`.
+//!
+//! A thread inherits the niceness of whichever one starts it, and may be unable to leave it. So one
+//! thread stays as the process began, and [starts](Priority::starting) others for the lowered ones.
 
 use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::LazyLock;
+use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
-/// Gives a thread a fifth of the share of one that carries commits.
-const LOWERED: i32 = 7;
+type Errand = Box<dyn FnOnce() + Send>;
+
+/// The first thread to be lowered starts this one beforehand.
+static STARTER: LazyLock<Sender<Errand>> = LazyLock::new(|| {
+    let (sender, errands) = channel::<Errand>();
+    let serve = move || errands.into_iter().for_each(|errand| errand());
+    let builder = std::thread::Builder::new().name("starter".to_owned());
+    builder.spawn(serve).expect("the process can start threads");
+    sender
+});
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -29,8 +44,11 @@ pub enum Priority {
     Protocol,
     /// Queries, for their first few milliseconds, and their messages.
     Quick,
-    /// Long queries, bulk writes and flushes. They have the share of `Quick`, but preempt nobody.
+    /// Long work that commits may be waiting for: bulk writes, flushes, and queries whose
+    /// transactions hold locks. It preempts nobody.
     Compute,
+    /// Other long queries.
+    Long,
 }
 
 thread_local! {
@@ -43,24 +61,54 @@ impl Priority {
         ADOPTED.get()
     }
 
+    /// A niceness of 3 gives half the share of a thread that carries commits, 7 a fifth, and 14 a
+    /// twenty-third.
+    fn niceness(self) -> i32 {
+        match self {
+            Priority::Heartbeats => -10,
+            Priority::Protocol => 0,
+            Priority::Quick => 3,
+            Priority::Compute => 7,
+            Priority::Long => 14,
+        }
+    }
+
+    /// Calls `start` on a thread whose children can adopt this priority without privileges.
+    pub(super) fn starting<T: Send + 'static>(
+        self,
+        start: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if Priority::current().is_none_or(|own| own.niceness() <= self.niceness().max(0)) {
+            return start();
+        }
+        let (sender, outcome) = channel();
+        let errand = move || _ = sender.send(catch_unwind(AssertUnwindSafe(start)));
+        STARTER.send(Box::new(errand)).expect("the starter never ends");
+        outcome.recv().expect("it always answers").unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
     /// Applies to the calling thread, and to any that it starts. Without privileges, a thread
     /// can never raise its priority again.
     #[allow(unsafe_code)]
     pub fn adopt(self) {
         super::bulk_cpus::leave();
+        if self.niceness() > 0 {
+            LazyLock::force(&STARTER);
+        }
         ADOPTED.set(Some(self));
         let default_slice = Duration::ZERO;
-        let (policy, niceness, slice) = match self {
-            Priority::Heartbeats => (libc::SCHED_OTHER, -10, Duration::from_micros(100)),
-            Priority::Protocol => (libc::SCHED_OTHER, 0, Duration::from_micros(100)),
-            Priority::Quick => (libc::SCHED_OTHER, LOWERED, Duration::from_micros(700)),
-            Priority::Compute => (libc::SCHED_BATCH, LOWERED, default_slice),
+        let (policy, slice) = match self {
+            Priority::Heartbeats | Priority::Protocol => {
+                (libc::SCHED_OTHER, Duration::from_micros(100))
+            }
+            Priority::Quick => (libc::SCHED_OTHER, Duration::from_micros(700)),
+            Priority::Compute | Priority::Long => (libc::SCHED_BATCH, default_slice),
         };
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: policy as u32,
             sched_flags: 0,
-            sched_nice: niceness,
+            sched_nice: self.niceness(),
             sched_priority: 0,
             sched_runtime: slice.as_nanos() as u64,
             sched_deadline: 0,

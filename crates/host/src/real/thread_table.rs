@@ -24,6 +24,7 @@ pub enum ThreadKind {
     QuickPool,
     SteadyPool,
     HeavyPool,
+    LockingPool,
     BulkPool,
     /// Flushes, compaction and catch-up.
     Compute,
@@ -63,18 +64,15 @@ impl ThreadKind {
             GatewayProtocol => ("protocol", Priority::Protocol, STATEMENT_STACK, Sockets),
             Streams => ("streams", Priority::Quick, PLAN_STACK, Sockets),
             QuickPool => ("quick-pool", Priority::Quick, PLAN_STACK, Work),
-            SteadyPool => ("steady-pool", Priority::Compute, PLAN_STACK, Work),
-            HeavyPool => ("heavy-pool", Priority::Compute, PLAN_STACK, Work),
+            SteadyPool => ("steady-pool", Priority::Long, PLAN_STACK, Work),
+            HeavyPool => ("heavy-pool", Priority::Long, PLAN_STACK, Work),
+            LockingPool => ("locking-pool", Priority::Compute, PLAN_STACK, Work),
             BulkPool => ("bulk-pool", Priority::Compute, PLAN_STACK, Work),
             Compute => ("compute", Priority::Compute, USUAL_STACK, Work),
             Bulk => ("bulk", Priority::Compute, USUAL_STACK, Work),
             Files => ("files", Priority::Compute, PLAN_STACK, Work),
             ObjectStore => ("s3", Priority::Compute, USUAL_STACK, Sockets),
         }
-    }
-
-    fn priority(self) -> Priority {
-        self.row().1
     }
 
     /// A runtime with so many `workers`, and up to `on_demand` more threads for work that blocks,
@@ -104,17 +102,23 @@ impl ThreadKind {
             priority.adopt();
             prepare();
         });
-        builder.build()
+        priority.starting(move || builder.build())
+    }
+
+    /// Does `work` on one of the threads that a runtime of this kind starts on demand.
+    pub(super) fn run_on_demand(self, runtime: &Runtime, work: impl FnOnce() + Send + 'static) {
+        let ((_, priority, ..), runtime) = (self.row(), runtime.handle().clone());
+        priority.starting(move || drop(runtime.spawn_blocking(work)));
     }
 
     /// Starts a thread that does nothing but `work`.
     pub fn spawn(self, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        let (name, _, stack_bytes, _) = self.row();
+        let (name, priority, stack_bytes, _) = self.row();
         let builder = std::thread::Builder::new().name(name.to_owned()).stack_size(stack_bytes);
         let run = move || {
-            self.priority().adopt();
+            priority.adopt();
             work();
         };
-        builder.spawn(run).map(drop)
+        priority.starting(move || builder.spawn(run).map(drop))
     }
 }

@@ -67,9 +67,10 @@ impl Threads {
         Ok(Threads { protocol: Handle::current(), compute, bulk, bulk_cpus, heartbeats })
     }
 
-    fn run_in(&self, pool: &Option<Runtime>, work: impl FnOnce() + Send + 'static) {
+    fn run_in(&self, kind: ThreadKind, work: impl FnOnce() + Send + 'static) {
         let protocol = self.protocol.clone();
-        pool.as_ref().expect("taken only when dropped").spawn_blocking(move || {
+        let pool = if kind == ThreadKind::Bulk { &self.bulk } else { &self.compute };
+        kind.run_on_demand(pool.as_ref().expect("taken only when dropped"), move || {
             let _timers_and_tasks = protocol.enter();
             work();
         });
@@ -98,12 +99,12 @@ impl Tasks for Threads {
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
-        self.run_in(&self.compute, work);
+        self.run_in(ThreadKind::Compute, work);
     }
 
     fn compute_in_bulk(&self, work: Box<dyn FnOnce() + Send>) {
         let bulk_cpus = self.bulk_cpus.clone();
-        self.run_in(&self.bulk, move || bulk_cpus.run(work));
+        self.run_in(ThreadKind::Bulk, move || bulk_cpus.run(work));
     }
 
     fn note_short_request(&self) {

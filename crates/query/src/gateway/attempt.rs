@@ -84,9 +84,13 @@ impl Attempt {
             user: queueing.user,
             is_analyzed,
             is_frugal: retry_state.memory_mode.is_frugal(),
+            holds_locks: view.holds_locks,
         };
         retry_state.note_attempt(query.number);
-        let budget = Budget::current().inspect(|budget| budget.set_frugal(query.is_frugal));
+        let budget = Budget::current().inspect(|budget| {
+            budget.set_frugal(query.is_frugal);
+            budget.set_holds_locks(query.holds_locks);
+        });
         let row_counts = Arc::<RowCounts>::default();
         gateway.live.lock().insert(query, (row_counts.clone(), budget.clone()));
         let may_reuse = reuse == Reuse::Allowed;

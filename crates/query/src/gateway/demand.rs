@@ -46,7 +46,9 @@ impl Attempt {
             PriorityPool::Steady | PriorityPool::Heavy if is_lookup(plan) => {}
             PriorityPool::Quick => {}
             PriorityPool::Steady => return Demand::Steady,
-            PriorityPool::Heavy | PriorityPool::Bulk => return Demand::Heavy,
+            PriorityPool::Heavy | PriorityPool::Locking | PriorityPool::Bulk => {
+                return Demand::Heavy;
+            }
         }
         fragments_of(plan).map(of_reading).max().unwrap_or(Demand::Negligible)
     }

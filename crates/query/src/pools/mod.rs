@@ -3,9 +3,9 @@
 //!
 //! There are three levels, each a pool of threads: *quick*, *steady* and *heavy*. Nobody labels a
 //! query. Work starts in the quick pool unless it is clearly large, and is demoted when it has used
-//! that pool's allowance of processor time. A quick thread preempts the others when it wakes, but
-//! all have equal shares, so that no pool can starve another. A fourth pool is for bulk writes,
-//! whose threads [make way](understudy_host::Host::make_way) for short requests.
+//! that pool's allowance of processor time. A quick thread preempts the others when it wakes, and
+//! has twelve times their share. A fourth pool is for bulk writes, whose threads [make
+//! way](understudy_host::Host::make_way) for short requests.
 //!
 //! The invariants:
 //!
@@ -13,6 +13,8 @@
 //!   its gateway of one whose plan is reused.
 //! - Work that takes a lock which commits need runs in the quick pool, so that a thread of low
 //!   priority is never left holding one.
+//! - Work whose transaction holds locks never enters the steady or the heavy pool. The *locking*
+//!   pool stands in for both, with the priority of bulk writes.
 //! - Work keeps its statement's budget and its user, in whichever pool it runs.
 //!
 //! There is no preemption, and no promotion. Work can be demoted only when it yields. If it does
@@ -63,6 +65,7 @@ pub(crate) enum PriorityPool {
     Quick,
     Steady,
     Heavy,
+    Locking,
     Bulk,
 }
 
@@ -72,6 +75,7 @@ impl PriorityPool {
             PriorityPool::Quick => ThreadKind::QuickPool,
             PriorityPool::Steady => ThreadKind::SteadyPool,
             PriorityPool::Heavy => ThreadKind::HeavyPool,
+            PriorityPool::Locking => ThreadKind::LockingPool,
             PriorityPool::Bulk => ThreadKind::BulkPool,
         };
         let run_queue = RunQueue::new(threads);
@@ -95,7 +99,7 @@ pub(crate) struct PriorityPools {
     quick_allowance: Duration,
     quick: SingleThreadRuntimes,
     /// The other pools. Their threads share work, since the library spawns tasks of its own there.
-    runtimes: [OnceLock<Runtime>; 3],
+    runtimes: [OnceLock<Runtime>; 4],
 }
 
 /// Stops the work when dropped.
@@ -193,10 +197,13 @@ impl PriorityPools {
         budget: Option<Budget>,
         mut work: BoxFuture<'static, ()>,
     ) {
+        let is_low = matches!(pool, PriorityPool::Steady | PriorityPool::Heavy);
+        let holds_locks = budget.as_ref().is_some_and(Budget::holds_locks);
+        let pool = if is_low && holds_locks { PriorityPool::Locking } else { pool };
         let (allowance, lower) = match pool {
             PriorityPool::Quick => (self.quick_allowance, PriorityPool::Steady),
             PriorityPool::Steady => (STEADY_ALLOWANCE, PriorityPool::Heavy),
-            PriorityPool::Heavy | PriorityPool::Bulk => {
+            PriorityPool::Heavy | PriorityPool::Locking | PriorityPool::Bulk => {
                 return drop(self.runtime(pool).spawn(charging(budget, work)));
             }
         };

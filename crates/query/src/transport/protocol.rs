@@ -28,6 +28,8 @@ pub(crate) struct QueryId {
     pub is_analyzed: bool,
     /// Whether it saves memory at the cost of time. See [`MemoryMode`](crate::memory::MemoryMode).
     pub is_frugal: bool,
+    /// Whether its transaction may hold locks, so that commits may be waiting for it.
+    pub holds_locks: bool,
 }
 
 /// Names work that a worker keeps for a caller. The caller chooses it, and so can close it before

@@ -332,7 +332,7 @@ impl Transaction {
     fn view_before(&self, statement: Statement, slice: Option<SliceId>) -> ReadView {
         let own = self.id.filter(|_| self.participants.has_sent_rows()).map(|id| (id, statement));
         let outcomes = self.council().outcomes(slice, self.snapshot());
-        ReadView { snapshot: self.snapshot(), own, outcomes }
+        ReadView { holds_locks: self.may_hold_locks(), snapshot: self.snapshot(), own, outcomes }
     }
 
     pub(super) fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {

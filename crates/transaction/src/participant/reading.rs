@@ -165,7 +165,7 @@ impl SliceRequest<'_> {
         reader: Reader<'_>,
         table: &Arc<TableShape>,
     ) -> Result<(TableView, bool)> {
-        let ReadView { snapshot, own, ref outcomes } = *reader.view;
+        let ReadView { snapshot, own, ref outcomes, .. } = *reader.view;
         let state = self.current()?;
         if let Some((transaction, _)) = own {
             state.transactions.require_live(self.slice, transaction)?;

@@ -1,32 +1,65 @@
 //! One user's heavy queries delay only that user's.
 
-use crate::roles::url_for;
-use crate::support::{System, connect, rows, until};
+use std::collections::BTreeSet;
 
-/// A thread that starves while it holds a lock, even the allocator's, stops all who need that lock.
-#[tokio::test]
-async fn no_thread_has_a_smaller_share_than_those_of_short_queries() {
-    const IDLE_CLASS: i32 = 5;
-    let system = System::start(&["--workers=2"]);
-    let work = "CREATE TABLE r AS SELECT i AS n FROM generate_series(1, 300000) i;
-        CREATE TABLE s AS SELECT a.n FROM r a JOIN r b ON a.n = b.n + 1;
-        SELECT count(*) FROM r JOIN s USING (n); SELECT count(*) FROM r WHERE n < 5";
-    rows(&system.connect().await, work).await;
-    // Each thread's name, niceness and policy.
-    let mut threads = Vec::new();
-    for node in system.nodes() {
+use nix::libc;
+
+use crate::roles::url_for;
+use crate::support::{System, connect, eventually, rows, until};
+
+/// The name and niceness of each kind of thread that the nodes in a role have.
+fn threads_of(system: &System, role: &str) -> BTreeSet<(String, i32)> {
+    let mut threads = BTreeSet::new();
+    for node in system.nodes().iter().filter(|node| node["role"] == role) {
         for task in std::fs::read_dir(format!("/proc/{}/task", node["pid"])).unwrap().flatten() {
             let Ok(stat) = std::fs::read_to_string(task.path().join("stat")) else { continue };
-            let (name, fields) = stat.rsplit_once(") ").unwrap();
+            let (name, fields) = stat.split_once('(').unwrap().1.rsplit_once(") ").unwrap();
             let field = |nth| fields.split(' ').nth(nth).unwrap().parse::<i32>().unwrap();
-            threads.push((name.to_owned(), field(16), field(38)));
+            assert_ne!(field(38), libc::SCHED_IDLE, "{name} can starve");
+            threads.insert((name.to_owned(), field(16)));
         }
     }
-    let quick = threads.iter().filter(|(name, ..)| name.ends_with("quick-pool"));
-    let of_quick = quick.map(|(_, niceness, _)| *niceness).max().unwrap();
-    assert!(threads.iter().any(|(name, ..)| name.ends_with("bulk-pool")));
-    threads.retain(|&(_, niceness, policy)| niceness > of_quick || policy == IDLE_CLASS);
-    assert_eq!(threads, []);
+    threads
+}
+
+/// A thread that starves while it holds a lock, even the allocator's, stops all who need that lock.
+/// And one that is started by a lower thread must not keep that one's niceness.
+#[tokio::test]
+#[allow(unsafe_code)]
+async fn every_thread_has_its_share_without_privileges() {
+    const CAP_SYS_NICE: libc::c_ulong = 23;
+    const REPORT: &str = "SELECT count(*) FROM r a JOIN r b ON a.n = b.n + 1";
+    // SAFETY: it takes no pointer. It fails only for a user who has no privileges to give up.
+    unsafe { libc::prctl(libc::PR_CAPBSET_DROP, CAP_SYS_NICE, 0, 0, 0) };
+    let system = System::start(&["--workers=2"]);
+    let client = system.connect().await;
+    let has = |pool: &str| threads_of(&system, "worker").iter().any(|(name, _)| name == pool);
+    rows(&client, "CREATE TABLE r AS SELECT i AS n FROM generate_series(1, 300000) i").await;
+    rows(&client, &format!("CREATE TABLE s AS {REPORT}")).await;
+    rows(&client, &format!("BEGIN; LOCK TABLE s; {REPORT}; COMMIT")).await;
+    assert!(has("locking-pool") && !has("steady-pool") && !has("heavy-pool"));
+    assert!(threads_of(&system, "gateway").iter().any(|(name, _)| name == "bulk-pool"));
+
+    // The tables' sizes are known, so the first work of the new process is a report's.
+    system.kill("worker-0");
+    system.launch("worker-0");
+    system.wait_until_serving();
+    rows(&client, REPORT).await;
+    rows(&client, "SELECT count(*) FROM r WHERE n < 5").await;
+    assert!(has("quick-pool") && (has("steady-pool") || has("heavy-pool")));
+
+    let niceness = |name: &str| match name {
+        "quick-pool" | "streams" => 3,
+        "locking-pool" | "bulk-pool" | "bulk" | "compute" => 7,
+        "steady-pool" | "heavy-pool" => 14,
+        _ => 0,
+    };
+    // SAFETY: it takes no pointer. Whoever runs the tests may have lowered them all.
+    let least = unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
+    eventually("each new thread has taken its niceness", || {
+        let threads = ["worker", "gateway", "council"].map(|role| threads_of(&system, role));
+        threads.iter().flatten().all(|(name, it)| *it.max(&0) == niceness(name).max(least))
+    });
 }
 
 #[tokio::test]
