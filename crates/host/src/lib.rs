@@ -6,15 +6,17 @@
 
 pub mod codec;
 mod disk;
+mod inquiries;
 mod links;
 mod liveness;
-mod losses;
 mod network;
 pub mod real;
+mod retry;
 mod self_check;
 #[cfg(feature = "simulated")]
 pub mod simulated;
 mod testing;
+mod timing;
 
 use std::future::Future;
 use std::sync::Arc;
@@ -28,11 +30,12 @@ use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
 pub use disk::{Disk, File};
-pub use links::{PING_TIMEOUT, STALL, Unanswered};
-pub use liveness::{DISK_STALL, DOWN_AFTER, HUNG_AFTER, PingReply, TAKEOVER_TIMEOUT, WaitTimer};
-pub use losses::Losses;
+pub use links::{STALL, Unanswered};
+pub use liveness::{PingReply, WaitTimer};
 pub use network::{Handler, MachineId, Network, NetworkError, Service, SystemId};
+pub use retry::{MAX_CRASHES, Obstacle, Retry, Setback};
 pub use testing::{Bug, note_probe};
+pub use timing::*;
 
 /// Runs a node's tasks. The simulator's kills and pauses them with their node.
 pub trait Tasks: Send + Sync {

@@ -17,13 +17,10 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_placement::NodeId;
 
-use crate::{Host, NetworkError, Service};
+use crate::{Host, NetworkError, PING_TIMEOUT, Service};
 
 /// A round trip that takes this much longer than the fastest has stalled.
 pub const STALL: Duration = Duration::from_millis(150);
-
-/// How long a node has to answer a single ping before it is taken to be silent.
-pub const PING_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// A measurement makes this many prompt round trips.
 const ROUND_TRIPS: u32 = 24;

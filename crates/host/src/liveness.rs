@@ -18,24 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId, WorkerId};
 
-use crate::{Host, STALL, Service, codec};
-
-/// A node that has been silent for this long is down. That is twice what the council takes to evict
-/// a worker, and leaves room under the promised 10 s for a request that first waited for something
-/// else.
-pub const DOWN_AFTER: Duration = Duration::from_secs(4);
-
-/// How long a slice's only current copy may be absent while the evicted copy is up. That copy must
-/// first replay what a third worker has stored, and the council may have lost its leader with the
-/// same machine. Requests wait longer only while the copy says that it makes progress.
-pub const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(7);
-
-/// A worker whose disk has left a call unanswered for this long may never finish a request, though
-/// it answers pings. Whoever waits for it should find out whether it has been evicted.
-pub const DISK_STALL: Duration = Duration::from_secs(2);
-
-/// A node that answers pings and yet does nothing for this long is taken to hang.
-pub const HUNG_AFTER: Duration = Duration::from_secs(120);
+use crate::{DOWN_AFTER, Host, STALL, Service, TAKEOVER_TIMEOUT, codec};
 
 /// A worker that has been silent for this long is avoided where there is a choice.
 const AVOIDED_AFTER: Duration = Duration::from_secs(1);
@@ -92,7 +75,7 @@ pub struct PingReply {
     pub taking_over: Vec<SliceId>,
     /// The slices of which it has the only current copy, and for which no third worker is up.
     pub stranded: Vec<SliceId>,
-    /// See [`DISK_STALL`].
+    /// See [`DISK_STALL`](crate::DISK_STALL).
     pub has_stalled_disk: bool,
 }
 
@@ -119,7 +102,7 @@ impl Host {
         watch.clock - watch.alive_until
     }
 
-    /// Whether `node` said in its latest answer that its [disk has stalled](DISK_STALL).
+    /// Whether `node` said in its latest answer that its [disk has stalled](crate::DISK_STALL).
     pub fn has_stalled_disk(&self, node: NodeId) -> bool {
         self.watch(node).has_stalled_disk
     }

@@ -44,7 +44,7 @@ pub enum Service {
     Admin,
     /// To a worker, files to load. To a gateway, the progress of a `COPY`.
     Files,
-    /// The culprits of a worker's recent crashes. See [`Losses`](crate::Losses).
+    /// The culprits of a worker's recent crashes. See [`Retry`](crate::Retry).
     Crashes,
     /// Clients' cancel requests, from the gateway that they reached to their sessions'.
     Cancel,

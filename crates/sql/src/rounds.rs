@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use understudy_budget::blame::UNNUMBERED;
 use understudy_council::Client;
-use understudy_host::{Host, Losses, TAKEOVER_TIMEOUT};
+use understudy_host::{Host, Retry, Setback, TAKEOVER_TIMEOUT};
 use understudy_placement::WorkerId;
 use understudy_query::Setbacks;
 use understudy_values::{SqlError, SqlState};
@@ -28,8 +28,6 @@ use understudy_values::{SqlError, SqlState};
 pub const TASKS_PER_WORKER: usize = 2;
 /// A round has so many tasks for each that can run at once, so that few stand idle at its end.
 const TURNS_PER_ROUND: usize = 4;
-/// So many rounds in a row may fail while the map has no news of the workers that fail them.
-const MAX_REPEATED_FAILURES: usize = 8;
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// Why a task did not finish.
@@ -56,24 +54,21 @@ pub struct Rounds {
     council: Client,
     remaining: Range<usize>,
     max_tasks: usize,
-    losses: Losses,
-    repeated_failures: usize,
+    retry: Retry,
     setbacks: Setbacks,
     /// For each remaining task, the workers that were lost while they ran it.
-    suspects: BTreeMap<usize, Losses>,
+    suspects: BTreeMap<usize, Retry>,
 }
 
 impl Rounds {
     pub fn new(host: Host, council: Client, tasks: usize) -> Rounds {
-        let (losses, repeated_failures, setbacks, suspects) = Default::default();
-        let (remaining, max_tasks) = (0..tasks, usize::MAX);
+        let (retry, setbacks, suspects) = Default::default();
         Rounds {
             host,
             council,
-            remaining,
-            max_tasks,
-            losses,
-            repeated_failures,
+            remaining: 0..tasks,
+            max_tasks: usize::MAX,
+            retry,
             setbacks,
             suspects,
         }
@@ -119,8 +114,8 @@ impl Rounds {
             Err((_, TaskFailure::Final(error))) => return Err(error),
         };
         let Some(lost) = lost else {
-            (self.remaining.start, self.repeated_failures) = (round.end, 0);
-            self.setbacks = Setbacks::default();
+            (self.remaining.start, self.setbacks) = (round.end, Setbacks::default());
+            self.retry.note_progress();
             self.max_tasks = self.max_tasks.saturating_mul(2);
             self.suspects = self.suspects.split_off(&round.end);
             return Ok(true);
@@ -134,38 +129,21 @@ impl Rounds {
     }
 
     async fn note_loss(&mut self, worker: WorkerId, tasks: Vec<usize>) -> Result<(), SqlError> {
-        let map = self.council.map();
-        let is_news = self.losses.note(&map, worker);
-        self.repeated_failures = if is_news { 0 } else { self.repeated_failures + 1 };
-        if self.repeated_failures > MAX_REPEATED_FAILURES {
-            return Err(SqlState::SYSTEM_ERROR.error(format!("{worker} keeps failing the load")));
-        }
+        let (map, now) = (self.council.map(), Instant::now());
         for task in tasks {
-            let losses = self.suspects.entry(task).or_default();
-            losses.note(&map, worker);
-            let losses = losses.clone();
-            if losses.count() > 1 && self.is_killing(&losses).await {
+            let retry = self.suspects.entry(task).or_default();
+            retry.note_loss(&map, worker, now);
+            if self.host.is_task_killing(retry, &[UNNUMBERED], &map.layout).await {
                 let message = format!("workers keep dying as they read one file, lastly {worker}");
                 let detail = "The file may be the cause, so it is not tried again.";
                 return Err(SqlState::SYSTEM_ERROR.error(message).with_detail(detail));
             }
         }
+        self.retry.note_loss(&map, worker, now);
+        let keeps_failing =
+            || SqlState::SYSTEM_ERROR.error(format!("{worker} keeps failing the load"));
+        sleep(self.retry.after(Setback::Passing, now).ok_or_else(keeps_failing)?).await;
         Ok(())
-    }
-
-    /// A worker that is still down cannot say whether it crashed. But one in each cluster may be
-    /// down at once, so it takes more than two such to blame the task, unless they are peers.
-    async fn is_killing(&self, losses: &Losses) -> bool {
-        let (crashes, down) =
-            (losses.crashes(&self.host, &[UNNUMBERED]).await, self.still_down(losses).await);
-        let layout = self.council.map().layout.clone();
-        let clusters = BTreeSet::from_iter(down.iter().map(|worker| layout.cluster_of(*worker)));
-        (crashes > 0 && crashes + down.len() > 1) || down.len() > 2 || clusters.len() < down.len()
-    }
-
-    async fn still_down(&self, losses: &Losses) -> Vec<WorkerId> {
-        let answering = self.host.answering(losses.workers().collect()).await;
-        losses.workers().filter(|worker| !answering.contains(worker)).collect()
     }
 
     /// The workers for the next round. It waits a while if there is none.
@@ -180,13 +158,13 @@ impl Rounds {
             }
             // If a task has killed a worker, a second death in that cluster would stop its rows.
             let mut weakened = BTreeSet::new();
-            for losses in Vec::from_iter(self.suspects.values()) {
-                let down = losses.workers().filter(|lost| !workers.contains(lost));
+            for retry in Vec::from_iter(self.suspects.values()) {
+                let down = retry.lost_workers().filter(|lost| !workers.contains(lost));
                 weakened.extend(down.map(|lost| map.layout.cluster_of(lost)));
             }
             let cost = |worker: &WorkerId| {
                 let is_weakened = weakened.contains(&map.layout.cluster_of(*worker));
-                (self.losses.still_holds(&map, *worker), is_weakened)
+                (self.retry.still_blames(&map, *worker), is_weakened)
             };
             if let Some(least) = workers.iter().map(cost).min() {
                 workers.retain(|worker| cost(worker) == least);

@@ -5,9 +5,7 @@
 //! to the standby if it is a read, or through a peer if only this node is cut off. Earlier attempts
 //! are left running and the first answer wins. That is safe because every request is idempotent.
 //!
-//! Slowness is never a reason to give up. A request fails only if both copies of its slice are
-//! down, if it needs the council and the council is down, or if it writes and the slice's only
-//! current copy finds no other worker to store the write.
+//! The router finds out what is in a request's way, and [`Retry`] says how long to bear with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,22 +19,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
 use understudy_host::{
-    DOWN_AFTER, HUNG_AFTER, Host, NetworkError, TAKEOVER_TIMEOUT, WaitTimer, codec, probe,
+    DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry,
+    TAKEOVER_TIMEOUT, WaitTimer, codec, probe,
 };
 use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
 
 use crate::protocol::{Answer, Envelope, Request};
 use crate::{Result, TransactionError};
-
-/// After this much silence, a worker is also called through its peer.
-const SILENCE: Duration = Duration::from_millis(500);
-
-/// How long a file may stay damaged once an attempt to repair it has ended.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// How long a write waits for a second disk while the evicted copy is down. A refusal is due within
-/// 10 s, of which the statement may have spent one on an old catalog, and over two on a failover.
-const SECOND_DISK_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// The delay before a read is hedged, and before a request that was refused or lost is sent again.
 const SHORT_PAUSE: Duration = Duration::from_millis(20);
@@ -47,10 +36,6 @@ const LONG_PAUSE: Duration = Duration::from_millis(125);
 /// Both pauses grow by this for each request sent at the same time, or thousands would swamp their
 /// sender.
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(75);
-
-/// A request that arrives late in an outage still waits this long, in case a newer map is on its
-/// way.
-const MIN_OUTAGE_WAIT: Duration = Duration::from_secs(2);
 
 const REFRESH_GAP: Duration = Duration::from_millis(200);
 
@@ -80,13 +65,10 @@ impl Route {
 #[derive(Default)]
 struct RetryState {
     damage: Option<TransactionError>,
-    /// The first and the latest report of damage that a repair has not mended.
-    unrepaired: Option<(Instant, Instant)>,
     /// The latest answer, if it was that the slice has no second disk to write to.
     no_second_disk: Option<TransactionError>,
     was_refused: bool,
-    /// How long the request had waited when it last saw a takeover make progress.
-    waited_for_takeover: Duration,
+    retry: Retry,
 }
 
 /// `None` if the message was lost.
@@ -256,7 +238,7 @@ impl Router {
         loop {
             let (map, waited) = (self.council.map(), timer.waited());
             if waited >= MIN_OUTAGE_WAIT && self.host.is_being_taken_over(&map, slice) {
-                retry_state.waited_for_takeover = waited;
+                retry_state.retry.waited_for_takeover = waited;
             }
             if let Some(error) = self.reason_to_give_up(&map, slice, waited, &retry_state) {
                 probe!("transaction: a slice is unavailable");
@@ -265,7 +247,7 @@ impl Router {
             // A large answer that nobody awaits any longer is outside its gateway's limit on them.
             let has_failed = retry_state.was_refused || retry_state.damage.is_some();
             let is_overdue =
-                started.elapsed() >= SILENCE || self.is_silent(map.roles(slice).acting);
+                started.elapsed() >= DOUBTFUL_AFTER || self.is_silent(map.roles(slice).acting);
             let hedges =
                 request.is_read() && (!request.is_large_read() || has_failed || is_overdue);
             for route in self.routes(&map, slice, hedges) {
@@ -298,9 +280,7 @@ impl Router {
     ) -> Option<Result<Answer>> {
         match result {
             Some(Err(error @ TransactionError::Damaged { is_being_repaired, .. })) => {
-                let now = Instant::now();
-                let first = retry_state.unrepaired.map_or(now, |(first, _)| first);
-                retry_state.unrepaired = (!is_being_repaired).then_some((first, now));
+                retry_state.retry.note_damage(is_being_repaired, Instant::now());
                 retry_state.damage = Some(error);
             }
             Some(Err(error @ TransactionError::NoSecondDisk { .. })) => {
@@ -324,26 +304,21 @@ impl Router {
         waited: Duration,
         retry_state: &RetryState,
     ) -> Option<TransactionError> {
+        let has_outwaited = |obstacle| retry_state.retry.has_outwaited(obstacle, waited);
         if self.host.is_slice_down(map, slice)
-            && waited >= MIN_OUTAGE_WAIT
+            && has_outwaited(Obstacle::Outage)
             && !self.has_lately_served(map, slice)
         {
             return Some(self.unavailable(slice));
         }
-        // Only a further report shows that the damage lasts. A slow attempt may be succeeding.
-        let lasts =
-            retry_state.unrepaired.is_some_and(|(first, last)| last - first >= REPAIR_TIMEOUT);
-        if lasts || retry_state.damage.is_some() && waited >= HUNG_AFTER {
+        if retry_state.damage.is_some() && has_outwaited(Obstacle::Damage) {
             return retry_state.damage.clone();
         }
-        let roles = map.roles(slice);
-        let second_disk_timeout = || match self.host.hears_evicted_copy(map, slice) {
-            true => TAKEOVER_TIMEOUT,
-            false => SECOND_DISK_TIMEOUT,
-        };
+        let (roles, hears_evicted_copy) =
+            (map.roles(slice), self.host.hears_evicted_copy(map, slice));
         if retry_state.no_second_disk.is_some()
             && roles.standby.or(roles.third_worker).is_none()
-            && waited >= retry_state.waited_for_takeover + second_disk_timeout()
+            && has_outwaited(Obstacle::NoSecondDisk { hears_evicted_copy })
         {
             return retry_state.no_second_disk.clone();
         }
@@ -351,11 +326,10 @@ impl Router {
         let needs_council = retry_state.was_refused
             || self.is_silent(roles.acting)
             || self.host.has_stalled_disk(roles.acting.worker.into());
-        if !needs_council || waited < MIN_OUTAGE_WAIT {
+        if !needs_council || !has_outwaited(Obstacle::Outage) {
             return None;
         }
-        let is_hung = waited >= retry_state.waited_for_takeover + HUNG_AFTER;
-        let hung = || is_hung.then(|| self.unavailable(slice));
+        let hung = || has_outwaited(Obstacle::Hang).then(|| self.unavailable(slice));
         self.council.outage().map(TransactionError::from).or_else(hung)
     }
 
@@ -375,7 +349,7 @@ impl Router {
     }
 
     fn is_silent(&self, member: Member) -> bool {
-        self.host.silence_of(member.worker.into()) >= SILENCE
+        self.host.silence_of(member.worker.into()) >= DOUBTFUL_AFTER
     }
 
     fn routes(&self, map: &Map, slice: SliceId, hedges: bool) -> Vec<Route> {

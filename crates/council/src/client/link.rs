@@ -20,7 +20,9 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, Service, WaitTimer, codec, probe};
+use understudy_host::{
+    COUNCIL_TIMEOUT, DOWN_AFTER, HUNG_AFTER, Host, Service, WaitTimer, codec, probe,
+};
 use understudy_placement::{CouncilId, NodeId, WorkerId};
 
 use super::seen::Seen;
@@ -28,7 +30,6 @@ use crate::protocol::{Question, Reply, Request};
 use crate::state::Witness;
 use crate::{Config, CouncilError, MemberState, MemberStatus};
 
-const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const WATCH_AFTER: Duration = Duration::from_secs(3);
 /// A gateway reports to the council more often than this.
 const OVERDUE_AFTER: Duration = Duration::from_millis(600);
@@ -239,7 +240,7 @@ impl Link {
         let mut timer = WaitTimer::since(Instant::now());
         sleep(WATCH_AFTER).await;
         while timer.waited() < HUNG_AFTER {
-            if let Some(outage) = self.outage().filter(|_| timer.waited() >= GIVE_UP_AFTER) {
+            if let Some(outage) = self.outage().filter(|_| timer.waited() >= COUNCIL_TIMEOUT) {
                 return outage;
             }
             sleep(MAX_PAUSE).await;
@@ -257,7 +258,7 @@ impl Link {
     /// machine cannot tell, so it waits for as long as it may. That counts from the council's last
     /// answer, since a real outage began later.
     fn may_be_at_fault(&self) -> bool {
-        let was_answered_lately = self.route.lock().answered_at.elapsed() < GIVE_UP_AFTER;
+        let was_answered_lately = self.route.lock().answered_at.elapsed() < COUNCIL_TIMEOUT;
         self.host.doubts_own_network() || was_answered_lately && self.host.hears_no_other_machine()
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::liveness::DOWN_AFTER;
+use crate::DOWN_AFTER;
 
 /// Further calls go unrecorded. If so many are waiting, the oldest is among the recorded ones.
 const SLOTS: usize = 128;

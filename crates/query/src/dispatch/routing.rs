@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use understudy_host::{HUNG_AFTER, Losses};
+use understudy_host::{DOUBTFUL_AFTER, MAX_CRASHES, Obstacle, Retry, Setback};
 use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
 use understudy_values::SqlState;
@@ -15,23 +15,6 @@ use crate::failure::Failure;
 use crate::memory::MemoryMode;
 use crate::node::Node;
 
-/// How long a file may stay damaged once an attempt to repair it has ended.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(6);
-
-/// A slice whose copies have all been silent for this long is not tried until one of them answers.
-const DOUBTFUL_AFTER: Duration = Duration::from_millis(500);
-
-/// A query that joins an outage late still waits this long, in case the map has news.
-const MIN_OUTAGE_WAIT: Duration = Duration::from_secs(2);
-
-/// Failures further apart than this had progress between them.
-const STREAK_GAP: Duration = Duration::from_secs(3);
-
-/// A query under which workers have crashed this many times is taken for the cause.
-const MAX_CRASHES: usize = 3;
-
-/// So many runs of failures are borne while the map has no news of the workers that fail.
-const MAX_STREAKS: usize = 20;
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// About as many rows as a gateway can deposit and hand out again in a minute.
@@ -44,12 +27,7 @@ pub(crate) type Assignment = (WorkerId, Vec<(SliceId, Epoch)>);
 #[derive(Clone, Default)]
 pub(crate) struct RetryState {
     failures: BTreeMap<WorkerId, usize>,
-    /// When the present run of failures began, and its latest.
-    streak: Option<(Instant, Instant)>,
-    streaks: usize,
-    /// When this run of failures first met damage that a repair has not mended.
-    unrepaired_since: Option<Instant>,
-    losses: Losses,
+    retry: Retry,
     /// The numbers of all the statement's attempts, by which workers name the cause of a crash.
     attempts: Arc<Mutex<Vec<u64>>>,
     /// The workers that could not spill its rows.
@@ -110,11 +88,6 @@ impl RetryState {
         self.attempts.lock().push(number);
     }
 
-    async fn crashes(&self, node: &Node) -> usize {
-        let attempts = self.attempts.lock().clone();
-        self.losses.crashes(&node.host, &attempts).await
-    }
-
     pub fn has_failures(&self) -> bool {
         !self.failures.is_empty()
     }
@@ -156,39 +129,27 @@ impl RetryState {
         }
         tracing::debug!(%failure, "a query goes on without a worker");
         self.avoid(failed_worker);
-        if self.losses.note(&node.council.map(), failed_worker) {
-            (self.streak, self.streaks) = (None, 0);
-        }
+        self.retry.note_loss(&node.council.map(), failed_worker, Instant::now());
+        let attempts = self.attempts.lock().clone();
         if matches!(failure, Failure::Lost(_))
-            && self.losses.count() >= MAX_CRASHES
-            && self.crashes(node).await >= MAX_CRASHES
+            && node.host.is_killing_workers(&self.retry, &attempts).await
         {
             let message =
                 format!("workers have crashed {MAX_CRASHES} times while running this query");
             let detail = "The query may be the cause, so it is not tried again.";
             return Err(Failure::Sql(SqlState::SYSTEM_ERROR.error(message).with_detail(detail)));
         }
-        let now = Instant::now();
-        let began = match self.streak {
-            Some((began, latest)) if now - latest < STREAK_GAP => began,
-            _ => {
-                (self.streaks, self.unrepaired_since) = (self.streaks + 1, None);
-                now
+        let setback = match failure {
+            Failure::Refused(_, TransactionError::Damaged { is_being_repaired, .. }) => {
+                Setback::Damage { is_being_repaired }
             }
+            _ => Setback::Passing,
         };
-        self.streak = Some((began, now));
-        let mut damage_lasts = false;
-        if let Failure::Refused(_, TransactionError::Damaged { is_being_repaired, .. }) = failure {
-            let since = self.unrepaired_since.unwrap_or(now);
-            self.unrepaired_since = (!is_being_repaired).then_some(since);
-            damage_lasts = !is_being_repaired && now - since > REPAIR_TIMEOUT;
-        }
-        if damage_lasts || now - began > HUNG_AFTER || self.streaks > MAX_STREAKS {
-            return Err(Failure::Sql(failure.into()));
-        }
-        await_copies(node, slices, failed_worker, began).await?;
-        if self.failures[&failed_worker] > 1 {
-            sleep(PAUSE).await;
+        let pause = self.retry.after(setback, Instant::now());
+        let pause = pause.ok_or_else(|| Failure::Sql(failure.into()))?;
+        await_copies(node, slices, failed_worker, &self.retry).await?;
+        if !pause.is_zero() {
+            sleep(pause).await;
         }
         Ok(())
     }
@@ -200,7 +161,7 @@ async fn await_copies(
     node: &Node,
     slices: &[SliceId],
     failed_worker: WorkerId,
-    since: Instant,
+    retry: &Retry,
 ) -> Result<(), Failure> {
     let layout = node.council.map().layout.clone();
     let all = slices.iter().map(|&slice| layout.slice(slice));
@@ -212,7 +173,8 @@ async fn await_copies(
     loop {
         let map = node.council.map();
         let down = held.iter().find(|slice_layout| node.host.is_slice_down(&map, slice_layout.id));
-        if let Some(slice_layout) = down.filter(|_| since.elapsed() >= MIN_OUTAGE_WAIT) {
+        let is_due = retry.has_outwaited(Obstacle::Outage, retry.failing_for(Instant::now()));
+        if let Some(slice_layout) = down.filter(|_| is_due) {
             let (slice, primary, fallback) =
                 (slice_layout.id, slice_layout.primary, slice_layout.fallback);
             return Err(Failure::Transaction(TransactionError::Unavailable {

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
-use understudy_host::{DISK_STALL, Host, Service};
+use understudy_host::{DISK_STALL, Host, LOST_AFTER, Service};
 use understudy_placement::{NodeId, WorkerId};
 use understudy_values::SqlState;
 
@@ -32,9 +32,6 @@ const PROBE_INTERVAL_PER_CALL: Duration = Duration::from_micros(200);
 const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(400);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
 const JUDGED_EVERY: Duration = Duration::from_millis(300);
-/// The council is usually quicker. This is for a last copy, and for a worker that only this node
-/// cannot hear.
-const LOST_AFTER: Duration = Duration::from_secs(2);
 /// Among thousands of workers one is always late, and losing it may cost the work of all.
 const TIMEOUT_PER_WORKER: Duration = Duration::from_millis(4);
 const MAX_TIMEOUT: Duration = Duration::from_secs(7);

@@ -6,13 +6,13 @@
 //! there each keeps its own name, and only the manifest says which belong to the backup.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use understudy_budget::blame::UNNUMBERED;
 use understudy_files::Location;
-use understudy_host::Losses;
+use understudy_host::{REFUSAL_DUE, Retry, Setback};
 use understudy_placement::SliceId;
 use understudy_sql::{Database, NamedTable, Tables};
 use understudy_transaction::ReadView;
@@ -23,13 +23,6 @@ use super::manifest::{Manifest, SavedTable, within};
 use super::{
     BackupError, FileTask, Progress, Result, SendFileTask, Summary, aside, database_error,
 };
-
-/// A slice is given up when each copy has been tried twice, and for as long as a statement waits
-/// for a failover, with no news in the map. It is also given up if it seems to be killing them.
-const ATTEMPTS: usize = 4;
-const MAX_CRASHES: usize = 3;
-const TIMEOUT: Duration = Duration::from_secs(10);
-const PAUSE: Duration = Duration::from_millis(500);
 
 pub async fn run(
     database: &Database,
@@ -107,11 +100,11 @@ async fn save_slice(
     name_of: impl Fn(u64) -> PathBuf,
 ) -> Result<Option<(PathBuf, Summary)>> {
     let (host, council) = (database.host(), database.council());
-    let (mut attempt, mut losses) = (0, Losses::default());
-    let (mut repeated, mut began) = (0, Instant::now());
+    let mut retry = Retry::default();
     loop {
         let roles = *council.map().roles(slice);
-        let worker = roles.standby.filter(|_| attempt % 2 == 1).unwrap_or(roles.acting).worker;
+        let worker =
+            roles.standby.filter(|_| retry.losses() % 2 == 1).unwrap_or(roles.acting).worker;
         let path = name_of(host.random());
         // Even an empty table gets one file, which shows its columns.
         let direction = Direction::Write {
@@ -121,22 +114,23 @@ async fn save_slice(
             even_if_empty: slice.0 == 0,
         };
         let task = FileTask { path: within(root, &path), columns: Columns::of(table), direction };
-        attempt += 1;
-        let error = match send_task(database, worker, task).await {
-            Err(error @ (BackupError::Unavailable(_) | BackupError::Altered(_))) => error,
+        let (error, setback) = match send_task(database, worker, task).await {
+            Err(error @ BackupError::Unavailable(_)) => (error, Setback::Passing),
+            Err(error @ BackupError::Altered(_)) => {
+                (error, Setback::Damage { is_being_repaired: false })
+            }
             saved => return Ok(saved?.map(|summary| (path, summary))),
         };
-        if losses.note(&council.map(), worker) {
-            (repeated, began) = (0, Instant::now());
-        }
-        repeated += 1;
-        if (repeated >= ATTEMPTS && began.elapsed() >= TIMEOUT)
-            || (losses.count() >= MAX_CRASHES
-                && losses.crashes(host, &[UNNUMBERED]).await >= MAX_CRASHES)
+        let (map, now) = (council.map(), Instant::now());
+        retry.note_loss(&map, worker, now);
+        let pause = retry.after(setback, now);
+        // So much work is at stake that an outage is waited out for as long as any may be.
+        if (host.is_slice_down(&map, slice) && retry.failing_for(now) >= REFUSAL_DUE)
+            || host.is_killing_workers(&retry, &[UNNUMBERED]).await
         {
             return Err(error);
         }
-        tokio::time::sleep(PAUSE).await;
+        sleep(pause.ok_or(error)?).await;
         council.refresh_map().await.map_err(database_error)?;
     }
 }

@@ -1,0 +1,54 @@
+//! Asking the workers that some work has lost what became of them, as [`Retry`] needs to know.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::timeout;
+use understudy_placement::{Layout, WorkerId};
+
+use crate::retry::Loss;
+use crate::{DOWN_AFTER, Host, MAX_CRASHES, Retry, Service};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Host {
+    /// Whether work that must run where its rows are is killing its workers. They know it by the
+    /// numbers in `own`.
+    pub async fn is_killing_workers(&self, retry: &Retry, own: &[u64]) -> bool {
+        retry.losses() >= MAX_CRASHES && self.crashes(retry, own).await >= MAX_CRASHES
+    }
+
+    /// The same for a task that any worker can run.
+    pub async fn is_task_killing(&self, retry: &Retry, own: &[u64], layout: &Layout) -> bool {
+        retry.losses() > 1 && {
+            let crashes = self.crashes(retry, own).await;
+            let answering = self.answering(retry.lost_workers().collect()).await;
+            let down = retry.lost_workers().filter(|worker| !answering.contains(worker));
+            Retry::blames_task(crashes, &Vec::from_iter(down), layout)
+        }
+    }
+
+    /// A worker's supervisor notes its crashes, and its next process tells whoever asks.
+    async fn crashes(&self, retry: &Retry, own: &[u64]) -> usize {
+        let ask = async |(&worker, loss): (&WorkerId, &Loss)| {
+            // A loss is noticed some time after the crash.
+            let period = loss.first.elapsed() + DOWN_AFTER;
+            let asked = self.call::<_, Vec<Option<u64>>>(worker.into(), Service::Crashes, &period);
+            let Ok(Ok(culprits)) = timeout(ANSWER_TIMEOUT, asked).await else { return 0 };
+            let may_be_own = |culprit: &&Option<u64>| culprit.is_none_or(|it| own.contains(&it));
+            culprits.iter().filter(may_be_own).count().min(loss.count)
+        };
+        join_all(Vec::from_iter(retry.losses.iter().map(ask))).await.into_iter().sum()
+    }
+
+    /// Those of the workers that have started, and answer a ping now.
+    pub async fn answering(&self, workers: Vec<WorkerId>) -> Vec<WorkerId> {
+        let ping = |worker: WorkerId| {
+            let asked = self.network.call(worker.into(), Service::Ping, Bytes::new());
+            async move { timeout(ANSWER_TIMEOUT, asked).await.ok()?.ok().map(|_| worker) }
+        };
+        let answers = join_all(Vec::from_iter(workers.into_iter().map(ping))).await;
+        answers.into_iter().flatten().collect()
+    }
+}
