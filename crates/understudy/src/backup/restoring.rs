@@ -6,7 +6,8 @@
 
 use parking_lot::Mutex;
 use understudy_files::Location;
-use understudy_sql::{Database, Rounds, TableChoice, Tables, TaskFailure};
+use understudy_jobs::{Rounds, TaskFailure};
+use understudy_sql::{Database, TableChoice, Tables};
 
 use super::files::{Columns, Direction};
 use super::manifest::{Manifest, damaged, within};

@@ -1,4 +1,4 @@
-//! A load, as its gateway runs it: in [rounds](crate::rounds) of tasks.
+//! A load, as its gateway runs it: in [`Rounds`] of tasks.
 
 use std::sync::Arc;
 
@@ -7,18 +7,18 @@ use parking_lot::Mutex;
 use understudy_files::aside_with_budget;
 use understudy_files::progress::MeterId;
 use understudy_host::{DOWN_AFTER, Service};
+use understudy_jobs::pieces::{Piece, divide};
+use understudy_jobs::{Rounds, TASKS_PER_WORKER, TaskFailure};
 use understudy_placement::WorkerId;
 use understudy_transaction::{BulkGrant, BulkWriter};
 use understudy_values::{Result, SqlError, SqlState};
 
-use super::pieces::{Piece, divide};
 use super::task::{LoadSpec, LoadTask, Loaded};
 use super::{permitted, rejects};
 use crate::access::RoleId;
 use crate::activity::CopyReport;
 use crate::context::StatementContext;
 use crate::error::failed;
-use crate::rounds::{Rounds, TASKS_PER_WORKER, TaskFailure};
 use crate::services::Services;
 use crate::statements::copy::decoder::Decoder;
 use crate::statements::integrity::{TableChange, enforce_constraints, lock_for_checks};

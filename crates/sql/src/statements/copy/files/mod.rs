@@ -1,13 +1,12 @@
 //! `COPY` from and to files.
 //!
-//! A load is a job that the gateway hands out. It cuts the files into [`pieces`], and [`loading`]
+//! A load is a job that the gateway hands out. It cuts the files into pieces, and [`loading`]
 //! sends those to the workers as tasks. Each [`task`] decodes its pieces and writes their rows in
 //! bulk, in the statement's transaction. An export is a query with one more operator at its top,
 //! whose files [`exporting`] moves into place.
 
 mod exporting;
 mod loading;
-mod pieces;
 mod reading;
 mod rejects;
 mod task;

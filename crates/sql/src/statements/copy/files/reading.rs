@@ -17,9 +17,9 @@ use understudy_files::columnar::{ColumnSource, FileColumn, ParquetReader, Wanted
 use understudy_files::progress::Counts;
 use understudy_files::text::{CopyFormat, Fields, FileBlock, TextReader, malformed};
 use understudy_files::{FileFormat, Source, cut_by_size, rows_that_fit};
+use understudy_jobs::pieces::Piece;
 use understudy_values::{ColumnDecoder, Result, SqlError, SqlState, checkpoint};
 
-use super::pieces::Piece;
 use super::rejects::Reject;
 use crate::expression::{Arguments, CompiledExpression, Inputs};
 use crate::statements::copy::decoder::Decoder;

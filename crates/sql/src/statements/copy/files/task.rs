@@ -15,18 +15,18 @@ use understudy_files::progress::{Counts, MeterId, Reporter};
 use understudy_files::text::CopyOptions;
 use understudy_files::{FileFormat, aside_with_budget};
 use understudy_host::{Host, Service};
+use understudy_jobs::TASKS_PER_WORKER;
+use understudy_jobs::pieces::Piece;
 use understudy_query::Serving;
 use understudy_rows::{Value, value_at};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, TransactionError};
 use understudy_values::{Context, Result, SqlError, SqlState};
 use understudy_worker::Worker;
 
-use super::pieces::Piece;
 use super::reading::{PieceReader, RowConsumer};
 use super::rejects::Reject;
 use crate::catalog::{Relation, Table};
 use crate::error::failed;
-use crate::rounds::TASKS_PER_WORKER;
 use crate::statements::copy::decoder::Decoder;
 
 /// The part of a worker's memory that the writers of its tasks share. It is small, because a slice
