@@ -46,6 +46,8 @@ pub enum Service {
     Files,
     /// The culprits of a worker's recent crashes. See [`Retry`](crate::Retry).
     Crashes,
+    /// To a worker, a file of a backup to write or to restore.
+    Backup,
     /// Clients' cancel requests, from the gateway that they reached to their sessions'.
     Cancel,
 }
@@ -86,7 +88,7 @@ impl Service {
             | Service::Admin
             | Service::Crashes
             | Service::Cancel => Channel::Queries,
-            Service::Bulk | Service::Transfer | Service::Files => Channel::Bulk,
+            Service::Bulk | Service::Transfer | Service::Files | Service::Backup => Channel::Bulk,
         }
     }
 }

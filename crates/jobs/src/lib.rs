@@ -5,5 +5,7 @@
 
 pub mod pieces;
 mod rounds;
+mod workers;
 
-pub use rounds::{Rounds, TASKS_PER_WORKER, TaskFailure};
+pub use rounds::{Rounds, TASKS_PER_WORKER};
+pub use workers::{TRY_AGAIN, Workers, task_failure};

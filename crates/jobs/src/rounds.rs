@@ -21,7 +21,9 @@ use understudy_council::Client;
 use understudy_host::{Host, Retry, Setback, TAKEOVER_TIMEOUT};
 use understudy_placement::WorkerId;
 use understudy_query::Setbacks;
-use understudy_values::{SqlError, SqlState};
+use understudy_values::{Result, SqlState};
+
+use crate::{TRY_AGAIN, Workers};
 
 /// How many tasks a worker is given at once, so that one reads while another waits for its rows to
 /// be stored.
@@ -29,24 +31,6 @@ pub const TASKS_PER_WORKER: usize = 2;
 /// A round has so many tasks for each that can run at once, so that few stand idle at its end.
 const TURNS_PER_ROUND: usize = 4;
 const PAUSE: Duration = Duration::from_millis(100);
-
-/// Why a task did not finish.
-pub enum TaskFailure<E> {
-    /// Its worker died or fell silent, or could not hear the gateway.
-    Lost,
-    /// Its worker had no memory for it, with `53200`.
-    OutOfMemory(SqlError),
-    Final(E),
-}
-
-impl<E: From<SqlError>> From<SqlError> for TaskFailure<E> {
-    fn from(error: SqlError) -> Self {
-        match error.state {
-            SqlState::OUT_OF_MEMORY => TaskFailure::OutOfMemory(error),
-            _ => TaskFailure::Final(error.into()),
-        }
-    }
-}
 
 /// Tasks that are known by their numbers, and are run in that order.
 pub struct Rounds {
@@ -61,7 +45,7 @@ pub struct Rounds {
 }
 
 impl Rounds {
-    pub fn new(host: Host, council: Client, tasks: usize) -> Rounds {
+    pub fn new(Workers { host, council }: Workers, tasks: usize) -> Rounds {
         let (retry, setbacks, suspects) = Default::default();
         Rounds {
             host,
@@ -79,13 +63,10 @@ impl Rounds {
     }
 
     /// Runs the next round. Returns false if the caller must undo it.
-    pub async fn run_next<E: From<SqlError>, Running>(
+    pub async fn run_next<Running: Future<Output = Result<()>>>(
         &mut self,
         run: impl Fn(usize, WorkerId) -> Running,
-    ) -> Result<bool, E>
-    where
-        Running: Future<Output = Result<(), TaskFailure<E>>>,
-    {
+    ) -> Result<bool> {
         let runners = self.workers().await?.repeat(TASKS_PER_WORKER);
         let count = self.remaining.len().min(self.max_tasks).min(runners.len() * TURNS_PER_ROUND);
         let round = self.remaining.start..self.remaining.start + count;
@@ -100,35 +81,31 @@ impl Rounds {
             }
             Ok(())
         };
-        let lost = match try_join_all(Vec::from_iter(runners.into_iter().map(work))).await {
-            Ok(_) => None,
-            Err((worker, TaskFailure::Lost)) => Some(worker),
-            Err((_, TaskFailure::OutOfMemory(error))) => {
-                // The round's other tasks may be those that had the memory.
-                self.max_tasks = count.div_ceil(4);
-                self.setbacks = self.setbacks.after(&error).ok_or(error)?;
-                tracing::info!("a load waits for memory");
-                sleep(self.setbacks.pause(|| self.host.random()).unwrap_or_default()).await;
-                return Ok(false);
-            }
-            Err((_, TaskFailure::Final(error))) => return Err(error),
-        };
-        let Some(lost) = lost else {
+        let outcome = try_join_all(Vec::from_iter(runners.into_iter().map(work))).await;
+        let Err((lost, error)) = outcome else {
             (self.remaining.start, self.setbacks) = (round.end, Setbacks::default());
             self.retry.note_progress();
             self.max_tasks = self.max_tasks.saturating_mul(2);
             self.suspects = self.suspects.split_off(&round.end);
             return Ok(true);
         };
-        tracing::info!(worker = %lost, "a load goes on without a worker");
-        self.max_tasks = count.div_ceil(2);
-        let mut running = running.into_inner();
-        running.retain(|_, worker| *worker == lost);
-        self.note_loss(lost, running.into_keys().collect()).await?;
+        if error.state == TRY_AGAIN {
+            tracing::info!(worker = %lost, "a load goes on without a worker");
+            self.max_tasks = count.div_ceil(2);
+            let mut running = running.into_inner();
+            running.retain(|_, worker| *worker == lost);
+            self.note_loss(lost, running.into_keys().collect()).await?;
+        } else {
+            // Only a lack of memory is waited out. The round's other tasks may have had it.
+            self.max_tasks = count.div_ceil(4);
+            self.setbacks = self.setbacks.after(&error).ok_or(error)?;
+            tracing::info!("a load waits for memory");
+            sleep(self.setbacks.pause(|| self.host.random()).unwrap_or_default()).await;
+        }
         Ok(false)
     }
 
-    async fn note_loss(&mut self, worker: WorkerId, tasks: Vec<usize>) -> Result<(), SqlError> {
+    async fn note_loss(&mut self, worker: WorkerId, tasks: Vec<usize>) -> Result<()> {
         let (map, now) = (self.council.map(), Instant::now());
         for task in tasks {
             let retry = self.suspects.entry(task).or_default();
@@ -147,7 +124,7 @@ impl Rounds {
     }
 
     /// The workers for the next round. It waits a while if there is none.
-    async fn workers(&self) -> Result<Vec<WorkerId>, SqlError> {
+    async fn workers(&self) -> Result<Vec<WorkerId>> {
         let began = Instant::now();
         loop {
             let map = self.council.map();

@@ -13,6 +13,7 @@ use understudy_council::Client;
 use understudy_files::Locations;
 use understudy_files::progress::Meters;
 use understudy_host::Host;
+use understudy_jobs::Workers;
 use understudy_query::Engine;
 use understudy_transaction::Coordinator;
 use understudy_values::{Result, SqlError};
@@ -79,6 +80,10 @@ impl Services {
 
     pub fn council(&self) -> &Client {
         self.0.coordinator.council()
+    }
+
+    pub fn workers(&self) -> Workers {
+        Workers { host: self.host().clone(), council: self.council().clone() }
     }
 
     pub fn host(&self) -> &Host {

@@ -10,14 +10,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
-use understudy_placement::{Layout, NodeId, SliceId, WorkerId};
+use understudy_placement::{Layout, NodeId, SliceId};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
 use understudy_values::SqlError;
 use understudy_worker::{SalvageOffer, Worker};
 
-use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};
+use crate::backup::Progress;
+use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::settings::Changes;
 use crate::topology::Machine;
@@ -43,7 +44,6 @@ pub enum Request {
     Assess(SliceId),
     Salvage(Assessment),
     TableSizes,
-    File(Box<FileTask>),
 
     Run(Job),
     Progress,
@@ -82,10 +82,9 @@ pub enum Reply {
     CurrentCopies(Vec<SliceId>),
     Assessed(Result<SalvageOffer, String>),
     TableSizes(BTreeMap<TableId, TableSize>),
-    File(Result<Option<Summary>, BackupError>),
 
     Gateway,
-    Finished(Result<(Progress, Vec<String>), BackupError>),
+    Finished(Result<(Progress, Vec<String>), SqlError>),
     Progress(Progress),
     Report(Box<Report>),
     Plan(Result<Vec<String>, SqlError>),
@@ -113,22 +112,6 @@ pub async fn ask_while_alive(host: &Host, node: NodeId, request: Request) -> Opt
     tokio::select! {
         reply = ask(host, node, request, Duration::MAX) => reply,
         none = fell_silent => none,
-    }
-}
-
-async fn work_on_file(
-    database: &Database,
-    worker: WorkerId,
-    task: FileTask,
-) -> Result<Option<Summary>, BackupError> {
-    let asked = ask_while_alive(database.host(), worker.into(), Request::File(Box::new(task)));
-    let reply = tokio::select! {
-        reply = asked => reply,
-        () = database.council().until_evicted(worker) => None,
-    };
-    match reply {
-        Some(Reply::File(outcome)) => outcome,
-        _ => Err(BackupError::Unavailable(format!("{worker} does not answer"))),
     }
 }
 
@@ -204,9 +187,7 @@ pub fn serve_starting(host: &Host, lifecycle: Arc<Lifecycle>) {
 }
 
 pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database) {
-    let jobs = Arc::new(Jobs::new(|database, worker, task| {
-        Box::pin(work_on_file(database, worker, task))
-    }));
+    let jobs = Arc::new(Jobs::default());
     serve(host, lifecycle, move |request| {
         let (database, jobs) = (database.clone(), jobs.clone());
         async move {
@@ -228,9 +209,8 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
 }
 
 pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
-    let files = Arc::new(FileWork::new(worker.clone()));
     serve(host, lifecycle, move |request| {
-        let (worker, files) = (worker.clone(), files.clone());
+        let worker = worker.clone();
         async move {
             match request {
                 Request::Status => Reply::Worker(worker.status_aside().await),
@@ -249,7 +229,6 @@ pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
                     )
                 }
                 Request::TableSizes => Reply::TableSizes(worker.table_sizes()),
-                Request::File(task) => Reply::File(files.run(*task).await),
                 _ => Reply::Nothing,
             }
         }

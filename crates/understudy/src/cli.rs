@@ -8,12 +8,12 @@ use understudy_files::Location;
 use understudy_placement::NodeId;
 use understudy_sql::TableChoice;
 
-use crate::backup::Job;
 use crate::commands::{
     Directory, backup, check, demo, down, plan, replace, restart, salvage, start, status, up, vouch,
 };
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
+use crate::jobs::Job;
 use crate::system::System;
 use crate::{logging, node, program, releases, supervisor};
 

@@ -133,8 +133,8 @@ pub enum Error {
          or nothing"
     )]
     JobLost(NodeId),
-    #[error(transparent)]
-    Backup(#[from] crate::backup::BackupError),
+    #[error("{}{}", .0.message, .0.hint.as_ref().map_or(String::new(), |it| format!(". {it}")))]
+    Job(understudy_values::SqlError),
     #[error("cannot {doing}: {source}")]
     Io { doing: String, source: io::Error },
     #[error(transparent)]

@@ -14,6 +14,7 @@ mod console;
 mod crashes;
 mod credentials;
 mod error;
+mod jobs;
 mod joining;
 mod lifecycle;
 mod logging;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use understudy_files::{Location, Readers, Source, Target};
 
-use super::{BackupError, Result};
+use super::{Result, damaged};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -47,7 +47,7 @@ impl CheckedFile {
         let written = Summary { rows, bytes, sha256 };
         if Summary::of(path.open()?, rows)? != written {
             path.remove()?;
-            return Err(BackupError::Altered(path));
+            return Err(damaged(&path, "does not read back as it was written"));
         }
         Ok(written)
     }

@@ -13,11 +13,10 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use understudy_values::SqlState;
-
 use understudy_files::Location;
+use understudy_values::{SqlError, SqlState};
 
-use super::{At, BackupError, Result, manifest};
+use super::{At, Result, damaged, manifest};
 
 /// Holds a directory for each table that has been saved.
 pub const TABLES: &str = "tables";
@@ -57,7 +56,7 @@ impl Owner {
         }
         match found == self.signature() {
             true => Ok(()),
-            false => Err(manifest::damaged(&self.root, "was emptied while it was being written")),
+            false => Err(damaged(&self.root, "was emptied while it was being written")),
         }
     }
 }
@@ -73,16 +72,14 @@ impl Destination {
         let lock = root.join(UNFINISHED).join(LOCK);
         if !root.is_local() {
             return match lock.claim(&owner.signature()) {
-                Err(error) if error.state == SqlState::DUPLICATE_FILE => {
-                    Err(BackupError::InUse(root))
-                }
-                Err(error) => Err(error.into()),
+                Err(error) if error.state == SqlState::DUPLICATE_FILE => Err(in_use(&root)),
+                Err(error) => Err(error),
                 Ok(()) => match root.contents().map(|all| all.iter().all(|it| it.location == lock))
                 {
                     Ok(true) => Ok(Destination::of(owner, None)),
                     listed => {
                         lock.remove().and(listed)?;
-                        Err(BackupError::Occupied(root))
+                        Err(occupied(&root))
                     }
                 },
             };
@@ -94,10 +91,10 @@ impl Destination {
             File::options().create(true).append(true).open(lock.to_string()).at(&root)?;
         match lock.try_lock() {
             Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(BackupError::InUse(root)),
+            Err(TryLockError::WouldBlock) => return Err(in_use(&root)),
             // On a file system without locks, remains cannot be told from a backup that is running.
             Err(TryLockError::Error(_)) if was_empty => {}
-            Err(TryLockError::Error(_)) => return Err(BackupError::Occupied(root)),
+            Err(TryLockError::Error(_)) => return Err(occupied(&root)),
         }
         // Another backup may have finished just before the lock was taken.
         require_vacant(&root)?;
@@ -118,7 +115,7 @@ impl Destination {
                 root.join(manifest::NAME).remove()?;
                 remove_saved(root)?;
             }
-            Ok(root.join(UNFINISHED).remove()?)
+            root.join(UNFINISHED).remove()
         };
         if let Err(error) = remove() {
             tracing::warn!(%error, path = %root, "unfinished files may be left in a backup");
@@ -134,6 +131,14 @@ impl Drop for Destination {
             _ = std::thread::Builder::new().spawn(|| Destination::of(owner, lock).close());
         }
     }
+}
+
+fn in_use(root: &Location) -> SqlError {
+    SqlState::DUPLICATE_FILE.error(format!("another backup is being written to {root}"))
+}
+
+fn occupied(root: &Location) -> SqlError {
+    SqlState::DUPLICATE_FILE.error(format!("{root} is not empty"))
 }
 
 /// Fails if `root` holds anything but the remains of a backup. Says whether it is empty.
@@ -154,16 +159,16 @@ fn require_vacant(location: &Location) -> Result<bool> {
     if entries.is_empty() || holds_remains {
         Ok(entries.is_empty())
     } else {
-        Err(BackupError::Occupied(location.clone()))
+        Err(occupied(location))
     }
 }
 
 /// Other users must not learn the tables' names, nor be able to take the lock.
-fn create_closed(folder: &Location) -> understudy_values::Result<()> {
+fn create_closed(folder: &Location) -> Result<()> {
     folder.create_folder().map(|()| crate::privacy::close(Path::new(&folder.to_string())))
 }
 
-fn remove_saved(root: &Location) -> understudy_values::Result<()> {
+fn remove_saved(root: &Location) -> Result<()> {
     root.join(manifest::TEMPORARY_NAME).remove().and_then(|()| root.join(TABLES).remove())
 }
 
@@ -177,7 +182,7 @@ mod tests {
         let path = folder.path().join("backup");
         let claim = |n| Destination::claim(Location::parse(path.to_str().unwrap()).unwrap(), n);
         let first = claim(1).unwrap();
-        assert!(matches!(claim(2), Err(BackupError::InUse(_))));
+        assert!(claim(2).is_err_and(|error| error.message.contains("another backup")));
         first.owner.confirm().unwrap();
 
         fs::remove_dir_all(&path).unwrap();

@@ -20,18 +20,19 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use understudy_budget::free_memory_bytes;
 use understudy_files::columnar::{ParquetReader, interval_parts, join_intervals, split_intervals};
-use understudy_files::{Location, aside_with_budget, cut_by_size, written_bytes};
+use understudy_files::{Location, aside, aside_with_budget, cut_by_size, written_bytes};
+use understudy_host::Service;
+use understudy_jobs::{TRY_AGAIN, task_failure};
 use understudy_placement::{Epoch, SliceId};
 use understudy_query::Setbacks;
 use understudy_rows::{ColumnType, Filter, TableShape};
 use understudy_sql::NamedTable;
-use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, ReadView, TransactionError};
-use understudy_values::SqlState;
+use understudy_transaction::{BulkAction, BulkGrant, ReadView, TransactionError};
+use understudy_values::{SqlError, SqlState};
 use understudy_worker::Worker;
 
 use super::checksum::{CheckedFile, Summary};
-use super::manifest::damaged;
-use super::{At, BackupError, Result, aside, database_error};
+use super::{At, Result, damaged};
 
 /// The rest of a worker's cores are left to its clients.
 const FILES_AT_ONCE: usize = 2;
@@ -72,6 +73,15 @@ pub enum Direction {
     },
 }
 
+#[derive(Serialize, Deserialize)]
+pub enum Outcome {
+    Written(Summary),
+    /// The file has been read, or the slice had no rows to write.
+    Done,
+    /// So many rows are stored, and the rest need a turn of their own.
+    NeedsTurn(u64),
+}
+
 /// Rows to store. Their reader may wait for the second part to be dropped, once they are stored.
 type Delivery = (RecordBatch, Option<oneshot::Sender<()>>);
 
@@ -92,7 +102,7 @@ pub struct Columns {
     saved: Vec<(usize, String)>,
 }
 
-pub struct FileWork {
+struct FileWork {
     worker: Worker,
     turns: Semaphore,
     overdraft: tokio::sync::Mutex<()>,
@@ -100,12 +110,18 @@ pub struct FileWork {
     encoding: Arc<Mutex<()>>,
 }
 
-impl FileWork {
-    pub fn new(worker: Worker) -> FileWork {
-        let (overdraft, encoding) = Default::default();
-        FileWork { worker, turns: Semaphore::new(FILES_AT_ONCE), overdraft, encoding }
-    }
+/// Runs the tasks of backups and restores on `worker`, for as long as its host lives.
+pub fn serve(worker: Worker) {
+    let (host, (overdraft, encoding)) = (worker.host().clone(), Default::default());
+    let work =
+        Arc::new(FileWork { worker, turns: Semaphore::new(FILES_AT_ONCE), overdraft, encoding });
+    host.serve(Service::Backup, move |_, task| {
+        let work = work.clone();
+        async move { work.run(task).await }
+    });
+}
 
+impl FileWork {
     /// Calls `read_rest` until it has the memory to finish, waiting for running statements as a
     /// query would. A file that matches its checksum may be the last copy of its rows, so as a last
     /// resort one that `is_alone` is read without a budget. That takes a few copies of one batch or
@@ -118,12 +134,12 @@ impl FileWork {
         let mut setbacks = Setbacks::default();
         loop {
             let error = match aside_with_budget(read_rest.clone()).await {
-                Err(BackupError::Store(error)) if error.state == SqlState::OUT_OF_MEMORY => error,
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY => error,
                 outcome => return outcome,
             };
             let Some(more) = setbacks.after(&error) else {
                 if !is_alone {
-                    return Err(error.into());
+                    return Err(error);
                 }
                 let _alone = self.overdraft.lock().await;
                 tracing::warn!(%error, "a restore goes on beyond its budget");
@@ -135,11 +151,7 @@ impl FileWork {
         }
     }
 
-    /// Describes the file, if there is one.
-    pub async fn run(
-        &self,
-        FileTask { path, columns, direction }: FileTask,
-    ) -> Result<Option<Summary>> {
+    async fn run(&self, FileTask { path, columns, direction }: FileTask) -> Result<Outcome> {
         let (_turn, worker) = (self.turns.acquire().await, self.worker.clone());
         match direction {
             Direction::Write { slice, epoch, view, even_if_empty } => {
@@ -155,9 +167,10 @@ impl FileWork {
                             batch.map_err(|error| unreadable(worker.scan_failed(slice, error)))
                         })
                         .peekable();
-                    (even_if_empty || batches.peek().is_some())
-                        .then(|| write(&path, &columns, batches, &encoding))
-                        .transpose()
+                    match even_if_empty || batches.peek().is_some() {
+                        true => write(&path, &columns, batches, &encoding).map(Outcome::Written),
+                        false => Ok(Outcome::Done),
+                    }
                 })
                 .await
             }
@@ -171,8 +184,7 @@ impl FileWork {
                     (free_memory_bytes() / BUFFER_SHARE).clamp(BATCH_BYTES, BUFFER_BYTES);
                 let read_rest = move || read(&path, &columns, &summary, buffer_bytes, &outlet);
                 let reading = self.within_memory(is_alone, read_rest);
-                let (host, council) = (worker.host().clone(), worker.council().clone());
-                let mut writer = BulkWriter::new(host, council, grant, buffer_bytes);
+                let mut writer = worker.bulk_writer(grant, buffer_bytes);
                 let revoked = writer.until_revoked();
                 let writing = async move {
                     while let Some((batch, stored)) = batches.recv().await {
@@ -186,39 +198,30 @@ impl FileWork {
                 let (read, written) = tokio::select! {
                     biased;
                     both = futures::future::join(reading, writing) => both,
-                    reason = revoked => return Err(unwritten(reason)),
+                    reason = revoked => return Err(task_failure(reason)),
                 };
-                let rows = earlier + written.map_err(unwritten)?;
+                let (rows, listed) = (earlier + written.map_err(task_failure)?, expected.rows);
                 match read {
-                    Err(BackupError::Store(error))
-                        if error.state == SqlState::OUT_OF_MEMORY && !is_alone =>
-                    {
-                        Err(BackupError::NeedsTurn(rows))
+                    Err(error) if error.state == SqlState::OUT_OF_MEMORY && !is_alone => {
+                        Ok(Outcome::NeedsTurn(rows))
                     }
-                    Err(error) => Err(error),
-                    Ok(()) if rows == expected.rows => Ok(Some(expected)),
-                    Ok(()) => Err(database_error(format!(
-                        "{rows} of a file's {} rows arrived",
-                        expected.rows
-                    ))),
+                    Ok(()) if rows != listed => {
+                        Err(SqlError::internal(format!("{rows} of a file's {listed} rows arrived")))
+                    }
+                    read => read.map(|()| Outcome::Done),
                 }
             }
         }
     }
 }
 
-/// The gateway can read this error, so it was silent only for a while, or only to this worker.
-fn unwritten(error: TransactionError) -> BackupError {
+fn unreadable(error: TransactionError) -> SqlError {
     match error {
-        TransactionError::GatewayUnreachable(_) => BackupError::Unavailable(error.to_string()),
-        other => database_error(other),
-    }
-}
-
-fn unreadable(error: TransactionError) -> BackupError {
-    match error.try_other_copy() || error.sqlstate() == "58000" {
-        true => BackupError::Unavailable(error.to_string()),
-        false => database_error(error),
+        TransactionError::Damaged { is_being_repaired: false, .. } => task_failure(error),
+        _ if error.try_other_copy() || error.sqlstate() == "58000" => {
+            TRY_AGAIN.error(error.to_string())
+        }
+        _ => task_failure(error),
     }
 }
 
@@ -288,7 +291,7 @@ fn read(
         outlet.send(columns.whole_rows(&batch.columns).at(path)?, batch.rows_before)
     })?;
     // Otherwise what was decoded may not be what matched the checksum.
-    Ok(file.ensure_unchanged()?)
+    file.ensure_unchanged()
 }
 
 impl Outlet {
@@ -302,14 +305,14 @@ impl Outlet {
         // The reader gives a row of over a few megabytes by itself.
         let is_large = count == 1 && size_of_rows(&rows) > self.large_row_bytes;
         if is_large && !self.is_alone {
-            return Err(SqlState::OUT_OF_MEMORY.error("a large row needs a turn").into());
+            return Err(SqlState::OUT_OF_MEMORY.error("a large row needs a turn"));
         }
         self.sent.store(rows_before + count as u64, Ordering::Relaxed);
         let (stored, until_stored) = oneshot::channel();
         let delivery = (rows.slice(repeated, count - repeated), is_large.then_some(stored));
         // The writer stops listening only when it has failed, and its own error is then reported.
         let delivered = self.deliveries.blocking_send(delivery);
-        delivered.map_err(|_| database_error("the restore has stopped"))?;
+        delivered.map_err(|_| SqlState::QUERY_CANCELED.error("the restore has stopped"))?;
         if is_large {
             _ = until_stored.blocking_recv();
         }

@@ -16,7 +16,7 @@ use understudy_sql::Image;
 use understudy_values::SqlState;
 
 use super::checksum::{CheckedFile, Summary, hexadecimal};
-use super::{At, BackupError, Result, old_formats};
+use super::{At, Result, damaged, old_formats};
 
 pub const NAME: &str = "manifest.json";
 /// Its name until it is whole.
@@ -88,14 +88,15 @@ impl Manifest {
         if directory.is_local() {
             first.rename(&directory.join(NAME))?;
         }
-        Ok(directory.sync_folder()?)
+        directory.sync_folder()
     }
 
-    pub fn read(directory: &Location) -> Result<Manifest> {
+    pub fn read(directory: &Location, numbered: old_formats::Numbering) -> Result<Manifest> {
         let path = directory.join(NAME);
         let file = match path.open() {
             Err(error) if error.state == SqlState::UNDEFINED_FILE => {
-                return Err(BackupError::Incomplete(directory.clone()));
+                let message = format!("{directory} holds no complete backup: it has no manifest");
+                return Err(error.state.error(message));
             }
             opened => opened?,
         };
@@ -110,13 +111,19 @@ impl Manifest {
             old_formats::UNNUMBERED => {
                 old_formats::unnumbered_checksum(&backup).map_err(unreadable)?
             }
-            _ if format > Format::CURRENT => return Err(BackupError::Format(format)),
+            _ if format > Format::CURRENT => {
+                let later = format!(
+                    "it has format {format}, and this program reads none after {}",
+                    Format::CURRENT
+                );
+                return Err(later).at(&path);
+            }
             _ => checksum(&mut backup),
         };
         if found != stated {
             return Err(damaged(&path, "does not match its checksum"));
         }
-        old_formats::convert(format, &mut backup).map_err(|flaw| damaged(&path, flaw))?;
+        old_formats::convert(format, &mut backup, numbered).map_err(|flaw| damaged(&path, flaw))?;
         let manifest: Manifest = serde_json::from_value(backup).map_err(unreadable)?;
         manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(&path, flaw)))
     }
@@ -162,10 +169,6 @@ pub fn within(directory: &Location, file: &Path) -> Location {
     directory.join(&file.to_string_lossy())
 }
 
-pub fn damaged(path: &Location, flaw: impl Into<String>) -> BackupError {
-    BackupError::Damaged { path: path.clone(), flaw: flaw.into() }
-}
-
 /// It covers the JSON as it was written, so a field can be added with `#[serde(default)]`.
 fn checksum(backup: &mut Value) -> String {
     backup.sort_all_objects();
@@ -188,7 +191,10 @@ mod tests {
         let mut manifest = Manifest::new(Image { entries: Vec::new(), next_id });
         manifest.tables.push(SavedTable { schema: "s".to_owned(), name: "t".to_owned(), files });
         manifest.write(&directory).unwrap();
-        Manifest::read(&directory).err().map(|error| error.to_string()).unwrap_or_default()
+        Manifest::read(&directory, |_, _| None)
+            .err()
+            .map(|error| error.to_string())
+            .unwrap_or_default()
     }
 
     #[test]

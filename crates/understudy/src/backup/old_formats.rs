@@ -3,14 +3,16 @@
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use understudy_formats::Format;
+use understudy_formats::{Encoded, Format};
 use understudy_host::codec;
-use understudy_sql::entry_of_unnumbered_backup;
 
 use super::manifest::digest;
 
 /// What the programs of formats 3, 5 and 8 all wrote as a manifest's format.
 pub const UNNUMBERED: Format = Format(1);
+
+/// Finds the format of an entry in such a manifest, from its key and its bytes.
+pub type Numbering = fn(&str, Vec<u8>) -> Option<Encoded>;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest1 {
@@ -40,11 +42,11 @@ pub fn unnumbered_checksum(backup: &Value) -> serde_json::Result<String> {
 }
 
 /// Brings a manifest's JSON to the current format, or says what is wrong with it.
-pub fn convert(format: Format, backup: &mut Value) -> Result<(), String> {
+pub fn convert(format: Format, backup: &mut Value, numbering: Numbering) -> Result<(), String> {
     if format == UNNUMBERED {
         let numbered = |(key, text): (String, String)| {
             let bytes = BASE64.decode(&text).ok();
-            let entry = bytes.and_then(|bytes| entry_of_unnumbered_backup(&key, bytes.into()));
+            let entry = bytes.and_then(|bytes| numbering(&key, bytes));
             let entry = entry.ok_or_else(|| format!("has an unreadable entry {key:?}"))?;
             Ok(json!([key, entry.format(), text]))
         };

@@ -11,28 +11,29 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use understudy_budget::blame::UNNUMBERED;
-use understudy_files::Location;
-use understudy_host::{REFUSAL_DUE, Retry, Setback};
+use understudy_files::{Location, aside};
+use understudy_host::{REFUSAL_DUE, Retry, Service, Setback};
+use understudy_jobs::{TRY_AGAIN, Workers};
 use understudy_placement::SliceId;
-use understudy_sql::{Database, NamedTable, Tables};
+use understudy_sql::{Image, NamedTable, Tables};
 use understudy_transaction::ReadView;
+use understudy_values::{SqlError, SqlState};
 
 use super::destination::{Destination, Owner, TABLES, UNFINISHED};
-use super::files::{Columns, Direction};
+use super::files::{Columns, Direction, FileTask, Outcome};
 use super::manifest::{Manifest, SavedTable, within};
-use super::{
-    BackupError, FileTask, Progress, Result, SendFileTask, Summary, aside, database_error,
-};
+use super::{Progress, Result, Summary};
 
-pub async fn run(
-    database: &Database,
+/// The `snapshot` is taken once the destination has been claimed.
+pub async fn save(
+    workers: &Workers,
+    snapshot: impl Future<Output = Result<(Image, Tables, ReadView)>>,
     to: &Location,
-    send_task: SendFileTask,
     progress: &Mutex<Progress>,
 ) -> Result<()> {
-    let (root, number) = (to.clone(), database.host().random());
+    let (root, number) = (to.clone(), workers.host.random());
     let mut destination = aside(move || Destination::claim(root, number)).await?;
-    let saved = save_tables(database, &destination.owner, send_task, progress).await;
+    let saved = save_tables(workers, snapshot.await, &destination.owner, progress).await;
     let root = to.clone();
     aside(move || {
         let completed = saved.and_then(|manifest| {
@@ -49,16 +50,15 @@ pub async fn run(
 }
 
 async fn save_tables(
-    database: &Database,
+    workers: &Workers,
+    snapshot: Result<(Image, Tables, ReadView)>,
     owner: &Owner,
-    send_task: SendFileTask,
     progress: &Mutex<Progress>,
 ) -> Result<Manifest> {
     let to = &owner.root;
     // The transaction holds the snapshot until the backup ends.
-    let (image, Tables { transaction: _transaction, tables, .. }, view) =
-        database.begin_backup().await.map_err(database_error)?;
-    let (mut manifest, layout) = (Manifest::new(image), database.council().map().layout.clone());
+    let (image, Tables { transaction: _transaction, tables, .. }, view) = snapshot?;
+    let (mut manifest, layout) = (Manifest::new(image), workers.council.map().layout.clone());
     let total_files = (tables.len() * layout.slices().len()) as u64;
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
 
@@ -70,10 +70,10 @@ async fn save_tables(
                 true => Path::new(UNFINISHED).join(format!("{attempt:016x}")),
                 false => directory.join(format!("slice-{}-{attempt:016x}.parquet", slice.0)),
             };
-            let saved = save_slice(database, send_task, table, slice, &view, to, name_of).await?;
+            let saved = save_slice(workers, table, slice, &view, to, name_of).await?;
             progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
             let name = directory.join(format!("slice-{}.parquet", slice.0));
-            Ok::<_, BackupError>(saved.map(|(written, summary)| (written, name, summary)))
+            Ok::<_, SqlError>(saved.map(|(written, summary)| (written, name, summary)))
         };
         let saved = try_join_all(layout.slices().iter().map(|slice| save(slice.id))).await?;
         let owner = owner.clone();
@@ -91,16 +91,14 @@ async fn save_tables(
 }
 
 async fn save_slice(
-    database: &Database,
-    send_task: SendFileTask,
+    workers: &Workers,
     table: &NamedTable,
     slice: SliceId,
     view: &ReadView,
     root: &Location,
     name_of: impl Fn(u64) -> PathBuf,
 ) -> Result<Option<(PathBuf, Summary)>> {
-    let (host, council) = (database.host(), database.council());
-    let mut retry = Retry::default();
+    let (Workers { host, council }, mut retry) = (workers, Retry::default());
     loop {
         let roles = *council.map().roles(slice);
         let worker =
@@ -114,12 +112,15 @@ async fn save_slice(
             even_if_empty: slice.0 == 0,
         };
         let task = FileTask { path: within(root, &path), columns: Columns::of(table), direction };
-        let (error, setback) = match send_task(database, worker, task).await {
-            Err(error @ BackupError::Unavailable(_)) => (error, Setback::Passing),
-            Err(error @ BackupError::Altered(_)) => {
-                (error, Setback::Damage { is_being_repaired: false })
-            }
-            saved => return Ok(saved?.map(|summary| (path, summary))),
+        let error = match workers.ask(worker, Service::Backup, task).await {
+            Ok(Outcome::Written(summary)) => return Ok(Some((path, summary))),
+            Ok(_) => return Ok(None),
+            Err(error) => error,
+        };
+        let setback = match error.state {
+            TRY_AGAIN => Setback::Passing,
+            SqlState::DATA_CORRUPTED => Setback::Damage { is_being_repaired: false },
+            _ => return Err(error),
         };
         let (map, now) = (council.map(), Instant::now());
         retry.note_loss(&map, worker, now);
@@ -131,7 +132,7 @@ async fn save_slice(
             return Err(error);
         }
         sleep(pause.ok_or(error)?).await;
-        council.refresh_map().await.map_err(database_error)?;
+        _ = council.refresh_map().await;
     }
 }
 

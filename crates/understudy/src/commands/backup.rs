@@ -10,8 +10,9 @@ use understudy_host::Host;
 use understudy_placement::NodeId;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
-use crate::backup::{Job, Progress};
+use crate::backup::Progress;
 use crate::error::{Error, Result};
+use crate::jobs::Job;
 use crate::system::System;
 
 const REFRESH: Duration = Duration::from_millis(200);
@@ -49,7 +50,8 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
     };
     bar.finish_and_clear();
     let Some(Reply::Finished(outcome)) = reply else { return Err(Error::JobLost(gateway)) };
-    let ((progress, warnings), seconds) = (outcome?, started.elapsed().as_secs_f64());
+    let ((progress, warnings), seconds) =
+        (outcome.map_err(Error::Job)?, started.elapsed().as_secs_f64());
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let what = format!("{} tables ({})", progress.tables, amount(progress));
     match job {

@@ -6,12 +6,12 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use understudy_files::aside_with_budget;
 use understudy_files::progress::MeterId;
-use understudy_host::{DOWN_AFTER, Service};
+use understudy_host::Service;
 use understudy_jobs::pieces::{Piece, divide};
-use understudy_jobs::{Rounds, TASKS_PER_WORKER, TaskFailure};
+use understudy_jobs::{Rounds, TASKS_PER_WORKER};
 use understudy_placement::WorkerId;
 use understudy_transaction::{BulkGrant, BulkWriter};
-use understudy_values::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlState};
 
 use super::task::{LoadSpec, LoadTask, Loaded};
 use super::{permitted, rejects};
@@ -64,7 +64,7 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
     let (tasks, decoder) = (divide(&files, &statement.format, runners), Arc::new(decoder));
     let total_bytes = files.iter().map(|file| file.bytes).sum();
     let report = CopyReport { table: Some(table.oid.0), total_bytes, ..CopyReport::default() };
-    let mut rounds = Rounds::new(services.host().clone(), services.council().clone(), tasks.len());
+    let mut rounds = Rounds::new(services.workers(), tasks.len());
     let mut loaded = Loaded::default();
     while !rounds.is_finished() {
         let meter = services.meters().start(loaded.counts);
@@ -142,27 +142,13 @@ impl Round<'_> {
             let (council, grant) = (services.council().clone(), self.grant.clone());
             let writer = BulkWriter::new(host.clone(), council, grant, bytes);
             let state = services.engine().state().clone();
-            let loaded = self.task(number).run(host, decoder.clone(), state, writer, bytes).await?;
-            let unheard = || SqlState::SYSTEM_ERROR.error("the gateway cannot reach itself");
-            self.add(loaded.ok_or_else(unheard)?)
+            self.add(self.task(number).run(host, decoder.clone(), state, writer, bytes).await?)
         };
         let numbers = stream::iter((0..self.tasks.len()).map(Ok));
         numbers.try_for_each_concurrent(at_once, run).await
     }
 
-    async fn run_on(&self, number: usize, worker: WorkerId) -> Result<(), TaskFailure<SqlError>> {
-        let is_evicted = self.services.council().until_evicted(worker);
-        let (host, task, worker) = (self.services.host(), self.task(number), worker.into());
-        let fell_silent = async {
-            tokio::time::sleep(DOWN_AFTER / 4).await;
-            host.until_silent(worker, DOWN_AFTER / 2).await;
-        };
-        let reply = tokio::select! {
-            reply = host.call::<_, Result<Option<Loaded>>>(worker, Service::Files, &task) => reply,
-            () = fell_silent => return Err(TaskFailure::Lost),
-            () = is_evicted => return Err(TaskFailure::Lost),
-        };
-        let loaded = reply.map_err(|_| TaskFailure::Lost)??;
-        self.add(loaded.ok_or(TaskFailure::Lost)?).map_err(TaskFailure::Final)
+    async fn run_on(&self, number: usize, worker: WorkerId) -> Result<()> {
+        self.add(self.services.workers().ask(worker, Service::Files, self.task(number)).await?)
     }
 }

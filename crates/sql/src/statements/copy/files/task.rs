@@ -15,8 +15,8 @@ use understudy_files::progress::{Counts, MeterId, Reporter};
 use understudy_files::text::CopyOptions;
 use understudy_files::{FileFormat, aside_with_budget};
 use understudy_host::{Host, Service};
-use understudy_jobs::TASKS_PER_WORKER;
 use understudy_jobs::pieces::Piece;
+use understudy_jobs::{TASKS_PER_WORKER, task_failure};
 use understudy_query::Serving;
 use understudy_rows::{Value, value_at};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, TransactionError};
@@ -26,7 +26,6 @@ use understudy_worker::Worker;
 use super::reading::{PieceReader, RowConsumer};
 use super::rejects::Reject;
 use crate::catalog::{Relation, Table};
-use crate::error::failed;
 use crate::statements::copy::decoder::Decoder;
 
 /// The part of a worker's memory that the writers of its tasks share. It is small, because a slice
@@ -112,18 +111,14 @@ pub fn serve_loads(worker: Worker, queries: Serving, memory_bytes: usize, thread
             tokio::select! {
                 biased;
                 loaded = running => loaded,
-                reason = revoked => match reason {
-                    TransactionError::GatewayUnreachable(_) => Ok(None),
-                    other => Err(failed(other)),
-                },
+                reason = revoked => Err(task_failure(reason)),
             }
         }
     });
 }
 
 impl LoadTask {
-    /// Returns once all its rows are durable, or with `None` if the gateway has been silent for
-    /// too long.
+    /// Returns once all its rows are durable.
     pub async fn run(
         self,
         host: &Host,
@@ -131,7 +126,7 @@ impl LoadTask {
         state: SessionState,
         mut writer: BulkWriter,
         memory_bytes: usize,
-    ) -> Result<Option<Loaded>> {
+    ) -> Result<Loaded> {
         let job = Arc::new(Job { task: self, decoder, state, memory_bytes });
         let (sender, mut batches) = mpsc::channel(2);
         let (host, reading) = (host.clone(), job.clone());
@@ -144,9 +139,9 @@ impl LoadTask {
             Ok(())
         };
         let (loaded, written) = tokio::join!(reading, writing);
-        let Err(error) = written else { return loaded.map(Some) };
+        let Err(error) = written else { return loaded };
         let key = match &error {
-            TransactionError::GatewayUnreachable(_) => return Ok(None),
+            TransactionError::GatewayUnreachable(_) => return Err(task_failure(error)),
             TransactionError::DuplicateKey { key, .. } => Some(key.clone()),
             _ => None,
         };
