@@ -9,7 +9,8 @@ use std::task::Poll;
 
 use understudy_fuzz::{RIG, keep_files_in};
 use understudy_host::codec;
-use understudy_sql::{Image, Login, Session, Tables};
+use understudy_jobs::backup::{Image, Tables};
+use understudy_sql::{Login, Session};
 
 async fn connect() -> Session {
     let (database, user) = (&RIG.gateway.database, "understudy".to_owned());

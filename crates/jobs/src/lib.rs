@@ -3,6 +3,7 @@
 //! A job decides nothing about when to give up: that is [`understudy_host::Retry`]. Nor does it know
 //! SQL. The `sql` crate gives it a transaction and tables, and decodes the rows of a load.
 
+pub mod backup;
 pub mod pieces;
 mod rounds;
 mod workers;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
+use understudy_jobs::backup::Progress;
 use understudy_placement::{Layout, NodeId, SliceId};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
@@ -17,7 +18,6 @@ use understudy_transaction::TableSize;
 use understudy_values::SqlError;
 use understudy_worker::{SalvageOffer, Worker};
 
-use crate::backup::Progress;
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::settings::Changes;

@@ -24,8 +24,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use sha2::{Digest, Sha256};
 use understudy_host::real::Tls;
-
-use crate::privacy;
+use understudy_host::real::privacy;
 
 /// A large system opens hundreds of thousands of connections, and P-384 makes each handshake many
 /// times dearer.

@@ -7,11 +7,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_files::{Location, aside};
+use understudy_jobs::backup::{self, Manifest, Progress};
 use understudy_jobs::{Workers, task_failure};
 use understudy_sql::{Database, TableChoice, entry_of_unnumbered_backup};
 use understudy_values::{Result, SqlState};
-
-use crate::backup::{self, Manifest, Progress};
 
 /// A job stops when the command that started it has not asked how it is going for so many seconds.
 /// They are counted one by one, so that a pause of the gateway is not held against the command.

@@ -6,7 +6,6 @@ extern crate anstream;
 
 mod admin;
 mod allocator;
-mod backup;
 mod cli;
 mod closed_pipe;
 mod commands;
@@ -23,7 +22,6 @@ mod node;
 mod outage;
 mod polling;
 mod predecessor;
-mod privacy;
 mod program;
 mod reconfiguration;
 mod releases;

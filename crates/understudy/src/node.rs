@@ -123,7 +123,7 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
     crashes::name_culprits(system, location.node);
     let worker = Worker::start(host.clone(), settings).await?;
     let (threads, serving) = (queries.threads, understudy_query::serve(worker.clone(), queries));
-    crate::backup::serve(worker.clone());
+    understudy_jobs::backup::serve(worker.clone());
     understudy_sql::serve_loads(worker.clone(), serving, memory_bytes as usize, threads);
     Ok(worker)
 }

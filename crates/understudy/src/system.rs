@@ -25,13 +25,14 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::unistd::Pid;
 use understudy_host::Host;
+use understudy_host::real::privacy;
 use understudy_host::real::{self, Peers};
 use understudy_placement::{Layout, NodeId};
 
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
 use crate::topology::{Machine, NodeLocation, Topology};
-use crate::{allocator, privacy, program};
+use crate::{allocator, program};
 
 pub const SUPERVISOR: &str = "supervisor";
 

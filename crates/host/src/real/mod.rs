@@ -14,6 +14,7 @@ mod other_release;
 mod outbox;
 mod pool;
 mod priority;
+pub mod privacy;
 mod proxy;
 mod thread_table;
 mod threads;

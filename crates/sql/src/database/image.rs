@@ -6,13 +6,12 @@
 //! the same number, and its gateways may still hold a lease on a counter of the same number.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use futures::future::try_join_all;
-use understudy_binder::RelationColumn;
 use understudy_council::CatalogChange;
-use understudy_formats::{Encoded, Format};
-use understudy_rows::{Filter, TableShape};
+use understudy_formats::Encoded;
+use understudy_jobs::backup::{Image, NamedTable, Tables};
+use understudy_rows::Filter;
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 use understudy_values::{Result, SqlState};
 
@@ -25,34 +24,6 @@ use crate::statements::remove_within;
 /// A `setval` just after a backup's snapshot may take a sequence back behind that snapshot's rows,
 /// so another is taken, up to this many times. One that is set all the time is saved as it is.
 const MAX_REPEATS: usize = 8;
-
-pub struct Image {
-    pub entries: Vec<(String, Encoded)>,
-    /// Every object's number is below this.
-    pub next_id: u64,
-}
-
-impl Image {
-    /// Whether it is from before format 8, under whose rules some stored SQL means something else.
-    pub fn has_old_rules(&self) -> bool {
-        self.entries.iter().any(|(_, value)| value.format() < Format(8))
-    }
-}
-
-/// A transaction, and the tables whose rows are to be read or written in it.
-pub struct Tables {
-    pub transaction: Transaction,
-    pub tables: Vec<NamedTable>,
-    /// What the operator must be told of how the definitions were restored.
-    pub warnings: Vec<String>,
-}
-
-pub struct NamedTable {
-    pub schema: String,
-    pub name: String,
-    pub shape: Arc<TableShape>,
-    pub columns: Vec<RelationColumn>,
-}
 
 impl Database {
     /// Everything but temporary relations, at one snapshot. The transaction is not to be committed.
@@ -141,20 +112,18 @@ impl Database {
     }
 }
 
-impl NamedTable {
-    pub(super) fn of(relation: catalog::Relation) -> Result<NamedTable> {
-        let Table { schema, name, shape, columns, .. } = &*Table::new(relation)?;
-        let (schema, name, shape, columns) =
-            (schema.clone(), name.clone(), shape.clone(), columns.clone());
-        Ok(NamedTable { schema, name, shape, columns })
-    }
+pub(super) fn named_table(relation: catalog::Relation) -> Result<NamedTable> {
+    let Table { schema, name, shape, columns, .. } = &*Table::new(relation)?;
+    let (schema, name, shape, columns) =
+        (schema.clone(), name.clone(), shape.clone(), columns.clone());
+    Ok(NamedTable { schema, name, shape, columns })
 }
 
 fn tables_of(transaction: Transaction) -> Result<Tables> {
     let mut tables = Vec::new();
     for relation in catalog::relations(transaction.catalog())? {
         if let Body::Table(_) = relation.body {
-            tables.push(NamedTable::of(relation)?);
+            tables.push(named_table(relation)?);
         }
     }
     Ok(Tables { transaction, tables, warnings: Vec::new() })

@@ -16,7 +16,6 @@ use understudy_query::Engine;
 use understudy_transaction::Coordinator;
 use understudy_values::{Result, SqlState};
 
-pub use image::{Image, NamedTable, Tables};
 pub use one_table::TableChoice;
 
 use crate::access::{Account, Actor, RoleId};

@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use understudy_formats::Encoded;
+use understudy_jobs::backup::{Image, Tables};
 use understudy_parser::SqlText;
 use understudy_transaction::{Catalog, CatalogEntry};
 use understudy_values::{Result, SqlError, SqlState};
 
-use super::{Database, Image, NamedTable, Tables};
+use super::Database;
+use super::image::named_table;
 use crate::catalog::{self, Body, Entries, Oid, Relation, Subject, oid_literals};
 use crate::error::failed;
 use crate::sequences::COUNTERS;
@@ -134,7 +136,7 @@ impl Database {
         }
         let relation = Relation { oid, schema, name, body: Body::Table(table) };
         catalog::store(&mut transaction, &relation);
-        Ok(Tables { transaction, tables: vec![NamedTable::of(relation)?], warnings: Vec::new() })
+        Ok(Tables { transaction, tables: vec![named_table(relation)?], warnings: Vec::new() })
     }
 }
 

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use understudy_host::Host;
+use understudy_jobs::backup::Progress;
 use understudy_placement::NodeId;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
-use crate::backup::Progress;
 use crate::error::{Error, Result};
 use crate::jobs::Job;
 use crate::system::System;

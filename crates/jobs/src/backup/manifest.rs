@@ -12,10 +12,10 @@ use serde_json::Value;
 use sha2::{Digest, Sha256};
 use understudy_files::{Location, Target, aside};
 use understudy_formats::{Encoded, Format};
-use understudy_sql::Image;
 use understudy_values::SqlState;
 
 use super::checksum::{CheckedFile, Summary, hexadecimal};
+use super::image::Image;
 use super::{At, Result, damaged, old_formats};
 
 pub const NAME: &str = "manifest.json";

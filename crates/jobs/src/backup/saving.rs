@@ -7,20 +7,20 @@
 
 use std::path::{Path, PathBuf};
 
+use crate::{TRY_AGAIN, Workers};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use understudy_budget::blame::UNNUMBERED;
 use understudy_files::{Location, aside};
 use understudy_host::{REFUSAL_DUE, Retry, Service, Setback};
-use understudy_jobs::{TRY_AGAIN, Workers};
 use understudy_placement::SliceId;
-use understudy_sql::{Image, NamedTable, Tables};
 use understudy_transaction::ReadView;
 use understudy_values::{SqlError, SqlState};
 
 use super::destination::{Destination, Owner, TABLES, UNFINISHED};
 use super::files::{Columns, Direction, FileTask, Outcome};
+use super::image::{Image, NamedTable, Tables};
 use super::manifest::{Manifest, SavedTable, within};
 use super::{Progress, Result, Summary};
 

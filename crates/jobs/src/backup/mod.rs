@@ -13,6 +13,7 @@
 mod checksum;
 mod destination;
 mod files;
+mod image;
 mod manifest;
 mod old_formats;
 mod restoring;
@@ -24,6 +25,7 @@ use understudy_values::{Result, SqlError, SqlState};
 
 use checksum::Summary;
 pub use files::serve;
+pub use image::{Image, NamedTable, Tables};
 pub use manifest::Manifest;
 pub use restoring::restore_rows;
 pub use saving::save;

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::{TRY_AGAIN, task_failure};
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
@@ -22,16 +23,15 @@ use understudy_budget::free_memory_bytes;
 use understudy_files::columnar::{ParquetReader, interval_parts, join_intervals, split_intervals};
 use understudy_files::{Location, aside, aside_with_budget, cut_by_size, written_bytes};
 use understudy_host::Service;
-use understudy_jobs::{TRY_AGAIN, task_failure};
 use understudy_placement::{Epoch, SliceId};
 use understudy_query::Setbacks;
 use understudy_rows::{ColumnType, Filter, TableShape};
-use understudy_sql::NamedTable;
 use understudy_transaction::{BulkAction, BulkGrant, ReadView, TransactionError};
 use understudy_values::{SqlError, SqlState};
 use understudy_worker::Worker;
 
 use super::checksum::{CheckedFile, Summary};
+use super::image::NamedTable;
 use super::{At, Result, damaged};
 
 /// The rest of a worker's cores are left to its clients.

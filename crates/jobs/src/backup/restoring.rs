@@ -4,13 +4,13 @@
 //! now belongs. A worker cannot refuse rows that it is sent, and large ones from many files might
 //! all go to one. So files that prove to have large rows take turns, and send them one by one.
 
+use crate::{Rounds, Workers, task_failure};
 use parking_lot::Mutex;
 use understudy_files::Location;
 use understudy_host::Service;
-use understudy_jobs::{Rounds, Workers, task_failure};
-use understudy_sql::Tables;
 
 use super::files::{Columns, Direction, FileTask, Outcome};
+use super::image::Tables;
 use super::manifest::{Manifest, within};
 use super::{Progress, Result, damaged};
 

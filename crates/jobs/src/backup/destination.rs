@@ -165,7 +165,9 @@ fn require_vacant(location: &Location) -> Result<bool> {
 
 /// Other users must not learn the tables' names, nor be able to take the lock.
 fn create_closed(folder: &Location) -> Result<()> {
-    folder.create_folder().map(|()| crate::privacy::close(Path::new(&folder.to_string())))
+    folder
+        .create_folder()
+        .map(|()| understudy_host::real::privacy::close(Path::new(&folder.to_string())))
 }
 
 fn remove_saved(root: &Location) -> Result<()> {
