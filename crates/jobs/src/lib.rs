@@ -4,6 +4,7 @@
 //! SQL. The `sql` crate gives it a transaction and tables, and decodes the rows of a load.
 
 pub mod backup;
+pub mod export;
 pub mod pieces;
 mod rounds;
 mod workers;

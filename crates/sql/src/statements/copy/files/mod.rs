@@ -3,7 +3,7 @@
 //! A load is a job that the gateway hands out. It cuts the files into pieces, and [`loading`]
 //! sends those to the workers as tasks. Each [`task`] decodes its pieces and writes their rows in
 //! bulk, in the statement's transaction. An export is a query with one more operator at its top,
-//! whose files [`exporting`] moves into place.
+//! and is in [`exporting`].
 
 mod exporting;
 mod loading;
