@@ -46,16 +46,8 @@ pub struct Rounds {
 
 impl Rounds {
     pub fn new(Workers { host, council }: Workers, tasks: usize) -> Rounds {
-        let (retry, setbacks, suspects) = Default::default();
-        Rounds {
-            host,
-            council,
-            remaining: 0..tasks,
-            max_tasks: usize::MAX,
-            retry,
-            setbacks,
-            suspects,
-        }
+        let (remaining, (retry, setbacks, suspects)) = (0..tasks, Default::default());
+        Rounds { host, council, remaining, max_tasks: usize::MAX, retry, setbacks, suspects }
     }
 
     pub fn is_finished(&self) -> bool {

@@ -9,7 +9,7 @@ mod source;
 mod tests;
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 
 use glob::Pattern;
 use serde::{Deserialize, Serialize};
@@ -132,12 +132,29 @@ impl Location {
         Ok(Target { location: self.clone(), sink, bytes: 0 })
     }
 
-    /// Makes a small file, or fails with `58P02` if there is one. Of several callers, one succeeds.
+    /// Makes a small file, or fails with `58P02` if there is one with other contents. The same ones
+    /// are the caller's own, as when a request is sent again after its answer was lost.
     pub fn claim(&self, contents: &[u8]) -> Result<()> {
-        match self.is_local() {
-            true => local::create(self, Readers::Owner)?.write_all(contents).at(self),
+        let made = match self.is_local() {
+            true => local::create(self, Readers::Owner)
+                .and_then(|mut it| it.write_all(contents).at(self)),
             false => Object::at(self)?.put_new(contents.to_vec().into()),
+        };
+        match made {
+            Err(error) if error.state == SqlState::DUPLICATE_FILE && self.holds(contents)? => {
+                Ok(())
+            }
+            made => made,
         }
+    }
+
+    /// Whether a file is there, with just these contents.
+    pub fn holds(&self, contents: &[u8]) -> Result<bool> {
+        unless_missing(self.open().and_then(|source| {
+            let mut found = Vec::new();
+            let read = source.clone().take(contents.len() as u64 + 1).read_to_end(&mut found);
+            read.map(|_| found == contents).map_err(|error| source.explain(error))
+        }))
     }
 
     /// Makes this folder and any that it lies in, unless they exist.

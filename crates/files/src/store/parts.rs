@@ -8,11 +8,10 @@
 //! files keep others out, and it removes the lock.
 
 use std::collections::BTreeSet;
-use std::io::Read;
 
 use understudy_values::{Result, SqlState};
 
-use super::{StoredFile, unless_missing};
+use super::StoredFile;
 use crate::Location;
 
 /// The names of one export's files.
@@ -45,38 +44,27 @@ impl Parts {
     /// Gains the sole right to move files into the folder, or fails with `58P02`. Either way,
     /// [`unlock`](Self::unlock) must follow.
     pub fn lock(&self) -> Result<()> {
-        match self.lock_file().claim(self.signature().as_bytes()) {
-            // A request that is sent again, after its answer was lost, meets its own lock.
-            Err(error) if error.state == SqlState::DUPLICATE_FILE && !self.holds_lock()? => {
-                Err(SqlState::DUPLICATE_FILE
-                    .error(format!("another export is writing to \"{}\"", self.folder))
-                    .with_hint("If it is no longer running, empty the folder and export again."))
-            }
-            Err(error) if error.state != SqlState::DUPLICATE_FILE => Err(error),
-            _ => self.ensure_folder_is_empty(),
-        }
+        self.lock_file().claim(&self.signature()).map_err(|error| match error.state {
+            SqlState::DUPLICATE_FILE => error
+                .state
+                .error(format!("another export is writing to \"{}\"", self.folder))
+                .with_hint("If it is no longer running, empty the folder and export again."),
+            _ => error,
+        })?;
+        self.ensure_folder_is_empty()
     }
 
     /// Removes the lock, unless it is another export's.
     pub fn unlock(&self) -> Result<()> {
-        if self.holds_lock()? { self.lock_file().remove() } else { Ok(()) }
+        if self.lock_file().holds(&self.signature())? { self.lock_file().remove() } else { Ok(()) }
     }
 
     fn lock_file(&self) -> Location {
         self.folder.join("_export-lock")
     }
 
-    fn signature(&self) -> String {
-        format!("{:08x}\n", self.number)
-    }
-
-    fn holds_lock(&self) -> Result<bool> {
-        unless_missing(self.lock_file().open().and_then(|source| {
-            let (signature, mut found) = (self.signature(), Vec::new());
-            let read = source.clone().take(signature.len() as u64).read_to_end(&mut found);
-            read.map_err(|error| source.explain(error))?;
-            Ok(found == signature.as_bytes())
-        }))
+    fn signature(&self) -> Vec<u8> {
+        format!("{:08x}\n", self.number).into_bytes()
     }
 
     /// The export that a file belongs to, by its name.

@@ -200,3 +200,15 @@ fn only_one_export_may_move_its_files_into_a_folder() {
         second.lock().unwrap();
     }
 }
+
+#[test]
+fn a_claim_that_is_sent_again_succeeds_and_a_rival_does_not() {
+    super::s3::bucket_in_memory("claims");
+    let lock = Location::parse("s3://claims/lock").unwrap();
+    for _ in 0..2 {
+        lock.claim(b"mine").unwrap();
+    }
+    for rival in [&b"min"[..], b"mint", b"mine too"] {
+        assert_eq!(lock.claim(rival).unwrap_err().state, SqlState::DUPLICATE_FILE);
+    }
+}

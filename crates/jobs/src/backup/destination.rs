@@ -10,7 +10,7 @@
 //! into the lock, and changes nothing more once that is gone.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::Path;
 
 use understudy_files::Location;
@@ -49,12 +49,7 @@ impl Owner {
 
     /// Fails if the directory is no longer this backup's.
     pub fn confirm(&self) -> Result<()> {
-        let (lock, mut found) = (self.root.join(UNFINISHED).join(LOCK), Vec::new());
-        match lock.open() {
-            Err(error) if error.state == SqlState::UNDEFINED_FILE => {}
-            opened => _ = opened?.read_to_end(&mut found).at(&lock)?,
-        }
-        match found == self.signature() {
+        match self.root.join(UNFINISHED).join(LOCK).holds(&self.signature())? {
             true => Ok(()),
             false => Err(damaged(&self.root, "was emptied while it was being written")),
         }

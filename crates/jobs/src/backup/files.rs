@@ -25,7 +25,7 @@ use understudy_files::{Location, aside, aside_with_budget, cut_by_size, written_
 use understudy_host::Service;
 use understudy_placement::{Epoch, SliceId};
 use understudy_query::Setbacks;
-use understudy_rows::{ColumnType, Filter, TableShape};
+use understudy_rows::{ColumnType, Filter};
 use understudy_transaction::{BulkAction, BulkGrant, ReadView, TransactionError};
 use understudy_values::{SqlError, SqlState};
 use understudy_worker::Worker;
@@ -53,7 +53,7 @@ const BATCH_BYTES: usize = 4 << 20;
 #[derive(Serialize, Deserialize)]
 pub struct FileTask {
     pub path: Location,
-    pub columns: Columns,
+    pub table: NamedTable,
     pub direction: Direction,
 }
 
@@ -93,13 +93,6 @@ struct Outlet {
     sent: Arc<AtomicU64>,
     large_row_bytes: usize,
     is_alone: bool,
-}
-
-/// The positions and names of the columns that a table's files hold.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Columns {
-    table: Arc<TableShape>,
-    saved: Vec<(usize, String)>,
 }
 
 struct FileWork {
@@ -151,16 +144,16 @@ impl FileWork {
         }
     }
 
-    async fn run(&self, FileTask { path, columns, direction }: FileTask) -> Result<Outcome> {
+    async fn run(&self, FileTask { path, table, direction }: FileTask) -> Result<Outcome> {
         let (_turn, worker) = (self.turns.acquire().await, self.worker.clone());
         match direction {
             Direction::Write { slice, epoch, view, even_if_empty } => {
                 let all = Filter::default();
-                let view = worker.open_view(slice, epoch, view, columns.table.clone(), &all).await;
+                let view = worker.open_view(slice, epoch, view, table.shape.clone(), &all).await;
                 let (view, encoding) = (view.map_err(unreadable)?, self.encoding.clone());
                 aside(move || {
                     let positions: Vec<_> =
-                        columns.saved.iter().map(|(position, _)| *position).collect();
+                        table.saved.iter().map(|(position, _)| *position).collect();
                     let batches = view.scan(&positions, &all);
                     let mut batches = batches
                         .map(|batch| {
@@ -168,7 +161,7 @@ impl FileWork {
                         })
                         .peekable();
                     match even_if_empty || batches.peek().is_some() {
-                        true => write(&path, &columns, batches, &encoding).map(Outcome::Written),
+                        true => write(&path, &table, batches, &encoding).map(Outcome::Written),
                         false => Ok(Outcome::Done),
                     }
                 })
@@ -182,7 +175,7 @@ impl FileWork {
                 let outlet = Outlet { deliveries, sent, large_row_bytes, is_alone };
                 let buffer_bytes =
                     (free_memory_bytes() / BUFFER_SHARE).clamp(BATCH_BYTES, BUFFER_BYTES);
-                let read_rest = move || read(&path, &columns, &summary, buffer_bytes, &outlet);
+                let read_rest = move || read(&path, &table, &summary, buffer_bytes, &outlet);
                 let reading = self.within_memory(is_alone, read_rest);
                 let mut writer = worker.bulk_writer(grant, buffer_bytes);
                 let revoked = writer.until_revoked();
@@ -227,11 +220,11 @@ fn unreadable(error: TransactionError) -> SqlError {
 
 fn write(
     path: &Location,
-    columns: &Columns,
+    table: &NamedTable,
     batches: impl Iterator<Item = Result<RecordBatch>>,
     encoding: &Mutex<()>,
 ) -> Result<Summary> {
-    let compression = match columns.saved.len() * CODEC_BYTES > free_memory_bytes() {
+    let compression = match table.saved.len() * CODEC_BYTES > free_memory_bytes() {
         true => Compression::LZ4_RAW,
         false => Compression::ZSTD(ZstdLevel::default()),
     };
@@ -240,7 +233,7 @@ fn write(
         .with_properties(properties.build())
         .with_skip_arrow_metadata(true);
     let file = CheckedFile::create(path)?;
-    let schema = columns.schema();
+    let schema = table.file_schema();
     let mut writer = ArrowWriter::try_new_with_options(file, schema.clone(), options).at(path)?;
     let mut rows = 0;
     for batch in batches {
@@ -276,7 +269,7 @@ fn size_of_rows(rows: &RecordBatch) -> usize {
 /// Nothing is decoded until the whole file has matched its checksum.
 fn read(
     path: &Location,
-    columns: &Columns,
+    table: &NamedTable,
     expected: &Summary,
     buffer_bytes: usize,
     outlet: &Outlet,
@@ -285,10 +278,10 @@ fn read(
     if Summary::of(file.clone(), expected.rows)? != *expected {
         return Err(damaged(path, "does not match its checksum"));
     }
-    let all = Vec::from_iter(0..columns.saved.len());
-    let reader = ParquetReader::with_schema(file.clone(), columns.schema())?;
+    let all = Vec::from_iter(0..table.saved.len());
+    let reader = ParquetReader::with_schema(file.clone(), table.file_schema())?;
     reader.read(&all, 0..u64::MAX, buffer_bytes / 2, |batch| {
-        outlet.send(columns.whole_rows(&batch.columns).at(path)?, batch.rows_before)
+        outlet.send(table.whole_rows(&batch.columns).at(path)?, batch.rows_before)
     })?;
     // Otherwise what was decoded may not be what matched the checksum.
     file.ensure_unchanged()
@@ -320,23 +313,10 @@ impl Outlet {
     }
 }
 
-impl Columns {
-    pub fn of(table: &NamedTable) -> Columns {
-        // Parquet cannot count the rows of a table with no columns, so that one keeps its row ids.
-        let saved = table
-            .columns
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| !it.hidden || table.columns.len() == 1);
-        Columns {
-            table: table.shape.clone(),
-            saved: saved.map(|(at, it)| (at, it.name.clone())).collect(),
-        }
-    }
-
-    fn schema(&self) -> SchemaRef {
+impl NamedTable {
+    fn file_schema(&self) -> SchemaRef {
         let field = |(position, name): &(usize, String)| {
-            let stored = match self.table.columns[*position].column_type {
+            let stored = match self.shape.columns[*position].column_type {
                 ColumnType::Interval => DataType::Struct(interval_parts()),
                 // Parquet allows no scale below zero or beyond the precision.
                 ColumnType::Numeric { precision, scale }
@@ -352,13 +332,13 @@ impl Columns {
     }
 
     fn whole_rows(&self, saved: &[ArrayRef]) -> std::result::Result<RecordBatch, ArrowError> {
-        let arrays = self.table.columns.iter().enumerate().map(|(position, column)| {
+        let arrays = self.shape.columns.iter().enumerate().map(|(position, column)| {
             match self.saved.iter().position(|(saved, _)| *saved == position) {
                 Some(index) => convert(&saved[index], &column.column_type.arrow()),
                 None => Ok(understudy_query::row_ids(saved[0].len())),
             }
         });
-        RecordBatch::try_new(self.table.schema(), arrays.collect::<std::result::Result<_, _>>()?)
+        RecordBatch::try_new(self.shape.schema(), arrays.collect::<std::result::Result<_, _>>()?)
     }
 }
 
@@ -375,14 +355,14 @@ mod tests {
     use std::io::Write;
 
     use arrow::array::Int64Array;
-    use understudy_rows::{Column, ColumnId, TableId, Value};
+    use understudy_rows::{Column, ColumnId, TableId, TableShape, Value};
 
     use super::*;
 
     #[test]
     fn a_file_that_changes_after_its_checksum_was_taken_is_not_restored() {
         let key = Column { id: ColumnId(0), column_type: ColumnType::Int64, missing: Value::Null };
-        let table = Arc::new(TableShape {
+        let shape = Arc::new(TableShape {
             id: TableId(1),
             columns: vec![key],
             key: vec![0],
@@ -391,19 +371,24 @@ mod tests {
             order: vec![0],
             as_of: None,
         });
-        let columns = Columns { table, saved: vec![(0, "k".to_owned())] };
+        let table = NamedTable {
+            schema: "s".to_owned(),
+            name: "t".to_owned(),
+            shape,
+            saved: vec![(0, "k".to_owned())],
+        };
         let folder = tempfile::TempDir::new().unwrap();
         let name = folder.path().join("slice.parquet");
         let path = Location::parse(name.to_str().unwrap()).unwrap();
         let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(0..100_000));
         let rows = RecordBatch::try_from_iter([("k", keys)]).unwrap();
-        let summary = write(&path, &columns, [Ok(rows)].into_iter(), &Mutex::new(())).unwrap();
+        let summary = write(&path, &table, [Ok(rows)].into_iter(), &Mutex::new(())).unwrap();
 
         let (deliveries, mut batches) = mpsc::channel(1);
         let (sent, large_row_bytes) = (Arc::default(), usize::MAX);
         let outlet = Outlet { deliveries, sent, large_row_bytes, is_alone: false };
         let reading =
-            std::thread::spawn(move || read(&path, &columns, &summary, BATCH_BYTES, &outlet));
+            std::thread::spawn(move || read(&path, &table, &summary, BATCH_BYTES, &outlet));
         batches.blocking_recv().unwrap();
         std::fs::File::options().append(true).open(name).unwrap().write_all(b"more").unwrap();
         while batches.blocking_recv().is_some() {}

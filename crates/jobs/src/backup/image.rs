@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_binder::RelationColumn;
+use serde::{Deserialize, Serialize};
 use understudy_formats::{Encoded, Format};
 use understudy_rows::TableShape;
 use understudy_transaction::Transaction;
@@ -28,9 +28,11 @@ pub struct Tables {
     pub warnings: Vec<String>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct NamedTable {
     pub schema: String,
     pub name: String,
     pub shape: Arc<TableShape>,
-    pub columns: Vec<RelationColumn>,
+    /// The positions and names of the columns that its files hold.
+    pub saved: Vec<(usize, String)>,
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use understudy_files::Location;
 use understudy_host::Service;
 
-use super::files::{Columns, Direction, FileTask, Outcome};
+use super::files::{Direction, FileTask, Outcome};
 use super::image::Tables;
 use super::manifest::{Manifest, within};
 use super::{Progress, Result, damaged};
@@ -47,8 +47,8 @@ pub async fn restore_rows(
                 let send = move |alone_from| {
                     let (expected, grant) = (summary.clone(), grant.clone());
                     let direction = Direction::Read { expected, grant, alone_from };
-                    let (path, columns) = (within(from, file), Columns::of(table));
-                    workers.ask(worker, Service::Backup, FileTask { path, columns, direction })
+                    let (path, table) = (within(from, file), table.clone());
+                    workers.ask(worker, Service::Backup, FileTask { path, table, direction })
                 };
                 if let Outcome::NeedsTurn(stored) = send(None).await? {
                     let _turn = turn.lock().await;

@@ -19,7 +19,7 @@ use understudy_transaction::ReadView;
 use understudy_values::{SqlError, SqlState};
 
 use super::destination::{Destination, Owner, TABLES, UNFINISHED};
-use super::files::{Columns, Direction, FileTask, Outcome};
+use super::files::{Direction, FileTask, Outcome};
 use super::image::{Image, NamedTable, Tables};
 use super::manifest::{Manifest, SavedTable, within};
 use super::{Progress, Result, Summary};
@@ -111,7 +111,7 @@ async fn save_slice(
             view: view.clone(),
             even_if_empty: slice.0 == 0,
         };
-        let task = FileTask { path: within(root, &path), columns: Columns::of(table), direction };
+        let task = FileTask { path: within(root, &path), table: table.clone(), direction };
         let error = match workers.ask(worker, Service::Backup, task).await {
             Ok(Outcome::Written(summary)) => return Ok(Some((path, summary))),
             Ok(_) => return Ok(None),

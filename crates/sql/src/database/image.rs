@@ -114,9 +114,10 @@ impl Database {
 
 pub(super) fn named_table(relation: catalog::Relation) -> Result<NamedTable> {
     let Table { schema, name, shape, columns, .. } = &*Table::new(relation)?;
-    let (schema, name, shape, columns) =
-        (schema.clone(), name.clone(), shape.clone(), columns.clone());
-    Ok(NamedTable { schema, name, shape, columns })
+    // Parquet cannot count the rows of a table with no columns, so that one keeps its row ids.
+    let saved = columns.iter().enumerate().filter(|(_, it)| !it.hidden || columns.len() == 1);
+    let saved = saved.map(|(position, it)| (position, it.name.clone())).collect();
+    Ok(NamedTable { schema: schema.clone(), name: name.clone(), shape: shape.clone(), saved })
 }
 
 fn tables_of(transaction: Transaction) -> Result<Tables> {
