@@ -3,6 +3,7 @@
 mod lakes;
 mod local;
 mod parts;
+mod patience;
 mod s3;
 mod source;
 #[cfg(test)]

@@ -13,13 +13,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{
+    Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Runtime;
+use understudy_host::HUNG_AFTER;
 use understudy_host::real::ThreadKind;
 use understudy_values::{Result, SqlError, SqlState};
 
+use super::patience::PatientConnector;
 use super::{Listing, StoredFile, Wanted, not_found};
 use crate::Location;
 
@@ -50,7 +54,10 @@ impl Object {
         let bucket = location.bucket.as_ref().expect("the location is in a store");
         let mut buckets = BUCKETS.lock();
         if !buckets.contains_key(bucket) {
-            let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
+            let builder = AmazonS3Builder::from_env().with_http_connector(PatientConnector);
+            // The library must not begin again once that connector has given up.
+            let retries = RetryConfig { retry_timeout: HUNG_AFTER, ..RetryConfig::default() };
+            let store = builder.with_retry(retries).with_bucket_name(bucket).build();
             buckets.insert(bucket.clone(), Arc::new(store.map_err(|it| failure(location, &it))?));
         }
         let key = Path::parse(location.components.join("/"))

@@ -39,8 +39,17 @@ pub async fn save(
         let completed = saved.and_then(|manifest| {
             root.join(TABLES).sync_folder()?;
             root.parent().sync_folder()?;
-            destination.owner.confirm()?;
-            manifest.write(&root)
+            let (mut retry, damage) =
+                (Retry::default(), Setback::Damage { is_being_repaired: false });
+            loop {
+                destination.owner.confirm()?;
+                match manifest.write(&root) {
+                    Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                        std::thread::sleep(retry.after(damage, Instant::now()).ok_or(error)?);
+                    }
+                    written => return written,
+                }
+            }
         });
         destination.is_complete = completed.is_ok();
         destination.close();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use understudy_host::Host;
+use understudy_host::{HUNG_AFTER, Host};
 use understudy_jobs::backup::Progress;
 use understudy_placement::NodeId;
 
@@ -26,8 +26,9 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
     let bar = ProgressBar::new(0).with_style(style.expect("the template is valid"));
     let watch = async {
         let mut last_line = Instant::now();
+        // The death of the gateway breaks the connection. Its pause is waited out.
         while let Some(Reply::Progress(progress)) =
-            admin::ask(&host, gateway, Request::Progress, SILENCE_LIMIT).await
+            admin::ask(&host, gateway, Request::Progress, HUNG_AFTER).await
         {
             bar.set_length(progress.total_files);
             bar.set_position(progress.files);

@@ -381,3 +381,21 @@ async fn a_sound_backup_is_restored_as_it_was_and_with_no_warning() {
     assert_eq!(warnings_of(&mut restore(&new, saved.path())), [""; 0]);
     assert_eq!(rows(&new.connect().await, "TABLE v").await, [r#"{"k":1,"later":2}"#]);
 }
+
+#[tokio::test]
+async fn a_backup_outlasts_a_pause_of_its_gateway() {
+    let (system, saved) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let tables = String::from_iter((0..300).map(|n| format!("CREATE TABLE t{n} (k int);")));
+    rows(&system.connect().await, &tables).await;
+    let gateway = Pid::from_raw(system.node("gateway-0")["pid"].as_i64().unwrap() as i32);
+    let mut command = backup(&system, saved.path()).spawn().unwrap();
+    while !saved.path().join("tables").exists() && command.try_wait().unwrap().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    kill(gateway, Signal::SIGSTOP).unwrap();
+    // Longer than the gateway waits for a command that no longer asks.
+    std::thread::sleep(std::time::Duration::from_secs(17));
+    kill(gateway, Signal::SIGCONT).unwrap();
+    assert!(command.wait().unwrap().success());
+    succeed(restore(&system, saved.path()).args(["--table", "t299", "--as", "again"]));
+}

@@ -1,0 +1,113 @@
+//! Sending a request to a store again, for as long as [`Retry`] allows.
+//!
+//! This lies under `object_store`, so one page of a listing or one part of an upload is repeated,
+//! and not the hours of work around it. The library's own retries end after three seconds, and do
+//! not cover an answer that breaks off.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use tokio::time::{Instant, sleep};
+use understudy_host::{Retry, Setback};
+use understudy_values::checkpoint;
+
+#[derive(Debug)]
+pub struct PatientConnector;
+
+impl HttpConnector for PatientConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(Patient { client, has_answered: AtomicBool::default() }))
+    }
+}
+
+#[derive(Debug)]
+struct Patient {
+    client: HttpClient,
+    /// An address that has never answered is more likely wrong than busy, and is not waited for.
+    has_answered: AtomicBool,
+}
+
+impl Patient {
+    /// The whole answer, and whether it tells of a fault that may pass.
+    async fn attempt(&self, request: HttpRequest) -> Result<(HttpResponse, bool), HttpError> {
+        let wants_part = request.headers().contains_key("range");
+        let response = self.client.execute(request).await?;
+        self.has_answered.store(true, Relaxed);
+        let status = response.status().as_u16();
+        // That is the whole object, which may be of any size.
+        if wants_part && status == 200 {
+            return Ok((response, false));
+        }
+        let (head, body) = response.into_parts();
+        let body = body.bytes().await?;
+        let may_pass = matches!(status, 408 | 429 | 500 | 502 | 503 | 504)
+            || (status == 400 && memchr::memmem::find(&body, b">RequestTimeout<").is_some());
+        Ok((HttpResponse::from_parts(head, body.into()), may_pass))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Patient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut retry = Retry::default();
+        loop {
+            let outcome = self.attempt(request.clone()).await;
+            let may_pass = match &outcome {
+                Ok((_, may_pass)) => *may_pass,
+                Err(error) => {
+                    error.kind() != HttpErrorKind::InvalidRequest && self.has_answered.load(Relaxed)
+                }
+            };
+            let is_wanted = may_pass && checkpoint().is_ok();
+            match is_wanted.then(|| retry.after(Setback::Passing, Instant::now())).flatten() {
+                Some(pause) => sleep(pause).await,
+                None => return outcome.map(|(response, _)| response),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::client::HttpRequestBody;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// Gives its answers in turn. A status of zero stands for a broken connection.
+    #[derive(Debug)]
+    struct Store(Mutex<std::vec::IntoIter<(u16, &'static str)>>);
+
+    #[async_trait::async_trait]
+    impl HttpService for Store {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            let (status, body) = self.0.lock().next().unwrap();
+            let mut response = HttpResponse::new(body.to_owned().into());
+            let broken = |error| HttpError::new(HttpErrorKind::Interrupted, error);
+            *response.status_mut() = status.try_into().map_err(broken)?;
+            Ok(response)
+        }
+    }
+
+    async fn status_after(answers: Vec<(u16, &'static str)>) -> Option<u16> {
+        let client = HttpClient::new(Store(Mutex::new(answers.into_iter())));
+        let patient = Patient { client, has_answered: AtomicBool::default() };
+        let response = patient.call(HttpRequest::new(HttpRequestBody::empty())).await;
+        response.ok().map(|it| it.status().as_u16())
+    }
+
+    #[tokio::test]
+    async fn only_a_fault_that_may_pass_is_waited_out() {
+        let mut faults = [(503, ""), (0, ""), (400, "<Code>RequestTimeout</Code>")].repeat(5);
+        faults.push((200, ""));
+        assert_eq!(status_after(faults).await, Some(200));
+        assert_eq!(status_after(vec![(403, "")]).await, Some(403));
+        assert_eq!(status_after(vec![(400, "<Code>InvalidToken</Code>")]).await, Some(400));
+        assert_eq!(status_after(vec![(0, "")]).await, None);
+    }
+}
