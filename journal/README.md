@@ -53,6 +53,7 @@ the chosen option was built, so that no measurement decided it.
 | [What happens when one disk is full?](failure-detection.md#a-full-disk) | Its slices fail over | No error but conflicts in 28,496 transactions | Yes |
 | [Can a council member trust its own disk?](council-recovery.md) | No: it recovers from a majority of the others before it votes | Without that, seed 8 makes a timestamp go back | Yes |
 | [How large is a cluster?](cluster-size.md) | Four workers, with the same machines as peers | 33% extra load, and a 16% yearly chance of refused rows against 74% if scattered | Yes |
+| [When does work give up, and where do long jobs live?](retries-and-jobs.md) | One policy with no I/O, and one crate | Four rules for giving up became one; 52 more lines | Yes |
 | [How are copies kept in different racks?](racks.md) | Line the workers up by rack and deal them to the clusters; store the result | Rows with both copies in one of 20 racks: all before, none after, with the same 3 peer machines | Yes |
 
 ## Storage

@@ -6,9 +6,10 @@
 //! - An [`Obstacle`] has lasted for longer than any remedy takes.
 //! - The work keeps failing while nothing changes in the map. Those are not deaths or pauses, and
 //!   another try will go the same way.
-//! - The work is killing its workers. One that was drained, killed by an operator or cut off was not
-//!   killed by it, and nor was one whose disk failed. So only *crashes* count: the process aborted,
-//!   panicked or was killed for lack of memory, and that is not known to be another's doing.
+//! - The work is killing its workers. One that was drained, killed by an operator or cut off was
+//!   not killed by it, and nor was one whose disk failed. So only *crashes* count: the process
+//!   aborted, panicked or was killed for lack of memory, and that is not known to be another's
+//!   doing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -150,8 +151,8 @@ impl Retry {
     }
 
     /// Whether a task that any worker can run, and so could kill them all, is to be given up. Of
-    /// its lost workers, some have had `crashes`. Those that are still `down` cannot say, but one in
-    /// each cluster may be down at once, so it takes more than two such, unless they are peers.
+    /// its lost workers, some have had `crashes`. Those that are still `down` cannot say, but one
+    /// in each cluster may be down at once, so it takes more than two such, unless they are peers.
     pub(crate) fn blames_task(crashes: usize, down: &[WorkerId], layout: &Layout) -> bool {
         let clusters = BTreeSet::from_iter(down.iter().map(|worker| layout.cluster_of(*worker)));
         (crashes > 0 && crashes + down.len() > 1) || down.len() > 2 || clusters.len() < down.len()

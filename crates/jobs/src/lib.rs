@@ -1,7 +1,7 @@
 //! Long jobs, which a gateway hands out to workers as tasks, and which outlive those workers.
 //!
-//! A job decides nothing about when to give up: that is [`understudy_host::Retry`]. Nor does it know
-//! SQL. The `sql` crate gives it a transaction and tables, and decodes the rows of a load.
+//! A job decides nothing about when to give up: that is [`understudy_host::Retry`]. Nor does it
+//! know SQL. The `sql` crate gives it a transaction and tables, and decodes the rows of a load.
 
 pub mod backup;
 pub mod export;

@@ -45,7 +45,7 @@ impl Jobs {
             }
         };
         let outcome = tokio::select! {
-            outcome = self.work(database, &job) => outcome.map(|warnings| (self.progress(), warnings)),
+            warnings = self.work(database, &job) => warnings.map(|it| (self.progress(), it)),
             () = abandoned => Err(refusal("the command stopped asking for progress")),
         };
         // A warning may quote a row, which a log must not.

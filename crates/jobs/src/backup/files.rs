@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::{TRY_AGAIN, task_failure};
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
@@ -33,6 +32,7 @@ use understudy_worker::Worker;
 use super::checksum::{CheckedFile, Summary};
 use super::image::NamedTable;
 use super::{At, Result, damaged};
+use crate::{TRY_AGAIN, task_failure};
 
 /// The rest of a worker's cores are left to its clients.
 const FILES_AT_ONCE: usize = 2;

@@ -4,7 +4,6 @@
 //! now belongs. A worker cannot refuse rows that it is sent, and large ones from many files might
 //! all go to one. So files that prove to have large rows take turns, and send them one by one.
 
-use crate::{Rounds, Workers, task_failure};
 use parking_lot::Mutex;
 use understudy_files::Location;
 use understudy_host::Service;
@@ -13,6 +12,7 @@ use super::files::{Direction, FileTask, Outcome};
 use super::image::Tables;
 use super::manifest::{Manifest, within};
 use super::{Progress, Result, damaged};
+use crate::{Rounds, Workers, task_failure};
 
 /// A backup's rows may be this many times the largest that can be written. One that was allowed may
 /// have grown by a column's default, and there is room while no other is in flight.

@@ -7,7 +7,6 @@
 
 use std::path::{Path, PathBuf};
 
-use crate::{TRY_AGAIN, Workers};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -23,6 +22,7 @@ use super::files::{Direction, FileTask, Outcome};
 use super::image::{Image, NamedTable, Tables};
 use super::manifest::{Manifest, SavedTable, within};
 use super::{Progress, Result, Summary};
+use crate::{TRY_AGAIN, Workers};
 
 /// The `snapshot` is taken once the destination has been claimed.
 pub async fn save(
