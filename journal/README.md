@@ -82,6 +82,7 @@ the chosen option was built, so that no measurement decided it.
 | [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |
 | [What does a worker cost a short query?](pushback.md) | With few rows it sends them and runs no plan | 17 wake-ups on 16 workers, against 66 | Yes, but 0.15 ms for each misses 0.1 |
 | [What if a subplan is needed twice?](computing-once.md) | Materialize it, unless it is provably repeatable | No cost to TPC-H: 7.38 s before, 7.33 after | Yes |
+| [How is a subquery with effects run?](effects.md) | For each row, at the gateway; the others are joins | Six known issues closed; a volatile function that queries is 11 to 22 times slower | Yes |
 | [What do the tools ask of the catalogs?](tools.md) | Replay their logged queries; inline functions written in SQL | 47 of `pg_dump`'s queries failed before, and none after | Yes |
 | [How is a median computed?](percentiles.md) | From histograms, in two passes for large groups | 3 million rows: `53200` before, 31 ms after | Yes |
 | [What if a worker dies after rows were sent?](rows-exactly-once.md) | Run again, and skip the rows already sent by their hashes | Reasoned | Yes |

@@ -28,8 +28,8 @@ batch with such a value is computed again row by row. The cases are in `lateral_
 
 **Still open.** A test of both sides, or of the other side, protects nothing. The subquery is
 answered on its own side before the join, when it is not known which rows will have a match. Nor is
-a subquery guarded if it shares rows that refer to the outer query, as a volatile one of `IN` does,
-or one that calls a volatile SQL function. The other copies of those rows must stay the same.
+a subquery guarded if it shares rows that refer to the outer query, unless it is volatile and so is
+[run for each row](../effects.md).
 
 **A flaw in the fix.** Equal calls in a query that groups kept only the guard that they had in
 common, so two sums over `CASE`s with different conditions got `22012`. A row now reaches the one

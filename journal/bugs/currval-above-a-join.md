@@ -86,3 +86,7 @@ numbers of each staged part are now noted, and a call gets `0A000` if it would g
 PostgreSQL may not yet have drawn. The usual case, a parent row and then its children, is answered.
 Carrying each row's number would need every later part's calls to be staged with the change, for an
 order that PostgreSQL's manual calls unpredictable. That was not built.
+
+**Since then** such a statement is [pulled a row at a time](../effects.md). That has replaced the
+probes, but for `RETURNING`, and the checks. Most of what they refused is answered, in
+`tests/sql/numbers_in_turn.slt`.

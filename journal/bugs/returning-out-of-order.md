@@ -45,5 +45,5 @@ or a long series, and each input is in order by itself, the gateway reads the in
 (`in_turn.rs`). Their subqueries still overlap. The tests are at the end of `listed_rows.slt`.
 
 Numbering a series' rows has a cost: a sum over two series of five million took 0.5 s for 0.2 s, in
-a debug build. And a list still calls its sequences for rows beyond a `LIMIT`, so a `nextval` there
-leaves a gap, and a `currval` can get `55000`. That is open.
+a debug build. A list also called its sequences for rows beyond a `LIMIT`, until such lists were
+[read in turn](../effects.md) and no call was postponed.

@@ -36,5 +36,6 @@ joined first, and so lost its guard. It is now joined together with the call. An
 the keys that put a set's elements back in order for the query's own, and so dropped rows that tie.
 It now looks beneath for the sort that was written. Both cases are at the end of the same file.
 
-**Still open.** A call within a body still multiplies the plan at each level, since the inner call
-reads the rows of the outer one twice. About six levels get `53200`, and more get `0A000`.
+**Since then** a volatile body is [run for each row](../effects.md), and none of this is needed.
+Calls may be nested deeply, and a grouping key may be repeated. The test is
+`tests/sql/subplans.slt`.

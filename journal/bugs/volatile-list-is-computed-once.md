@@ -78,14 +78,7 @@ too. But once the outer table is analyzed, PostgreSQL may keep a lateral subquer
 distinct outer value, and then repeats its random choices. Here each row gets its own. For 5,000
 rows with five values, over a sample of 20,000, that takes over 4 s against 0.1 s.
 
-**Still open.** A call without effects is still made once for all outer rows in these places:
-
-- Over a table or a series, if an equality with the outer row cannot be copied beneath it. That is
-  so if a limit, grouping sets or a security barrier lie between them, if it tests the call's own
-  result or can fail, if it is in a further subquery, or if it is the comparison of `IN`. Making the
-  call again would turn a hash join into a product, which is how the first attempt failed.
-- In the condition of a right or full join, or of a join beneath another. Or of a left join whose
-  padded side has the equality.
-- In a union or a join within a subquery of `IN` or `SET (a, b) = (..)`, whose branches are shared
-  one by one. This was tried. Two such subqueries of two branches got `0A000` for the size of their
-  plan, and `CASE` no longer guarded them.
+**What was left.** A call was still made once beneath a limit or grouping sets, in the condition of
+a right or full join, and in a subquery of `IN` or `SET (a, b) = (..)`. Such a subquery is now [run
+for each outer row](../effects.md), which has replaced the analysis above. The test is
+`tests/sql/subplans.slt`.

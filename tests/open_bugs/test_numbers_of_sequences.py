@@ -9,18 +9,10 @@ OBJECTS = """
     CREATE TABLE t AS SELECT generate_series(1, 3) g;
     CREATE TABLE item (id serial PRIMARY KEY, v bigint);
     CREATE TABLE line (id int GENERATED ALWAYS AS IDENTITY (START 100), item bigint);
-    CREATE FUNCTION after_sort() RETURNS bigint LANGUAGE sql
-        AS $$SELECT currval('s') - n FROM (SELECT nextval('s') n FROM t ORDER BY 1) z$$;
     SELECT nextval('s')
 """
 
 CASES = {
-    "a subquery of a later row of a list": (
-        "INSERT INTO item (v) VALUES (0), ((SELECT lastval())) RETURNING v",
-        [(0,), (1,)],
-    ),
-    "a subquery beside a draw": ("SELECT nextval('s'), (SELECT currval('s'))", [(2, 2)]),
-    "a body that sorts above its draw": ("SELECT after_sort() FROM t", [(2,)] * 3),
     "a new column that reads what another draws": (
         "ALTER TABLE t ADD a bigint DEFAULT nextval('s'), ADD b bigint DEFAULT currval('s')",
         "ALTER TABLE",

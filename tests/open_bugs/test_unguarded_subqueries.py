@@ -6,17 +6,12 @@ import lab
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-@pytest.mark.parametrize(
-    "query",
-    [
+def test_a_condition_protects_a_subquery():
+    query = (
         "SELECT count(*) FROM t"
         " LEFT JOIN LATERAL (SELECT u.n / t.n q FROM t u WHERE u.n >= t.n LIMIT 1) z ON true"
-        " LEFT JOIN generate_series(1, q) ON true WHERE t.n > 0",
-        "SELECT count(CASE WHEN n > 0"
-        " THEN n IN (SELECT 1 / t.n FROM t u WHERE u.n = t.n AND random() < 2) END) FROM t",
-    ],
-)
-def test_a_condition_protects_a_subquery(query):
+        " LEFT JOIN generate_series(1, q) ON true WHERE t.n > 0"
+    )
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute("CREATE TABLE t AS SELECT generate_series(0, 1) n")
         assert lab.outcome(client, query) == [(1,)]

@@ -1,6 +1,6 @@
 //! What a call does besides giving a value, and so when and how often it must be made.
 //!
-//! Each function declares its [`Effects`]: ours in their [`Kernel`], and the catalog's through
+//! Each function declares its [`Effects`]: ours in their kernels, and the catalog's through
 //! [`Declared`]. Those of an expression or a plan are the sum of its calls'. Nothing else decides
 //! whether something may be copied, moved, dropped or computed early.
 
@@ -12,10 +12,7 @@ use datafusion_common::Result;
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_expr::{
     ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    Volatility,
 };
-
-use crate::kernel::Kernel;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Effects {
@@ -101,17 +98,6 @@ impl std::iter::Sum for Effects {
 }
 
 impl Effects {
-    /// A function that has declared nothing is taken to do all that its volatility allows.
-    pub fn of_function(function: &ScalarUDF) -> Effects {
-        if let Some(kernel) = function.inner().downcast_ref::<Kernel>() {
-            return kernel.effects;
-        } else if let Some(declared) = function.inner().downcast_ref::<Declared>() {
-            return declared.effects;
-        }
-        let is_volatile = function.signature().volatility == Volatility::Volatile;
-        Effects { is_volatile, acts: is_volatile, failure: Failure::Rare, ..Effects::default() }
-    }
-
     /// Those of one node of an expression, without its arguments'.
     pub fn of_call(part: &Expr) -> Effects {
         let Expr::ScalarFunction(call) = part else { return Effects::default() };

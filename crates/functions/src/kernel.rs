@@ -12,13 +12,14 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType};
 use datafusion_common::{Result as EngineResult, ScalarValue};
 use datafusion_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
+    Volatility,
 };
 use understudy_values::decimal::Shape;
 use understudy_values::error::checkpoint_or_unwind;
 use understudy_values::{Result, SqlError, SqlType, checkpoint, held_bytes, reserve};
 
-use super::{Effects, Failure, Input, Output};
+use super::{Declared, Effects, Failure, Input, Output};
 
 /// A function may go through, or copy, a constant array for each row. It is given no more rows at a
 /// time than make this much.
@@ -45,7 +46,7 @@ pub struct Kernel {
     name: String,
     returns: Returns,
     signature: Signature,
-    pub(crate) effects: Effects,
+    effects: Effects,
     strict: bool,
     expands_arrays: bool,
     run: fn(&Call) -> Result<ArrayRef>,
@@ -182,6 +183,19 @@ pub fn null_if_refused(call: &Call) -> Result<ArrayRef> {
     let one = |row| Ok(attempt(row, 1)?.unwrap_or_else(|| new_null_array(call.result, 1)));
     let rows = (0..call.length).map(one).collect::<Result<Vec<_>>>()?;
     Ok(concat(&Vec::from_iter(rows.iter().map(AsRef::as_ref)))?)
+}
+
+impl Effects {
+    /// A function that has declared nothing is taken to do all that its volatility allows.
+    pub fn of_function(function: &ScalarUDF) -> Effects {
+        if let Some(kernel) = function.inner().downcast_ref::<Kernel>() {
+            return kernel.effects;
+        } else if let Some(declared) = function.inner().downcast_ref::<Declared>() {
+            return declared.effects;
+        }
+        let is_volatile = function.signature().volatility == Volatility::Volatile;
+        Effects { is_volatile, acts: is_volatile, failure: Failure::Rare, ..Effects::default() }
+    }
 }
 
 impl PartialEq for Kernel {

@@ -83,7 +83,6 @@ pub(super) fn declare(library: &mut Library) {
     float_operators!(library, f32);
     float_operators!(library, f64);
     functions! { library;
-        "undisputed_number"(own: i64, last: i64) -> i64 { undisputed_number(own, last)? }
         "shift_left"(value: i16, bits: i32) -> i16 {
             i32::from(value).wrapping_shl(bits as u32) as i16
         }
@@ -304,16 +303,4 @@ fn check_buckets(count: i32, sound_bounds: bool) -> Result<()> {
         "width_bucket needs a positive count, distinct finite bounds and a value that is not NaN";
     let sound = sound_bounds && (1..i32::MAX).contains(&count);
     if sound { Ok(()) } else { Err(SqlState::INVALID_ARGUMENT_FOR_WIDTH_BUCKET.error(message)) }
-}
-
-/// What `currval` gives if it is not known whether the row's `own` number is still the latest.
-fn undisputed_number(own: i64, last: i64) -> Result<i64> {
-    if own == last {
-        return Ok(own);
-    }
-    Err(SqlError::unsupported(
-        "currval or lastval over a WITH query that calls nextval, and that another mention may \
-         have read further",
-    )
-    .with_hint("Select the number as a column of the WITH query."))
 }

@@ -13,6 +13,7 @@ use understudy_functions::{Effects, Failure, is_large, unless_it_fails, variable
 
 use crate::lists::map_named;
 use crate::nodes;
+use crate::subplan::is_subplan;
 
 /// For a plan that has been optimized.
 pub fn with_tests_in_turn(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -41,7 +42,8 @@ pub fn with_tests_in_turn(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn needs_guard(part: &Expr) -> bool {
     let varies = |it: &Expr| Ok(matches!(it, Expr::Column(_) | Expr::LambdaVariable(_)));
     let effects = Effects::of_call(part);
-    effects.draws.any()
+    effects.is_observable()
+        || is_subplan(part)
         || (effects.failure > Failure::Never && part.exists(varies).unwrap_or(false))
 }
 

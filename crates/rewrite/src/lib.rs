@@ -6,7 +6,6 @@
 
 pub mod barrier;
 pub mod copied_predicates;
-pub mod drawn_numbers;
 pub mod failing_predicates;
 pub mod inlined_depth;
 pub mod lists;
@@ -16,16 +15,17 @@ pub mod materialization;
 pub mod nodes;
 pub mod optimizer;
 pub mod orderings;
-pub mod other_mentions;
 pub mod parameters;
 pub mod repeatability;
 pub mod shared;
+pub mod subplan;
+pub mod turns;
 pub mod zeros;
 
 pub use barrier::Barrier;
-pub use drawn_numbers::{KEPT_ORDER, PLACE_IN_LIST, numbers_to_carry, unfinished_at_reads};
 pub use failing_predicates::with_lazy_logic;
-pub use materialization::{Materialization, optimize};
+pub use markers::{KEPT_ORDER, PLACE_IN_LIST};
+pub use materialization::{Materialization, optimize, optimize_subplan, within_subplans};
 pub use optimizer::{install, without_optional_rules};
 pub use orderings::check_orderings;
 pub use parameters::{
@@ -34,3 +34,4 @@ pub use parameters::{
 };
 pub use repeatability::{is_repeatable, is_repeatable_expression};
 pub use shared::Shared;
+pub use subplan::{Apply, Runs, Subplan};

@@ -17,17 +17,19 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result as EngineResult};
+use datafusion::common::{Column, Result as EngineResult, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, TableSource, TableType,
 };
 use understudy_values::Result;
 
-use crate::drawn_numbers::with_own_numbers;
 use crate::failing_predicates::with_tests_in_turn;
 use crate::repeatability::{Positions, requirements, used_columns};
-use crate::shared::Shared;
+use crate::shared::{Shared, reads_last_round};
+use crate::subplan::subplan_calls;
+use crate::turns::with_calls_in_turn;
+use crate::{Parameters, Subplan, check_orderings, plan_with_values};
 
 /// The same plan, made safe to copy for readers who use only the columns in `used`.
 pub fn share(plan: LogicalPlan, used: &[Expr]) -> Result<LogicalPlan> {
@@ -79,23 +81,6 @@ fn share_within(plan: &LogicalPlan, wanted: &Positions) -> Result<Sharing> {
     let replace =
         |input| Ok(replacements.next().flatten().map_or(Transformed::no(input), Transformed::yes));
     Ok(Sharing::Within(plan.clone().map_children(replace)?.data))
-}
-
-/// Whether a plan reads the last round of a recursive query that encloses it.
-pub fn reads_last_round(plan: &LogicalPlan) -> bool {
-    let (mut own, mut found) = (Vec::new(), false);
-    let visited = plan.apply(|node| {
-        match node {
-            LogicalPlan::RecursiveQuery(recursion) => own.push(recursion.name.as_str()),
-            LogicalPlan::TableScan(scan) if scan.source.table_type() == TableType::Temporary => {
-                found |= !own.contains(&scan.table_name.table());
-            }
-            _ => {}
-        }
-        Ok(TreeNodeRecursion::Continue)
-    });
-    visited.expect("the visitor does not fail");
-    found
 }
 
 /// A table whose rows are those of a plan, computed once for all the scans of it in one run of a
@@ -175,8 +160,63 @@ fn scans_in(plan: &LogicalPlan) -> Vec<(&Materialization, &TableScan)> {
 
 /// Optimizes a plan from the binder. The result may scan [`Materialization`]s.
 pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
-    let numbered = with_own_numbers(plan)?;
-    let (plan, mut resolver) = (numbered.as_ref().unwrap_or(plan), Resolver::default());
+    optimize_with_subplans(state, with_calls_in_turn(plan)?.as_ref().unwrap_or(plan))
+}
+
+/// A plan for one run of a subplan, with the `values` of its arguments written in.
+pub fn optimize_subplan(
+    state: &SessionState,
+    subplan: &Subplan,
+    values: &[ScalarValue],
+) -> Result<LogicalPlan> {
+    let all = (0..values.len()).collect();
+    optimize_with_subplans(state, &plan_with_values(subplan.plan.clone(), values, &all)?)
+}
+
+/// The generic plans of all the subplans that an optimized plan may run, and their
+/// materializations.
+pub fn within_subplans(plan: &LogicalPlan) -> Vec<LogicalPlan> {
+    let (mut found, mut seen, mut calls) = (Vec::new(), BTreeSet::new(), all_subplan_calls(plan));
+    while let Some(call) = calls.pop() {
+        if let Some(subplan) = Subplan::called_by(&call).filter(|it| seen.insert(it.id)) {
+            let plan = &subplan.generic().0;
+            found.extend(Materialization::all_in(plan).iter().map(|it| it.plan().clone()));
+            found.push(plan.clone());
+            calls.extend(all_subplan_calls(plan));
+        }
+    }
+    found
+}
+
+/// Those of an optimized plan and of its materializations.
+fn all_subplan_calls(plan: &LogicalPlan) -> Vec<Expr> {
+    let mut calls = Vec::new();
+    for plan in Materialization::all_in(plan).into_iter().map(Materialization::plan).chain([plan]) {
+        let visited = plan.apply(|node| {
+            calls.extend(subplan_calls(node));
+            Ok(TreeNodeRecursion::Continue)
+        });
+        visited.expect("the visitor does not fail");
+    }
+    calls
+}
+
+#[recursive::recursive]
+fn optimize_with_subplans(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let plan = optimize_with_materializations(state, plan)?;
+    for subplan in all_subplan_calls(&plan).iter().filter_map(Subplan::called_by) {
+        if subplan.generic.get().is_none() {
+            let (generic, parameters) = Parameters::extract(subplan.plan.clone())?;
+            let generic = optimize_with_subplans(state, &generic)?;
+            check_orderings(&generic)?;
+            subplan.generic.get_or_init(|| (generic, parameters));
+        }
+    }
+    Ok(plan)
+}
+
+fn optimize_with_materializations(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let mut resolver = Resolver::default();
     resolver.count_reads(plan, false);
     if resolver.reads.is_empty() {
         return Ok(apply_rules(state, plan)?);
@@ -224,7 +264,7 @@ impl Resolver {
     /// `in_loop` is true within the term of a recursive query that runs once for each round.
     #[recursive::recursive]
     fn count_reads(&mut self, plan: &LogicalPlan, in_loop: bool) {
-        if let Some(Shared { id, input }) = Shared::of(plan) {
+        if let Some(Shared { id, input, .. }) = Shared::of(plan) {
             let is_reread = in_loop && !reads_last_round(input);
             let reads = self.reads.entry(*id).or_default();
             let is_first = *reads == 0;
@@ -242,13 +282,13 @@ impl Resolver {
 
     #[recursive::recursive]
     fn resolve(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let Some(Shared { id, input }) = Shared::of(&plan) else {
+        let Some(shared @ Shared { id, input, .. }) = Shared::of(&plan) else {
             return Ok(plan.map_children(|input| Ok(Transformed::yes(self.resolve(input)?)))?.data);
         };
         if self.reads[id] == 1 {
             return self.resolve(input.clone());
         } else if reads_last_round(input) {
-            return Ok(Shared { id: *id, input: self.resolve(input.clone())? }.into_plan());
+            return Ok(shared.with_input(self.resolve(input.clone())?).into_plan());
         }
         let table = match self.materialized.iter().find(|(table, _)| table.id == *id) {
             Some((table, _)) => table.clone(),

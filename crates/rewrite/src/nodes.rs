@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, ScalarValue, UnnestOptions};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::{
     Aggregate, AggregateUDF, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType,
-    LogicalPlan, LogicalPlanBuilder, Projection, Union, lit,
+    LogicalPlan, LogicalPlanBuilder, Projection, Union, Values, lit,
 };
 use understudy_values::{Result, SqlError, SqlType};
 
@@ -116,6 +117,37 @@ pub fn union_all(mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
 pub fn unnest(input: LogicalPlan, arrays: Vec<Column>) -> Result<LogicalPlan> {
     let options = UnnestOptions::new().with_preserve_nulls(false);
     Ok(LogicalPlanBuilder::from(input).unnest_columns_with_options(arrays, options)?.build()?)
+}
+
+/// A plan of rows that need no input.
+pub fn constant_rows(rows: Vec<Vec<Expr>>, columns: &[(Column, DataType)]) -> Result<LogicalPlan> {
+    let field = |(column, held): &(Column, DataType)| Field::new(&column.name, held.clone(), true);
+    let schema = Schema::new(Vec::from_iter(columns.iter().map(field)));
+    Ok(LogicalPlan::Values(Values { schema: Arc::new(schema.try_into()?), values: rows }))
+}
+
+/// One row that holds `true`, if the input has any.
+pub fn any_row(input: LogicalPlan) -> Result<LogicalPlan> {
+    project(LogicalPlanBuilder::new(input).limit(0, Some(1))?.build()?, vec![lit(true)])
+}
+
+/// A test that is always true, but needs the column.
+pub fn keeping(column: Expr) -> Expr {
+    understudy_functions::call("unchanged", [lit(true), column])
+}
+
+/// Each distinct reference that the plan makes to a column of an outer query.
+pub fn outer_references(plan: &LogicalPlan) -> Vec<Expr> {
+    let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
+    let mut found = Vec::new();
+    let visited = plan.apply(|node| {
+        node.apply_expressions(|expr| {
+            found.extend(find_all([expr], is_reference));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    });
+    visited.expect("the visitor does not fail");
+    find_all(&found, |_| true)
 }
 
 pub fn text(value: impl Into<String>) -> Expr {

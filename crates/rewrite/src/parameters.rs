@@ -35,7 +35,7 @@ pub const NOW: &str = "$now";
 const MAX_UNROLLED_ITEMS: usize = 8;
 
 /// How each parameter of a plan is computed from those of its statement, and from the time.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Parameters(Vec<Expr>);
 
 impl Parameters {

@@ -96,6 +96,11 @@ impl<'s> Compiler<'s> {
         }
     }
 
+    /// Gives the compiler back, beside what `bind` has made with it.
+    pub fn with<T>(mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(Self, T)> {
+        bind(&mut self).map(|bound| (self, bound))
+    }
+
     /// Compiles an expression. With a `target`, the value is converted as by an assignment to that
     /// column.
     pub fn compile(

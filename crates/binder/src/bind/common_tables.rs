@@ -19,7 +19,6 @@ use understudy_rewrite::repeatability::is_repeatable_but_for_tags;
 use understudy_rewrite::shared::Shared;
 use understudy_values::{Result, SqlError, SqlState, SqlType, identifier};
 
-use super::pairing::Usage;
 use super::query::{Output, Rows, refuse};
 use super::volatility::with_effects_for_all_rows;
 use super::{Binder, catch_stop};
@@ -159,14 +158,13 @@ impl Binder<'_> {
         if is_repeatable_but_for_tags(&rows.plan) {
             return Ok(rows);
         }
-        rows.plan = self.with_calls_for_each_row(rows.plan, Usage::Values)?;
         rows.plan = with_effects_for_all_rows(rows.plan)?;
         // Decorrelating copies of one plan separately would give two columns one name.
         let plan = match nodes::plan_contains(&rows.plan, |part| {
             matches!(part, Expr::OuterReferenceColumn(..))
         }) {
             true => Shared::over(rows.plan),
-            false => share(rows.plan.clone(), &nodes::columns_of(&rows.plan))?,
+            false => Shared::keep_all(share(rows.plan.clone(), &nodes::columns_of(&rows.plan))?)?,
         };
         let rows = Rows { plan, ..rows };
         self.common_tables[position].definition = Definition::Shared(rows.clone());

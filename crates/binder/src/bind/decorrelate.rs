@@ -9,8 +9,8 @@
 //! [shared](understudy_rewrite::materialization).
 //!
 //! Either way, outer rows with equal values get one answer between them. A subquery that calls a
-//! volatile function must be computed for each, so the outer rows are first made to differ by a
-//! tag.
+//! volatile function, and [may yet be joined](super::subplans), must be computed for each. So the
+//! outer rows are first made to differ by a tag.
 //!
 //! Neither way keeps the order of rows, so whatever relies on it is first [told to
 //! sort](super::row_order).
@@ -27,17 +27,15 @@ use datafusion::logical_expr::{
     SortExpr, lit,
 };
 use understudy_functions::{can_fail, is_volatile_call};
-use understudy_rewrite::Barrier;
 use understudy_rewrite::lists::map_named;
 use understudy_rewrite::logic::lazy_case;
 use understudy_rewrite::nodes::{self, named};
 use understudy_rewrite::shared::Shared;
+use understudy_rewrite::{Apply, Barrier, Runs, Subplan};
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::dependent_join::matching;
-use super::pairing::Usage;
 use super::query::sorted;
-use super::row_order::in_turn;
 use super::{Binder, Coercion, Typed};
 
 pub fn is_reference(part: &Expr, outer: &DFSchema) -> bool {
@@ -54,12 +52,8 @@ pub fn is_correlated(plan: &LogicalPlan, outer: &DFSchema) -> bool {
 
 /// The columns of `outer` to which the plan refers.
 pub fn references_in(plan: &LogicalPlan, outer: &DFSchema) -> Result<Vec<Expr>> {
-    let mut exprs = Vec::new();
-    plan.apply(|node| {
-        exprs.extend(node.expressions());
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    let mut references = nodes::find_all(&exprs, |part| is_reference(part, outer));
+    let mut references = nodes::outer_references(plan);
+    references.retain(|reference| is_reference(reference, outer));
     nodes::rewrite_each(&mut references, |reference| localized(reference, outer))?;
     Ok(nodes::find_all(&references, |_| true))
 }
@@ -96,29 +90,6 @@ pub fn correlated(expr: Expr, outer: &DFSchema) -> Result<Expr> {
         }
         _ => Ok(None),
     })
-}
-
-/// The plan with each node that calls a volatile function made to depend on an outer `reference`.
-/// It would otherwise be computed once for all the outer rows.
-pub fn varying_with(plan: LogicalPlan, reference: &Expr) -> Result<LogicalPlan> {
-    let always_true = understudy_functions::call("unchanged", [lit(true), reference.clone()]);
-    let depend = |input| Ok(Transformed::yes(nodes::filter(input, vec![always_true.clone()])?));
-    let varied = plan.transform_up(|node| match nodes::node_contains(&node, is_volatile_call) {
-        // A list would be computed before it met the outer rows.
-        true if let LogicalPlan::Values(list) = &node => {
-            let single = |row: &Vec<Expr>| {
-                let values = row.iter().zip(list.schema.columns());
-                let values = values.map(|(value, name)| named(value.clone(), &name)).collect();
-                nodes::project(depend(nodes::one_row())?.data, values)
-            };
-            let singles = list.values.iter().map(single).collect::<Result<_>>()?;
-            Ok(Transformed::yes(nodes::union_all(singles)?))
-        }
-        true if node.inputs().is_empty() => depend(node),
-        true => node.map_children(depend),
-        false => Ok(Transformed::no(node)),
-    });
-    Ok(varied?.data)
 }
 
 /// What an aggregation's counts must be replaced by where a join found no group: over no rows a
@@ -160,9 +131,8 @@ impl Binder<'_> {
         &mut self,
         plan: LogicalPlan,
         outer: &mut LogicalPlan,
-        usage: Usage,
     ) -> Result<Freed> {
-        self.decorrelate_for(plan, outer, usage, JoinType::Left)
+        self.decorrelate_for(plan, outer, JoinType::Left)
     }
 
     /// An inner join needs no [guarded keys](guard_keys), since its tests of the outer rows are
@@ -171,10 +141,8 @@ impl Binder<'_> {
         &mut self,
         plan: LogicalPlan,
         outer: &mut LogicalPlan,
-        usage: Usage,
         join: JoinType,
     ) -> Result<Freed> {
-        let plan = self.with_lists_for_each_row(plan, outer.schema(), usage)?;
         let plan = self.decorrelate_shared(plan, outer)?;
         let plan = self.with_explicit_order(plan, outer.schema())?;
         let plan = computed_only_for_matches(plan, outer)?;
@@ -227,7 +195,6 @@ impl Binder<'_> {
             Some((rows, conditions)) => self.values_with_match(&domain, rows, &conditions)?,
             None => self.push_domain_down(&aggregate.input, &domain)?,
         };
-        let input = in_turn(&plan, input, &domain.references, &columns)?;
         Ok((
             nodes::aggregate(input, columns.clone(), domain.bind_aggregates(aggregate, &columns)?)?,
             matching(&domain.references, &columns),
@@ -265,8 +232,7 @@ impl Binder<'_> {
         if let Some(grafted) = graft(&plan, &outer)? {
             return Ok(grafted);
         }
-        let (plan, conditions) =
-            self.decorrelate_for(plan, &mut outer, Usage::Values, JoinType::Inner)?;
+        let (plan, conditions) = self.decorrelate_for(plan, &mut outer, JoinType::Inner)?;
         nodes::join(outer, plan, JoinType::Inner, conditions)
     }
 
@@ -278,7 +244,7 @@ impl Binder<'_> {
         outer: &mut LogicalPlan,
     ) -> Result<LogicalPlan> {
         let replace = |node: LogicalPlan| {
-            let Some(Shared { id, input }) = Shared::of(&node) else {
+            let Some(Shared { id, input, .. }) = Shared::of(&node) else {
                 return Ok(Transformed::no(node));
             };
             if !is_correlated(input, outer.schema()) {
@@ -287,8 +253,7 @@ impl Binder<'_> {
             if !self.decorrelated.contains_key(id) {
                 let rows = self.decorrelate_shared(input.clone(), outer)?;
                 let (rows, order) = self.ordered(&rows)?;
-                let (rows, mut conditions) =
-                    self.decorrelate_for(rows, outer, Usage::Joined, JoinType::Inner)?;
+                let (rows, mut conditions) = self.decorrelate_for(rows, outer, JoinType::Inner)?;
                 nodes::rewrite_each(&mut conditions, |condition| {
                     correlated(condition, outer.schema())
                 })?;
@@ -518,9 +483,17 @@ fn tested_only_for_matches(plan: LogicalPlan, outer: &LogicalPlan) -> Result<Log
     Ok(plan.transform_up(protect)?.data)
 }
 
+/// A subplan that is run once would be run once for all the outer rows.
+fn is_graftable(node: &LogicalPlan) -> bool {
+    let is_once = |part: &Expr| Subplan::called_by(part).is_some_and(|it| it.runs == Runs::Once);
+    (matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_))
+        || Apply::of(node).is_some())
+        && !nodes::node_contains(node, is_once)
+}
+
 /// Whether [`graft`] gives a plan.
 pub fn can_graft(mut plan: &LogicalPlan) -> bool {
-    while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_) = plan {
+    while is_graftable(plan) {
         plan = plan.inputs()[0];
     }
     matches!(plan, LogicalPlan::EmptyRelation(empty) if empty.produce_one_row)
@@ -532,9 +505,7 @@ fn graft(plan: &LogicalPlan, outer: &LogicalPlan) -> Result<Option<LogicalPlan>>
         (LogicalPlan::EmptyRelation(empty), _) if empty.produce_one_row => {
             return Ok(Some(outer.clone()));
         }
-        (LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_), [input]) => {
-            graft(input, outer)?
-        }
+        (_, [input]) if is_graftable(plan) => graft(input, outer)?,
         _ => None,
     };
     let Some(input) = input else { return Ok(None) };
@@ -543,6 +514,9 @@ fn graft(plan: &LogicalPlan, outer: &LogicalPlan) -> Result<Option<LogicalPlan>>
     Ok(Some(match plan {
         LogicalPlan::Unnest(unnest) => nodes::unnest(input, unnest.exec_columns.clone())?,
         LogicalPlan::Filter(_) => nodes::filter(input, exprs)?,
+        _ if let Some(apply) = Apply::of(plan) => {
+            Apply::over(input, exprs.remove(0), apply.is_outer)?
+        }
         _ => nodes::project(input, [nodes::columns_of(outer), exprs].concat())?,
     }))
 }

@@ -9,7 +9,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, LogicalPlan, LogicalPlanBuilder, RecursiveQuery,
 };
 use understudy_rewrite::Barrier;
-use understudy_rewrite::drawn_numbers::OUTER_VALUE;
+use understudy_rewrite::materialization::share;
 use understudy_rewrite::nodes::{self, named, not_distinct};
 use understudy_rewrite::shared::Shared;
 use understudy_values::{Result, SqlError};
@@ -17,7 +17,8 @@ use understudy_values::{Result, SqlError};
 use super::Binder;
 use super::common_tables::work_table;
 use super::decorrelate::{counts_as_zero, is_correlated, references_in};
-use super::row_order::in_turn;
+
+const OUTER_VALUE: &str = "outer value";
 
 /// A plan, and its columns that hold the domain's values.
 type WithOuterValues = (LogicalPlan, Vec<Expr>);
@@ -67,7 +68,7 @@ pub fn matching(lefts: &[Expr], rights: &[Expr]) -> Vec<Expr> {
 impl Binder<'_> {
     /// The values for which `plan` must be computed: those of the columns of `outer` to which it
     /// refers, and of `row_tag` if each row needs a computation of its own. They are read from a
-    /// copy of `outer`, which is therefore [shared](Self::share_outer_rows) first.
+    /// copy of `outer`, which is therefore [shared](share) first.
     pub(super) fn domain(
         &mut self,
         plan: &LogicalPlan,
@@ -76,7 +77,7 @@ impl Binder<'_> {
     ) -> Result<Domain> {
         let references = references_in(plan, outer.schema())?;
         let references = nodes::find_all(references.iter().chain(&row_tag), |_| true);
-        self.share_outer_rows(outer, &references)?;
+        *outer = share(outer.clone(), &references)?;
         Ok(Domain {
             outer: outer.schema().clone(),
             values: nodes::aggregate(outer.clone(), references.clone(), Vec::new())?,
@@ -138,7 +139,7 @@ impl Binder<'_> {
             (LogicalPlan::RecursiveQuery(recursion), _) => {
                 return self.push_domain_into_recursion(recursion, domain);
             }
-            // Only a volatile function's body makes a view refer to the outer rows.
+            // A view refers to the outer rows if a test has been moved beneath its volatile calls.
             (LogicalPlan::SubqueryAlias(view), _) => {
                 self.avoid_names_in(view)?;
                 let (input, columns) = self.push_domain_down(&view.input, domain)?;
@@ -150,7 +151,6 @@ impl Binder<'_> {
             (_, [input]) => self.push_domain_down(input, domain)?,
             _ => return Err(unsupported()),
         };
-        let input = in_turn(plan, input, &domain.references, &columns)?;
         let plan = match plan {
             LogicalPlan::Filter(filter) => {
                 nodes::filter(input, vec![domain.bind(&filter.predicate, &columns)?])?
@@ -162,7 +162,7 @@ impl Binder<'_> {
             LogicalPlan::Sort(_) => input,
             _ if Barrier::of(plan).is_some() => Barrier::over(input),
             // It reads the last round of a recursion, so all its copies get this same domain.
-            _ if let Some(shared) = Shared::of(plan) => Shared { id: shared.id, input }.into_plan(),
+            _ if let Some(shared) = Shared::of(plan) => shared.with_input(input).into_plan(),
             LogicalPlan::Limit(limit) => self.limit_each(input, columns.clone(), limit)?,
             LogicalPlan::Unnest(unnest) => nodes::unnest(input, unnest.exec_columns.clone())?,
             // It only records the order of the rounds, which a sort by the domain would lose.

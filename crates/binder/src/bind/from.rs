@@ -5,17 +5,18 @@ use datafusion::common::{ScalarValue, TableReference};
 use datafusion::logical_expr::{
     Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, cast, lit,
 };
-use understudy_functions::{has_effect, is_built_in};
+use understudy_functions::{Effects, has_effect, is_built_in};
 use understudy_parser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use understudy_rewrite::nodes::{self, named};
+use understudy_rewrite::{Apply, Runs, Shared, Subplan};
 use understudy_values::{Result, SqlError, SqlState, identifier};
 
 use super::catalog::KnownRelation;
-use super::decorrelate::is_correlated;
+use super::decorrelate::{can_graft, correlated, is_correlated, localized};
 use super::narrowing::with_narrow_domains;
-use super::pairing::Usage;
 use super::query::{Rows, check_column_count, refuse};
 use super::scope::{Clause, Scope, ScopeColumn};
+use super::subplans::Usage;
 use super::table_names::Unaliased;
 use super::{Binder, Relation};
 
@@ -79,7 +80,7 @@ impl Binder<'_> {
                 binder.table_function(name, &arguments, with_ordinality, alias.as_ref())
             };
             let ((plan, mut scope), _) = self.within(earlier.clone(), Clause::Results, bind)?;
-            self.function_columns.push(plan.schema().columns());
+            let plan = kept_if_volatile(plan)?;
             if let [only] = &scope.columns[..]
                 && !super::json::makes_records(&super::calls::function_name(name))
             {
@@ -413,6 +414,21 @@ impl Binder<'_> {
             right = with_narrow_domains(right, &condition)?;
         }
         let has_subquery = conditions.iter().any(understudy_rewrite::markers::has_subquery);
+        let is_applied = lateral && !(kind == JoinType::Inner && can_graft(&right)) && {
+            let outer = (&**left.schema(), Effects::of_plan(&left).meets(self.statement));
+            self.runs_over(&mut right, outer, Usage::Joined)?.is_some()
+        };
+        if is_applied {
+            if kind == JoinType::Left {
+                let columns = nodes::columns_of(&right);
+                let condition =
+                    correlated(nodes::all(std::mem::take(&mut conditions)), left.schema())?;
+                right = nodes::project(self.restrict(right, condition)?, columns)?;
+            }
+            let call = localized(Subplan::call(right, Runs::EachTime, &[])?, left.schema())?;
+            let rows = Apply::over(left, call, kind == JoinType::Left)?;
+            return self.restrict(rows, nodes::all(conditions));
+        }
         if kind == JoinType::Inner && (lateral || has_subquery) {
             let product = if lateral {
                 self.join_laterally(left, right)?
@@ -427,13 +443,21 @@ impl Binder<'_> {
         }
         if lateral {
             let correlation;
-            (right, correlation) = self.decorrelate(right, &mut left, Usage::Values)?;
+            (right, correlation) = self.decorrelate(right, &mut left)?;
             conditions.extend(correlation);
         }
         if has_subquery {
             (left, right) = self.join_subqueries_to_either(left, right, &mut conditions)?;
         }
         nodes::join(left, right, kind, conditions)
+    }
+}
+
+/// For rows that PostgreSQL computes only once, even if the subquery around them is run again.
+pub fn kept_if_volatile(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match Effects::of_plan(&plan).is_volatile && nodes::outer_references(&plan).is_empty() {
+        true => Ok(Shared::keep_all(Shared::over(plan))?),
+        false => Ok(plan),
     }
 }
 

@@ -23,7 +23,6 @@ use understudy_values::Result;
 
 use super::Binder;
 use super::decorrelate::{correlated, is_correlated, is_reference, references_in, with_references};
-use super::row_order::is_turn;
 use super::volatility::once_per_row_value;
 
 /// The conditions on the way to a part of an expression, in order.
@@ -246,7 +245,7 @@ impl Binder<'_> {
         let is_reached =
             self.add_column(outer, understudy_functions::call("unchanged", [guard]))?;
         let mut pairs = Vec::new();
-        for column in references_in(&plan, &schema)?.into_iter().filter(|it| !is_turn(it)) {
+        for column in references_in(&plan, &schema)? {
             let null = ScalarValue::try_from(column.get_type(&schema)?)?;
             let masked = nodes::case(vec![(is_reached.clone(), column.clone())], lit(null));
             let masked = self.add_column(outer, masked)?;
@@ -283,7 +282,7 @@ impl Binder<'_> {
 }
 
 /// Such a plan gets no guard, since the other copies of those rows must stay the same.
-pub fn shares_correlated_rows(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
+fn shares_correlated_rows(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
     Ok(plan.exists(|node| Ok(Shared::of(node).is_some() && is_correlated(node, outer)))?)
 }
 

@@ -6,14 +6,14 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SortExpr, cast, lit};
 use understudy_functions::{call, evaluate, has_effect};
 use understudy_parser::ast;
-use understudy_rewrite::drawn_numbers::is_kept_order;
-use understudy_rewrite::markers::has_subquery;
+use understudy_rewrite::markers::{has_subquery, is_kept_order};
 use understudy_rewrite::{Barrier, nodes};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::Binder;
 use super::casts::Coercion;
 use super::decorrelate::order_of;
+use super::from::kept_if_volatile;
 use super::query::{Output, refuse, sorted};
 use super::row_order::is_tie_breaker;
 use super::scope::{Clause, Scope};
@@ -172,9 +172,7 @@ impl Binder<'_> {
         let (count, _) =
             self.within(Scope::default(), Clause::Plain(clause), |binder| binder.bind(count))?;
         let mut count = self.cast(count, SqlType::Int8, Coercion::Assignment)?;
-        if count.expr.is_volatile()
-            || nodes::contains(&count.expr, |it| self.is_volatile_marker(it))
-        {
+        if count.expr.is_volatile() {
             count = self.in_subquery(count)?;
         }
         let count = count.expr;
@@ -213,17 +211,9 @@ impl Binder<'_> {
         {
             return Err(SqlState::new("2202H").error("sample percentage must be between 0 and 100"));
         }
-        let drawn = call("unchanged", [self.call("random", &[])?.expr, nodes::text(SAMPLING)]);
-        nodes::filter(plan, vec![(drawn * lit(100.0)).lt(percent)])
+        let drawn = self.call("random", &[])?.expr;
+        kept_if_volatile(nodes::filter(plan, vec![(drawn * lit(100.0)).lt(percent)])?)
     }
-}
-
-/// Tells the draws of `TABLESAMPLE` from those that a query writes.
-const SAMPLING: &str = "sampling";
-
-pub fn is_sampling(part: &Expr) -> bool {
-    matches!(part, Expr::ScalarFunction(call)
-        if call.name() == "unchanged" && call.args.get(1) == Some(&nodes::text(SAMPLING)))
 }
 
 fn limited(input: LogicalPlan, skip: Option<Expr>, fetch: Option<Expr>) -> LogicalPlan {

@@ -9,7 +9,7 @@
 //!   coerce.
 //! - Within a statement every column of every plan node has a name of its own, so none is ever
 //!   ambiguous. The names that the user wrote live in [`scope::Scope`]s.
-//! - No subquery is left in a finished plan: each has become a join.
+//! - No subquery is left in a finished plan: each has become a join, or a [subplan](subplans).
 
 mod aggregates;
 mod arithmetic;
@@ -35,7 +35,6 @@ mod literals;
 mod long_lists;
 mod narrowing;
 mod overloads;
-mod pairing;
 mod postgres_signatures;
 mod query;
 mod records;
@@ -50,10 +49,10 @@ mod set_operations;
 mod special_forms;
 mod sql_functions;
 mod statistics;
+mod subplans;
 mod subquery;
 mod table_functions;
 mod table_names;
-mod volatile_lists;
 mod volatility;
 mod windows;
 
@@ -97,6 +96,7 @@ use casts::Coercion;
 use query::Rows;
 use scope::{Clause, Scope, ScopeColumn};
 use table_names::Unaliased;
+use understudy_functions::Effects;
 
 #[derive(Clone, Debug)]
 pub struct BoundQuery {
@@ -169,12 +169,11 @@ pub struct Binder<'a> {
     calls: Vec<sql_functions::Call>,
     /// Bound, and waiting for the plan that they will be joined to.
     subqueries: Vec<Rows>,
-    /// The positions of those that are the volatile bodies of functions.
-    volatile_calls: Vec<usize>,
-    /// The columns of each function in `FROM`.
-    function_columns: Vec<Vec<datafusion::common::Column>>,
-    /// The ids of the subplans that are shared only because a subquery reads its outer rows twice.
-    shared_outer_rows: BTreeSet<u64>,
+    /// The positions of those that compute a volatile `LIMIT` or `OFFSET`.
+    row_counts: Vec<usize>,
+    volatile_joins: usize,
+    /// See [`Binder::knowing`].
+    statement: Effects,
     /// What became of each shared subplan that referred to an outer query, by its id.
     decorrelated: HashMap<u64, (decorrelate::Freed, Vec<datafusion::logical_expr::SortExpr>)>,
     /// The volatile operands so far of the form that is being bound, if one is.
@@ -218,9 +217,9 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             calls: Vec::new(),
             subqueries: Vec::new(),
-            volatile_calls: Vec::new(),
-            function_columns: Vec::new(),
-            shared_outer_rows: BTreeSet::new(),
+            row_counts: Vec::new(),
+            volatile_joins: 0,
+            statement: Effects::default(),
             decorrelated: HashMap::new(),
             operands: None,
             qualifiers: BTreeSet::new(),
@@ -243,6 +242,12 @@ impl<'a> Binder<'a> {
     /// another transaction.
     pub fn leaving_now_open(self) -> Binder<'a> {
         Binder { leaves_now_open: true, ..self }
+    }
+
+    /// For a statement that is bound a second time, because it has these effects and the order of
+    /// its calls shows. The subqueries that take part are then run when a row needs them.
+    pub fn knowing(self, statement: Effects) -> Binder<'a> {
+        Binder { statement, ..self }
     }
 
     /// The id of the placeholder for the transaction's start. No statement can spell it.

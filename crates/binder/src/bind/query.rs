@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::{Expr, LogicalPlan, Sort, SortExpr};
+use understudy_functions::Effects;
 use understudy_parser::ast;
 use understudy_rewrite::nodes::{self, named};
 use understudy_values::{Result, ResultColumn, SqlError, SqlState};
 
-use super::listed_rows::{Part, constant_rows, slots_of};
+use super::listed_rows::{Part, slots_of};
 use super::scope::{Clause, Scope, ScopeColumn};
 use super::volatility::with_effects_for_all_rows;
 use super::{Binder, Typed};
@@ -36,6 +37,11 @@ pub struct Output {
 }
 
 impl Rows {
+    pub fn is_volatile(&self) -> bool {
+        let results = self.columns.iter().map(|output| Effects::of(&output.value.expr));
+        (Effects::of_plan(&self.plan) | results.sum()).is_volatile
+    }
+
     /// The names of a result whose columns have been projected.
     pub fn scope(&self, table: Option<&str>) -> Scope {
         let column = |output: &Output| ScopeColumn {
@@ -246,7 +252,7 @@ impl Binder<'_> {
             let plan = self.listed(parts, &slots, false)?;
             if is_scanned { with_effects_for_all_rows(plan)? } else { plan }
         } else {
-            constant_rows(rows, &slots)?
+            nodes::constant_rows(rows, &slots)?
         };
         Ok(Rows { plan, columns })
     }

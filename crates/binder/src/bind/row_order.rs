@@ -16,15 +16,12 @@ use datafusion::logical_expr::{
     Aggregate, Expr, JoinType, Limit, LogicalPlan, SortExpr, SubqueryAlias, Unnest, Window,
     WindowFrameUnits, lit,
 };
-use understudy_functions::{EXCLUDING, GATHER, ROW_TAG, has_effect};
-use understudy_rewrite::Barrier;
-use understudy_rewrite::drawn_numbers::{KEPT_ORDER, PLACE};
-use understudy_rewrite::markers::as_marker;
-use understudy_rewrite::materialization::reads_last_round;
+use understudy_functions::{EXCLUDING, GATHER, ROW_TAG};
+use understudy_rewrite::markers::{KEPT_ORDER, as_marker, is_single_row};
 use understudy_rewrite::nodes::{self, named};
-use understudy_rewrite::other_mentions::is_subquery;
 use understudy_rewrite::repeatability::RANKINGS;
-use understudy_rewrite::shared::Shared;
+use understudy_rewrite::shared::{Shared, reads_last_round};
+use understudy_rewrite::{Apply, Barrier};
 use understudy_values::{Result, SqlType};
 
 use super::Binder;
@@ -39,32 +36,12 @@ use super::windows::window_node;
 /// order. There are none if its rows come in no particular order.
 pub type Ordered = (LogicalPlan, Vec<SortExpr>);
 
-/// How the names of two kinds of column begin. The first is also a kind of [`KEPT_ORDER`].
-const TURN: &str = "kept order of turns";
+/// How the names begin of the number of an element in its array, or of a branch in its union.
+const PLACE: &str = "place in its source";
 const TIE_BREAKER: &str = "tie breaker";
-
-pub fn is_turn(column: &Expr) -> bool {
-    column.try_as_col().is_some_and(|column| column.name.starts_with(TURN))
-}
 
 pub fn is_tie_breaker(key: &SortExpr) -> bool {
     key.expr.try_as_col().is_some_and(|column| column.name.starts_with(TIE_BREAKER))
-}
-
-/// The decorrelated `input` of `node`, whose `columns` stand for the outer `references`. If the
-/// node has an effect, the rows come in the order of the outer rows' turns.
-pub fn in_turn(
-    node: &LogicalPlan,
-    input: LogicalPlan,
-    references: &[Expr],
-    columns: &[Expr],
-) -> Result<LogicalPlan> {
-    match references.iter().position(is_turn) {
-        Some(at) if nodes::node_contains(node, has_effect) => {
-            sorted(input, vec![ascending(columns[at].clone())])
-        }
-        _ => Ok(input),
-    }
 }
 
 impl Binder<'_> {
@@ -105,7 +82,7 @@ impl Binder<'_> {
         let markers = nodes::find_all(exprs, |part| as_marker(part).is_some());
         let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
         // Rows that are themselves correlated get their order when they are decorrelated.
-        let mixes = |it: &Expr| self.is_volatile_marker(it) || self.depends_on(it, plan.schema());
+        let mixes = |it: &Expr| self.depends_on(it, plan.schema());
         let is_needed = markers.iter().any(mixes) && !nodes::plan_contains(&plan, is_reference);
         if is_needed && has_written_order(&plan) {
             self.ordered(&plan)
@@ -114,21 +91,6 @@ impl Binder<'_> {
         } else {
             Ok((plan, Vec::new()))
         }
-    }
-
-    /// If the rows have an order, gives them a column with each one's *turn* in it. A function's
-    /// body that refers to this column draws its numbers [in that order](in_turn).
-    pub(super) fn number_turns(&mut self, plan: &mut LogicalPlan) -> Result<Option<Expr>> {
-        if nodes::plan_contains(plan, |part| matches!(part, Expr::OuterReferenceColumn(..))) {
-            return Ok(None);
-        }
-        let (rows, order) = self.ordered(plan)?;
-        if order.is_empty() {
-            return Ok(None);
-        }
-        let turn;
-        (*plan, turn) = self.numbered_as(TURN, rows, Vec::new(), order)?;
-        Ok(Some(Expr::Column(turn)))
     }
 
     /// The keys that put rows which tie in `ORDER BY` in the order of their lateral subquery, or of
@@ -247,6 +209,7 @@ impl Binder<'_> {
             (LogicalPlan::RecursiveQuery(_), _) => {
                 return self.by_position(plan.clone(), Vec::new());
             }
+            _ if Apply::of(plan).is_some() => return self.by_position(plan.clone(), Vec::new()),
             (LogicalPlan::SubqueryAlias(view), _) => return self.ordered_view(view),
             // Its copies must stay alike, so no column can be added within it.
             (_, [input]) if Shared::of(plan).is_some() => {
@@ -554,22 +517,4 @@ fn ascending(key: Expr) -> SortExpr {
 
 fn limited(limit: &Limit, input: LogicalPlan) -> LogicalPlan {
     LogicalPlan::Limit(Limit { input: input.into(), ..limit.clone() })
-}
-
-/// Whether it has one row at most.
-#[recursive::recursive]
-fn is_single_row(plan: &LogicalPlan) -> bool {
-    match plan {
-        LogicalPlan::EmptyRelation(_) => true,
-        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
-        LogicalPlan::Projection(projection) => is_single_row(&projection.input),
-        LogicalPlan::Filter(filter) => is_single_row(&filter.input),
-        LogicalPlan::Join(join) if is_single_row(&join.left) => match join.join_type {
-            JoinType::Inner => is_single_row(&join.right),
-            JoinType::Left => is_subquery(&join.right),
-            kind => matches!(kind, JoinType::LeftSemi | JoinType::LeftAnti),
-        },
-        _ if let Some(shared) = Shared::of(plan) => is_single_row(&shared.input),
-        _ => false,
-    }
 }

@@ -31,6 +31,10 @@ pub struct Scope {
     pub padded: Vec<String>,
     /// Whether its rows have been grouped by now, so that some of its columns are gone.
     pub is_grouped: bool,
+    /// Whether its `FROM` draws numbers that the statement reads, or the reverse.
+    pub is_over_draws: bool,
+    /// The addresses of the queries of `EXISTS` that are whole conditions of its `WHERE`.
+    pub whole_conditions: Vec<usize>,
     /// In a query that groups or has `DISTINCT`, its scalar subqueries so far: one that is written
     /// twice is one value.
     pub subqueries: Option<Vec<(ast::Query, Typed)>>,
@@ -140,6 +144,17 @@ impl ScopeColumn {
 }
 
 impl Scope {
+    /// What a subquery's reference to this column is in this query, if it is to this query.
+    pub fn value_of(&self, column: &Column) -> Option<Expr> {
+        let own = self.columns.iter().any(|known| known.column == *column);
+        own.then(|| Expr::Column(column.clone())).or_else(|| {
+            self.aggregates_for_subqueries.iter().flatten().find_map(|it| match it {
+                Expr::Alias(named) if named.name == column.name => Some((*named.expr).clone()),
+                _ => None,
+            })
+        })
+    }
+
     pub fn has_table(&self, table: &str) -> bool {
         self.columns.iter().any(|column| column.table.as_deref() == Some(table))
     }

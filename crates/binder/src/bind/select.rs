@@ -2,9 +2,11 @@
 //! set-returning functions, `DISTINCT`, `ORDER BY`.
 
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, lit};
+use understudy_functions::Effects;
 use understudy_parser::ast;
 use understudy_rewrite::markers::has_subquery;
 use understudy_rewrite::nodes;
+use understudy_rewrite::subplan::is_subplan;
 use understudy_values::{Result, SqlError, SqlState, SqlType, identifier};
 
 use super::comparison::sort_key;
@@ -25,6 +27,18 @@ pub fn sort_by(value: &Typed, item: &ast::OrderByExpr) -> Result<SortExpr> {
 
 fn has_group_by(select: &ast::Select) -> bool {
     !matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty())
+}
+
+/// Adds the addresses of the queries that the `EXISTS` of this condition's own tests have.
+#[recursive::recursive]
+fn find_whole_conditions(condition: &ast::Expr, found: &mut Vec<usize>) {
+    match unparenthesized(condition) {
+        ast::Expr::BinaryOp { left, op: ast::BinaryOperator::And, right } => {
+            [left, right].into_iter().for_each(|test| find_whole_conditions(test, found));
+        }
+        ast::Expr::Exists { subquery, .. } => found.push(std::ptr::from_ref(&**subquery).addr()),
+        _ => {}
+    }
 }
 
 fn has_set(expr: &Expr) -> bool {
@@ -160,6 +174,12 @@ impl Binder<'_> {
         ])?;
         let (plan, mut scope) = self.from(&select.from)?;
         scope.aggregates_for_subqueries = Some(Vec::new());
+        scope.is_over_draws =
+            self.statement.uses_sequences() && Effects::of_plan(&plan).meets(self.statement);
+        select
+            .selection
+            .iter()
+            .for_each(|it| find_whole_conditions(it, &mut scope.whole_conditions));
         scope.windows = select.named_window.clone();
         scope.subqueries = (has_group_by(select) || select.distinct.is_some()).then(Vec::new);
         Ok(self.within(scope, Clause::Results, |binder| binder.select_from(plan, select, order))?.0)
@@ -255,20 +275,12 @@ impl Binder<'_> {
         if let Some(having) = exprs.pop_if(|_| has_having) {
             plan = self.restrict(plan, having)?;
         }
-        // Like any volatile result, a call of a function's body is made for each element of a set,
-        // and after the sort unless a key needs it.
-        let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
-        let mut after_sort = self.free_volatile_markers(&exprs);
-        let after_sets = if exprs.iter().any(has_set) { after_sort.clone() } else { Vec::new() };
-        after_sort.retain(|marked| {
-            let is_needed = select.distinct == Some(ast::Distinct::Distinct)
-                || exprs[columns.len()..].iter().any(|key| nodes::contains(key, |it| it == marked));
-            // Correlated rows would not be sorted again after the join.
-            let may_wait = !after_sets.is_empty() || !nodes::plan_contains(&plan, is_reference);
-            !order.is_empty() && !is_needed && may_wait
-        });
-        let later = [after_sets.as_slice(), &after_sort].concat();
-        plan = self.join_in_order(plan, &mut exprs, &later, shows_order)?;
+        let mut order_to_keep = Vec::new();
+        if shows_order {
+            (plan, order_to_keep) = self.order_to_restore(plan, &exprs)?;
+        }
+        plan = self.join_subqueries(plan, &mut exprs)?;
+        plan = self.sorted_again(plan, &order_to_keep)?;
         plan = self.compute_windows(plan, &mut exprs)?;
         // As in PostgreSQL, `DISTINCT ON` and the sort come first if no key needs the sets. Each
         // row's elements then stay in order.
@@ -278,9 +290,6 @@ impl Binder<'_> {
             && !exprs[columns.len()..].iter().any(has_set);
         if !postpones_sets {
             plan = self.expand_sets(plan, &mut exprs)?;
-        }
-        if !after_sets.is_empty() {
-            plan = self.join_in_order(plan, &mut exprs, &after_sort, shows_order)?;
         }
         if select.distinct == Some(ast::Distinct::Distinct) {
             let (results, keys) = exprs.split_at(columns.len());
@@ -317,31 +326,14 @@ impl Binder<'_> {
             plan = nodes::filter(numbered, vec![Expr::Column(position).eq(lit(1u64))])?;
         }
         plan = self.sort_columns(plan, keys, &mut columns)?;
-        if postpones_sets || !after_sort.is_empty() {
+        if postpones_sets {
             let mut results =
                 Vec::from_iter(columns.iter().map(|output| output.value.expr.clone()));
             plan = self.expand_sets(plan, &mut results)?;
-            plan = self.join_in_order(plan, &mut results, &[], true)?;
+            plan = self.join_subqueries(plan, &mut results)?;
             columns.iter_mut().zip(results).for_each(|(output, expr)| output.value.expr = expr);
         }
         Ok(Rows { plan, columns })
-    }
-
-    /// Joins the subqueries of `exprs` but for the `later` ones, and gives the rows their order
-    /// again if the query `shows_order`.
-    fn join_in_order(
-        &mut self,
-        mut plan: LogicalPlan,
-        exprs: &mut [Expr],
-        later: &[Expr],
-        shows_order: bool,
-    ) -> Result<LogicalPlan> {
-        let mut order = Vec::new();
-        if shows_order {
-            (plan, order) = self.order_to_restore(plan, exprs)?;
-        }
-        plan = self.join_subqueries_but(plan, exprs, later)?;
-        self.sorted_again(plan, &order)
     }
 
     /// Sorts by columns, so that no key is computed again where sorted streams merge or as a
@@ -527,7 +519,7 @@ impl Binder<'_> {
     /// A subquery that is bound twice gives two values that are not equal. So an expression with
     /// one is kept, in case a key repeats it.
     fn note_key(&mut self, written: &ast::Expr, value: &Typed) {
-        if has_subquery(&value.expr) {
+        if has_subquery(&value.expr) || nodes::contains(&value.expr, is_subplan) {
             let entry = (unparenthesized(written).clone(), value.clone());
             self.scope().keys_with_subqueries.push(entry);
         }

@@ -3,7 +3,7 @@
 //!
 //! The body sees its parameters and nothing else of the calling query. A body that is only an
 //! expression takes the call's place. Any other is a subquery, correlated through its arguments.
-//! Unlike a subquery that the user wrote, it is computed for each row in all its volatile parts.
+//! If it makes a volatile call, it is a [subplan](super::subplans) that is run anew for each row.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -14,18 +14,19 @@ use understudy_parser::{MAX_TREE_DEPTH, ast};
 use understudy_rewrite::inlined_depth::depth_of;
 use understudy_rewrite::markers::has_subquery;
 use understudy_rewrite::nodes;
+use understudy_rewrite::{Apply, Runs, Subplan};
 use understudy_values::postgres_names::has_function_named;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::calls::is_called_without_parentheses;
 use super::casts::{Coercion, can_cast};
 use super::catalog::{BuiltInRival, Catalog, Returns, SqlFunction};
-use super::decorrelate::varying_with;
 use super::from::Source;
 use super::postgres_signatures::has_signature;
 use super::query::{Output, Rows, refuse};
 use super::scope::{Clause, Scope};
 use super::subquery::is_one_aggregated_row;
+use super::volatility::with_all_effects_kept;
 use super::{Binder, Typed};
 
 /// This also stops a function that calls itself, which no substitution could finish.
@@ -175,12 +176,19 @@ impl<'a> Binder<'a> {
             return Ok(value.clone());
         }
         let arguments = arguments.into_iter().map(|argument| self.seen_from_within(argument));
-        let arguments = arguments.collect::<Result<_>>()?;
+        let arguments: Vec<Typed> = arguments.collect::<Result<_>>()?;
+        let references = references_of(&arguments);
         let Rows { plan, columns } = self.rows_of_call(function, arguments)?;
         self.note_body(function, &plan, &columns, is_from)?;
-        let volatile_before = self.volatile_calls.len();
-        let value = self.value_of_call(Rows { plan: first_row(plan), columns })?;
-        if self.scope().subqueries.is_some() && self.volatile_calls.len() == volatile_before {
+        let body = Rows { plan: first_row(plan), columns };
+        let value = if body.is_volatile() {
+            let Rows { plan, columns } = self.projected(body)?;
+            let passed = Vec::from_iter(references.into_iter().map(|it| (it.clone(), it)));
+            Typed::new(self.subplan(plan, Runs::EachCall, &passed)?, columns[0].value.sql_type)
+        } else {
+            self.values_of_only_row(body)?.remove(0)
+        };
+        if self.scope().subqueries.is_some() {
             self.scope().calls.push((key, value.clone()));
         }
         Ok(value)
@@ -197,19 +205,17 @@ impl<'a> Binder<'a> {
         let if_strict = function.is_strict.then(|| !any_is_null(&arguments));
         let arguments = arguments.into_iter().map(|argument| self.seen_from_within(argument));
         let arguments: Vec<Typed> = arguments.collect::<Result<_>>()?;
-        let lateral = nodes::find_all(arguments.iter().map(|argument| &argument.expr), |part| {
-            matches!(part, Expr::OuterReferenceColumn(..))
-        });
+        let references = references_of(&arguments);
         let mut rows = self.rows_of_call(function, arguments)?;
         self.note_body(function, &rows.plan, &rows.columns, true)?;
-        if rows.columns.iter().any(|column| column.value.expr.is_volatile()) {
+        if rows.is_volatile() && !references.is_empty() {
             rows = self.projected(rows)?;
+            let call =
+                Subplan::call(with_all_effects_kept(rows.plan)?, Runs::EachCall, &references)?;
+            let called = nodes::filter(nodes::one_row(), Vec::from_iter(if_strict.clone()))?;
+            rows.plan = Apply::over(called, call, false)?;
         }
-        let Rows { mut plan, mut columns } = rows;
-        // As in PostgreSQL, a call in `FROM` is made anew only for the rows that it refers to.
-        for reference in &lateral {
-            plan = varying_with(plan, reference)?;
-        }
+        let Rows { plan, mut columns } = rows;
         for unnamed in columns.iter_mut().filter(|column| column.name.is_empty()) {
             unnamed.name =
                 alias.map_or(function.name.clone(), |it| understudy_values::identifier(&it.name));
@@ -378,6 +384,12 @@ pub fn with_built_ins_qualified(mut expr: ast::Expr) -> ast::Expr {
         ControlFlow::<()>::Continue(())
     });
     expr
+}
+
+/// A call is made anew for each row that its arguments refer to, even if the body ignores them.
+fn references_of(arguments: &[Typed]) -> Vec<Expr> {
+    let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
+    nodes::find_all(arguments.iter().map(|argument| &argument.expr), is_reference)
 }
 
 fn any_is_null(arguments: &[Typed]) -> Expr {

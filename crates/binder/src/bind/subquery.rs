@@ -1,4 +1,4 @@
-//! Subqueries in expressions, each of which becomes a join.
+//! Subqueries in expressions. Each becomes a join, unless it is to be a [subplan](super::subplans).
 //!
 //! A subquery is bound where it is met, and stands in its expression as a marker until the rows
 //! that the expression is computed over are planned. There are two markers. *Exists* asks whether
@@ -21,34 +21,28 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Operator, lit,
 };
-use understudy_functions::{self as functions, call, can_fail, has_effect, is_volatile_call};
+use understudy_functions::{self as functions, call, can_fail, is_volatile_call};
 use understudy_parser::ast;
-use understudy_rewrite::drawn_numbers::COMPUTED_ONCE;
 use understudy_rewrite::is_repeatable_expression;
-use understudy_rewrite::markers::{EXISTS, VALUE, as_marker, has_subquery, marker};
+use understudy_rewrite::markers::{ANSWER, EXISTS, VALUE, as_marker, has_subquery, marker};
 use understudy_rewrite::materialization::share;
 use understudy_rewrite::nodes::{self, named};
-use understudy_rewrite::other_mentions::ANSWER;
 use understudy_rewrite::shared::Shared;
+use understudy_rewrite::subplan::is_subplan;
+use understudy_rewrite::{Runs, Subplan};
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::constants::{lone_expression, looks_constant};
-use super::decorrelate::{correlated, is_correlated, localized, varying_with};
+use super::decorrelate::{correlated, is_correlated, localized};
 use super::grouping::{not_grouped, representative};
 use super::guards::{
-    guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by, shares_correlated_rows,
-    without_failures,
+    guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by, without_failures,
 };
-use super::pairing::Usage;
 use super::query::{Output, Rows};
 use super::scope::Clause;
-use super::volatile_lists::is_aggregated;
+use super::subplans::{Usage, is_aggregated, is_picked_by_keys};
 use super::volatility::{is_volatile, once_per_row_value, with_steps_kept};
 use super::{Binder, Typed};
-
-/// A volatile call reads its outer rows twice, so each one that is joined to the result of the last
-/// doubles the plan. More than so many are [answered apart](Binder::answer_apart).
-const MAX_CALLS_IN_A_CHAIN: usize = 4;
 
 /// What an expression asks of a subquery, other than its only value.
 #[derive(Clone, PartialEq)]
@@ -82,6 +76,17 @@ impl Binder<'_> {
         if is_one_aggregated_row(&rows.plan) || is_aggregated(&rows.plan) {
             rows.plan = with_steps_kept(rows.plan, rows.columns.iter().map(|it| &it.value.expr))?;
         }
+        let address = std::ptr::from_ref(query).addr();
+        let is_joined =
+            self.scope().whole_conditions.contains(&address) || is_picked_by_keys(&rows.plan);
+        let mut tested = Rows { plan: rows.plan.clone(), columns: Vec::new() };
+        if let Some(runs) =
+            self.runs(&mut tested, if is_joined { Usage::Joined } else { Usage::Once })?
+        {
+            return Ok(self.subplan(nodes::any_row(rows.plan)?, runs, &[])?.is_not_null());
+        } else if tested.is_volatile() {
+            rows = Rows { plan: tested.plan, columns: Vec::new() };
+        }
         let answer = marker(EXISTS, self.remember(rows), lit(true));
         self.note_question(|| Question::Exists(query.clone()), &answer);
         Ok(answer)
@@ -89,9 +94,7 @@ impl Binder<'_> {
 
     /// Whether two mentions of the subquery that was bound last could give different answers.
     fn is_last_volatile(&self) -> bool {
-        let Rows { plan, columns } = &self.subqueries[self.subqueries.len() - 1];
-        nodes::plan_contains(plan, is_volatile_call)
-            || columns.iter().any(|output| output.value.expr.is_volatile())
+        self.subqueries.last().is_some_and(Rows::is_volatile)
     }
 
     /// Keeps it in case it is part of a grouping key, or repeats one.
@@ -120,7 +123,7 @@ impl Binder<'_> {
         let Ok([value]) = <[Typed; 1]>::try_from(self.row_subquery(query)?) else {
             return Err(SqlError::syntax("subquery must return only one column"));
         };
-        if !self.is_last_volatile() {
+        if !nodes::contains(&value.expr, is_subplan) && !self.is_last_volatile() {
             self.scope()
                 .subqueries
                 .iter_mut()
@@ -130,12 +133,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn row_subquery(&mut self, query: &ast::Query) -> Result<Vec<Typed>> {
-        let rows = self.subquery(query)?;
-        if rows.columns.len() <= 1 {
+        let mut rows = self.subquery(query)?;
+        let usage = if rows.columns.len() > 1 { Usage::Repeatedly } else { Usage::Once };
+        if let Some(runs) = self.runs(&mut rows, usage)?.filter(|_| !rows.columns.is_empty()) {
+            return self.values_of_subplan(rows, runs);
+        } else if rows.columns.len() <= 1 {
             return self.values_of_only_row(rows);
         }
         // Each value is joined to the outer rows separately.
-        let rows = self.shared_rows(rows, Usage::Values)?;
+        let rows = self.shared_rows(rows)?;
         let values = self.values_of_only_row(rows)?;
         for (nth, value) in values.iter().enumerate() {
             self.note_question(|| Question::Field(nth, query.clone()), &value.expr);
@@ -172,75 +178,11 @@ impl Binder<'_> {
         Ok(values.into_iter().map(|value| self.value_of(plan.clone(), value)).collect())
     }
 
-    /// A marker for the value of a function's body, which has one column and at most one row.
-    pub(super) fn value_of_call(&mut self, body: Rows) -> Result<Typed> {
-        let value = self.values_of_only_row(body)?.remove(0);
-        let number = self.subqueries.len() - 1;
-        if nodes::plan_contains(&self.subqueries[number].plan, is_volatile_call) {
-            self.volatile_calls.push(number);
-        }
-        Ok(value)
-    }
-
-    /// The plan of a subquery's value. That of a volatile call is correlated with a new column of
-    /// `outer`, since each row makes the call whatever its arguments are.
-    fn plan_of_value(&mut self, number: usize, outer: &mut LogicalPlan) -> Result<LogicalPlan> {
-        let mut plan = self.subqueries[number].plan.clone();
-        if !self.volatile_calls.contains(&number) {
-            return Ok(plan);
-        }
-        if nodes::plan_contains(&plan, has_effect)
-            && let Some(turn) = self.number_turns(outer)?
-        {
-            plan = varying_with(plan, &correlated(turn, outer.schema())?)?;
-        }
-        let unique = self.call("gen_random_uuid", &[])?.expr;
-        let tag = self.add_column(outer, unique)?;
-        varying_with(plan, &correlated(tag, outer.schema())?)
-    }
-
-    /// Whether this part marks the value of a volatile function's body.
-    pub(super) fn is_volatile_marker(&self, part: &Expr) -> bool {
-        as_marker(part).is_some_and(|(_, number, _)| self.volatile_calls.contains(&number))
-    }
-
-    /// Those markers in `exprs`, and the markers that they guard, unless a window, a set or another
-    /// subquery needs their values.
-    pub(super) fn free_volatile_markers(&self, exprs: &[Expr]) -> Vec<Expr> {
-        let is_volatile = |part: &Expr| self.is_volatile_marker(part);
-        if !exprs.iter().any(|expr| nodes::contains(expr, is_volatile)) {
-            return Vec::new();
-        }
-        let is_step = |part: &Expr| {
-            matches!(part, Expr::WindowFunction(_) | Expr::Unnest(_))
-                || as_marker(part).is_some()
-                || once_per_row_value(part).is_some()
-        };
-        let paths = paths_to_subqueries(exprs);
-        let is_guarded = |part: &Expr| {
-            let paths = as_marker(part).and_then(|(_, number, _)| paths.get(&number));
-            let mut tests = paths.into_iter().flatten().flatten();
-            tests.any(|(test, _)| nodes::contains(test, is_volatile))
-        };
-        let steps = nodes::find_all(exprs, is_step).into_iter();
-        let (mut markers, steps): (Vec<_>, Vec<_>) =
-            steps.partition(|it| is_volatile(it) || is_guarded(it));
-        markers.retain(|marked| !steps.iter().any(|it| nodes::contains(it, |it| it == marked)));
-        markers
-    }
-
     /// A subquery's rows, of which several questions will be asked.
-    fn shared_rows(&mut self, rows: Rows, usage: Usage) -> Result<Rows> {
+    fn shared_rows(&mut self, rows: Rows) -> Result<Rows> {
         let Rows { plan, columns } = self.projected(rows)?;
         let used = nodes::columns_of(&plan);
-        let shared = share(plan.clone(), &used)?;
-        // A part that is shared by itself would come to refer to the outer rows. No `CASE` could
-        // then guard the subquery, and each such part would multiply the plan's size.
-        if Shared::of(&shared).is_none() && !nodes::plan_contains(&plan, has_effect) {
-            self.keep_shared_rows(&plan)?;
-            return Ok(Rows { plan: shared, columns });
-        }
-        Ok(Rows { plan: share(self.with_calls_for_each_row(plan, usage)?, &used)?, columns })
+        Ok(Rows { plan: Shared::keep_all(share(plan, &used)?)?, columns })
     }
 
     /// A value that uses no column, computed once as the subquery `(SELECT value)` would be.
@@ -249,6 +191,7 @@ impl Binder<'_> {
             self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
         let (plan, mut results) =
             self.aggregate_node(input, Vec::new(), vec![representative(&value)])?;
+        self.row_counts.push(self.subqueries.len());
         Ok(self.value_of(plan, Typed::new(results.remove(0), value.sql_type)))
     }
 
@@ -281,7 +224,13 @@ impl Binder<'_> {
             self.aggregate_node(plan, Vec::new(), vec![Expr::AggregateFunction(gathered)])?;
         let sql_type = element.sql_type.array();
         let array = nodes::coalesce(results.remove(0), nodes::witness(sql_type));
-        let answer = self.value_of(plan, Typed::new(array, sql_type));
+        let value = Typed::new(array, sql_type);
+        let columns = vec![Output { name: String::new(), value, declared: false, precision: None }];
+        let mut rows = Rows { plan, columns };
+        if let Some(runs) = self.runs(&mut rows, Usage::Once)? {
+            return Ok(self.values_of_subplan(rows, runs)?.remove(0));
+        }
+        let answer = self.value_of(rows.plan, rows.columns.remove(0).value);
         self.note_question(|| Question::Array(query.clone()), &answer.expr);
         Ok(answer)
     }
@@ -293,12 +242,15 @@ impl Binder<'_> {
         operator: Operator,
         query: &ast::Query,
     ) -> Result<Expr> {
-        let (mut lefts, rows) = (self.fields(left)?, self.subquery(query)?);
+        let (mut lefts, mut rows) = (self.fields(left)?, self.subquery(query)?);
         if lefts.len() != rows.columns.len() {
             return Err(SqlError::syntax(format!(
                 "subquery has too {} columns",
                 if lefts.len() < rows.columns.len() { "many" } else { "few" }
             )));
+        }
+        if let Some(runs) = self.runs(&mut rows, Usage::Repeatedly)? {
+            return self.any_row_of_subplan(lefts, operator, (rows, runs));
         }
         super::query::refuse(&[(
             self.scope().clause == Clause::Plain("JOIN/ON")
@@ -306,8 +258,7 @@ impl Binder<'_> {
             "comparing a volatile value with a subquery's rows in a join's condition",
         )])?;
         self.compute_each_once(&mut lefts);
-        let is_key = operator == Operator::Eq && lefts.iter().any(|it| it.expr.any_column_refs());
-        let rows = self.shared_rows(rows, if is_key { Usage::Compared } else { Usage::Values })?;
+        let rows = self.shared_rows(rows)?;
         let rights: Vec<Typed> = rows.columns.iter().map(|output| output.value.clone()).collect();
         let test = self.compare_rows(lefts.clone(), operator, rights.clone())?;
         let number = self.remember(rows);
@@ -353,10 +304,7 @@ impl Binder<'_> {
                         && self.depends_on(question, plan.schema()) =>
                 {
                     let candidates = self.candidates(number, passes, plan.schema())?;
-                    let usage =
-                        if is_aggregated(&candidates) { Usage::Tested } else { Usage::Joined };
-                    let (candidates, mut conditions) =
-                        self.decorrelate(candidates, &mut plan, usage)?;
+                    let (candidates, mut conditions) = self.decorrelate(candidates, &mut plan)?;
                     let candidates = self.isolated(candidates, &mut conditions)?;
                     plan = nodes::join(plan, candidates, kind, conditions)?;
                 }
@@ -414,45 +362,11 @@ impl Binder<'_> {
         plan: LogicalPlan,
         exprs: &mut [Expr],
     ) -> Result<LogicalPlan> {
-        self.join_subqueries_but(plan, exprs, &[])
-    }
-
-    /// The same, except for the markers that are to be joined `later`.
-    pub(super) fn join_subqueries_but(
-        &mut self,
-        plan: LogicalPlan,
-        exprs: &mut [Expr],
-        later: &[Expr],
-    ) -> Result<LogicalPlan> {
         let (mut plan, mut answers) = (plan, Vec::<(Expr, Expr)>::new());
-        let needs_plan = |part: &Expr| {
-            (as_marker(part).is_some() && !later.contains(part))
-                || once_per_row_value(part).is_some()
-        };
+        let needs_plan =
+            |part: &Expr| as_marker(part).is_some() || once_per_row_value(part).is_some();
         let written = Vec::from_iter(exprs.iter().filter(|it| has_subquery(it)).cloned());
         let paths = paths_to_subqueries(&written);
-        let mut calls =
-            nodes::find_all(&written, |it| self.is_volatile_marker(it) && needs_plan(it));
-        if !calls.is_empty() {
-            // They are made anew for each outer row that the expressions beside them refer to.
-            let outer = nodes::find_all(&*exprs, |it| matches!(it, Expr::OuterReferenceColumn(..)));
-            let always_true = outer.into_iter().map(|it| call("unchanged", [lit(true), it]));
-            plan = nodes::filter(plan, always_true.collect())?;
-        }
-        // A subquery that is computed for each row reads its outer rows twice too.
-        let is_drawn = |part: &Expr| {
-            let Some((VALUE, number, _)) = as_marker(part) else { return false };
-            let subquery = &self.subqueries[number].plan;
-            nodes::plan_contains(subquery, is_volatile_call)
-                && !nodes::plan_contains(subquery, has_effect)
-                && is_correlated(subquery, plan.schema())
-        };
-        let drawn = nodes::find_all(&written, |it| needs_plan(it) && is_drawn(it));
-        if drawn.len() > MAX_CALLS_IN_A_CHAIN {
-            calls.extend(drawn);
-        }
-        let has_many_calls = calls.len() > MAX_CALLS_IN_A_CHAIN;
-        let tagged = has_many_calls.then(|| self.tagged_and_shared(&mut plan)).transpose()?;
         let mut answer = |part: Expr| {
             if !needs_plan(&part) {
                 return Ok(Transformed::no(part));
@@ -464,10 +378,14 @@ impl Binder<'_> {
                 Some(value) => self.add_column(&mut plan, value.clone())?,
                 None => {
                     let (_, number, _) = as_marker(&part).expect("it needs a plan");
-                    let guard = guard_of_any(&paths[&number], &answers)?;
-                    match tagged.as_ref().filter(|_| calls.contains(&part)) {
-                        Some(tagged) => self.answer_apart(&mut plan, tagged, &part, guard)?,
-                        None => self.answer(&mut plan, &part, guard)?,
+                    // No guard can know what a subplan will say, so it is run in its place too.
+                    let mut tests = paths[&number].iter().flatten();
+                    if tests.any(|(test, _)| nodes::contains(test, is_subplan))
+                        && self.depends_on(&part, plan.schema())
+                    {
+                        self.as_subplan(&part, &plan)?
+                    } else {
+                        self.answer(&mut plan, &part, guard_of_any(&paths[&number], &answers)?)?
                     }
                 }
             };
@@ -481,38 +399,21 @@ impl Binder<'_> {
         Ok(plan)
     }
 
-    /// Gives the rows a unique tag, and returns a copy of them with that column.
-    fn tagged_and_shared(&mut self, plan: &mut LogicalPlan) -> Result<(LogicalPlan, Expr)> {
-        let unique = self.call("gen_random_uuid", &[])?.expr;
-        let tag = self.add_column(plan, unique)?;
-        self.share_outer_rows(plan, &nodes::columns_of(plan))?;
-        Ok((plan.clone(), tag))
-    }
-
-    /// Answers a call for a copy of the `rows` that `plan` began with, and joins it by their `tag`.
-    fn answer_apart(
-        &mut self,
-        plan: &mut LogicalPlan,
-        (rows, tag): &(LogicalPlan, Expr),
-        marked: &Expr,
-        guard: Option<Expr>,
-    ) -> Result<Expr> {
-        // The guard may need an earlier answer.
-        if guard.iter().flat_map(Expr::column_refs).any(|it| !rows.schema().has_column(it)) {
-            return self.answer(plan, marked, guard);
+    fn as_subplan(&self, marked: &Expr, outer: &LogicalPlan) -> Result<Expr> {
+        let (name, number, passes) = as_marker(marked).expect("the caller found a marker");
+        self.check_references(number, outer)?;
+        let call = |plan| localized(Subplan::call(plan, Runs::EachTime, &[])?, outer.schema());
+        if name == EXISTS {
+            let rows = self.candidates(number, passes, outer.schema())?;
+            return Ok(call(nodes::any_row(rows)?)?.is_not_null());
         }
-        let mut rows = rows.clone();
-        let mut exprs = [self.answer(&mut rows, marked, guard)?, tag.clone()];
-        let answers = self.isolated(rows, &mut exprs)?;
-        let [value, their_tag] = exprs;
-        *plan =
-            nodes::join(plan.clone(), answers, JoinType::Left, vec![tag.clone().eq(their_tag)])?;
-        Ok(value)
+        let Rows { plan, columns } = &self.subqueries[number];
+        call(nodes::project(plan.clone(), vec![columns[0].value.expr.clone()])?)
     }
 
     /// Extends `plan` by a column with this value, and gives that column.
     pub(super) fn add_column(&mut self, plan: &mut LogicalPlan, value: Expr) -> Result<Expr> {
-        let column = self.fresh(COMPUTED_ONCE);
+        let column = self.fresh("once");
         *plan = nodes::extend(plan.clone(), vec![named(value, &column)])?;
         Ok(Expr::Column(column))
     }
@@ -585,10 +486,8 @@ impl Binder<'_> {
         let (name, number, argument) = as_marker(marked).expect("the caller found a marker");
         self.check_references(number, outer)?;
         let (plan, value) = if name == VALUE {
-            (
-                self.plan_of_value(number, outer)?,
-                self.subqueries[number].columns[0].value.expr.clone(),
-            )
+            let Rows { plan, columns } = &self.subqueries[number];
+            (plan.clone(), columns[0].value.expr.clone())
         } else {
             if let Expr::IsNull(tested) = argument
                 && tested.try_as_col().is_some()
@@ -611,16 +510,7 @@ impl Binder<'_> {
             (plan, results.remove(0).gt(lit(0i64)))
         };
         let (aggregate, mut value) = beneath_projections(plan, value)?;
-        let usage = if name == VALUE { Usage::Values } else { Usage::Tested };
-        let plan = LogicalPlan::Aggregate(aggregate);
-        let varied = self.with_lists_for_each_row(plan.clone(), outer.schema(), usage)?;
-        // Shared rows cannot be guarded once they refer to the outer query.
-        let guarded = if shares_correlated_rows(&varied, outer.schema())? {
-            let guarded = self.guarded(plan, guard, outer)?;
-            self.with_lists_for_each_row(guarded, outer.schema(), usage)?
-        } else {
-            self.guarded(varied, guard, outer)?
-        };
+        let guarded = self.guarded(LogicalPlan::Aggregate(aggregate), guard, outer)?;
         let LogicalPlan::Aggregate(aggregate) = guarded else { unreachable!("it keeps its nodes") };
         let (right, mut exprs, kind) =
             if is_correlated(&LogicalPlan::Aggregate(aggregate.clone()), outer.schema()) {
@@ -630,10 +520,14 @@ impl Binder<'_> {
                 (right, conditions, JoinType::Left)
             } else {
                 // It has one value for the statement, even within the rounds of a recursive query.
-                let plan =
-                    self.with_calls_for_each_row(LogicalPlan::Aggregate(aggregate), usage)?;
-                let varies = nodes::plan_contains(&plan, is_volatile_call);
-                (if varies { Shared::over(plan) } else { plan }, Vec::new(), JoinType::Inner)
+                let mut plan = LogicalPlan::Aggregate(aggregate);
+                if nodes::plan_contains(&plan, is_volatile_call) {
+                    plan = Shared::over(plan);
+                    if !self.row_counts.contains(&number) {
+                        plan = Shared::keep_all(plan)?;
+                    }
+                }
+                (plan, Vec::new(), JoinType::Inner)
             };
         let right = self.finish_arrays(right, &mut value)?;
         exprs.push(value);

@@ -8,7 +8,6 @@ use understudy_rewrite::nodes::{self, named, text};
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::casts::Coercion;
-use super::decorrelate::varying_with;
 use super::from::Source;
 use super::overloads::no_function;
 use super::query::{Output, Rows};
@@ -183,9 +182,6 @@ impl Binder<'_> {
         }
         let (plan, values) = match sets.len() {
             0 => {
-                let lateral = nodes::find_all(arguments.iter().map(|it| &it.expr), |part| {
-                    matches!(part, Expr::OuterReferenceColumn(..))
-                });
                 let (mut value, _) = self.within(
                     Scope::default(),
                     Clause::Plain("FROM"),
@@ -195,13 +191,8 @@ impl Binder<'_> {
                             .scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments),
                     },
                 )?;
-                let is_volatile = nodes::contains(&value.expr, |it| self.is_volatile_marker(it));
-                let mut plan =
+                let plan =
                     self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
-                // Each row that it refers to makes the call, even if the body ignores an argument.
-                for reference in lateral.iter().filter(|_| is_volatile) {
-                    plan = varying_with(plan, reference)?;
-                }
                 (
                     plan,
                     [value]

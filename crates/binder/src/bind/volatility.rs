@@ -25,7 +25,7 @@ use understudy_functions::{
     self as functions, has_effect, is_large, is_volatile_call, variable, with_value,
 };
 use understudy_parser::ast;
-use understudy_rewrite::nodes::{self, text};
+use understudy_rewrite::nodes::{self, keeping, text};
 use understudy_rewrite::repeatability::{Positions, used_columns};
 use understudy_values::Result;
 
@@ -142,11 +142,6 @@ pub fn with_steps_kept<'e>(
     let column = |&at: &usize| Expr::from(plan.schema().qualified_field(at));
     let always_true = used.intersection(&unkept).map(column).map(keeping).collect();
     nodes::filter(plan, always_true)
-}
-
-/// A test that is always true, but needs the column.
-fn keeping(column: Expr) -> Expr {
-    functions::call("unchanged", [lit(true), column])
 }
 
 /// The columns whose effects would be lost if nobody used them.

@@ -11,7 +11,6 @@ use datafusion::logical_expr::{
 };
 use understudy_functions::{Exclusion, excluding};
 use understudy_parser::{EXCLUSION_MARK, ast};
-use understudy_rewrite::drawn_numbers::WINDOW;
 use understudy_rewrite::nodes;
 use understudy_rewrite::orderings::{calls_giving_order, gives_order};
 use understudy_values::interval::Interval;
@@ -437,7 +436,7 @@ impl Binder<'_> {
             }
             let mut named = Vec::new();
             for call in alike {
-                let (column, mut by_columns) = (self.fresh(WINDOW), call.clone());
+                let (column, mut by_columns) = (self.fresh("window"), call.clone());
                 if let Expr::WindowFunction(by_columns) = &mut by_columns {
                     by_columns.params.partition_by.clone_from(&partition);
                     by_columns.params.order_by.clone_from(&order);

@@ -88,6 +88,11 @@ impl RetryState {
         self.attempts.lock().push(number);
     }
 
+    /// For one that has ended well, so that the runs of a subplan do not pile up.
+    pub fn forget_attempt(&self, number: u64) {
+        self.attempts.lock().retain(|&known| known != number);
+    }
+
     pub fn has_failures(&self) -> bool {
         !self.failures.is_empty()
     }

@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
+use datafusion::logical_expr::ScalarUDF;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -12,14 +13,15 @@ use understudy_rows::TableId;
 use understudy_transaction::ReadView;
 
 use super::admission::{AdmissionSlot, Demand, Queueing};
+use super::subplans::Frame;
 use super::{Gateway, Reuse, direct, explain, stages};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Caller, RetryState};
 use crate::memory::MemoryMode;
 use crate::node::Node;
 use crate::operators::{
-    Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, Steps, for_running, measured,
-    nodes_of, with_sequence_calls_in_order,
+    Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, Steps, effects_within,
+    for_running, measured, nodes_of, with_single_rows,
 };
 use crate::planner::{Estimator, Executor, PlanContext};
 use crate::pools::{PriorityPool, leave_caller, take_processor_time};
@@ -40,10 +42,12 @@ pub(crate) struct Attempt {
     pub(super) view: ReadView,
     /// The tables that it may read whole from the table cache.
     pub(super) small_tables: Vec<TableId>,
-    queueing: Queueing,
+    pub(super) queueing: Queueing,
     pub(super) context: PlanContext,
     /// Kept only for `EXPLAIN`.
     pub(super) estimator: OnceLock<Estimator>,
+    /// Given to a subplan's attempt, and otherwise made when it is first needed.
+    pub(super) frame: OnceLock<Arc<Frame>>,
     budget: Option<Budget>,
     progress: Mutex<Progress>,
 }
@@ -119,6 +123,7 @@ impl Attempt {
             queueing,
             context,
             estimator: OnceLock::new(),
+            frame: OnceLock::new(),
             budget,
             progress: Mutex::default(),
         })
@@ -206,7 +211,13 @@ impl Attempt {
         }
         let node = self.node();
         let config = node.config().with_extension(Arc::new(FragmentRunner(self.clone())));
-        let ready = for_running(&with_sequence_calls_in_order(plan)?)?;
+        let effects = effects_within([plan]);
+        let ready = match effects.is_volatile {
+            true => {
+                for_running(&with_single_rows(plan, self.is_in_turn(effects.depends_on_order()))?)?
+            }
+            false => for_running(plan)?,
+        };
         self.start(plan, ready, node.context(config))
     }
 
@@ -297,6 +308,15 @@ impl RunFragment for Attempt {
         } else {
             stages::gather(self, gather)
         }
+    }
+
+    fn run_subplan(
+        &self,
+        function: &Arc<ScalarUDF>,
+        arguments: Vec<ScalarValue>,
+        context: &TaskContext,
+    ) -> Result<Batches> {
+        self.subplan_rows(function, arguments, context)
     }
 }
 

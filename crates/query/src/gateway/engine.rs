@@ -369,6 +369,7 @@ impl Engine {
             queueing: self.queueing.clone(),
             reuse: self.reuse,
             explains: false,
+            frame: None,
         }
     }
 }

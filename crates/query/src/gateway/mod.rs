@@ -39,6 +39,7 @@ mod redo;
 mod sizes;
 mod small_tables;
 mod stages;
+mod subplans;
 mod usage;
 
 use admission::Admission;

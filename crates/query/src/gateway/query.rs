@@ -18,6 +18,7 @@ use understudy_values::SqlState;
 
 use super::attempt::Running;
 use super::delivery::{Delivery, Progress};
+use super::subplans::Frame;
 use super::{Attempt, Explanation, Gateway, Queueing, Reuse, explain, small_tables};
 use crate::dispatch::RetryState;
 use crate::failure::Failure;
@@ -38,6 +39,8 @@ pub(crate) struct Query {
     pub reuse: Reuse,
     /// Whether its plan is to be shown.
     pub explains: bool,
+    /// Present if it is one run of another's subplan.
+    pub frame: Option<Arc<Frame>>,
 }
 
 /// What becomes of the rows of a query that only reads.
@@ -157,8 +160,10 @@ impl Query {
             if error.crowd().is_some() {
                 self.gateway.memory_pressure.notify_waiters();
             }
+            let subplans = understudy_rewrite::within_subplans(self.plan.outline());
             let has = |test: fn(&LogicalPlan) -> bool| {
                 with_materializations(self.plan.outline())
+                    .chain(&subplans)
                     .any(|plan| matches!(plan.exists(|node| Ok(test(node))), Ok(true)))
             };
             let has_join = has(|node| matches!(node, LogicalPlan::Join(_)));
@@ -195,7 +200,7 @@ impl Query {
 
     /// Starts an attempt and plans it: samples the tables' sizes, computes any materializations,
     /// orders the joins, and cuts the plan into fragments.
-    async fn attempt(
+    pub(super) async fn attempt(
         &self,
         retry_state: &RetryState,
         mut sink: Option<Sink>,
@@ -238,6 +243,9 @@ impl Query {
                 (true, true) => Running::Measured,
             },
         );
+        if let Some(frame) = &self.frame {
+            attempt.frame.get_or_init(|| frame.clone());
+        }
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
         // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is
         // not worth keeping.
@@ -266,7 +274,9 @@ impl Query {
         {
             self.gateway.plans.insert(key, reusable);
         }
-        attempt.note_plan(&plan);
+        if self.frame.is_none() {
+            attempt.note_plan(&plan);
+        }
         if self.explains {
             attempt.estimator.get_or_init(|| estimator);
         }

@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
+use datafusion::logical_expr::ScalarUDF;
 use tokio::sync::watch;
 use understudy_worker::Worker;
 
@@ -19,9 +20,19 @@ use crate::spool::Spooled;
 use crate::task_registry::TaskRegistry;
 use crate::transport::{CachedBroadcast, Count, Task, TaskHandle};
 
-/// Runs a fragment on workers, for the [`Gather`] that reads it.
+/// What the gateway's operators have run for them.
 pub(crate) trait RunFragment: Send + Sync {
+    /// Runs a fragment on workers, for the [`Gather`] that reads it.
     fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches>;
+
+    /// The rows of a [subplan](understudy_rewrite::subplan). None is computed until it is asked
+    /// for.
+    fn run_subplan(
+        &self,
+        function: &Arc<ScalarUDF>,
+        arguments: Vec<ScalarValue>,
+        context: &TaskContext,
+    ) -> Result<Batches>;
 }
 
 /// The gateway's context. It is a struct because DataFusion looks extensions up by their concrete

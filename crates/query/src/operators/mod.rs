@@ -22,7 +22,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{TreeNode, TreeNodeIterator, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{
     EquivalenceProperties, LexOrdering, PhysicalExpr, ScalarFunctionExpr,
@@ -36,6 +36,7 @@ use datafusion::physical_plan::{
 use understudy_functions::Effects;
 
 pub(crate) use context::{FragmentRunner, RunFragment, RunningTask};
+use control::apply::Apply;
 pub(crate) use control::barrier::Barrier;
 pub(crate) use control::concat::Concat;
 pub(crate) use control::in_turn::InTurn;
@@ -47,7 +48,8 @@ pub(crate) use aggregates::per_part::{PartCache, PerPart};
 use control::given::Given;
 pub(crate) use control::materialize::{Location, Materialize, MaterializedScan, Partition};
 pub(crate) use control::recursion::LastRound;
-pub(crate) use control::row_by_row::with_sequence_calls_in_order;
+use control::row_by_row::RowByRow;
+pub(crate) use control::row_by_row::with_single_rows;
 pub(crate) use exchanges::edges::{
     Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning,
 };
@@ -243,14 +245,19 @@ pub(crate) fn with_like_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
 /// The effects of the calls that a node itself makes.
 pub(crate) fn effects_of(node: &Plan) -> Effects {
     let mut effects = Effects::default();
-    let visited = node.apply_expressions(&mut |expression| {
+    let mut visit = |expression: &Expression| {
         expression.apply(|part| {
             if let Some(call) = part.downcast_ref::<ScalarFunctionExpr>() {
                 effects = effects | Effects::of_function(call.fun());
             }
             Ok(TreeNodeRecursion::Continue)
         })
-    });
+    };
+    let visited = match (Apply::of(node), RowByRow::of(node)) {
+        (Some(apply), _) => visit(&apply.call),
+        (_, Some(rows)) => rows.expressions.iter().apply_until_stop(visit),
+        _ => node.apply_expressions(&mut visit),
+    };
     visited.expect("the visitor does not fail");
     effects
 }

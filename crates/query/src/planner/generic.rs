@@ -19,6 +19,7 @@ use understudy_rewrite::{
 use understudy_rows::{Filter, TableShape};
 
 use super::conditions::{add_condition, translate};
+use super::table::scans_of_subplans;
 use super::{StoredTable, with_materializations};
 
 /// An optimized plan, which need not have any parameters.
@@ -62,6 +63,10 @@ impl GenericPlan {
         for plan in with_materializations(&plan) {
             plan.apply_with_subqueries(&mut visit).expect("the visitor never fails");
         }
+        scans.extend(scans_of_subplans(&plan).into_iter().map(|scan| {
+            let is_relied_on = vec![false; scan.filters.len()];
+            (scan, is_relied_on)
+        }));
         let (id, has_run) =
             (NEXT_ID.fetch_add(1, Relaxed), AtomicBool::new(!parameters.is_empty()));
         Arc::new(GenericPlan {

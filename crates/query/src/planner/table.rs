@@ -6,13 +6,13 @@ use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::DefaultTableSource;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType,
 };
 use datafusion::physical_plan::ExecutionPlan;
-use understudy_rewrite::with_any_values;
+use understudy_rewrite::{has_parameter, with_any_values, within_subplans};
 use understudy_rows::{Column, ColumnId, Filter, TableShape};
 
 use super::conditions::{Translation, filter_of, translate};
@@ -135,5 +135,27 @@ pub fn reads(plan: &LogicalPlan) -> Vec<(Arc<TableShape>, Filter)> {
     for plan in with_materializations(plan) {
         plan.apply_with_subqueries(&mut visit).expect("the visitor never fails");
     }
+    for scan in scans_of_subplans(plan) {
+        visit(&LogicalPlan::TableScan(scan)).expect("the visitor never fails");
+    }
     reads
+}
+
+/// The scans of stored tables in an optimized plan's subplans, with those of their conditions that
+/// hold for all arguments.
+pub(super) fn scans_of_subplans(plan: &LogicalPlan) -> Vec<TableScan> {
+    let mut scans = Vec::new();
+    for plan in within_subplans(plan) {
+        let visited = plan.apply(|node| {
+            if let LogicalPlan::TableScan(scan) = node
+                && StoredTable::scanned_by(scan).is_some()
+            {
+                let filters = scan.filters.iter().filter(|it| !has_parameter(it)).cloned();
+                scans.push(TableScan { filters: filters.collect(), ..scan.clone() });
+            }
+            Ok(TreeNodeRecursion::Continue)
+        });
+        visited.expect("the visitor never fails");
+    }
+    scans
 }

@@ -18,6 +18,7 @@ use understudy_values::{Result, ResultColumn, SqlError, SqlType, identifier};
 use super::conflicts::{Conflicts, KeyColumn, numbered, with_firsts_marked};
 use super::layout::{Lowered, RepeatedKey, Selected, SelectedArm, checked, whole_rows};
 use super::modifying_with::inserted_earlier;
+use super::own_numbers::with_numbers_carried;
 use super::returning::Returning;
 use crate::catalog::Table;
 use crate::error::UPSERT;
@@ -368,7 +369,10 @@ impl Lowering<'_> {
             .then(|| list.push(build::hidden_column(EXCLUDED, ORDINAL), None) - first_carried);
 
         let query = build::select(list.items, self.from, self.condition);
-        let planned = compiler.binder.assignments(self.change.verb(), &query, &list.targets)?;
+        let mut planned = compiler.binder.assignments(self.change.verb(), &query, &list.targets)?;
+        if sets_once(table, &self.arms[0], &self.arbiters) {
+            planned.plan = with_numbers_carried(planned.plan)?;
+        }
         let carried = planned.columns[first_carried..].iter().enumerate();
         let carried: Vec<_> =
             carried.map(|(index, column)| hidden(index.to_string(), column.sql_type)).collect();

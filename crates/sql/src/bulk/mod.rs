@@ -11,6 +11,7 @@ mod conflicts;
 mod layout;
 mod lower;
 mod modifying_with;
+mod own_numbers;
 mod returning;
 mod write;
 

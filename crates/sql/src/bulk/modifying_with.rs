@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, LogicalTableSource};
 use understudy_binder::{BoundQuery, RelationColumn};
-use understudy_rewrite::unfinished_at_reads;
+use understudy_functions::Effects;
+use understudy_rewrite::subplan::visit_with_subplans;
+use understudy_rewrite::turns::ends_calls;
 use understudy_rows::TableId;
 use understudy_values::{Result, ResultColumn, SqlError};
 
@@ -155,15 +157,27 @@ impl ModifyingWith {
         Ok(())
     }
 
+    /// Notes the parts of which PostgreSQL may have read only some rows, when the plan calls
+    /// `currval` or `lastval`.
     fn note_unfinished(&mut self, reader: usize, plan: &LogicalPlan) -> Result<()> {
-        let names = unfinished_at_reads(plan)?;
+        let (mut names, reads) =
+            (Vec::new(), |plan: &LogicalPlan| Effects::of_plan(plan).reads.any());
+        if reads(plan) {
+            visit_with_subplans(plan, &mut |node| {
+                if let LogicalPlan::SubqueryAlias(named) = node {
+                    names.push(named.alias.table().to_owned());
+                }
+                let is_finished = ends_calls(node) && !reads(node);
+                Ok(if is_finished { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+            })?;
+        }
         let sources = (0..reader).filter(|&source| names.contains(&label(source)));
         self.unfinished.extend(sources.map(|source| (reader, source)));
         Ok(())
     }
 
     fn note_reader(&mut self, reader: usize, plan: &LogicalPlan) -> Result<()> {
-        plan.apply(|node| {
+        visit_with_subplans(plan, &mut |node| {
             if let LogicalPlan::SubqueryAlias(named) = node
                 && let Some(source) = (0..reader).find(|&it| named.alias.table() == label(it))
             {

@@ -7,10 +7,11 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_binder::RelationColumn;
 use understudy_functions::packed;
 use understudy_parser::ast::SelectItem;
-use understudy_rewrite::{is_repeatable_expression, numbers_to_carry};
+use understudy_rewrite::is_repeatable_expression;
 use understudy_values::{Result, ResultColumn};
 
 use super::layout::{column_at, columns_of, project};
+use super::own_numbers::carry_numbers;
 use crate::expression::{Compiler, Tables, locate};
 use crate::keyed::named_items;
 
@@ -55,9 +56,10 @@ impl Returning {
     /// It is computed once all the rows have been written, when `currval` would give each the last
     /// number. This adds to the lowered plan what each row's own calls give, for it to use instead.
     pub(super) fn with_own_numbers(&mut self, rows: LogicalPlan) -> Result<LogicalPlan> {
+        let width = rows.schema().fields().len();
+        let rows = carry_numbers(rows, &mut self.exprs, |at, _| column_at(at))?;
         let columns = columns_of(&rows);
-        let numbers = numbers_to_carry(&rows, &mut self.exprs, |n| column_at(columns.len() + n))?;
-        if numbers.is_empty() { Ok(rows) } else { project(rows, [columns, numbers].concat()) }
+        if columns.len() == width { Ok(rows) } else { project(rows, columns) }
     }
 
     pub fn described(&self) -> Vec<RelationColumn> {

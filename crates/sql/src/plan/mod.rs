@@ -19,8 +19,10 @@ use std::time::Duration;
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use understudy_budget::{measured, with_room_for_copies};
+use understudy_functions::{Effects, has_effect};
 use understudy_query::GenericPlan;
-use understudy_rewrite::{Materialization, Parameters};
+use understudy_rewrite::subplan::is_subplan;
+use understudy_rewrite::{Materialization, Parameters, nodes};
 use understudy_transaction::LockMode;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
@@ -94,17 +96,23 @@ impl Plan {
         values: Option<&[ScalarValue]>,
     ) -> Result<Plan> {
         scope.notes.lock().locks_rows = lock_of(command).is_some();
-        let mut compiler = Compiler::new(scope, declared);
-        if let Some(values) = values {
-            compiler.binder = compiler.binder.with_values(values);
-        }
+        let fresh = |effects| {
+            let mut binder = Compiler::new(scope, declared).binder.knowing(effects);
+            if let Some(values) = values {
+                binder = binder.with_values(values);
+            }
+            Compiler { scope, binder }
+        };
+        let mut compiler = fresh(Effects::default());
         let is_bound = |compiler: &Compiler| {
             Ok::<_, SqlError>(values.is_some() || compiler.binder.parameter_types()?.is_empty())
         };
         let state = &*optimizer_for(scope);
         let (columns, path) = match command {
             Command::Select { query, .. } => {
-                let planned = compiler.binder.query(query)?;
+                let bind = |effects| fresh(effects).with(|it| it.binder.query(query));
+                let planned;
+                (compiler, planned) = scope.bind_statement(bind, |it| &it.1.plan)?;
                 let query = is_bound(&compiler)?
                     .then(|| optimize(state, &planned.plan))
                     .transpose()?
@@ -112,7 +120,9 @@ impl Plan {
                 (Some(planned.columns.into()), query.map(ExecutionPath::Query))
             }
             Command::Change(change) => {
-                let lowered = bulk::lower(&mut compiler, change)?;
+                let bind = |effects| fresh(effects).with(|it| bulk::lower(it, change));
+                let lowered;
+                (compiler, lowered) = scope.bind_statement(bind, |it| &it.1.plan)?;
                 let columns = lowered.returning.as_ref().map(|list| list.columns.clone());
                 let write =
                     is_bound(&compiler)?.then(|| BulkWrite::new(state, lowered)).transpose()?;
@@ -148,6 +158,10 @@ impl Plan {
         let bound = compiler.binder.query(query)?;
         if values.is_none() {
             return Plan::new(&compiler, Some(bound.columns.into()), ExecutionPath::Unbound);
+        }
+        // A subplan numbers its own parameters, and a second binding would need the values.
+        if nodes::plan_contains(&bound.plan, |part| is_subplan(part) || has_effect(part)) {
+            return Err(SqlError::unsupported("a generic plan with effects"));
         }
         let (plan, parameters) = Parameters::extract(bound.plan)?;
         let plan = optimize(&optimizer_for(scope), &plan)?;

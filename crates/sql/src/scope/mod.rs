@@ -44,6 +44,7 @@ pub use history::PastTimes;
 use sequence_functions::LastSequenceValues;
 pub use sequence_functions::{LastDraw, SequenceUses};
 pub use stored_sql::next_value_of;
+use understudy_functions::Effects;
 pub use volatile_reads::VolatileReads;
 
 use crate::access::RoleId;
@@ -236,6 +237,8 @@ pub struct Notes {
     /// sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
+    /// Those of a statement that is being [bound again](Scope::bind_statement), for its views.
+    pub effects: Effects,
     /// How many calls of `currval` and `lastval` have been bound.
     pub sequence_reads: usize,
     /// Numbers that other parts of `WITH` have drawn, which PostgreSQL may not yet have drawn when

@@ -3,14 +3,17 @@
 
 use std::sync::Arc;
 
-use datafusion::logical_expr::Expr;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Volatility::Volatile;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use understudy_binder::ForeignFunction;
 use understudy_functions::{Effects, Failure, Sequences};
 use understudy_introspection::{Table, function};
 use understudy_parser::parse_name;
+use understudy_rewrite::subplan::{effects_of_statement, subplan_calls};
+use understudy_rewrite::turns::disputed;
 use understudy_values::SqlType::{Bool, Int8, Text};
 use understudy_values::{Result, SqlError, SqlState};
 
@@ -118,27 +121,48 @@ impl Scope {
                     .map(|value| caller.set(it.text(0), value, arguments < 3 || it.is_true(2)))
                     .transpose()
             }),
-            "currval" => with_probe(function(name, (&[Text; 3], 2), Int8, Volatile, move |it| {
-                if it.count() > 2 {
-                    let is_read = |drawn| caller.find_read(it.text(0), drawn).is_some();
-                    let is_disputed = is_read(it.text(1)) && is_read(it.text(2));
-                    return if is_disputed { Err(disputed("currval")) } else { Ok(None) };
-                } else if it.count() > 1 {
-                    return Ok(caller.probe(it.text(0), it.text(1)));
-                }
-                let sequence = caller.scope.sequence_named(it.text(0))?;
-                let missing = || undefined(format!("currval of sequence \"{}\"", sequence.name));
-                caller.last_of(sequence.oid, "currval")?.ok_or_else(missing).map(Some)
-            })),
-            _ => with_probe(function(name, (&[Text; 2], 2), Int8, Volatile, move |it| {
-                match it.count() {
-                    0 => caller.last()?.ok_or_else(|| undefined("lastval".to_owned())).map(Some),
-                    1 => Ok(caller.last().ok().flatten()),
-                    _ => Err(disputed("lastval")),
-                }
+            "currval" => {
+                with_probe(function(name, (&[Text, Bool], 1), Int8, Volatile, move |it| {
+                    let read = || {
+                        let sequence = caller.scope.sequence_named(it.text(0))?;
+                        let missing =
+                            || undefined(format!("currval of sequence \"{}\"", sequence.name));
+                        caller.last_of(sequence.oid)?.ok_or_else(missing)
+                    };
+                    if it.count() > 1 { Ok(read().ok()) } else { read().map(Some) }
+                }))
+            }
+            _ => with_probe(function(name, (&[Bool], 1), Int8, Volatile, move |it| {
+                let read = || caller.last()?.ok_or_else(|| undefined("lastval".to_owned()));
+                if it.count() > 0 { Ok(read().ok()) } else { read().map(Some) }
             })),
         };
         Ok(Some(ForeignFunction { effects: Some(Box::new(effects)), ..found }))
+    }
+
+    /// Calls `bind` for a whole statement, and again if the order of the calls in its `plan` shows.
+    /// Only then is it [known](understudy_binder::Binder::knowing) which subqueries must wait for
+    /// their turn.
+    pub fn bind_statement<T>(
+        &self,
+        bind: impl Fn(Effects) -> Result<T>,
+        plan: impl Fn(&T) -> &LogicalPlan,
+    ) -> Result<T> {
+        let bound = bind(Effects::default())?;
+        if !self.notes.lock().uses_sequences {
+            return Ok(bound);
+        }
+        let nests = |it: &LogicalPlan| {
+            Ok(matches!(it, LogicalPlan::Join(_)) || !subplan_calls(it).is_empty())
+        };
+        let effects = effects_of_statement(plan(&bound));
+        if !effects.depends_on_order() || !plan(&bound).exists(nests)? {
+            return Ok(bound);
+        }
+        self.notes.lock().effects = effects;
+        let bound = bind(effects);
+        self.notes.lock().effects = Effects::default();
+        bound
     }
 
     /// The one row that a query finds in a sequence.
@@ -205,26 +229,20 @@ fn effects_of_call(scope: Scope, name: &str) -> impl Fn(&[Expr]) -> Effects + us
     }
 }
 
-/// Hides the last two parameters from statements. With one, a call is one of the *probes* by which
-/// the dialect carries each row's number up a plan, and gives null where it would fail. With both,
-/// it is a *check* that the call does not read a sequence whose draws come in an unknown order.
+/// Hides the last parameter from statements. With it, a call is one of the *probes* by which a row
+/// brings its number to a later step, and gives null where it would fail.
 fn with_probe(mut function: ForeignFunction) -> ForeignFunction {
     function.parameters.truncate(function.parameters.len() - function.optional);
     ForeignFunction { optional: 0, ..function }
 }
 
-fn disputed(name: &str) -> SqlError {
-    SqlError::unsupported(format!("{name} that may come before or after its statement's nextval"))
-        .with_hint("Select the number as a column where nextval is called.")
-}
-
 impl Caller {
-    fn last_of(&self, sequence: Oid, function: &str) -> Result<Option<i64>> {
+    fn last_of(&self, sequence: Oid) -> Result<Option<i64>> {
         let mut values = self.scope.identity.last_values.lock();
         values.uses.read.insert(sequence);
         let last = values.by_sequence.get(&sequence).copied();
         let is_read = |draw: &LastDraw| draw.sequence == sequence && Some(draw.value) == last;
-        if self.drawn_early.iter().any(is_read) { Err(disputed(function)) } else { Ok(last) }
+        if self.drawn_early.iter().any(is_read) { Err(disputed()) } else { Ok(last) }
     }
 
     /// The catalog tells whether the sequence still exists, since a drop may be another session's,
@@ -236,17 +254,7 @@ impl Caller {
             values.last
         };
         let last = last.filter(|&sequence| self.scope.entry(relation_key(sequence)).is_some());
-        last.map_or(Ok(None), |sequence| self.last_of(sequence, "lastval"))
-    }
-
-    /// The last number of the sequence `read`, unless `drawn` names another. It may be empty.
-    fn probe(&self, read: &str, drawn: &str) -> Option<i64> {
-        self.last_of(self.find_read(read, drawn)?, "currval").ok()?
-    }
-
-    fn find_read(&self, read: &str, drawn: &str) -> Option<Oid> {
-        let oid_of = |name| self.scope.sequence_named(name).ok().map(|sequence| sequence.oid);
-        oid_of(read).filter(|&sequence| drawn.is_empty() || oid_of(drawn) == Some(sequence))
+        last.map_or(Ok(None), |sequence| self.last_of(sequence))
     }
 
     fn find(&self, text: &str, on_table: Privileges) -> Result<Arc<Sequence>> {

@@ -13,6 +13,7 @@ use foldhash::HashSet;
 use understudy_binder::{self as binder, Binder, RelationColumn};
 use understudy_placement::Timestamp;
 use understudy_rewrite::Barrier;
+use understudy_rewrite::subplan::subplan_calls;
 use understudy_rows::ColumnId;
 use understudy_values::{Result, SqlState, SqlType};
 
@@ -123,7 +124,8 @@ impl Scope {
         let own = has_calls.then(|| self.within_view(view, None)).transpose()?;
         let bodies = BodyScope { scope: own.as_ref().unwrap_or(self), bindings, owners, as_of };
         let names = ViewScope { scope: self, oid, bindings, owners, as_of, bodies };
-        bind(Binder::new(&names, self.context, &[]))
+        let statement = self.notes.lock().effects;
+        bind(Binder::new(&names, self.context, &[]).knowing(statement))
     }
 
     /// Fails unless the view still gives the columns that it was made with.
@@ -183,7 +185,7 @@ fn may_drop_rows(plan: &LogicalPlan) -> Result<bool> {
         | LogicalPlan::EmptyRelation(_) => true,
         _ => false,
     };
-    Ok(plan.exists(|node| Ok(!keeps_rows(node)))?)
+    Ok(plan.exists(|node| Ok(!keeps_rows(node) || !subplan_calls(node).is_empty()))?)
 }
 
 /// What names mean inside one view.

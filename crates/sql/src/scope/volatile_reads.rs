@@ -6,9 +6,10 @@
 
 use std::collections::HashSet;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use understudy_query::StoredTable;
+use understudy_rewrite::subplan::visit_with_subplans;
 use understudy_rows::{ColumnId, TableId};
 use understudy_values::{Result, SqlError};
 
@@ -47,7 +48,7 @@ impl Scope {
             return Ok(());
         }
         let (mut used, mut tables) = (HashSet::new(), Vec::new());
-        body.apply(|node| {
+        visit_with_subplans(body, &mut |node| {
             if let LogicalPlan::TableScan(scan) = node {
                 tables.extend(StoredTable::scanned_by(scan).cloned());
             }

@@ -25,7 +25,7 @@ use crate::operators::{Operation, Plan};
 pub(crate) struct Barrier;
 
 impl Barrier {
-    /// DataFusion's physical planner, taught to plan barriers, shared subplans and exports.
+    /// DataFusion's physical planner, taught to plan the nodes that are our own.
     pub fn physical_planner() -> DefaultPhysicalPlanner {
         DefaultPhysicalPlanner::with_extension_planners(vec![
             Arc::new(Barrier),
@@ -38,16 +38,26 @@ impl Barrier {
 impl ExtensionPlanner for Barrier {
     async fn plan_extension(
         &self,
-        _: &dyn PhysicalPlanner,
+        planner: &dyn PhysicalPlanner,
         node: &dyn UserDefinedLogicalNode,
-        _: &[&LogicalPlan],
+        logical: &[&LogicalPlan],
         inputs: &[Plan],
-        _: &dyn Session,
-        _: &PhysicalPlanningContext,
+        session: &dyn Session,
+        planning: &PhysicalPlanningContext,
     ) -> Result<Option<Plan>> {
         if let Some(shared) = node.as_any().downcast_ref::<understudy_rewrite::Shared>() {
             let once = super::recursion::OncePerRound::new(shared.id);
             return Ok(Some(once.plan(inputs[0].schema(), inputs.to_vec())));
+        }
+        if let Some(apply) = node.as_any().downcast_ref::<understudy_rewrite::Apply>() {
+            let call = planner.create_physical_expr(
+                &apply.call,
+                logical[0].schema(),
+                session,
+                planning,
+            )?;
+            let rows = super::apply::Apply { call, is_outer: apply.is_outer };
+            return Ok(Some(rows.plan(node.schema().inner().clone(), inputs.to_vec())));
         }
         let is_barrier = node.as_any().is::<understudy_rewrite::Barrier>();
         Ok(is_barrier.then(|| Barrier.plan(inputs[0].schema(), inputs.to_vec())))

@@ -19,9 +19,7 @@ use futures::{StreamExt, stream};
 use understudy_rewrite::PLACE_IN_LIST;
 
 use crate::batches::Batches;
-use crate::operators::{
-    Concat, MaterializedScan, Operation, Plan, Scan, effects_within, nodes_of, relabel,
-};
+use crate::operators::{Concat, MaterializedScan, Operation, Plan, Scan, nodes_of, relabel};
 
 /// All rows of the first input, then those of the next. It runs only at the gateway.
 #[derive(Debug)]
@@ -78,9 +76,8 @@ impl Operation for InTurn {
     ) -> Result<Batches> {
         let streams = inputs.iter().map(|input| input.execute(0, context.clone()));
         let firsts = streams.map(|it| Ok(it?.into_future())).collect::<Result<Vec<_>>>()?;
-        // Subqueries overlap, unless that would show.
-        let at_once = if effects_within(inputs).is_observable() { 1 } else { inputs.len() };
-        let started = stream::iter(firsts).buffered(at_once);
+        // Subqueries overlap, which cannot show, since a list with effects has no sort.
+        let started = stream::iter(firsts).buffered(inputs.len());
         let batches = started.flat_map(|(first, rest)| match first {
             Some(first) => stream::iter([first]).chain(rest).left_stream(),
             None => stream::empty().right_stream(),

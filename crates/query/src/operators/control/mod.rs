@@ -1,5 +1,6 @@
 //! Operators that decide when, how often and in what order their inputs run.
 
+pub(super) mod apply;
 pub(super) mod barrier;
 pub(super) mod concat;
 pub(super) mod given;

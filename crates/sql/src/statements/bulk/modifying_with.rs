@@ -172,9 +172,7 @@ impl<'s> DrawnNumbers<'s> {
             theirs.reads_draws_of(&uses) && self.runs_before(part, *other)
         };
         if self.staged.iter().any(has_missed) {
-            return Err(SqlError::unsupported(
-                "currval or lastval that may come before or after its statement's nextval",
-            ));
+            return Err(understudy_rewrite::turns::disputed());
         }
         self.staged.push((part, draws, uses));
         Ok(())
@@ -266,7 +264,8 @@ async fn bind_query(
         let Command::Select { query, .. } = &*part else {
             unreachable!("the caller found a query")
         };
-        Compiler::new(&scope, &declared).binder.with_values(&values).query(query)
+        let binder = || Compiler::new(&scope, &declared).binder.with_values(&values);
+        scope.bind_statement(|effects| binder().knowing(effects).query(query), |it| &it.plan)
     };
     context.services.on_planning_thread(binding).await
 }

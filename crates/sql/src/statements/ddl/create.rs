@@ -148,12 +148,11 @@ async fn bind_query(
 ) -> Result<(BoundQuery, Scope)> {
     let scope = context.scope().needing(needed);
     let (planned, scope) = (context.services.on_planning_thread(move || {
-        let planned = {
-            let mut binder = Binder::new(&scope, scope.context, &[]);
-            binder
-                .query(&query)
-                .and_then(|planned| without_parameters(&binder).map(|()| planned))?
+        let bind = |effects| {
+            let mut binder = Binder::new(&scope, scope.context, &[]).knowing(effects);
+            binder.query(&query).and_then(|planned| without_parameters(&binder).map(|()| planned))
         };
+        let planned = scope.bind_statement(bind, |it| &it.plan)?;
         Ok((planned, scope))
     }))
     .await?;
