@@ -33,6 +33,12 @@ pub enum Bug {
     IgnoreReadSets,
     /// A search for deadlock stops at the blockers, even if others are waiting for the searcher.
     SearchOneStep,
+    /// A transaction reads a copy that it has made and writes, and the sources are not validated.
+    ActOnUnvalidatedCopy,
+    /// Sources that are to be read as of the start are read at a snapshot that has moved.
+    MoveSourcesAlong,
+    /// A transaction writes a table that it has read as a source, and those reads are not validated.
+    WriteUnvalidatedSource,
     /// Readers do not declare their reads, so a commit can be backdated to before one that missed
     /// it.
     HideReads,
@@ -88,7 +94,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 41] = [
+    pub const ALL: [Bug; 44] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -106,6 +112,9 @@ impl Bug {
         Bug::KeepProvisionalSnapshot,
         Bug::IgnoreReadSets,
         Bug::SearchOneStep,
+        Bug::ActOnUnvalidatedCopy,
+        Bug::MoveSourcesAlong,
+        Bug::WriteUnvalidatedSource,
         Bug::HideReads,
         Bug::AcknowledgeBeforeThirdCopy,
         Bug::CommitAlonePastBudget,

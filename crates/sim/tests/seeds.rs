@@ -94,6 +94,21 @@ fn catches_backdating_a_commit_past_a_planned_read_of_the_past() {
 }
 
 #[test]
+fn catches_writing_a_source_whose_reads_are_not_validated() {
+    catches(Bug::WriteUnvalidatedSource);
+}
+
+#[test]
+fn catches_sources_that_move_with_the_snapshot() {
+    catches(Bug::MoveSourcesAlong);
+}
+
+#[test]
+fn catches_acting_on_a_copy_whose_sources_are_not_validated() {
+    catches(Bug::ActOnUnvalidatedCopy);
+}
+
+#[test]
 fn catches_skipping_one_undo() {
     catches(Bug::SkipOneUndo);
 }

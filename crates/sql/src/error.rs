@@ -2,6 +2,7 @@
 
 use understudy_values::{SqlError, SqlState};
 
+use understudy_rows::TableId;
 use understudy_transaction::{CouncilError, TransactionError};
 
 pub const UPSERT: &str = "ON CONFLICT DO UPDATE";
@@ -17,6 +18,25 @@ pub fn failed(error: impl Into<TransactionError>) -> SqlError {
         ),
         _ => reported,
     }
+}
+
+/// The same for a commit, given its transaction's
+/// [avoidable reads](understudy_transaction::Transaction::avoidable_reads).
+pub fn failed_to_commit(error: TransactionError, avoidable: &[TableId]) -> SqlError {
+    let is_avoidable = match &error {
+        TransactionError::Conflict { table } => avoidable.contains(table),
+        TransactionError::Council(CouncilError::TargetUsed) => !avoidable.is_empty(),
+        _ => false,
+    };
+    if is_avoidable { suggest_sources(failed(error)) } else { failed(error) }
+}
+
+pub fn suggest_sources(error: SqlError) -> SqlError {
+    let hint = "If the transaction may work from an earlier state of the tables that it only \
+                reads, SET sources_as_of_start = on.";
+    let otherwise = error.hint.iter().map(|other| format!(" Otherwise: {other}"));
+    let hint = format!("{hint}{}", String::from_iter(otherwise));
+    error.with_hint(hint)
 }
 
 /// `None` if the rows are too large to be fetched by key, so that the statement must run in bulk.

@@ -10,7 +10,8 @@ use understudy_rows::{ColumnId, Spread};
 
 use crate::access::{Link, Rights, Role, RoleSettings};
 use crate::catalog::{
-    AddedWith, Conversion, DatedEntry, FunctionReads, Oid, Relation, ViewOptions, oid_in_key,
+    AddedWith, Conversion, DatedEntry, FunctionReads, Oid, Relation, TimeOfRows, ViewOptions,
+    oid_in_key,
 };
 use crate::sequences::Origin;
 
@@ -25,6 +26,7 @@ understudy_formats::stored_types! {
     "rights" => Rights,
     "dated-links" => DatedEntry<Link>,
     "dated-conversions" => DatedEntry<Conversion>,
+    "time-of-rows" => TimeOfRows,
 }
 
 pub fn spread<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Spread>, D::Error> {

@@ -112,6 +112,11 @@ const VARIABLES: &[Variable] = &[
     Variable("server_version", SERVER_VERSION, true, Rule::Fixed),
     Variable("server_version_num", "150000", false, Rule::Fixed),
     Variable("session_authorization", "", true, Rule::Fixed),
+    // Reads the tables that a transaction does not write as of its start, with no lock and no
+    // validation, so that a job which rebuilds summaries neither fails nor delays the feed. It is
+    // off because such a transaction is not serializable: it may write what its sources no longer
+    // justify. Turn it on for the role of dbt or a like job. See journal/sources.md.
+    Variable("sources_as_of_start", "off", false, Rule::Boolean),
     Variable("standard_conforming_strings", "on", true, ONLY_ON),
     Variable("statement_timeout", "0", false, Rule::Milliseconds),
     Variable(

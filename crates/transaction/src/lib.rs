@@ -32,6 +32,7 @@
 //! - starting a write before its snapshot has come, in `coordinator/provisional.rs`;
 //! - deadlock detection, in `coordinator/deadlock.rs`;
 //! - backdating, in `coordinator/backdating.rs`;
+//! - reads that are not validated, in `coordinator/sources.rs`;
 //! - the resolution of orphans, in `participant/orphans.rs`.
 //!
 //! `docs/design/transactions.md` gives an overview.
@@ -50,7 +51,7 @@ mod sizes;
 pub use bulk::{BulkGrant, BulkWriter, MAX_LISTED_VALUES};
 pub use coordinator::{
     Audience, Catalog, Coordinator, Listing, LockPolicy, OpenTransaction, PreparedTransaction,
-    ReadBack, ReadPoint, Savepoint, Transaction,
+    ReadBack, ReadPoint, ReadsFor, Savepoint, Transaction,
 };
 pub use error::{Result, TransactionError};
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};

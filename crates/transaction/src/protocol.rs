@@ -21,7 +21,7 @@ use understudy_storage::{Applied, BulkAction, Edit, Operations};
 
 /// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take
 /// the epochs from the gateway's map *after* getting the view.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadView {
     /// Whether the transaction may hold locks. It decides only the priority of the read.
     pub holds_locks: bool,
@@ -31,6 +31,8 @@ pub struct ReadView {
     pub own: Option<(TransactionId, Statement)>,
     /// The transactions up to the snapshot whose outcomes some slice may not have logged.
     pub outcomes: Outcomes,
+    /// Tables that are read at this earlier timestamp instead.
+    pub earlier: Option<(Timestamp, Vec<TableId>)>,
 }
 
 /// The strength of a range lock.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use understudy_rows::Value;
 use understudy_values::SqlType::{Bool, Int8, Name, Oid, Text, TimestampTz};
+use understudy_values::{Context, display_value};
 
 use super::Tables;
 use crate::inventory::Class;
@@ -13,6 +15,7 @@ pub fn tables() -> Tables {
         all_tables(),
         views(),
         materialized_views(),
+        times_of_views(),
         indexes(),
         table_statistics("pg_stat_user_tables"),
         table_statistics("pg_stat_all_tables"),
@@ -52,6 +55,23 @@ fn materialized_views() -> Arc<dyn SystemTable> {
         matches!(view.kind, Kind::MaterializedView { is_populated: true, .. })
     })
     .column("definition", Text, |view| view.definition())
+    .finish()
+}
+
+fn shown_time(microseconds: i64) -> String {
+    display_value(&Value::Integer(microseconds), TimestampTz, Context::default().time_zone)
+}
+
+fn times_of_views() -> Arc<dyn SystemTable> {
+    Table::new("understudy.materialized_views", |all| {
+        all.classes_where(|class| matches!(class.kind, Kind::MaterializedView { .. }))
+    })
+    .column("schema_name", Name, |view| view.schema.clone())
+    .column("view_name", Name, |view| view.name.clone())
+    .column("rows_as_of", TimestampTz, |view| match view.kind {
+        Kind::MaterializedView { rows_as_of, .. } => rows_as_of.map(shown_time),
+        _ => None,
+    })
     .finish()
 }
 

@@ -99,7 +99,8 @@ impl Attempt {
         gateway.live.lock().insert(query, (row_counts.clone(), budget.clone()));
         let may_reuse = reuse == Reuse::Allowed;
         // A transaction that has written sees rows of its own, which no other may be shown.
-        let uses_cache = may_reuse && view.own.is_none();
+        // The cache also takes all of a query's tables to be read at its snapshot.
+        let uses_cache = may_reuse && view.own.is_none() && view.earlier.is_none();
         let context = PlanContext {
             node: node.clone(),
             layout: node.council.map().layout.clone(),

@@ -120,6 +120,6 @@ pub async fn insert_select(session: &mut Session, target: TableId, source: Table
     session.bulk(target, BulkAction::Insert, rows).await
 }
 
-async fn pause(session: &Session) {
+pub async fn pause(session: &Session) {
     session.dice.sleep_ms(0..=session.dice.pick(&[0, 30, 100, 300])).await;
 }

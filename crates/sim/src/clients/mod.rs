@@ -9,6 +9,7 @@ mod medley;
 mod migrations;
 mod past;
 mod session;
+mod sources;
 mod workloads;
 
 use std::sync::Arc;

@@ -9,7 +9,7 @@ use understudy_placement::{Timestamp, WorkerId};
 use understudy_rows::{Key, Row, TableId, TableShape, Value};
 use understudy_transaction::{
     AddedColumn, BulkAction, Catalog, CatalogEntry, Coordinator, LockMode, LockPolicy,
-    MAX_RESTARTS, Operation, Operations, ReadBack, Result, Savepoint, Transaction,
+    MAX_RESTARTS, Operation, Operations, ReadBack, ReadsFor, Result, Savepoint, Transaction,
     TransactionError,
 };
 
@@ -74,6 +74,35 @@ impl Session {
     pub fn forbid_read_locks(&mut self) {
         self.may_be_backdated();
         self.transaction.restrict_locks(&(Arc::new(|_: &_, _: &_| false) as LockPolicy));
+    }
+
+    pub fn read_sources_as_of_start(&mut self) {
+        self.transaction.set_sources_as_of_start(true);
+    }
+
+    /// Gives the new table. What is read until [`end_copy`](Self::end_copy) is copied into it.
+    pub async fn begin_copy(&mut self) -> Result<TableId> {
+        self.transaction.next_statement().await?;
+        let table = self.transaction.create_table().await?;
+        self.transaction.begin_copy(table);
+        Ok(table)
+    }
+
+    pub fn end_copy(&mut self) {
+        self.transaction.read_for(ReadsFor::Statement);
+    }
+
+    /// Reads a source, which must be as it was at `start`, or else at the snapshot. Gives which.
+    pub async fn query_source(
+        &mut self,
+        table: TableId,
+        start: Option<Timestamp>,
+    ) -> Result<Timestamp> {
+        let mut items = self.scan(shape(table), &Selection::All, Copies::Either).await?;
+        items.sort();
+        let as_of = start.unwrap_or(self.transaction.snapshot());
+        self.system.past_reads.lock().push(PastRead { table, as_of, items });
+        Ok(as_of)
     }
 
     fn may_be_backdated(&self) {

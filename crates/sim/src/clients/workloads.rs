@@ -10,6 +10,7 @@ use super::fills::{act_on_totals, compare, fill_totals, fill_unshared, read_duri
 use super::medley::medley;
 use super::migrations::{cross_commits, migrate, replace_hot_table};
 use super::session::Session;
+use super::sources::{copy, medley_as_of_start, rebuild};
 use crate::history::{Kind, Operated, WhenTaken};
 use crate::plan::Workload;
 use crate::tables::{
@@ -44,6 +45,10 @@ pub enum Program {
     ReadDuringFill,
     Compare,
     ActOnTotals,
+    Rebuild,
+    MedleyAsOfStart,
+    Refresh,
+    ActOnCopy,
     Count,
     CutShort,
     Overdraw,
@@ -62,7 +67,7 @@ impl Workload {
             Self::Batches => &[Batch, Batch, Correction, Correction, Report],
             Self::LongSnapshots => &[Linger, Transfer, Transfer, Transfer, Correction, Correction],
             Self::Catalog => &[Create, UseTable, UseTable],
-            Self::Medley => &[Medley, Medley, Medley, Rota],
+            Self::Medley => &[Medley, Medley, Medley, MedleyAsOfStart, Rota],
             Self::Migrations => &[Migrate, Migrate, Migrate, ReplaceHotTable, CrossCommits],
             Self::Counters => {
                 &[Count, Count, Count, Count, CutShort, Overdraw, Reset, ActOnBand, ReadCounters]
@@ -77,6 +82,11 @@ impl Workload {
                 Compare,
                 Compare,
                 ActOnTotals,
+                Rebuild,
+                Rebuild,
+                Refresh,
+                ActOnCopy,
+                Transfer,
                 Transfer,
                 Transfer,
                 Transfer,
@@ -95,6 +105,7 @@ impl Program {
             | Self::FillUnshared
             | Self::ReadDuringFill
             | Self::ReadCounters
+            | Self::Refresh
             | Self::Compare => Kind::Uncontended,
             Self::Create => Kind::Creating,
             _ => Kind::Contended,
@@ -120,6 +131,10 @@ impl Program {
             Self::ReadDuringFill => read_during_fill(session).await,
             Self::Compare => compare(session).await,
             Self::ActOnTotals => act_on_totals(session).await,
+            Self::Rebuild => rebuild(session).await,
+            Self::MedleyAsOfStart => medley_as_of_start(session).await,
+            Self::Refresh => copy(session, false).await,
+            Self::ActOnCopy => copy(session, true).await,
             Self::Count => count(session).await,
             Self::CutShort => cut_short(session).await,
             Self::Overdraw => overdraw(session).await,

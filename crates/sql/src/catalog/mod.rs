@@ -11,6 +11,7 @@
 //! | `owned/OID/SEQUENCE` | nothing: the sequence belongs to a column of the table |
 //! | `drawn/SEQUENCE/OID` | nothing: a default of the table names the sequence |
 //! | `options/OID` | a view's [`ViewOptions`], if it has any |
+//! | `refreshed/OID` | a materialized view's [`TimeOfRows`] |
 //! | `reads/OID` | a function's [`FunctionReads`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //! | `dated/relation/OID` | a table's recent [`Conversion`]s, as a [`Dated`] list |
@@ -366,6 +367,26 @@ pub fn store_new_rows(transaction: &mut Transaction, relation: &Relation) {
         table: relation.table().map(|table| table.id),
     };
     transaction.change_catalog_for(audience, relation_key(relation.oid), Some(entry));
+}
+
+/// When a materialized view's rows were its query's, in microseconds since 1970.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct TimeOfRows(i64);
+
+fn refreshed_key(view: Oid) -> String {
+    format!("refreshed/{}", view.0)
+}
+
+/// `None` if the view has not been filled, or was filled before such times were kept.
+pub fn time_of_rows(catalog: &Catalog, view: Oid) -> Result<Option<i64>> {
+    Ok(catalog.decoded(refreshed_key(view))?.map(|TimeOfRows(time)| time))
+}
+
+/// Like [new rows](store_new_rows), this does not count as a change of definition.
+pub fn set_time_of_rows(transaction: &mut Transaction, view: Oid, time: Option<i64>) {
+    let entry =
+        time.map(|time| CatalogEntry { value: Encoded::of(&TimeOfRows(time)), table: None });
+    transaction.change_catalog_for(Audience::Users, refreshed_key(view), entry);
 }
 
 /// Somewhere to read the catalog. A `Scope` notes what it reads, and a bare [`Catalog`] does not.

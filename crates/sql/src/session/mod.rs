@@ -43,6 +43,8 @@ use crate::variables::Variables;
 
 /// Two workers share two slices, and the salvage of each ends the snapshots of those who wait.
 const MAX_SNAPSHOT_RESTARTS: usize = 2;
+/// Each is for another commit of DDL, of which dbt may have one under way in each of its threads.
+const MAX_DEFINITION_RESTARTS: usize = 8;
 const DATA_EXCEPTION_CLASS: &str = "22";
 
 /// How a statement is to be run.
@@ -301,21 +303,25 @@ impl Session {
         self.answer(parsed, None, &[], None, Manner::Usual).await
     }
 
-    /// Runs the last statement of a simple query. If that is a `CREATE TABLE AS` in a transaction
-    /// of its own it is also committed, so that it can run again if somebody looks for the new name
-    /// at the last moment.
+    /// Runs the last statement of a simple query. If that is DDL in a transaction of its own it is
+    /// also committed, so that it can run again if other DDL gets in first, or if somebody looks
+    /// for the name of a new table at the last moment.
     pub async fn run_last(&mut self, parsed: &Parsed) -> Result<Response> {
         let is_alone = self.open.is_none() && matches!(*parsed.command, Command::Define(_));
-        let response = self.run(parsed).await?;
-        if !is_alone || !self.is_unlocked_creation() {
-            return Ok(response);
-        }
-        match self.sync().await {
-            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
-                Box::pin(self.answer(parsed, None, &[], None, Manner::LockingSources)).await
+        let mut response = self.run(parsed).await?;
+        for _ in (0..MAX_DEFINITION_RESTARTS).filter(|_| is_alone) {
+            let is_creation = self.is_unlocked_creation();
+            match self.sync().await {
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {}
+                committed => return committed.map(|()| response),
             }
-            committed => committed.map(|()| response),
+            let manner = if is_creation { Manner::LockingSources } else { Manner::Usual };
+            response = Box::pin(self.answer(parsed, None, &[], None, manner)).await?;
+            if is_creation {
+                break;
+            }
         }
+        Ok(response)
     }
 
     /// What a query that is bound now must later be executed with. As in PostgreSQL, any other
@@ -435,7 +441,7 @@ impl Session {
                     || self.can_repeat(&parsed.command)))
             {
                 self.note_answer();
-                return self.warn_of_skew().and(answer);
+                return self.warn_of_skew().and(answer.map_err(|it| self.explain_conflict(it)));
             }
         }
     }

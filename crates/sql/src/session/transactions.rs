@@ -19,7 +19,7 @@ use super::Session;
 use super::cursors::Cursor;
 use crate::activity::{TransactionStatus, now};
 use crate::context::StatementContext;
-use crate::error::failed;
+use crate::error::{failed, failed_to_commit, suggest_sources};
 use crate::scope::PastTimes;
 use crate::statements::before_commit;
 use crate::syntax::{Command, Control};
@@ -215,6 +215,7 @@ impl Session {
         let mut context = self.running_statement()?;
         let StatementContext { transaction, client, .. } = &mut context;
         transaction.set_lock_timeout(client.variables.lock_timeout);
+        transaction.set_sources_as_of_start(client.variables.is_on("sources_as_of_start"));
         client.lock_policy.iter().for_each(|policy| transaction.restrict_locks(policy));
         context.next_statement().await?;
         Ok(context)
@@ -313,6 +314,13 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Names the setting in a statement's serialization failure, if it would have avoided that.
+    pub(super) fn explain_conflict(&self, error: SqlError) -> SqlError {
+        let is_avoidable = error.state == SqlState::SERIALIZATION_FAILURE
+            && self.open.as_ref().is_some_and(|open| open.transaction.has_avoidable_conflict());
+        if is_avoidable { suggest_sources(error) } else { error }
     }
 
     pub(super) fn note_answer(&mut self) {
@@ -424,6 +432,8 @@ impl Session {
         let held = Vec::from_iter(cursors.into_iter().filter(|cursor| cursor.is_held));
         self.activity().count_wait(&self.registry.waits);
         let began = Instant::now();
+        let avoidable = transaction.avoidable_reads();
+        let failed = |error| failed_to_commit(error, &avoidable);
         let outcome = async {
             let prepared = interrupt.guard(transaction.prepare().map_err(failed)).await?;
             self.may_have_committed.store(prepared.has_changes(), Ordering::Relaxed);

@@ -124,12 +124,7 @@ impl CatalogQuery {
         };
         let query = (query.filter(|query| query.reads().is_empty()))
             .ok_or_else(|| SqlError::internal("a listing now reads a table"))?;
-        let view = ReadView {
-            holds_locks: false,
-            snapshot: Default::default(),
-            own: None,
-            outcomes: Default::default(),
-        };
+        let view = ReadView::default();
         let (mut batches, mut digest) = (self.engine.run(query, view), Digest::default());
         while let Some(batch) = batches.try_next().await? {
             let (hashers, is_ordered) = (self.hashers.clone(), self.is_ordered);

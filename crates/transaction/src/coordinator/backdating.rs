@@ -97,14 +97,6 @@ impl Transaction {
         std::mem::take(&mut self.backdating.catalog_was_refreshed)
     }
 
-    /// Reserves an entry that the transaction will change only after a long read. It would be
-    /// reserved at commit in any case, but then the failure of any gateway meanwhile would be
-    /// fatal.
-    pub async fn reserve_catalog_entry(&mut self, key: &str) -> Result<()> {
-        self.require_snapshot()?;
-        self.reserve(resources_of(key).collect()).await
-    }
-
     /// Whether it only creates objects, and fills them from sources that it has not locked.
     pub fn is_unlocked_creation(&self) -> bool {
         self.only_creates() && !self.backdating.reserved.is_empty() && !self.reads.is_empty()
@@ -181,7 +173,11 @@ impl Transaction {
         Ok(self.catalog.check_backdated(self.council(), to, false)?)
     }
 
-    async fn declare_at(&self, resources: &[Resource], at: Timestamp) -> Result<(), CouncilError> {
+    pub(super) async fn declare_at(
+        &self,
+        resources: &[Resource],
+        at: Timestamp,
+    ) -> Result<(), CouncilError> {
         if self.planted(Bug::HideReads) {
             return Ok(());
         }
@@ -272,7 +268,9 @@ impl Transaction {
     }
 
     async fn can_move_freely(&mut self, to: Timestamp) -> bool {
-        self.reads.is_empty() && self.check_listings(Extent::Entries, to).await.is_ok()
+        self.reads.is_empty()
+            && !self.sources.hold_snapshot()
+            && self.check_listings(Extent::Entries, to).await.is_ok()
     }
 
     /// Reserves the rest of its targets, and says whether only the council's decision is still

@@ -28,6 +28,8 @@ pub struct Catalog {
     pub(super) own: OwnChanges,
     /// Who is charged for `own`.
     pub(super) author: Author,
+    /// See [`for_sources`](Self::for_sources).
+    is_for_sources: bool,
     /// Shared by all clones.
     reads: Arc<Mutex<CatalogReads>>,
 }
@@ -36,6 +38,8 @@ pub struct Catalog {
 struct CatalogReads {
     /// The entries that the transaction relies on.
     used: KeysByTimestamp,
+    /// Those that it has read only for its [sources](super::sources), and that may change.
+    loose: KeysByTimestamp,
     /// The parts of the catalog that were listed for the client.
     listed: KeysByTimestamp,
     /// The entries of `used` that the transaction has yet to declare as read.
@@ -44,6 +48,12 @@ struct CatalogReads {
     has_new_listing: bool,
     /// See [`Catalog::note_unrepeatable`].
     is_unrepeatable: bool,
+}
+
+impl CatalogReads {
+    fn keys(&self) -> impl Iterator<Item = &String> {
+        self.used.0.values().chain(self.loose.0.values()).flatten()
+    }
 }
 
 /// Which changes count against a listing.
@@ -65,6 +75,13 @@ impl KeysByTimestamp {
     fn add(&mut self, read_at: Timestamp, key: &str) -> bool {
         let keys = self.0.entry(read_at).or_default();
         !keys.contains(key) && keys.insert(key.to_owned())
+    }
+
+    /// Moves the keys that pass `test`, each under its timestamp.
+    fn give(&mut self, to: &mut KeysByTimestamp, test: impl Fn(&str) -> bool) {
+        for (&read_at, keys) in &mut self.0 {
+            keys.extract_if(.., |key| test(key)).for_each(|key| _ = to.add(read_at, &key));
+        }
     }
 
     fn check(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
@@ -104,6 +121,24 @@ impl Catalog {
         Catalog::of(self.committed.clone(), self.own.clone())
     }
 
+    /// The same entries, for the query of a [copy](super::Transaction::begin_copy). What is read
+    /// through it is taken as of the snapshot, as the rows are.
+    pub fn for_sources(&self) -> Catalog {
+        Catalog { is_for_sources: true, ..self.clone() }
+    }
+
+    /// Stops relying on an entry that the transaction has read, unless it has changed it.
+    pub(super) fn loosen(&self, key: &str) {
+        let CatalogReads { used, loose, .. } = &mut *self.reads.lock();
+        used.give(loose, |it| it == key && !self.own.contains_key(key));
+    }
+
+    /// Relies after all on some of the entries that were read for sources.
+    pub(super) fn tighten(&self, test: impl Fn(&str) -> bool) {
+        let CatalogReads { used, loose, .. } = &mut *self.reads.lock();
+        loose.give(used, test);
+    }
+
     /// The entry, noting that the transaction relies on it, or on its absence.
     pub fn get(&self, key: &str) -> Option<&CatalogEntry> {
         self.rely_on(key);
@@ -113,7 +148,8 @@ impl Catalog {
     /// Notes the use of an entry that was taken from a cache.
     pub fn rely_on(&self, key: &str) {
         let mut reads = self.reads.lock();
-        if reads.used.add(self.snapshot, key) {
+        let keys = if self.is_for_sources { &mut reads.loose } else { &mut reads.used };
+        if keys.add(self.snapshot, key) {
             reads.newly_used.push(Resource::catalog_key(key));
         }
     }
@@ -246,7 +282,7 @@ impl Catalog {
         lists: bool,
     ) -> Result<(), CouncilError> {
         let is_used = |change: &CatalogChange| {
-            lists || self.reads.lock().used.0.values().flatten().any(|key| change.affects(key))
+            lists || self.reads.lock().keys().any(|key| change.affects(key))
         };
         let changes = council.backdated_changes(snapshot);
         let missed = changes
@@ -265,7 +301,7 @@ impl Catalog {
     pub(super) fn key_of_table(&self, table: TableId) -> Option<String> {
         let owns =
             |key: &&String| self.committed.get(key).is_some_and(|entry| entry.table == Some(table));
-        self.reads.lock().used.0.values().flatten().find(owns).cloned()
+        self.reads.lock().keys().find(owns).cloned()
     }
 
     /// The keys whose entries the transaction has made different.

@@ -178,6 +178,7 @@ impl Transaction {
             probe!("transaction: a commit first takes a lock that was cut short");
             Box::pin(self.finish_locks()).await?;
         }
+        self.adopt_used_copies().await?;
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
         let must_validate = self.is_noticeable() && !self.reads.is_empty();

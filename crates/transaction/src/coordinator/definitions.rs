@@ -63,6 +63,9 @@ impl Transaction {
             (_, Some(_)) => self.definitions.replaced_shared = true,
             (_, None) => _ = self.definitions.new_entries.insert(key.clone()),
         }
+        if audience != Audience::OwnSession {
+            self.sources.note_write();
+        }
         if audience == Audience::Everybody && self.catalog.peek(&key) != entry.as_ref() {
             self.definitions.listed.insert(key.clone());
         }

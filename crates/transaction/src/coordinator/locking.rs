@@ -73,6 +73,11 @@ impl Locks {
         self.escalated.contains(&table)
     }
 
+    /// Whether it has locked any range of the table.
+    pub fn cover(&self, table: TableId) -> bool {
+        self.ranges.iter().any(|(locked, ..)| locked.id == table)
+    }
+
     /// Some of the locked ranges, as reads to validate.
     pub fn ranges(&self, test: impl Fn(TableId, LockMode) -> bool) -> Reads {
         let mut reads = Reads::default();
@@ -103,6 +108,7 @@ impl Transaction {
         if self.writes.buffer.is_full() {
             self.flush().await?;
         }
+        self.claim(table.id).await?;
         self.declare_reads(&[table.id]).await?;
         let (revisited, unfinished) =
             (self.writes.sent.among(table.id, keys), &mut self.writes.sent.unfinished_locks);
@@ -257,6 +263,9 @@ impl Transaction {
         filter: &Filter,
         mode: LockMode,
     ) -> Result<()> {
+        if table.as_of.is_none() {
+            self.claim(table.id).await?;
+        }
         let whole = Filter::default();
         let filter = if self.is_too_long(filter) { &whole } else { filter };
         match self.lock_range(table, filter, mode).await {

@@ -17,6 +17,7 @@ mod reading;
 mod registry;
 mod settling;
 mod snapshot;
+mod sources;
 mod sparing;
 mod transaction;
 mod writing;
@@ -40,6 +41,7 @@ pub use commit::PreparedTransaction;
 pub use definitions::Audience;
 pub use listings::Listing;
 pub use registry::OpenTransaction;
+pub use sources::ReadsFor;
 pub use transaction::Transaction;
 pub use writing::{ReadBack, ReadPoint, Savepoint};
 

@@ -43,6 +43,25 @@ impl Reads {
         self.0.keys().copied()
     }
 
+    pub fn has(&self, table: TableId) -> bool {
+        self.0.contains_key(&table)
+    }
+
+    /// Those of one table.
+    pub fn of(&self, table: TableId) -> Reads {
+        Reads(self.0.get(&table).map(|reads| (table, reads.clone())).into_iter().collect())
+    }
+
+    pub fn remove(&mut self, table: TableId) {
+        self.0.remove(&table);
+    }
+
+    pub fn merge(&mut self, other: Reads) {
+        for (table, filters) in other.0.into_values() {
+            filters.into_iter().for_each(|filter| self.add(&table, filter));
+        }
+    }
+
     pub fn add(&mut self, table: &Arc<TableShape>, filter: Filter) {
         let (shape, filters) =
             self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new()));
@@ -178,6 +197,7 @@ impl Transaction {
             return Ok(rows);
         }
         if self.locks.cover_reads
+            && !self.is_source(table.id)
             && !self.is_guarded(table.id, &Filter::default(), LockMode::Shared)
             && self.may_lock(table.id)
         {
@@ -209,7 +229,7 @@ impl Transaction {
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
         let keys_by_slice = KeysBySlice::new(&self.council().map().layout, table, keys);
         let get = |(slice, keys)| {
-            let view = self.view_before(self.writes.statement().next(), Some(slice));
+            let view = self.view_of(slice, table.id);
             (slice, Request::Get { view, table: table.clone(), keys, max_bytes: None })
         };
         let requests = keys_by_slice.parts().map(get).collect();
@@ -241,7 +261,7 @@ impl Transaction {
             (
                 slice,
                 Request::Scan {
-                    view: self.view_before(self.writes.statement().next(), Some(slice)),
+                    view: self.view_of(slice, table.id),
                     table: table.clone(),
                     filter: filter.clone(),
                     limit,
@@ -270,7 +290,7 @@ impl Transaction {
         let tables = Vec::from_iter(reads.iter().map(|(table, _)| table.id));
         self.ready_snapshot_for(&tables).await?;
         reads.iter().for_each(|(table, filter)| self.note_read(table, filter));
-        Ok(self.view_before(self.writes.statement_began(), None))
+        Ok(self.view_before(self.writes.statement_began(), None, &tables))
     }
 
     async fn ready_to_scan(&mut self, table: &Arc<TableShape>, filter: &Filter) -> Result<()> {
@@ -279,7 +299,7 @@ impl Transaction {
             return Box::pin(self.ready_to_read_as_of(table, filter, Timestamp(timestamp))).await;
         }
         self.lock_added_rows(table, filter).await?;
-        if self.locks.cover_reads {
+        if self.locks.cover_reads && !self.is_source(table.id) {
             self.lock_where(table, filter, LockMode::Shared).await?;
         }
         if self.writes.buffer.holds(table.id) {
@@ -305,7 +325,7 @@ impl Transaction {
         if !self.reads.is_empty() && self.check_catalog(timestamp).is_ok() {
             let mut wanted = Reads::default();
             wanted.add(&Arc::new(TableShape { as_of: None, ..table.clone() }), filter.clone());
-            match self.check_unchanged(&wanted, timestamp).await {
+            match self.check_unchanged(&wanted, self.snapshot(), timestamp).await {
                 Err(TransactionError::Conflict { .. }) => {}
                 checked => return checked,
             }
@@ -315,7 +335,9 @@ impl Transaction {
 
     async fn ready_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
         self.confirm_snapshot().await?;
-        self.prepare_snapshot_for(tables).await?;
+        let (sources, others): (Vec<_>, Vec<_>) =
+            tables.iter().partition(|&&it| self.is_source(it));
+        self.prepare_snapshot_for(&others).await?;
         if self.snapshot.is_behind {
             self.refresh_snapshot().await?;
         }
@@ -324,15 +346,26 @@ impl Transaction {
         {
             Box::pin(self.record_writes()).await?;
         }
-        self.declare_reads(tables).await
+        self.declare_reads(&others).await?;
+        if sources.is_empty() { Ok(()) } else { Box::pin(self.declare_sources(&sources)).await }
+    }
+
+    fn view_of(&self, slice: SliceId, table: TableId) -> ReadView {
+        self.view_before(self.writes.statement().next(), Some(slice), &[table])
     }
 
     /// A view of one slice, or of all. It must be taken after the reads are declared, which may
     /// bring news of a backdated commit.
-    fn view_before(&self, statement: Statement, slice: Option<SliceId>) -> ReadView {
+    fn view_before(
+        &self,
+        statement: Statement,
+        slice: Option<SliceId>,
+        tables: &[TableId],
+    ) -> ReadView {
         let own = self.id.filter(|_| self.participants.has_sent_rows()).map(|id| (id, statement));
         let outcomes = self.council().outcomes(slice, self.snapshot());
-        ReadView { holds_locks: self.may_hold_locks(), snapshot: self.snapshot(), own, outcomes }
+        let (holds_locks, earlier) = (self.may_hold_locks(), self.earlier_tables(tables));
+        ReadView { holds_locks, snapshot: self.snapshot(), own, outcomes, earlier }
     }
 
     pub(super) fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
@@ -341,7 +374,7 @@ impl Transaction {
             true => self.definitions.is_private(table.id),
             false => self.is_guarded(table.id, filter, LockMode::Shared),
         };
-        if table.as_of.is_none() && !is_safe {
+        if table.as_of.is_none() && !self.note_source(table, filter) && !is_safe {
             self.reads.add(table, filter.clone());
         }
     }
@@ -350,15 +383,23 @@ impl Transaction {
         reads.by_slice(&self.council().map().layout, self.coordinator.max_search_bytes())
     }
 
-    pub(super) async fn check_reads(&self, upto: Timestamp) -> Result<()> {
-        self.check_unchanged(&self.reads, upto).await
+    pub(super) async fn check_reads(&mut self, upto: Timestamp) -> Result<()> {
+        let checked = self.check_unchanged(&self.reads, self.snapshot(), upto).await;
+        if let Err(TransactionError::Conflict { table }) = &checked {
+            self.sources.were_overwritten |= self.avoidable_reads().contains(table);
+        }
+        checked
     }
 
-    pub(super) async fn check_unchanged(&self, reads: &Reads, upto: Timestamp) -> Result<()> {
+    pub(super) async fn check_unchanged(
+        &self,
+        reads: &Reads,
+        after: Timestamp,
+        upto: Timestamp,
+    ) -> Result<()> {
         let check = |(slice, reads)| {
             let outcomes = self.council().outcomes(Some(slice), upto);
-            let (checker, after) = (self.id, self.snapshot());
-            (slice, Request::Check { checker, after, upto, outcomes, reads })
+            (slice, Request::Check { checker: self.id, after, upto, outcomes, reads })
         };
         let reads = self.by_slice(reads);
         self.coordinator.router().gather(&reads.into_iter().map(check).collect()).await.map(drop)

@@ -8,6 +8,7 @@
 //!    sees a mixture of two states.
 //! 3. The rows and the catalog move together, in [`Transaction::move_snapshot`].
 
+use tokio::time::Instant;
 use understudy_council::Hold;
 use understudy_host::{Bug, probe};
 use understudy_placement::Timestamp;
@@ -21,6 +22,8 @@ use crate::{Result, TransactionError};
 #[derive(Default)]
 pub(super) struct Snapshot {
     at: Timestamp,
+    /// When it last took or moved the snapshot.
+    taken: Option<Instant>,
     /// Keeps the first snapshot readable, since a cursor may still be using it after the snapshot
     /// has moved.
     hold: Option<Hold>,
@@ -36,6 +39,10 @@ pub(super) struct Snapshot {
 }
 
 impl Snapshot {
+    pub fn taken(&self) -> Option<Instant> {
+        self.taken
+    }
+
     pub fn is_taken(&self) -> bool {
         self.hold.is_some()
     }
@@ -60,6 +67,7 @@ impl Transaction {
         let hold = self.council().hold(at);
         self.catalog.advance(self.coordinator.council(), at, None)?;
         (self.snapshot.at, self.snapshot.hold) = (at, Some(hold));
+        self.snapshot.taken = Some(Instant::now());
         Ok(())
     }
 
@@ -79,13 +87,22 @@ impl Transaction {
     /// Makes the snapshot show the newest rows of every locked range.
     pub(super) async fn refresh_snapshot(&mut self) -> Result<()> {
         let now = self.coordinator.timestamp().await?;
-        if Box::pin(self.check_listings(Extent::Entries, now)).await.is_ok() {
+        let is_listed = Box::pin(self.check_listings(Extent::Entries, now)).await.is_err();
+        let mut must_move = !is_listed && !self.sources.hold_snapshot();
+        if !must_move {
+            // The old snapshot will do, if the locked rows are no newer than it. DDL that changes
+            // what the transaction has listed leaves it no other.
+            if is_listed {
+                probe!("transaction: a snapshot stays where the catalog was listed");
+            }
+            match self.check_unchanged(&self.locks.ranges(|_, _| true), self.snapshot.at, now).await
+            {
+                Err(TransactionError::Conflict { .. }) if !is_listed => must_move = true,
+                checked => checked?,
+            }
+        }
+        if must_move {
             self.move_snapshot_or_pin(now).await?;
-        } else {
-            // DDL that changes what the transaction has listed pins its snapshot. The old snapshot
-            // will do, if the locked rows are no newer than it.
-            probe!("transaction: a snapshot stays where the catalog was listed");
-            self.check_unchanged(&self.locks.ranges(|_, _| true), now).await?;
         }
         self.snapshot.is_behind = false;
         Ok(())
@@ -109,6 +126,7 @@ impl Transaction {
         self.catalog.advance(self.coordinator.council(), to, self.listings.held_at.take())?;
         old_catalog.into_iter().for_each(|old| self.catalog.committed = old);
         (self.snapshot.at, self.snapshot.is_shared) = (to, false);
+        self.snapshot.taken = Some(Instant::now());
         self.update_bulk(|active| active.bulk.iter_mut().for_each(|bulk| bulk.snapshot = to));
         Ok(())
     }
@@ -128,7 +146,7 @@ impl Transaction {
         // has asked to lock for update must be the newest.
         let current =
             self.locks.ranges(|it, mode| mode == LockMode::Exclusive || self.writes.touch(it));
-        self.check_unchanged(&current, now).await.map_err(as_target_used)
+        self.check_unchanged(&current, self.snapshot.at, now).await.map_err(as_target_used)
     }
 
     /// Rows that were committed at `newest` must not be seen beside older rows, or an older

@@ -14,6 +14,7 @@ use super::participants::Participants;
 use super::provisional::Provisional;
 use super::reading::Reads;
 use super::snapshot::Snapshot;
+use super::sources::Sources;
 use super::writing::{Findings, Writes};
 use super::{Catalog, Coordinator};
 use crate::Result;
@@ -32,6 +33,7 @@ pub struct Transaction {
     pub(super) provisional: Option<Provisional>,
     /// What it read without a lock.
     pub(super) reads: Reads,
+    pub(super) sources: Sources,
     pub(super) locks: Locks,
     pub(super) writes: Writes,
     pub(super) findings: Findings,
@@ -55,6 +57,7 @@ impl Transaction {
             snapshot: Snapshot::default(),
             provisional: None,
             reads: Reads::default(),
+            sources: Sources::default(),
             writes: Writes::default(),
             findings: Findings::default(),
             participants: Participants::default(),

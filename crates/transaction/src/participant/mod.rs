@@ -318,7 +318,7 @@ impl Participant {
                 Box::pin(slice_request.scan(view, table, filter, limit, max_bytes)).await
             }
             Request::Check { checker, after, upto, outcomes, reads } => {
-                let view = ReadView { holds_locks: false, snapshot: upto, own: None, outcomes };
+                let view = ReadView { snapshot: upto, outcomes, ..ReadView::default() };
                 Box::pin(slice_request.check(checker, after, view, reads)).await
             }
         };

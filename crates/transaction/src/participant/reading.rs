@@ -165,7 +165,9 @@ impl SliceRequest<'_> {
         reader: Reader<'_>,
         table: &Arc<TableShape>,
     ) -> Result<(TableView, bool)> {
-        let ReadView { snapshot, own, ref outcomes, .. } = *reader.view;
+        let ReadView { snapshot, own, ref outcomes, ref earlier, .. } = *reader.view;
+        let earlier = earlier.as_ref().filter(|(_, tables)| tables.contains(&table.id));
+        let snapshot = earlier.filter(|_| table.as_of.is_none()).map_or(snapshot, |(at, _)| *at);
         let state = self.current()?;
         if let Some((transaction, _)) = own {
             state.transactions.require_live(self.slice, transaction)?;

@@ -37,6 +37,7 @@ mod saved_files;
 mod seeing;
 mod sessions;
 mod sharing;
+mod sources;
 mod sql;
 mod standard_queries;
 mod starting;

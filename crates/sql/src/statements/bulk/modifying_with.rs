@@ -244,7 +244,9 @@ async fn stage(
     for (table, filter) in &rows.reads {
         let mode =
             if with.searched.contains(&table.id) { LockMode::Exclusive } else { LockMode::Shared };
-        context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
+        if mode == LockMode::Exclusive || !context.transaction.is_source(table.id) {
+            context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
+        }
     }
     let scan = Staging::new(context, rows).await?.fill(context).await?.scan;
     let without_id = scan.schema().columns().into_iter().take(width).map(Expr::Column);

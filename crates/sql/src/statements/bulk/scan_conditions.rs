@@ -38,6 +38,7 @@ pub async fn add_scan_conditions(
     if context.transaction.is_guarded(table, &Filter::default(), LockMode::Exclusive) {
         return Ok(query.clone());
     }
+    context.transaction.claim(table).await.map_err(failed)?;
     let mut conditions = Vec::new();
     for found in matches(&query.plan, table)? {
         conditions.extend(condition_from_keys(context, found).await?);
@@ -112,7 +113,13 @@ async fn read_locked(
     let query = context.optimize(plan).await?;
     context.next_statement().await?;
     for (table, filter) in &query.reads {
-        context.transaction.lock_where(table, filter, LockMode::Shared).await.map_err(failed)?;
+        if !context.transaction.is_source(table.id) {
+            context
+                .transaction
+                .lock_where(table, filter, LockMode::Shared)
+                .await
+                .map_err(failed)?;
+        }
     }
     let (mut batches, mut values) = (context.stream(&query).await?, Vec::new());
     while let Some(batch) = batches.try_next().await? {

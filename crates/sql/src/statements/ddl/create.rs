@@ -11,6 +11,7 @@ use understudy_values::{Result, SqlError, SqlState, SqlType};
 use super::columns::MAX_COLUMNS;
 use super::indexes::{add_foreign_key, add_index};
 use super::like::copy_comments;
+use super::materialized::fill_view;
 use super::sequences::default_for;
 use super::{ensure_free, ensure_free_in, give_to_user, new_oid, new_table_id, store_relation};
 use crate::access::Object;
@@ -88,6 +89,9 @@ pub(super) async fn create_table(
 
     let mut definition = TableDefinition::empty(new_table_id(context, &schema).await?);
     let oid = catalog::take_oid(context.transaction, definition.id.number());
+    if remembered.is_some() && !new.with_no_data {
+        context.transaction.begin_copy(definition.id);
+    }
     fill_in(&mut definition, &context.scope(), (&schema, &name), &columns, layout)?;
     if let Some(like) = new.like.as_ref().filter(|like| like.comments) {
         copy_comments(context, like, oid, &definition)?;
@@ -115,6 +119,9 @@ pub(super) async fn create_table(
         }
     }
     match planned.filter(|_| !new.with_no_data) {
+        Some(planned) if new.remembered.is_some() => {
+            fill_view(context, &relation, planned.plan).await.map(Some)
+        }
         Some(planned) => fill(context, Table::new(relation)?, planned.plan).await.map(Some),
         None => Ok(None),
     }

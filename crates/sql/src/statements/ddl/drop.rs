@@ -101,6 +101,9 @@ pub async fn drop_relations(
         catalog::remove(context.transaction, &relation);
         catalog::remove_comments(context.transaction, relation.oid);
         ViewOptions::default().store(context.transaction, relation.oid);
+        if relation.kind() == Kind::MaterializedView {
+            catalog::set_time_of_rows(context.transaction, relation.oid, None);
+        }
         Object::Relation(relation.oid).forget(context.transaction);
         catalog::forget_dates(context.transaction, &catalog::relation_key(relation.oid));
         if relation.function().is_some() {

@@ -29,7 +29,7 @@ use create::{create_schema, create_table, create_view};
 use drop::{drop_objects, truncate};
 pub use drop::{drop_relations, drop_temporary_relations, remove_within, sweep_schemas};
 use indexes::create_index;
-use materialized::refresh;
+use materialized::{await_turn, refresh};
 pub use names::invented_name;
 use roles::change_access;
 use sequences::{create_sequence, sequence_owner};
@@ -55,6 +55,7 @@ async fn apply_definition(
 ) -> Result<String> {
     let tag = definition.tag();
     context.may_write(&tag, None)?;
+    await_turn(context, definition).await?;
     context.scope().may_define(definition)?;
     match definition {
         Definition::Access(change) => change_access(context, change).await?,

@@ -11,6 +11,7 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use understudy_parser::ast::{self, BinaryOperator, Expr};
 use understudy_rows::{ColumnId, Value, array_of};
+use understudy_transaction::ReadsFor;
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::table_change::{Event, MAX_VALUES, TableChange, can_be_bounded};
@@ -387,7 +388,9 @@ pub(super) async fn all_values(
     let (_, ExecutionPath::Query(query)) = plan_internal(context, statement).await? else {
         return Err(SqlError::internal("a search for violations is not a query"));
     };
+    let purpose = context.transaction.read_for(ReadsFor::Constraint);
     let batches: Vec<_> = run_query(context, query.as_custom(), None).await?.try_collect().await?;
+    context.transaction.read_for(purpose);
     let values = batches.iter().map(|batch| values_of(batch.column(0)));
     Ok(values.collect::<Result<Vec<_>>>()?.concat())
 }
@@ -414,8 +417,10 @@ pub(super) async fn run_action(
     let table = Arc::clone(write.table());
     let mut table_change = TableChange::of(table.clone(), change, None);
     table_change.is_action = true;
+    let purpose = context.transaction.read_for(ReadsFor::Constraint);
     let written = write_for_checks(context, &write, Some(&mut table_change))
         .await
         .map_err(|error| redact_detail(context, &table, error))?;
+    context.transaction.read_for(purpose);
     Ok(table_change.with(written.transition).searching(&write.query.reads))
 }

@@ -120,11 +120,12 @@ impl Transaction {
     pub async fn bulk_grant(&mut self, table: &Arc<TableShape>) -> Result<BulkGrant> {
         self.require_snapshot()?;
         self.confirm_snapshot().await?;
+        self.claim(table.id).await?;
         // An insert reads its keys.
         self.declare_reads(&[table.id]).await?;
         self.flush().await?;
         self.note_write(table.id);
-        self.locks.cover_reads |= self.wrote_shared();
+        self.locks.cover_reads |= self.wrote_shared() && !self.sources.are_copied();
         self.writes.had_grant = true;
         if self.snapshot.is_behind || self.snapshot.is_pinned() {
             self.refresh_snapshot().await?;
@@ -146,7 +147,10 @@ impl Transaction {
     }
 
     pub(super) fn note_write(&mut self, table: TableId) {
-        self.writes.are_shared |= !self.definitions.is_private(table);
+        if !self.definitions.is_private(table) {
+            self.writes.are_shared = true;
+            self.sources.note_write();
+        }
         self.writes.tables.insert(table);
         Arc::make_mut(&mut self.writes.last_changes).writes.insert(table, self.writes.statement);
     }

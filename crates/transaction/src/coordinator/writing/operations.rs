@@ -125,6 +125,7 @@ impl Transaction {
             return Ok(None);
         }
         let table = &operations.table;
+        self.claim(table.id).await?;
         self.declare_reads(&[table.id]).await?;
         let mut answer = self.send_operations(operations).await?;
         if matches!(answer, Err(Answer::Obstructed)) && !operations.columns.is_empty() {

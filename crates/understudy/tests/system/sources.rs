@@ -1,0 +1,198 @@
+//! Rebuilding summaries while their sources are fed and they are read: `REFRESH`, and the setting
+//! `sources_as_of_start`.
+
+use futures::future::join_all;
+use tokio_postgres::Client;
+
+use crate::support::{System, rows, until};
+
+const SALE: &str = "UPDATE sales SET amount = amount + 1 WHERE id = 1";
+const TOTAL: &str = "SELECT sum(amount) FROM sales";
+const REFRESH: &str = "REFRESH MATERIALIZED VIEW summary";
+const SUMMARY: &str = "SELECT total FROM summary";
+const AS_OF_START: &str = "SET sources_as_of_start = on";
+
+/// A job, and a feed that fails at once if it must wait for a lock. The sales come to 100.
+async fn start() -> (System, Client, Client) {
+    let system = System::start(&["--workers=2"]);
+    let (job, feed) = (system.connect().await, system.connect().await);
+    let schema = "CREATE TABLE sales (id int PRIMARY KEY, amount bigint);
+        INSERT INTO sales SELECT i, 1 FROM generate_series(1, 100) i;
+        CREATE TABLE totals (id int PRIMARY KEY, amount bigint); INSERT INTO totals VALUES (1, 0);
+        CREATE MATERIALIZED VIEW summary AS SELECT sum(amount) AS total FROM sales;
+        SET lock_timeout = 1";
+    rows(&feed, schema).await;
+    (system, job, feed)
+}
+
+/// Rolls back after a serialization failure, and says whether its hint named the setting.
+async fn conflict(job: &Client, statement: &str) -> bool {
+    let error = job.simple_query(statement).await.expect_err(statement);
+    let error = error.as_db_error().unwrap();
+    assert_eq!(error.code().code(), "40001", "{statement}: {error:?}");
+    rows(job, "ROLLBACK").await;
+    error.hint().is_some_and(|hint| hint.contains("sources_as_of_start"))
+}
+
+#[tokio::test]
+async fn a_refresh_commits_whatever_befalls_its_sources_and_whoever_reads_it() {
+    let (_system, job, feed) = start().await;
+    let second = "CREATE MATERIALIZED VIEW both_totals AS
+        SELECT total, (SELECT sum(amount) FROM sales) FROM summary";
+    rows(&job, &format!("BEGIN; {second}")).await;
+    rows(&feed, &format!("{SALE}; SELECT count(*) FROM pg_class")).await;
+    assert_eq!(rows(&job, "COMMIT; SELECT * FROM both_totals").await, ["100 100"]);
+
+    rows(&job, &format!("BEGIN; {REFRESH}")).await;
+    assert_eq!(rows(&feed, &format!("{SALE}; {SUMMARY}")).await, ["100"]);
+    rows(
+        &job,
+        "REFRESH MATERIALIZED VIEW CONCURRENTLY both_totals; INSERT INTO totals VALUES (2, 0)",
+    )
+    .await;
+    rows(&feed, "TRUNCATE sales; ALTER TABLE sales ADD note text; CREATE USER ann").await;
+    rows(&feed, "GRANT SELECT ON sales TO ann").await;
+    assert_eq!(rows(&job, "COMMIT; SELECT * FROM both_totals").await, ["101 101"]);
+
+    // It sees its transaction's own changes, and may be looked at.
+    rows(&job, &format!("BEGIN; INSERT INTO sales VALUES (2, 7); {REFRESH}")).await;
+    rows(&feed, &format!("INSERT INTO sales VALUES (3, 1); {SUMMARY}")).await;
+    assert_eq!(rows(&job, &format!("{TOTAL}; {SUMMARY}; ROLLBACK")).await, ["7", "7"]);
+    rows(&job, &format!("BEGIN; {REFRESH}")).await;
+    rows(&feed, &format!("INSERT INTO sales VALUES (4, 1); {SUMMARY}")).await;
+    assert_eq!(rows(&job, &format!("{SUMMARY}; COMMIT")).await, ["1"]);
+}
+
+#[tokio::test]
+async fn whoever_acts_on_a_view_that_it_has_refreshed_is_validated() {
+    let (_system, job, feed) = start().await;
+    rows(&job, "CREATE MATERIALIZED VIEW derived AS SELECT total FROM summary").await;
+    for acts in [
+        "UPDATE totals SET amount = (SELECT total FROM summary)",
+        "SELECT * FROM summary; UPDATE totals SET amount = 5 WHERE id = 1",
+        "REFRESH MATERIALIZED VIEW derived; UPDATE totals SET amount = (SELECT total FROM derived)",
+    ] {
+        rows(&job, &format!("BEGIN; {REFRESH}")).await;
+        rows(&feed, &format!("SELECT * FROM totals; {SALE}")).await;
+        rows(&job, acts).await;
+        assert!(conflict(&job, "COMMIT").await, "{acts}");
+        rows(&job, &format!("BEGIN; {REFRESH}; {acts}; COMMIT")).await;
+    }
+}
+
+#[tokio::test]
+async fn refreshes_of_one_view_take_turns_and_show_the_time_of_their_rows() {
+    let (system, job, feed) = start().await;
+    let others = join_all((0..6).map(|_| system.connect())).await;
+    rows(&job, &format!("BEGIN; {REFRESH}")).await;
+    let waiting = join_all(others.iter().map(|other| rows(other, REFRESH)));
+    let committing = async {
+        until(&feed, "SELECT count(DISTINCT pid) FROM understudy.lock_waits", &["6"]).await;
+        rows(&feed, SALE).await;
+        rows(&job, "COMMIT").await
+    };
+    tokio::join!(waiting, committing);
+    assert_eq!(rows(&job, SUMMARY).await, ["101"]);
+
+    let before = rows(&job, "SELECT now()").await.remove(0);
+    rows(&job, &format!("BEGIN; {REFRESH}")).await;
+    let after = rows(&feed, "SELECT now()").await.remove(0);
+    rows(&job, "COMMIT; CREATE MATERIALIZED VIEW empty AS SELECT 1 WITH NO DATA").await;
+    let times = format!(
+        "SELECT view_name, coalesce((rows_as_of BETWEEN '{before}' AND '{after}')::text, 'never')
+         FROM understudy.materialized_views ORDER BY 1"
+    );
+    assert_eq!(rows(&job, &times).await, ["empty never", "summary true"]);
+}
+
+#[tokio::test]
+async fn sources_stay_as_of_the_start_and_are_neither_locked_nor_validated() {
+    let (_system, job, feed) = start().await;
+    rows(&job, AS_OF_START).await;
+    for fill in [
+        "UPDATE totals SET amount = (SELECT sum(amount) FROM sales)",
+        "MERGE INTO totals t USING (SELECT min(id) AS id, sum(amount) FROM sales) s ON t.id = s.id
+         WHEN MATCHED THEN UPDATE SET amount = s.sum",
+        "DELETE FROM totals; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
+        "WITH s AS (SELECT sum(amount) FROM sales),
+         put AS (UPDATE totals SET amount = s.sum FROM s WHERE id = 1) SELECT * FROM s",
+        "CREATE TABLE next AS SELECT 1 AS id, sum(amount)::bigint AS amount FROM sales;
+         DROP TABLE totals; ALTER TABLE next RENAME TO totals",
+    ] {
+        let total = rows(&feed, TOTAL).await;
+        rows(&job, "BEGIN; SELECT 1").await;
+        // The change to the target makes the snapshot move.
+        rows(&feed, &format!("{SALE}; UPDATE totals SET amount = 0")).await;
+        rows(&job, fill).await;
+        rows(&feed, &format!("{SALE}; SELECT * FROM totals")).await;
+        assert_eq!(rows(&job, TOTAL).await, total, "{fill}");
+        assert_eq!(rows(&job, "COMMIT; SELECT amount FROM totals").await, total, "{fill}");
+    }
+    let start = rows(&job, &format!("BEGIN; {TOTAL}")).await;
+    let later = rows(&feed, &format!("BEGIN; {SALE}; COMMIT; {TOTAL}")).await;
+    let time = rows(&feed, "SELECT now()").await.remove(0);
+    assert_eq!(rows(&job, &format!("{TOTAL} FOR SYSTEM_TIME AS OF '{time}'")).await, later);
+    assert_eq!(rows(&job, &format!("{TOTAL}; COMMIT")).await, start);
+
+    rows(&job, "BEGIN; INSERT INTO totals SELECT 2, total FROM summary").await;
+    rows(&feed, REFRESH).await;
+    assert_eq!(rows(&job, &format!("{SUMMARY}; COMMIT")).await, ["100"]);
+}
+
+#[tokio::test]
+async fn a_source_that_is_written_and_a_constraint_are_still_validated() {
+    let (_system, job, feed) = start().await;
+    rows(&feed, "CREATE TABLE refunds (sale int REFERENCES sales)").await;
+    rows(&job, AS_OF_START).await;
+    let moves = "UPDATE totals SET amount = 1 WHERE id = 1";
+    for first in ["SELECT 1", moves] {
+        rows(&job, &format!("BEGIN; {TOTAL}")).await;
+        rows(&feed, &format!("{SALE}; {moves}")).await;
+        rows(&job, first).await;
+        assert!(!conflict(&job, "UPDATE sales SET amount = 0 WHERE id = 2; COMMIT").await);
+    }
+    rows(&job, &format!("BEGIN; {TOTAL}; UPDATE sales SET amount = 0 WHERE id = 2; COMMIT")).await;
+
+    rows(&job, "BEGIN; INSERT INTO refunds VALUES (5)").await;
+    rows(&feed, "DELETE FROM sales WHERE id = 5").await;
+    assert!(!conflict(&job, "COMMIT").await);
+    rows(&job, "BEGIN; DELETE FROM sales WHERE id = 6").await;
+    rows(&feed, "INSERT INTO refunds VALUES (6)").await;
+    assert!(!conflict(&job, "COMMIT").await);
+
+    rows(&job, "BEGIN; SELECT * FROM totals").await;
+    rows(&feed, "TRUNCATE totals").await;
+    conflict(&job, "INSERT INTO totals VALUES (3, 0); COMMIT").await;
+}
+
+#[tokio::test]
+async fn the_hint_names_the_setting_only_where_it_would_help() {
+    let (_system, job, feed) = start().await;
+    let write = "UPDATE totals SET amount = 1 WHERE id = 1";
+    for (read, change, then, helps) in [
+        (TOTAL, SALE.to_owned(), format!("{write}; COMMIT"), true),
+        (TOTAL, format!("{SALE}; {write}"), write.to_owned(), true),
+        (TOTAL, SALE.to_owned(), "UPDATE sales SET amount = 0 WHERE id = 1".to_owned(), false),
+        (TOTAL, SALE.to_owned(), "DELETE FROM sales WHERE id = 2; COMMIT".to_owned(), false),
+    ] {
+        rows(&job, &format!("BEGIN; {read}")).await;
+        rows(&feed, &change).await;
+        assert_eq!(conflict(&job, &then).await, helps, "{change}; {then}");
+    }
+}
+
+/// As dbt's threads do with the old versions of tables that one view joins.
+#[tokio::test]
+async fn tables_that_share_a_view_can_be_dropped_at_once() {
+    let (system, job, _) = start().await;
+    let threads = join_all((0..8).map(|_| system.connect())).await;
+    for _ in 0..5 {
+        let names = Vec::from_iter((0..8).map(|n| format!("old{n}")));
+        for name in &names {
+            rows(&job, &format!("CREATE TABLE {name} (n int)")).await;
+        }
+        rows(&job, &format!("CREATE VIEW joined AS SELECT 1 FROM {}", names.join(", "))).await;
+        let drop = async |(thread, name)| rows(thread, &format!("DROP TABLE {name} CASCADE")).await;
+        join_all(threads.iter().zip(&names).map(drop)).await;
+    }
+}
