@@ -33,11 +33,15 @@ pub enum Bug {
     IgnoreReadSets,
     /// A search for deadlock stops at the blockers, even if others are waiting for the searcher.
     SearchOneStep,
+    /// Any lock of keys counts as an insert, so an insert can be backdated to before it.
+    LockLikeAnInsert,
+    /// An insert that is rolled back does not count as a read of its keys.
+    HideVacatedKeys,
     /// A transaction reads a copy that it has made and writes, and the sources are not validated.
     ActOnUnvalidatedCopy,
     /// Sources that are to be read as of the start are read at a snapshot that has moved.
     MoveSourcesAlong,
-    /// A transaction writes a table that it has read as a source, and those reads are not validated.
+    /// A transaction writes a table that it has read as a source, without validating those reads.
     WriteUnvalidatedSource,
     /// Readers do not declare their reads, so a commit can be backdated to before one that missed
     /// it.
@@ -94,7 +98,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 44] = [
+    pub const ALL: [Bug; 46] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -112,6 +116,8 @@ impl Bug {
         Bug::KeepProvisionalSnapshot,
         Bug::IgnoreReadSets,
         Bug::SearchOneStep,
+        Bug::LockLikeAnInsert,
+        Bug::HideVacatedKeys,
         Bug::ActOnUnvalidatedCopy,
         Bug::MoveSourcesAlong,
         Bug::WriteUnvalidatedSource,

@@ -109,6 +109,16 @@ fn catches_acting_on_a_copy_whose_sources_are_not_validated() {
 }
 
 #[test]
+fn catches_backdating_an_insert_past_a_lock_of_its_key() {
+    catches(Bug::LockLikeAnInsert);
+}
+
+#[test]
+fn catches_backdating_an_insert_past_one_of_its_key_that_was_rolled_back() {
+    catches(Bug::HideVacatedKeys);
+}
+
+#[test]
 fn catches_skipping_one_undo() {
     catches(Bug::SkipOneUndo);
 }

@@ -131,18 +131,27 @@ impl History {
         tables: impl Iterator<Item = TableId>,
         undecided: Range<Timestamp>,
     ) {
-        if !self.retention.is_zero() {
+        if !self.retention.is_zero() && !undecided.is_empty() {
             let lasting = tables.filter(|table| table.temporary_owner().is_none());
             self.backdated.extend(lasting.map(|table| (table, undecided.clone())));
         }
     }
 
-    /// The last timestamp before a commit to `table` that `timestamp` would show, although it had
-    /// not been decided by then. Nobody else used the table in between, so that is its true state.
+    /// The first timestamp at which `AS OF` shows all the commits to `table` up to `timestamp`.
+    pub fn shown_from(&self, table: TableId, timestamp: Timestamp) -> Timestamp {
+        self.hiding(table, timestamp).map(|hidden| hidden.end).fold(timestamp, Timestamp::max)
+    }
+
+    fn hiding(&self, table: TableId, at: Timestamp) -> impl Iterator<Item = &Range<Timestamp>> {
+        let of_table = self.backdated.iter().filter(move |(written, _)| *written == table);
+        of_table.map(|(_, hidden)| hidden).filter(move |hidden| hidden.contains(&at))
+    }
+
+    /// The last timestamp before the commits to `table` that `timestamp` would show, although they
+    /// had not been decided by then. Every later commit up to it is one of those too.
     pub fn before_backdated(&self, table: TableId, timestamp: Timestamp) -> Option<Timestamp> {
-        let mut all = self.backdated.iter();
-        all.find(|(written, undecided)| *written == table && undecided.contains(&timestamp))
-            .map(|(_, undecided)| Timestamp(undecided.start.0.saturating_sub(1)))
+        let first = self.hiding(table, timestamp).map(|hidden| hidden.start).min()?;
+        Some(Timestamp(first.0.saturating_sub(1)))
     }
 
     /// Gives the tables that may be dropped.

@@ -515,7 +515,8 @@ impl State {
                     let before = latest.get(&change.key).and_then(|entry| entry.table);
                     change.entry.as_ref()?.table.filter(|table| Some(*table) != before)
                 });
-                self.history.note_backdated(made.chain(written), snapshot..now);
+                let hidden = snapshot..self.hidden_until(&written, snapshot, now).unwrap_or(now);
+                self.history.note_backdated(made.chain(written), hidden);
                 self.catalog.commit(now, snapshot, catalog_changes, author);
                 self.usage.note_backdated(transaction, now);
                 snapshot
@@ -554,8 +555,9 @@ impl State {
             {
                 Err(CouncilError::Aborted(transaction))
             }
-            When::AtSnapshot { snapshot, .. }
-                if !self.usage.can_backdate(transaction, snapshot) =>
+            When::AtSnapshot { snapshot, ref written, .. }
+                if !self.usage.can_backdate(transaction, snapshot)
+                    || self.hidden_until(written, snapshot, snapshot).is_none() =>
             {
                 Err(CouncilError::TargetUsed)
             }

@@ -54,7 +54,7 @@ impl State {
         if removals.any(|it| it.key == key && snapshot < it.until && it.until <= seen_at) {
             return Ok((None, snapshot));
         }
-        let horizon = self.history.horizon;
+        let (horizon, asked) = (self.history.horizon, snapshot);
         while snapshot >= horizon {
             self.history.check_cut(key, snapshot)?;
             let is_later = |it: &Replacement| it.key == key && it.until > snapshot;
@@ -62,12 +62,30 @@ impl State {
                 .or_else(|| self.catalog.replacements().find(is_later).map(|it| it.entry))
                 .or_else(|| self.catalog.latest().get(key).cloned());
             let table = entry.as_ref().and_then(|entry| entry.table);
-            match table.and_then(|table| self.history.before_backdated(table, snapshot)) {
+            // A commit that had been decided by the time that was asked for is not left out.
+            let earlier = table.and_then(|table| self.history.before_backdated(table, asked));
+            match earlier.filter(|&earlier| earlier < snapshot) {
                 Some(earlier) => snapshot = earlier,
                 None => return Ok((entry, snapshot)),
             }
         }
         Err(CouncilError::SnapshotTooOld { snapshot, horizon })
+    }
+
+    /// Until when `AS OF` is to leave out a commit that is backdated `now`. That is until now,
+    /// unless a later one has inserted into one of its tables: to hide it would then hide that one
+    /// too. So it is shown as soon as the earlier ones are. `None` if that is later in another
+    /// table, since it would be shown in part.
+    pub(super) fn hidden_until(
+        &self,
+        written: &[TableId],
+        snapshot: Timestamp,
+        now: Timestamp,
+    ) -> Option<Timestamp> {
+        let shown = |&table: &TableId| self.history.shown_from(table, snapshot);
+        let shared = written.iter().filter(|&&it| self.usage.has_inserts_after(it, snapshot));
+        let Some(earliest) = shared.map(shown).min() else { return Some(now) };
+        written.iter().all(|table| shown(table) <= earliest).then_some(earliest)
     }
 
     pub(super) fn limit_backdated(&mut self) {

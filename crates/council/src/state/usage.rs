@@ -67,6 +67,11 @@ impl Resource {
         Resource(table.0)
     }
 
+    /// What a transaction uses of a table if it only inserts rows: that their keys are vacant.
+    pub fn inserts(table: TableId) -> Resource {
+        Resource(xxh3_64(&table.0.to_le_bytes()))
+    }
+
     /// The catalog entry with this key, present or absent.
     pub fn catalog_key(key: &str) -> Resource {
         Resource(xxh3_64(key.as_bytes()))
@@ -161,6 +166,11 @@ impl Usage {
         })
     }
 
+    /// Whether a commit that is ordered after `snapshot` may have inserted into the table.
+    pub fn has_inserts_after(&self, table: TableId, snapshot: Timestamp) -> bool {
+        self.last_used.get(&Resource::inserts(table)).is_some_and(|&at| at > snapshot)
+    }
+
     /// Records that the transaction was backdated, by a decision taken at `now`.
     pub fn note_backdated(&mut self, transaction: TransactionId, now: Timestamp) {
         let resources = self.revoke(transaction);
@@ -189,7 +199,9 @@ impl Usage {
         let reserved = || self.reservations.values().map(|(it, _)| &it.resources);
         let excess = self.last_used.len().saturating_sub(MAX_RESOURCES);
         if excess > 0 && excess > reserved().map(BTreeSet::len).sum() {
-            let reserved = BTreeSet::from_iter(reserved().flatten());
+            // `has_inserts_after` must not forget those into a reserved table.
+            let with_inserts = |&it: &Resource| [it, Resource::inserts(TableId(it.0))];
+            let reserved = BTreeSet::from_iter(reserved().flatten().flat_map(with_inserts));
             let upto = forget_older_half(&mut self.last_used, |at| *at, |it| reserved.contains(it));
             self.used_upto = self.used_upto.max(upto);
         }

@@ -7,7 +7,7 @@ use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result};
 
 use super::session::Session;
-use super::workloads::TABLE_NAMES;
+use super::workloads::{TABLE_NAMES, write_canaries};
 use crate::history::Kind;
 use crate::tables::{ACCOUNTS, Item, Selection, TOTALS, unshared_table};
 
@@ -79,6 +79,49 @@ pub async fn read_during_fill(session: &mut Session) -> Result<()> {
     }
     _ = filler.finish(statements).await;
     Ok(())
+}
+
+/// Two fillers insert different rows into one table, and both must commit. Now and then another
+/// finds a key vacant, by a lock or by an insert that it rolls back. Its filler must then fail.
+pub async fn share_target(session: &mut Session) -> Result<()> {
+    let (target, is_looked_at) =
+        (unshared_table(session.system.unique()), session.dice.percent(40));
+    let kind = if is_looked_at { Kind::Contended } else { Kind::Uncontended };
+    let mut fillers = Vec::new();
+    for _ in 0..2 {
+        let mut filler = session.begin_another(kind);
+        filler.forbid_read_locks();
+        let statements = insert_select(&mut filler, target, ACCOUNTS).await;
+        pause(&filler).await;
+        fillers.push((filler, statements));
+    }
+    if is_looked_at {
+        let mut looker = session.begin_another(Kind::Contended);
+        if session.dice.percent(50) {
+            let looking = async {
+                looker.lock(target, &[0]).await?;
+                write_canaries(&mut looker, vec![session.system.unique()]).await
+            };
+            let statements = looking.await;
+            _ = looker.finish(statements).await;
+        } else {
+            _ = looker.bulk(target, BulkAction::Insert, vec![Item::default()]).await;
+            drop(looker);
+        }
+        let (filler, statements) = &mut fillers[0];
+        if statements.is_ok() {
+            *statements = filler.bulk(target, BulkAction::Insert, vec![Item::default()]).await;
+        }
+    }
+    let mut has_failed = false;
+    for (filler, statements) in session.dice.shuffled(fillers) {
+        // The keys of one that is rolled back have been read.
+        if has_failed {
+            filler.expect_contention();
+        }
+        has_failed |= filler.finish(statements).await.is_err();
+    }
+    session.select(target, Selection::All).await.map(drop)
 }
 
 /// Reads the source and a target. The second read may come after a filler has committed.

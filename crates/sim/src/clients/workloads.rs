@@ -6,7 +6,9 @@ use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
 use super::counters::{act_on_band, count, cut_short, overdraw, reset};
-use super::fills::{act_on_totals, compare, fill_totals, fill_unshared, read_during_fill, refill};
+use super::fills::{
+    act_on_totals, compare, fill_totals, fill_unshared, read_during_fill, refill, share_target,
+};
 use super::medley::medley;
 use super::migrations::{cross_commits, migrate, replace_hot_table};
 use super::session::Session;
@@ -45,6 +47,7 @@ pub enum Program {
     ReadDuringFill,
     Compare,
     ActOnTotals,
+    ShareTarget,
     Rebuild,
     MedleyAsOfStart,
     Refresh,
@@ -84,6 +87,7 @@ impl Workload {
                 ActOnTotals,
                 Rebuild,
                 Rebuild,
+                ShareTarget,
                 Refresh,
                 ActOnCopy,
                 Transfer,
@@ -106,6 +110,7 @@ impl Program {
             | Self::ReadDuringFill
             | Self::ReadCounters
             | Self::Refresh
+            | Self::ShareTarget
             | Self::Compare => Kind::Uncontended,
             Self::Create => Kind::Creating,
             _ => Kind::Contended,
@@ -131,6 +136,7 @@ impl Program {
             Self::ReadDuringFill => read_during_fill(session).await,
             Self::Compare => compare(session).await,
             Self::ActOnTotals => act_on_totals(session).await,
+            Self::ShareTarget => share_target(session).await,
             Self::Rebuild => rebuild(session).await,
             Self::MedleyAsOfStart => medley_as_of_start(session).await,
             Self::Refresh => copy(session, false).await,

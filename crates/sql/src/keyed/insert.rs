@@ -199,9 +199,11 @@ impl Insert {
         {
             return Ok(None);
         }
-        let Some(present) = unless_too_large(transaction.lock(shape, &keys).await)? else {
-            return Ok(None);
+        let present = match self.on_conflict {
+            OnConflict::Update { .. } => transaction.lock(shape, &keys).await,
+            OnConflict::Fail | OnConflict::Skip => transaction.lock_to_insert(shape, &keys).await,
         };
+        let Some(present) = unless_too_large(present)? else { return Ok(None) };
         let (mut taken, mut count, mut shown, mut conflicts) =
             (HashSet::default(), 0, Vec::new(), Vec::new());
         for ((row, key), present) in proposed.into_iter().zip(&keys).zip(present) {

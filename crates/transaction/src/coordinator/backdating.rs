@@ -24,6 +24,10 @@
 //!
 //! No worker holds any of this, so it does not matter which copy or cache served a read. Reads are
 //! not tracked by row, so a read of any row of a target prevents the backdating.
+//!
+//! Inserts are the exception. One learns only whether its keys are taken, and the slices keep two
+//! from taking the same key. So a transaction that only inserts into a table can be backdated past
+//! others that do the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -152,6 +156,38 @@ impl Transaction {
         self.declare_new_listings().await
     }
 
+    /// The same before it inserts, if it will either fill each key that it finds vacant or fail.
+    pub(super) async fn declare_inserts(&mut self, table: TableId) -> Result<()> {
+        // A key that is given back to a savepoint has merely been read, and whoever overwrites rows
+        // in bulk has locked their range.
+        if self.writes.has_savepoint() || self.locks.cover(table) {
+            return self.declare_reads(&[table]).await;
+        }
+        let inserts = Resource::inserts(table);
+        if !self.definitions.is_private(table) && self.backdating.used.insert(inserts) {
+            self.backdating.undeclared.push(inserts);
+        }
+        self.declare_reads(&[]).await
+    }
+
+    /// For a transaction that is rolled back. The keys that it has inserted have then merely been
+    /// read. Gives the reservations to revoke before anybody else can have those keys.
+    pub(super) fn declare_vacated_keys(&self, id: TransactionId) -> BTreeSet<TransactionId> {
+        let inserted = self.writes.tables().into_iter().filter(|&it| self.only_inserts_into(it));
+        let inserted = Vec::from_iter(inserted.map(Resource::table));
+        match inserted.is_empty() || self.planted(Bug::HideVacatedKeys) {
+            true => BTreeSet::new(),
+            false => self.council().note_reads(Some(id), &inserted, self.snapshot()),
+        }
+    }
+
+    fn only_inserts_into(&self, table: TableId) -> bool {
+        let has_used = |resource| self.backdating.used.contains(&resource);
+        has_used(Resource::inserts(table))
+            && !has_used(Resource::table(table))
+            && !self.locks.cover(table)
+    }
+
     /// Fails the running statement, and brings in the backdated commit that its catalog lacked.
     pub(super) fn take_backdated(&mut self, outdated: CouncilError) -> Result<()> {
         probe!("transaction: a reader takes a backdated catalog entry");
@@ -197,7 +233,9 @@ impl Transaction {
         if !self.is_noticeable() {
             return Vec::new();
         }
-        self.note_use(&self.writes.tables());
+        let mut changed = self.writes.tables();
+        changed.retain(|&table| !self.only_inserts_into(table));
+        self.note_use(&changed);
         let listing = self.catalog.was_listed().then_some(Resource::LISTING);
         let spared = self.listings.spared.iter().copied().map(Resource::sparing);
         self.backdating.used.iter().copied().chain(listing).chain(spared).collect()
@@ -225,9 +263,13 @@ impl Transaction {
     async fn reserve_targets(&mut self) -> Result<()> {
         let shared =
             self.writes.tables().into_iter().filter(|&it| !self.definitions.is_private(it));
+        let uses = |table| {
+            let inserts = (!self.only_inserts_into(table)).then(|| Resource::inserts(table));
+            [Some(Resource::table(table)), inserts]
+        };
         let entries = self.catalog.changed_keys().flat_map(resources_of);
         let listing = self.changes_listings().then_some(Resource::LISTING);
-        let targets = shared.map(Resource::table).chain(entries).chain(listing).collect();
+        let targets = shared.flat_map(uses).flatten().chain(entries).chain(listing).collect();
         Box::pin(self.publish_changes()).await;
         self.reserve(targets).await
     }

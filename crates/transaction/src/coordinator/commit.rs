@@ -158,8 +158,12 @@ impl Transaction {
         let mut completion = self.completion().expect("the transaction has an id");
         completion.second_copies = SecondCopies::of_proposed(&map_before, &completion.participants);
         let (coordinator, session) = (self.coordinator.clone(), self.session);
+        let holders = (outcome == Some(Outcome::Aborted)).then(|| self.declare_vacated_keys(id));
         drop(self);
-        if let Some(outcome) = outcome {
+        if let Some(holders) = holders {
+            coordinator.abort(completion, holders);
+            _ = client.send(result);
+        } else if let Some(outcome) = outcome {
             coordinator.complete(completion, outcome);
             _ = client.send(result);
         } else {
@@ -467,7 +471,8 @@ impl Transaction {
 impl Drop for Transaction {
     fn drop(&mut self) {
         if let Some(completion) = self.completion() {
-            self.coordinator.complete(completion, Outcome::Aborted);
+            let holders = self.declare_vacated_keys(completion.id);
+            self.coordinator.abort(completion, holders);
         }
         self.discard_created_tables();
     }

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use understudy_host::probe;
+use understudy_host::{Bug, probe};
 use understudy_placement::{MapVersion, SliceId, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
@@ -96,10 +96,29 @@ impl Transaction {
         table: &Arc<TableShape>,
         keys: &[Key],
     ) -> Result<Vec<Option<Row>>> {
+        self.lock_keys(table, keys, self.planted(Bug::LockLikeAnInsert)).await
+    }
+
+    /// Like [`lock`](Self::lock), for a statement that will fill each key that it finds vacant or
+    /// else fail, and that makes no use of the rows that it finds. It conflicts with less.
+    pub async fn lock_to_insert(
+        &mut self,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+    ) -> Result<Vec<Option<Row>>> {
+        self.lock_keys(table, keys, true).await
+    }
+
+    async fn lock_keys(
+        &mut self,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+        inserts: bool,
+    ) -> Result<Vec<Option<Row>>> {
         self.require_snapshot()?;
         if let Some((first, second)) = self.halves_of(keys)? {
-            let mut rows = Box::pin(self.lock(table, first)).await?;
-            rows.extend(Box::pin(self.lock(table, second)).await?);
+            let mut rows = Box::pin(self.lock_keys(table, first, inserts)).await?;
+            rows.extend(Box::pin(self.lock_keys(table, second, inserts)).await?);
             return Ok(rows);
         }
         if keys.is_empty() {
@@ -109,7 +128,10 @@ impl Transaction {
             self.flush().await?;
         }
         self.claim(table.id).await?;
-        self.declare_reads(&[table.id]).await?;
+        match inserts {
+            true => self.declare_inserts(table.id).await?,
+            false => self.declare_reads(&[table.id]).await?,
+        }
         let (revisited, unfinished) =
             (self.writes.sent.among(table.id, keys), &mut self.writes.sent.unfinished_locks);
         let earlier = unfinished.len();

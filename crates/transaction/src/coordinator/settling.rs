@@ -140,6 +140,20 @@ impl Coordinator {
         waiting.push((completion, outcome));
     }
 
+    /// The same for one that is rolled back, and keeps its locks until these reservations have
+    /// been revoked.
+    pub(super) fn abort(&self, completion: Completion, holders: BTreeSet<TransactionId>) {
+        if holders.is_empty() {
+            return self.complete(completion, Outcome::Aborted);
+        }
+        let coordinator = self.clone();
+        self.host().spawn(async move {
+            let revoke = async || coordinator.council().revoke(holders.clone()).await;
+            while let Err(CouncilError::Unavailable { .. }) = revoke().await {}
+            coordinator.complete(completion, Outcome::Aborted);
+        });
+    }
+
     /// Has these transactions settled without waiting for a batch, now or when they end.
     pub(super) fn hurry(&self, transactions: &[TransactionId]) {
         let Queue { waiting, wake } = &self.0.unsettled;

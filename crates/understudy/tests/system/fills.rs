@@ -160,7 +160,8 @@ async fn a_fill_fails_if_somebody_has_used_its_target_after_a_later_sale() {
         "SELECT * FROM totals",
         "SELECT * FROM totals WHERE id = 7",
         "BEGIN; SELECT * FROM totals WHERE id = 7 FOR UPDATE; ROLLBACK",
-        "INSERT INTO totals VALUES (7, 0)",
+        "INSERT INTO totals VALUES (7, 0) ON CONFLICT (id) DO UPDATE SET amount = 0",
+        "BEGIN; SAVEPOINT s; INSERT INTO totals VALUES (7, 0); ROLLBACK TO s; COMMIT",
         // By then the gateway has the small table in its cache.
         join,
     ] {
@@ -198,6 +199,47 @@ async fn a_fill_fails_if_somebody_has_used_its_target_after_a_later_sale() {
     shop.system.kill("gateway-1");
     rows(&shop.ann, FILL).await;
     shop.commit_is_refused("a read through a gateway that has died").await;
+}
+
+#[tokio::test]
+async fn jobs_that_only_insert_into_one_table_all_commit_and_lose_no_history() {
+    let shop = Shop::open(&["--workers=4"]).await;
+    let (reader, bob) = (shop.reader().await, connect(&url_for(&shop.system, "ann")).await);
+    for log in
+        ["INSERT INTO other VALUES (#, 0)", "INSERT INTO other SELECT #, sum(amount) FROM sales"]
+    {
+        for order in [[0, 1], [1, 0]] {
+            let jobs = [&shop.ann, &bob];
+            rows(&shop.ann, "DROP TABLE IF EXISTS model0, model1; TRUNCATE other").await;
+            for (n, job) in jobs.iter().enumerate() {
+                let log = log.replace('#', &n.to_string());
+                rows(job, &format!("BEGIN; CREATE TABLE model{n} AS {TOTAL}; {log}")).await;
+                shop.sell().await;
+            }
+            let mut acknowledged = Vec::new();
+            for n in order {
+                rows(jobs[n], "COMMIT").await;
+                acknowledged.push((n, rows(&reader, "SELECT now()").await.remove(0)));
+                rows(&reader, &format!("INSERT INTO other VALUES ({}, 0)", n + 7)).await;
+                acknowledged.push((n + 7, rows(&reader, "SELECT now()").await.remove(0)));
+            }
+            for (nth, (_, time)) in acknowledged.iter().enumerate() {
+                let then = |table| format!("SELECT * FROM {table} FOR SYSTEM_TIME AS OF '{time}'");
+                let logged = rows(&reader, &then("other".to_owned())).await;
+                let has = |n: usize| logged.iter().any(|row| row.starts_with(&format!("{n} ")));
+                assert!(acknowledged[..=nth].iter().all(|(n, _)| has(*n)), "{nth}: {logged:?}");
+                for n in order {
+                    let built = rows(&reader, &then(format!("model{n}"))).await;
+                    assert_eq!(built.len(), usize::from(has(n)), "half of job {n} at step {nth}");
+                }
+            }
+        }
+    }
+
+    // One that has done more than insert is not ordered before another's insert.
+    shop.begin(&shop.ann, &format!("{FILL}; DELETE FROM totals WHERE id = 8")).await;
+    rows(&reader, "INSERT INTO totals VALUES (7, 0)").await;
+    shop.commit_is_refused("an insert beside a delete").await;
 }
 
 #[tokio::test]

@@ -60,6 +60,10 @@ impl Writes {
         self.statement_began
     }
 
+    pub fn has_savepoint(&self) -> bool {
+        self.has_savepoint
+    }
+
     pub fn begin_statement(&mut self) {
         self.statement_began = self.advance_statement();
     }
@@ -121,8 +125,7 @@ impl Transaction {
         self.require_snapshot()?;
         self.confirm_snapshot().await?;
         self.claim(table.id).await?;
-        // An insert reads its keys.
-        self.declare_reads(&[table.id]).await?;
+        self.declare_inserts(table.id).await?;
         self.flush().await?;
         self.note_write(table.id);
         self.locks.cover_reads |= self.wrote_shared() && !self.sources.are_copied();

@@ -126,7 +126,10 @@ impl Transaction {
         }
         let table = &operations.table;
         self.claim(table.id).await?;
-        self.declare_reads(&[table.id]).await?;
+        match operations.columns.is_empty() {
+            true => self.declare_inserts(table.id).await?,
+            false => self.declare_reads(&[table.id]).await?,
+        }
         let mut answer = self.send_operations(operations).await?;
         if matches!(answer, Err(Answer::Obstructed)) && !operations.columns.is_empty() {
             answer = Box::pin(self.send_in_turn(operations)).await?;
