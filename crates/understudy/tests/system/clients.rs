@@ -141,6 +141,13 @@ fn dbt() {
 }
 
 #[test]
+fn dbt_beside_a_feed() {
+    let system = System::start(&["--workers", "4"]);
+    let mut python = Command::new(repository().join("target/clients/bin/python"));
+    succeed(python.arg(script("with_dbt_beside_a_feed.py")).args([&system.url(), "2", "on"]));
+}
+
+#[test]
 fn jdbc() {
     let driver = ["--class-path", "/usr/share/java/postgresql.jar"];
     on_both(|url| succeed(Command::new("java").args(driver).arg(script("WithJdbc.java")).arg(url)));
