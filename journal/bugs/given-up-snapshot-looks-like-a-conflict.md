@@ -11,7 +11,7 @@ insert then cannot tell whether its keys were vacant at that snapshot, and assum
 gateway therefore moves the snapshot, which fails because the source has changed. The refusal is
 due, but its reason is the lost snapshot. The checker excuses only `72000` for that.
 
-**Test.** `a_fill_whose_snapshot_was_given_up_is_told_so` replays the seed, and is expected to fail.
+**Test.** `a_fill_whose_snapshot_was_given_up_is_told_so` is a scenario, and is expected to fail.
 
 **What to try.** No fix has been tried. The slice could report that it went by its horizon, and the
 gateway could then turn a failure of that move into `72000`.

@@ -22,14 +22,6 @@ fn every_seed_keeps_every_promise_and_the_rare_paths_run() {
     assert!(missed.is_empty(), "no seed reached {missed:#?}");
 }
 
-/// An open bug: see `journal/bugs/given-up-snapshot-looks-like-a-conflict.md`. A change of the
-/// protocols makes this another run, and it must then be replaced by a scenario.
-#[test]
-#[should_panic(expected = "got Conflict")]
-fn a_fill_whose_snapshot_was_given_up_is_told_so() {
-    simulate(20_013_243, None).verdict.unwrap();
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {

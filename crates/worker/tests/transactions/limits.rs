@@ -92,6 +92,31 @@ fn a_snapshot_is_given_up_when_its_history_fills_the_memory() {
     });
 }
 
+/// An open bug: see `journal/bugs/given-up-snapshot-looks-like-a-conflict.md`.
+#[test]
+#[should_panic(expected = "Conflict")]
+fn a_fill_whose_snapshot_was_given_up_is_told_so() {
+    let options = Options { journal_memory: Some(100), ..Options::default() };
+    transcript_with(options, async |system| {
+        load(&system, 600).await;
+        sleep(Duration::from_secs(20)).await;
+        let workers = |id| [system.slice_of(id).primary, system.slice_of(id).fallback];
+        let is_apart = |&id: &i64| workers(id).iter().all(|it| !workers(1).contains(it));
+        let far = (2..600).find(is_apart).unwrap();
+        let mut fill = system.begin(0).await;
+        fill.balances(&[1]).await.unwrap();
+        // The target's slice gives up the snapshot, and the source's still has it.
+        add_and_commit(system.begin(1).await, vec![(far, 1)]).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let target = TableShape { id: TableId(1_001), ..TableShape::clone(&accounts()) };
+        let grant = fill.bulk_grant(&target.into()).await.unwrap();
+        system.write_bulk(&grant, BulkAction::Insert, vec![account(far, 0)]).await.unwrap();
+        add_and_commit(system.begin(1).await, vec![(1, 1)]).await.unwrap();
+        let error = fill.confirm_bulk_inserts().await.unwrap_err();
+        assert_eq!(error.sqlstate(), "72000", "{error:?}");
+    });
+}
+
 #[test]
 fn too_many_locks_on_one_slice_become_a_lock_on_the_table() {
     let options = Options { lock_budget: Some(300 << 10), ..Options::default() };
