@@ -14,7 +14,7 @@ from pathlib import Path
 import judge
 from promises import PROMISES, WAITS
 from scenarios import SCENARIOS
-from workloads import WORKLOADS
+from suite import WORKLOADS
 
 CORES_FOR_A_SCENARIO = 6
 SCENARIO_LIMIT = 900
@@ -50,6 +50,7 @@ def run_scenario(options, name, seed, free_cores):
                 sys.executable,
                 Path(__file__).with_name("run.py"),
                 options.binary,
+                options.old or "",
                 name,
                 seed,
                 options.pace,
@@ -114,10 +115,15 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", nargs="?", type=lambda path: Path(path).resolve())
     parser.add_argument(
+        "--old",
+        type=lambda path: Path(path).resolve(),
+        metavar="BINARY",
+        help="an earlier release, without which the scenarios that upgrade are left out",
+    )
+    parser.add_argument(
         "--scenarios",
         nargs="+",
         choices=SCENARIOS,
-        default=list(SCENARIOS),
         metavar="NAME",
         help="of: " + " ".join(SCENARIOS),
     )
@@ -156,6 +162,10 @@ def main():
     else:
         if not options.binary:
             parser.error("name the binary")
+        possible = [name for name in SCENARIOS if options.old or not SCENARIOS[name][0].begins_old]
+        options.scenarios = options.scenarios or possible
+        if impossible := set(options.scenarios) - set(possible):
+            parser.error(f"--old is needed for {', '.join(sorted(impossible))}")
         options.out = options.out or Path(tempfile.mkdtemp(prefix="promises-"))
         print(f"The records are in {options.out}", flush=True)
         cores, free_cores = sorted(os.sched_getaffinity(0)), queue.Queue()

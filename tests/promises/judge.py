@@ -5,7 +5,8 @@ import dataclasses
 import json
 
 import record
-from workloads import CONFLICTS, WORKLOADS
+from suite import WORKLOADS
+from workloads import CONFLICTS
 
 REFUSALS = "58000", "40003"
 LOST_CONNECTION = "broken", "no-connection"
@@ -175,12 +176,13 @@ def judge_refusal(t, faults):
 def judge_conflict(t, faults):
     """A writer that nobody contends with may still lose its transaction with its gateway, or with
     both copies."""
-    if not any(text.startswith(("INSERT", "UPDATE")) for _, _, text, *_ in t.statements):
+    writes = any(text.startswith(("INSERT", "UPDATE")) for _, _, text, *_ in t.statements)
+    if not writes and t.kind != "rebuild":
         return "reader-conflict"
     if any(is_struck(t, fault) or fault["outage"] or fault["down"] for fault in faults):
         return None
     if t.kind != "fill":
-        return "needless-error"
+        return "rebuild-failed" if t.kind == "rebuild" else "needless-error"
     disturbed = any(
         fault["dead"] or fault["cut_off"] or fault["paused"] or fault["fault"] == "backup"
         for fault in faults

@@ -44,6 +44,8 @@ class Shape:
     secure: bool = False  # Off the loopback interface, and so with credentials.
     rigged: bool = False  # With `rig.c` in every node.
     has_a_past: bool = False  # The machines once ran another system of the same name.
+    begins_old: bool = False  # An earlier release runs until `Director.upgrade`.
+    racks: str = ""  # A letter for each machine.
 
 
 def shell(script, prefix=()):
@@ -70,7 +72,7 @@ class Machine:
         first = sum(system.shape.workers[:index])
         self.workers = [f"worker-{first + n}" for n in range(system.shape.workers[index])]
         self.nodes = [self.council, self.gateway, *self.workers]
-        self.namespace = None
+        self.rack, self.namespace = system.shape.racks[index : index + 1], None
         self.disk.mkdir()
         self.format()
 
@@ -201,8 +203,9 @@ class Machine:
 
 
 class System:
-    def __init__(self, binary, shape, out):
-        self.binary, self.shape, self.out = binary, shape, out
+    def __init__(self, binary, old_binary, shape, out):
+        self.binary, self.new_binary = old_binary if shape.begins_old else binary, binary
+        self.shape, self.out = shape, out
         self.root, self.files = out / "machines", out / "machines" / "files"
         self.operator, self.network = self.root / "operator", f"{10 if shape.secure else 127}.1.0"
         self.machines, self.credentials, self.environment = [], None, None
@@ -231,11 +234,7 @@ class System:
         if self.shape.has_a_past:
             self._run_another_system()
         self._power_on()
-        workers = [node for node in self.status() if node["role"] == "worker"]
-        self.clusters = [
-            [node["name"] for node in workers if node["cluster"] == cluster]
-            for cluster in sorted({node["cluster"] for node in workers})
-        ]
+        self.clusters = self.reported_clusters()
         return self
 
     def __exit__(self, *_):
@@ -319,6 +318,7 @@ class System:
                 "gateways = 1",
                 f"workers = {len(machine.workers)}",
             ]
+            lines += [f'rack = "{machine.rack}"'] * bool(machine.rack)
         return "\n".join(lines)
 
     def command(self, verb, *arguments, directory=None, prefix=()):
@@ -343,6 +343,13 @@ class System:
 
     def status(self, directory=None):
         return json.loads(self.command("status", "--json", directory=directory)[1])["nodes"]
+
+    def reported_clusters(self):
+        workers = [node for node in self.status() if node["role"] == "worker"]
+        return [
+            [node["name"] for node in workers if node["cluster"] == cluster]
+            for cluster in sorted({node["cluster"] for node in workers})
+        ]
 
     def not_serving(self):
         return [

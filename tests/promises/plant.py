@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the checker can fail: plants one error at a time in a record, and expects each to be
-found. The records must be those of `SCENARIOS`, below.
+found. The tables below name the scenarios whose records it needs. It says which of those it was not
+given, and then ends with 2.
 
 plant.py RECORD..."""
 
@@ -11,8 +12,6 @@ from pathlib import Path
 
 import judge
 from promises import PROMISES
-
-SCENARIOS = "requests past-budget foreign replace salvage two-workers secure"
 
 
 def middle(txns, *kinds, having=lambda t: True):
@@ -80,11 +79,56 @@ def is_recent_snapshot(t):
     return "answers" in t.facts and t.t0 - t.facts["as of"] < 1
 
 
+def asked_again(txns):
+    """The reads of the first time that was asked about twice, and that has a sale of each till."""
+    times = [t.facts["as of"] for t in txns if t.kind == "as of" and has_sales(t)]
+    at = next(at for at, count in Counter(times).items() if count > 1)
+    return [t for t in txns if t.facts.get("as of") == at and has_sales(t)]
+
+
+def has_sales(t):
+    return t.outcome == "ok" and all(n for _, n in t.facts["snapshot"])
+
+
+def move_a_time(txns):
+    asked_again(txns)[-1].facts["snapshot"][0][1] += 1
+
+
+def shift_a_time(seconds):
+    """Every read of one time agrees, but they show another."""
+
+    def plant(txns):
+        for t in asked_again(txns):
+            t.facts["as of"] += seconds
+
+    return plant
+
+
+def a_summary(txns):
+    return middle(txns, "read", having=lambda t: t.facts["summary"] and has_sales(t))
+
+
+def keep_a_summary(txns):
+    """A read that follows later rebuilds still finds the rows of an early one."""
+    reads = [t for t in txns if t.facts.get("summary") == "jobs_view"]
+    reads[len(reads) // 2].facts["snapshot"] = reads[0].facts["snapshot"]
+
+
+def tear_a_summary(txns):
+    """It has one till at a later snapshot than the others."""
+    a_summary(txns).facts["snapshot"][0] = final(txns).facts["snapshot"][0]
+
+
+def refuse_the_first(kind, error):
+    return lambda txns: alter(next(t for t in txns if t.kind == kind), error=error)
+
+
 def alter(t, **fields):
     vars(t).update(fields)
 
 
-PLANTS = [
+# These spoil the record of `requests`.
+REQUEST_PLANTS = [
     ("P1", "append", "an append is lost", lose_an_append),
     ("P1", "bank", "a transfer is lost", lose_a_transfer),
     ("P1", "sequence", "an inserted row is lost", lambda txns: final(txns).facts["saw"].pop()),
@@ -151,6 +195,27 @@ PLANTS = [
     ),
     ("P23", "family", "a batch leaves an orphan", lambda txns: misanswer(final(txns), [[1]])),
 ]
+PLANTS = [("requests", *plant) for plant in REQUEST_PLANTS] + [
+    ("saturated", "P47", "crowd", "a query is refused", refuse_the_first("join", "53000")),
+    ("saturated", "P47", "bank", "a transfer is lost", lose_a_transfer),
+    ("upgrade", "P79", "append", "an append is lost", lose_an_append),
+    ("upgrade", "P79", "bank", "history is lost", refuse_the_first("as of", "72000")),
+    (
+        "upgrade",
+        "P80",
+        "sequence",
+        "the backup lacks its rows",
+        lambda txns: middle(txns, "backup").facts["saw"].clear(),
+    ),
+    ("past", "P81", "past", "a time's rows change", move_a_time),
+    ("past", "P82", "past", "a time lacks a commit", shift_a_time(1)),
+    ("past", "P82", "past", "a time has a later commit", shift_a_time(-1)),
+    ("racks", "P84", "probe", "a read is refused", refuse_the_first("read", "58000")),
+    ("summaries", "P86", "summaries", "a summary stays stale", keep_a_summary),
+    ("summaries", "P86", "summaries", "a summary is torn", tear_a_summary),
+    ("summaries", "P87", "summaries", "a rebuild gets 40001", refuse_the_first("rebuild", "40001")),
+    ("summaries", "P87", "summaries", "a sale gets 40001", refuse_the_first("sale", "40001")),
+]
 
 # These spoil the events of a scenario. A name stands for a claim, which is then answered wrongly.
 EVENT_PLANTS = [
@@ -169,6 +234,8 @@ EVENT_PLANTS = [
     ("P67", "salvage", "it loses others' commits", lambda event: event.get("given_up", []).clear()),
     ("P71", "secure", "a stranger is admitted", "stranger-admitted"),
     ("P73", "secure", "a file holds a password", "password-shown"),
+    ("P79", "upgrade", "the clusters change", "upgrade-regroups"),
+    ("P84", "racks", "a rack has both copies", "rack-shared"),
 ]
 
 
@@ -191,13 +258,16 @@ def two_copies(record, workload):
 
 def main(folders):
     records, results = {it.scenario: it for it in map(judge.Record, folders)}, []
-    if missing := set(SCENARIOS.split()) - set(records):
-        sys.exit(f"there is no record of {', '.join(sorted(missing))}")
-    for promise_id, workload, what, plant in PLANTS:
-        clean, spoiled = two_copies(records["requests"], workload)
+    missing = ({it[0] for it in PLANTS} | {it[1] for it in EVENT_PLANTS}) - set(records)
+    for scenario, promise_id, workload, what, plant in PLANTS:
+        if scenario in missing:
+            continue
+        clean, spoiled = two_copies(records[scenario], workload)
         plant(spoiled.txns[workload])
         results.append(is_caught(promise_id, what, clean, spoiled))
     for promise_id, scenario, what, plant in EVENT_PLANTS:
+        if scenario in missing:
+            continue
         clean, spoiled = two_copies(records[scenario], "probe")
         for event in spoiled.events:
             if callable(plant):
@@ -205,7 +275,9 @@ def main(folders):
             elif event.get("claim") == plant:
                 event["got"] = not event["got"]
         results.append(is_caught(promise_id, what, clean, spoiled))
-    return 0 if all(results) else 1
+    if missing:
+        print(f"There is no record of {', '.join(sorted(missing))}.")
+    return 1 if not all(results) else 2 if missing else 0
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ WRONG = (
     | ROWS
     | {"realtime", "internal", "wrong-sum", "catalog-apart", "number-twice"}
 )
-ERRORS = {"needless-error", "history-lost", "reader-conflict", "fill-failed"}
+ERRORS = {"needless-error", "history-lost", "reader-conflict", "fill-failed", "rebuild-failed"}
 WAITS = {
     "waits-for-a-kill",
     "waits-for-silence",
@@ -29,6 +29,7 @@ WAITS = {
     "reader-waits",
 }
 STUCK = {"never-catches-up", "stays-refused"}
+AS_OF = {"as-of-early", "as-of-late"}
 PAST_BUDGET = "past-budget pairs-past-budget"
 
 
@@ -136,7 +137,7 @@ PROMISES = [
     Promise(
         "P29",
         "AS OF gives the rows committed by that time",
-        {"as-of-early", "as-of-late"},
+        AS_OF,
         workloads="bank",
     ),
     Promise(
@@ -147,7 +148,7 @@ PROMISES = [
         "With one worker of each cluster down, every request succeeds",
         ERRORS,
         "calm workers disks machines partitions long-partitions pairs three detour wide budget "
-        "torment mixed redo requests foreign clocks secure",
+        "torment mixed redo requests foreign clocks secure past summaries",
     ),
     Promise("P36", "So it does with a minority of the council down", ERRORS, "leader together"),
     Promise(
@@ -201,6 +202,12 @@ PROMISES = [
         "One node's fault does not stop requests for as long as it lasts",
         {"stopped-throughout"},
         workloads="probe",
+    ),
+    Promise(
+        "P47",
+        "Overload makes requests wait, and fails none, even while workers die",
+        WRONG | ERRORS | STUCK | {"hang"},
+        "saturated",
     ),
     Promise(
         "P49",
@@ -282,4 +289,41 @@ PROMISES = [
         "P71", "Nodes and clients prove themselves, and encrypt", {"stranger-admitted"}, "secure"
     ),
     Promise("P73", "No log and no disk holds a password", {"password-shown"}, "secure"),
+    Promise(
+        "P79",
+        "A new release opens a killed system in place, with rows and history",
+        WRONG | ERRORS | STUCK | AS_OF | {"copies-differ", "crash", "upgrade-regroups"},
+        "upgrade upgrade-away",
+    ),
+    Promise(
+        "P80",
+        "A new release restores an earlier one's backup",
+        WRONG | {"backup-failed"},
+        "upgrade",
+    ),
+    Promise(
+        "P81",
+        "AS OF one time always gives the same rows",
+        {"as-of-moved", "as-of-torn"},
+        workloads="past",
+    ),
+    Promise("P82", "Those are exactly the commits before it", {"as-of-inexact"}, workloads="past"),
+    Promise(
+        "P84",
+        "A whole rack may fail",
+        WRONG | ERRORS | STUCK | {"rack-shared"},
+        "racks",
+    ),
+    Promise(
+        "P86",
+        "A rebuilt summary equals its query at the rebuild's snapshot",
+        {"summary-wrong"},
+        workloads="summaries",
+    ),
+    Promise(
+        "P87",
+        "A rebuild commits beside a feed and readers, and fails neither",
+        ERRORS,
+        workloads="summaries",
+    ),
 ]

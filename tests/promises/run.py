@@ -9,10 +9,10 @@ import time
 from pathlib import Path
 
 import scenarios
-from faults import Director
 from machines import System, wait_until
 from record import Client, Writer, now
-from workloads import WORKLOADS
+from suite import WORKLOADS
+from sweeping import Director
 
 RESTORED = """
 name = "restored"
@@ -85,9 +85,9 @@ def read_backup(director, names, path, began, ended):
     shutil.rmtree(directory)
 
 
-def main(binary, scenario, seed, pace, out, *names):
+def main(binary, old, scenario, seed, pace, out, *names):
     seed, out = int(seed), Path(out)
-    with System(binary, scenarios.SCENARIOS[scenario][0], out) as system:
+    with System(binary, old, scenarios.SCENARIOS[scenario][0], out) as system:
         ready, stop = multiprocessing.Barrier(len(names) + 1, timeout=120), multiprocessing.Event()
         drivers = [
             multiprocessing.Process(

@@ -1158,6 +1158,3 @@ class Sync(Workload):
         t.expect("partial-commit", [pair for pair, count in rows if count != 2], [])
 
     check = staticmethod(check_set)
-
-
-WORKLOADS = {workload.__name__.lower(): workload for workload in Workload.__subclasses__()}

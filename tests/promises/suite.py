@@ -1,0 +1,12 @@
+"""Every workload, by its name."""
+
+import crowd
+import snapshots
+import workloads
+
+WORKLOADS = {
+    workload.__name__.lower(): workload
+    for module in (workloads, snapshots, crowd)
+    for workload in workloads.Workload.__subclasses__()
+    if workload.__module__ == module.__name__
+}
