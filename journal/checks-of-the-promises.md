@@ -1,11 +1,12 @@
 # Each run of the check of the promises
 
 [The check](../tests/promises/README.md) began with 29 scenarios of faults under load, which judge
-52 of [the 78 promises](../tests/promises/list.md) from what the clients sent and got back. Every
-full run of those is listed, the bad ones too. Each was made once, on a release build and a 32-core
-machine that was idle unless its section says otherwise, by somebody who had written none of the
-code that it checked. At `e762e96` it saw eleven promises broken. [Thirteen more
-scenarios](#the-later-scenarios) judge six more promises.
+52 of [the first 78 promises](../tests/promises/list.md) from what the clients sent and got back.
+Every full run of those is listed, the bad ones too. Each was made once, on a release build and a
+32-core machine that was idle unless its section says otherwise, by somebody who had written none of
+the code that it checked. At `e762e96` it saw eleven promises broken. [Thirteen more
+scenarios](#the-later-scenarios) judge six more promises, and [another six](#since-c70c74a5) judge
+eight.
 
 | commit | seed | transactions | broken |
 | --- | --- | --- | --- |
@@ -351,3 +352,30 @@ again before the loops ended. The copies then agreed. No run lost a commit or ga
 
 The test thus needs more than the eighth of a core that it had. Nothing was changed for it.
 Without the logs, it is not proved that the first failure had the same cause.
+
+## Since `c70c74a5`
+
+Somebody who wrote none of the code added P79 to P92 to the list, and six scenarios: `upgrade`,
+`upgrade-away`, `past`, `summaries`, `racks` and `saturated`. Every run is below. They ran two at a
+time on six cores, with the profile `timing`, while builds kept the machine's load average between
+85 and 350. No limit on a wait was ignored. The old program in the upgrades was `c70c74a5`.
+
+| commit | seed | scenarios | broken |
+| --- | --- | --- | --- |
+| `c70c74a5` | 9100 | `past`, `saturated` | P81 and P82, in `past` |
+| `c70c74a5` | 9100 | `summaries` | It could not begin, since there was no `sources_as_of_start`. |
+| `9a310e0f` | 9101 | `torment`, `riot`, `mixed`, `clocks`, `replace`, `backup`, `undo`, `requests` | none |
+| `9a310e0f` | 9102 | `upgrade`, `upgrade-away`, `past`, `racks`, `saturated`, `foreign` | none |
+| `9a310e0f` | 9103 | `upgrade`, `gateways`, `everything`, `past-budget`, `two-down`, `leader`, `hung-disk`, `wide` | none |
+
+**The old program shows that `past` can fail.** It gave 432 answers that contradicted another, and
+167 that were inexact. That is [the known bug](bugs/as-of-moves-as-it-ages.md). `9a310e0f` answered
+1,253 reads of 327 times without one, and the check allows no margin at all.
+
+**The first `upgrade` was too easy.** In its shape, a new system has the same clusters as an old
+one, so a program that formed them anew would have passed. From seed 9103 on it has a shape in which
+they differ.
+
+**`saturated`** had 50 analysts on three cores. Their median query took 1 s, and the slowest 10 s.
+Small writes waited up to 0.7 s for killed workers and 2.1 s for the other faults. On `c70c74a5` it
+was 0.6 and 2.0 s, so at this size the scenario does not tell the two apart.

@@ -198,7 +198,8 @@ SCENARIOS = {
         ("upgrade", False),
         ("lose_machine", True, True),
         "cut_all_power",
-        shape=Shape(begins_old=True),
+        # A new system of this shape would have other clusters than an old one.
+        shape=Shape((1, 1, 1, 1, 2), cluster_size=3, begins_old=True),
     ),
     "upgrade-away": scenario(
         ("upgrade", True),

@@ -1,7 +1,10 @@
 """Faults that strike several machines by design: a rack's loss, and an upgrade."""
 
+import shutil
+
 import faults
 from faults import SILENT
+from machines import wait_until
 
 
 class Director(faults.Director):
@@ -48,6 +51,10 @@ class Director(faults.Director):
                 system.binary = system.new_binary
                 for machine in self.rng.sample(present, len(present)):
                     machine.power_on()
+                # The operator's directory stands in for a machine's, which now holds the clusters.
+                clusters = self.rng.choice(present).disk / "clusters.json"
+                if wait_until(clusters.exists, 30):
+                    shutil.copy(clusters, system.operator)
             self.rest(4, 6)
             for machine in absent:
                 machine.power_on()
