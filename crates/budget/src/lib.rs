@@ -28,10 +28,12 @@ mod allocator;
 pub mod blame;
 mod clock;
 mod crowd;
+mod fair_queue;
 mod memory;
 mod scope;
 mod thread_shares;
 pub mod threads;
+mod users;
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -46,12 +48,14 @@ use allocator::Account;
 pub use allocator::{Counting, heap_bytes};
 use crowd::Times;
 pub use crowd::{Crowd, was_crowded_lately};
+pub use fair_queue::{Claim, FairQueue, Permit};
 pub use memory::{
     Charge, KeptBytes, MemoryLimit, OutOfMemory, free_memory_bytes, set_memory_limit,
 };
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
 use thread_shares::ThreadShare;
 pub use thread_shares::{AskedThread, MAX_THREADS, Newcomer};
+pub use users::UserId;
 
 /// A waiting budget of this size is compared with its share at this interval.
 const MIN_WATCHED_BYTES: usize = 4 << 20;

@@ -53,7 +53,6 @@ mod task_registry;
 #[cfg(test)]
 mod tests;
 mod transport;
-mod users;
 mod worker;
 
 pub use gateway::{
@@ -67,5 +66,5 @@ pub use planner::{BoundPlan, GenericPlan, StoredTable, Tuning, filter_of, reads}
 pub use row_functions::{new_row_id, require, required_value, row_ids};
 pub use spill::KeptOnDisk;
 pub use spool::Spool;
-pub use users::UserId;
+pub use understudy_budget::UserId;
 pub use worker::{Serving, serve};

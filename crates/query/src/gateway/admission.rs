@@ -14,7 +14,7 @@
 //!
 //! A slot is released when rows start to flow, so that a slow client holds none. Transactions that
 //! hold locks have separate slots, or everybody who wants their rows would be waiting for the
-//! readers too. Each class of slot is [shared fairly](super::fair_queue) between users.
+//! readers too. Each class of slot is [shared fairly](FairQueue) between users.
 //!
 //! A large query is refused if thousands of its user's are waiting already. Each of those holds a
 //! connection, which its client could otherwise use for a short one.
@@ -28,10 +28,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
+use understudy_budget::{Claim, FairQueue, Permit};
 use understudy_values::{SqlError, SqlState};
 
 use super::Usage;
-use super::fair_queue::{Claim, FairQueue, Permit};
 use crate::UserId;
 use crate::memory::MemoryMode;
 

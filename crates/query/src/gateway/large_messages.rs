@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-use super::fair_queue::{Claim, FairQueue, Permit};
-use crate::UserId;
+use understudy_budget::{Claim, FairQueue, Permit, UserId};
 
 /// The messages being worked on take this fraction of the memory for queries between them.
 const SHARE: usize = 64;

@@ -29,7 +29,6 @@ mod demand;
 mod direct;
 mod engine;
 mod explain;
-mod fair_queue;
 mod feedback;
 mod groups;
 mod large_messages;

@@ -17,7 +17,7 @@ tokio::task_local! {
 
 impl UserId {
     /// The user whom this thread is working for.
-    pub(crate) fn current() -> UserId {
+    pub fn current() -> UserId {
         CURRENT.try_get().unwrap_or_default()
     }
 
@@ -27,7 +27,7 @@ impl UserId {
     }
 
     /// Polls `work` for this user, on whichever threads it runs.
-    pub(crate) fn attach<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+    pub fn attach<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
         CURRENT.scope(self, work)
     }
 }

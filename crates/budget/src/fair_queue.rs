@@ -26,7 +26,7 @@ const CHECKS_PER_EXPIRY: u32 = 4;
 
 /// Clones share everything.
 #[derive(Clone)]
-pub(super) struct FairQueue(Arc<Shared>);
+pub struct FairQueue(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
@@ -65,7 +65,7 @@ struct Request {
 
 /// How much of a queue's capacity a query wants.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Claim {
+pub enum Claim {
     Slots(usize),
     /// One slot, while its user holds no other.
     Exclusive,
@@ -79,7 +79,7 @@ struct Holding {
 }
 
 /// Some slots, or a request for them. Dropping it gives up either.
-pub(super) struct Permit {
+pub struct Permit {
     queue: FairQueue,
     user: UserId,
     number: u64,
