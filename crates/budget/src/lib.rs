@@ -30,6 +30,7 @@ mod clock;
 mod crowd;
 mod fair_queue;
 mod memory;
+pub mod plan;
 mod scope;
 mod thread_shares;
 pub mod threads;

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytesize::ByteSize;
 
 use crate::allocator::heap_growth;
+use crate::plan::gateway::{ONE_SESSION, SESSIONS};
 use crate::{Budget, Crowd, heap_bytes};
 
 /// A statement may hold this many times what is still free.
@@ -24,9 +25,6 @@ const MIN_OVERSHOOT_BYTES: usize = 16 << 20;
 /// No statement is refused this much, so that short ones go on while the node is full.
 const MIN_STATEMENT_BYTES: usize = 512 << 10;
 
-/// A session may keep this fraction of the node's memory, and all of them together the second.
-const SESSION_SHARE: usize = 8;
-const ALL_SESSIONS_SHARE: usize = 3;
 const MIN_SESSION_BYTES: usize = 256 << 10;
 const KEPT_STEP_BYTES: usize = 32 << 10;
 
@@ -186,13 +184,13 @@ impl KeptBytes {
     pub fn check(&self) -> Result<(), OutOfMemory> {
         let Some(limit) = LIMIT.get() else { return Ok(()) };
         let by_others = KEPT_BY_ALL_SESSIONS.load(Ordering::Relaxed).saturating_sub(self.0);
-        let free_without_it = (limit.bytes / ALL_SESSIONS_SHARE).saturating_sub(by_others);
+        let free_without_it = SESSIONS.of(limit.bytes).saturating_sub(by_others);
         let allowed_bytes =
-            (free_without_it / 2).min(limit.bytes / SESSION_SHARE).max(MIN_SESSION_BYTES);
+            (free_without_it / 2).min(ONE_SESSION.of(limit.bytes)).max(MIN_SESSION_BYTES);
         if self.0 <= allowed_bytes {
             return Ok(());
         }
-        let crowd = (self.0 <= limit.bytes / SESSION_SHARE).then_some(Crowd::Idle);
+        let crowd = (self.0 <= ONE_SESSION.of(limit.bytes)).then_some(Crowd::Idle);
         Err(OutOfMemory { holder: "session", needed_bytes: self.0, allowed_bytes, limit, crowd })
     }
 }

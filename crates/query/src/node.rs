@@ -13,6 +13,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionConfig;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use understudy_budget::plan::queries::{BROADCASTS, HASH_TABLES};
 use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::NodeId;
@@ -25,12 +26,6 @@ use crate::transport::{BroadcastCache, BroadcastHash, HedgeBudget, Peers};
 
 /// A sort merges at most so many spilled runs at once, or it would take all the memory that it can.
 const MAX_MERGED_RUNS: usize = 16;
-
-/// Broadcast rows are kept in up to this fraction more than a node's memory for queries.
-const BROADCAST_CACHE_SHARE: usize = 8;
-
-/// And their hash tables in up to this fraction more.
-const HASH_TABLES_SHARE: usize = 16;
 
 /// What queries may use on one node, gateway or worker.
 #[derive(Clone, Debug)]
@@ -139,7 +134,7 @@ impl Node {
         Arc::new(Node {
             host,
             council,
-            broadcast_cache: BroadcastCache::new(settings.memory_bytes / BROADCAST_CACHE_SHARE),
+            broadcast_cache: BroadcastCache::new(BROADCASTS.of(settings.memory_bytes)),
             settings,
             pools,
             peers,
@@ -160,7 +155,7 @@ impl Node {
     pub fn hash_tables(&self) -> &HashTables {
         /// So few that the cache has one shard, and an entry may take any part of it.
         const EXPECTED_ENTRIES: usize = 32;
-        let bytes = (self.settings.memory_bytes / HASH_TABLES_SHARE) as u64;
+        let bytes = HASH_TABLES.of(self.settings.memory_bytes) as u64;
         self.hash_tables.get_or_init(|| Cache::with_weighter(EXPECTED_ENTRIES, bytes, ByBytes))
     }
 

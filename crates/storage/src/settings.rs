@@ -4,10 +4,12 @@
 //! agree on them. A wide row counts as several (see [`weight`]), so each limit on rows is also a
 //! limit on memory.
 
+use understudy_budget::plan::{cache_bytes_beside, worker};
+
 /// The sizes of one worker's cache, blocks, runs and segments.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The budget for decoded columns, directories and key indexes.
+    /// The most that decoded columns, directories and key indexes may take.
     pub cache_bytes: u64,
     /// The number of rows in a block, which is the unit in which a segment is decoded, cached and
     /// skipped.
@@ -52,20 +54,18 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Scales the sizes to a worker's memory. The cache gets half of it, less what any process
-    /// needs. On a small worker the segments shrink, so that the compactions of several slices fit
-    /// beside the cache. The runs of its `copies` share a tenth, and their summaries a third.
-    pub fn fit_to(&mut self, worker_bytes: u64, copies: usize) {
-        const BYTES_PER_SEGMENT_ROW: u64 = 4 << 10;
-        /// Threads, connections and the allocator's partly used pages, as measured.
-        const OVERHEAD_BYTES: u64 = 40 << 20;
-        let affordable = (worker_bytes / BYTES_PER_SEGMENT_ROW) as usize;
-        self.cache_bytes = (worker_bytes / 2).saturating_sub(OVERHEAD_BYTES).max(worker_bytes / 16);
+    /// Scales the sizes to a worker's memory, of which its `copies` have equal shares. On a small
+    /// worker the segments shrink, so that the compactions of several slices fit beside the cache.
+    pub fn fit_to(&mut self, worker_bytes: usize, copies: usize) {
+        const BYTES_PER_SEGMENT_ROW: usize = 4 << 10;
+        let affordable = worker_bytes / BYTES_PER_SEGMENT_ROW;
+        self.cache_bytes = cache_bytes_beside(worker_bytes, 0) as u64;
         self.segment_rows = affordable.clamp(self.block_rows, self.segment_rows);
         self.flush_rows = self.flush_rows.min(self.segment_rows / 4);
-        self.recent_bytes = self.recent_bytes.min(worker_bytes as usize / 10 / copies.max(1));
         self.copies = copies.max(1);
-        self.summary_bytes = worker_bytes as usize / 3 / self.copies;
+        self.recent_bytes =
+            self.recent_bytes.min(worker::RECENT_ROWS.of(worker_bytes) / self.copies);
+        self.summary_bytes = worker::SUMMARIES.of(worker_bytes) / self.copies;
     }
 
     /// Sizes at which a few dozen rows exercise flushes, segments, compaction and eviction.

@@ -18,6 +18,7 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use understudy_budget::plan::cache_bytes_now;
 use understudy_formats::Format;
 use understudy_host::Disk;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
@@ -204,6 +205,29 @@ impl Store {
         self.cache.retain(|(file, _), _| files.binary_search(file).is_err());
     }
 
+    /// The capacity that the cache should have beside the rest of the process, if that is far from
+    /// what it has.
+    pub fn due_capacity(&self) -> Option<u64> {
+        const STEPS: u64 = 32;
+        let (most, capacity) = (self.settings.cache_bytes, self.cache.capacity());
+        let due = most.min(cache_bytes_now(self.cache.weight() as usize)? as u64);
+        (due.abs_diff(capacity) > most / STEPS || (due == most && capacity < most)).then_some(due)
+    }
+
+    /// Gives the cache that capacity. It may free much, so do not call it under a slice's lock.
+    pub fn fit_cache(&self) {
+        if let Some(bytes) = self.due_capacity() {
+            self.cache.set_capacity(bytes);
+        }
+    }
+
+    fn keep<T: Decoded>(&self, key: CacheKey, decoded: T) -> Arc<T> {
+        let (bytes, decoded) = (decoded.memory_bytes(), Arc::new(decoded));
+        self.cache.insert(key, Cached { bytes, decoded: decoded.clone() });
+        self.fit_cache();
+        decoded
+    }
+
     pub(crate) fn new_file(&self, slice: SliceId) -> FileId {
         let number = self.files_named.fetch_add(1, Ordering::Relaxed);
         FileId {
@@ -247,10 +271,7 @@ impl Store {
             let path = file.to_string();
             let decoded =
                 self.read(&path, piece).and_then(decode).map_err(|error| damaged(&path, error))?;
-            let decoded = Arc::new(decoded);
-            self.cache
-                .insert(key, Cached { bytes: decoded.memory_bytes(), decoded: decoded.clone() });
-            Ok(decoded)
+            Ok(self.keep(key, decoded))
         })
     }
 
@@ -269,9 +290,7 @@ impl Store {
                 .downcast()
                 .expect("a number always stands for the same type"));
         }
-        let derived = Arc::new(R::miss(compute)?);
-        self.cache.insert(key, Cached { bytes: derived.memory_bytes(), decoded: derived.clone() });
-        Ok(derived)
+        Ok(self.keep(key, R::miss(compute)?))
     }
 
     fn read(&self, path: &str, piece: &Piece) -> DecodeResult<Bytes> {

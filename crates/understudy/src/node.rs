@@ -7,6 +7,7 @@ use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
 use understudy_budget::MemoryLimit;
+use understudy_budget::plan::worker::{JOURNALS, LOCKS, QUERIES, WRITES};
 use understudy_gateway::{Access, CancelRelay, Gateway, LoginLimits, Throttle};
 use understudy_host::Host;
 use understudy_host::real::{self, Priority};
@@ -103,14 +104,15 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
         NodeId::Worker(id) => settings.council.layout.slices_on(id).count(),
         _ => 0,
     };
-    settings.storage.fit_to(memory_bytes, copies);
-    settings.lock_budget = memory_bytes / 3;
-    settings.journal_memory = memory_bytes / 2;
-    settings.write_memory = memory_bytes / 32;
+    let bytes = memory_bytes as usize;
+    settings.storage.fit_to(bytes, copies);
+    settings.lock_budget = LOCKS.of(bytes) as u64;
+    settings.journal_memory = JOURNALS.of(bytes) as u64;
+    settings.write_memory = WRITES.of(bytes) as u64;
     let affordable_threads = (memory_bytes / BYTES_PER_LANE_THREAD).max(1) as usize;
     host.limit_bulk_steps(affordable_threads);
     let queries = understudy_query::Settings {
-        memory_bytes: (memory_bytes * 2 / 5) as usize,
+        memory_bytes: QUERIES.of(bytes),
         spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: chosen.disk_reserve_bytes(),
         temporary_quota: chosen.temporary_quota_bytes(),

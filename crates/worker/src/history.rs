@@ -89,6 +89,10 @@ impl Worker {
                 let store = store.clone();
                 self.host.compute(move || store.evict_dropped_files()).await;
             }
+            if store.due_capacity().is_some() {
+                let store = store.clone();
+                self.host.compute(move || store.fit_cache()).await;
+            }
             let used = self.participant.undo_usage().total_bytes;
             let in_memory: u64 =
                 self.fallback.copies().map(|copy| copy.inspect().rows().history_memory()).sum();

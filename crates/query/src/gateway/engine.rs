@@ -13,6 +13,7 @@ use futures::channel::mpsc::Receiver;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use understudy_budget::plan::queries::{PLANS, SMALL_TABLES};
 use understudy_budget::{Budget, StopOnDrop};
 use understudy_council::Client;
 use understudy_host::{Host, Service};
@@ -33,12 +34,6 @@ use crate::planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuni
 use crate::pools::{InPlace, PriorityPool};
 use crate::spill::KeptOnDisk;
 use crate::transport::{FromGateway, QueryId, RowCounts, ToGateway, WhichEnded};
-
-/// The table cache may take this fraction of a gateway's memory for queries, in addition to that
-/// memory.
-const TABLE_CACHE_SHARE: usize = 32;
-/// And so may the cache of distributed plans.
-const PLAN_CACHE_SHARE: usize = 32;
 
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
@@ -145,8 +140,8 @@ impl Engine {
         let spooling_runs = Arc::<SpoolingRuns>::default();
         let runs = spooling_runs.clone();
         let table_cache =
-            Arc::new(TableCache::new(council.clone(), settings.memory_bytes / TABLE_CACHE_SHARE));
-        let plans = Arc::new(DistributedPlans::new(settings.memory_bytes / PLAN_CACHE_SHARE));
+            Arc::new(TableCache::new(council.clone(), SMALL_TABLES.of(settings.memory_bytes)));
+        let plans = Arc::new(DistributedPlans::new(PLANS.of(settings.memory_bytes)));
         let large_messages = LargeMessages::new(settings.memory_bytes);
         let node = Node::new(host.clone(), council, settings, vec![Arc::new(OnePartition)]);
         let depository = Arc::downgrade(&node);

@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
+use understudy_budget::plan::queries::LARGE_MESSAGES;
 use understudy_budget::{Claim, FairQueue, Permit, UserId};
 
-/// The messages being worked on take this fraction of the memory for queries between them.
-const SHARE: usize = 64;
 /// A client may stop in the middle of a message, and a statement may wait for a lock whose holder
 /// is in the queue. So a turn is counted for only this long at first. See [`FairQueue`].
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,7 +31,7 @@ impl MessageTurn {
 
 impl LargeMessages {
     pub fn new(memory_bytes: usize) -> LargeMessages {
-        let capacity = (memory_bytes / SHARE).max(MessageTurn::MIN_BYTES);
+        let capacity = LARGE_MESSAGES.of(memory_bytes).max(MessageTurn::MIN_BYTES);
         LargeMessages { queue: FairQueue::new(capacity, TURN_TIMEOUT), capacity }
     }
 

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::runtime::{Handle, RuntimeFlavor};
+use understudy_budget::plan::queries::PARTIAL_AGGREGATES;
 use understudy_host::Service;
 use understudy_worker::Worker;
 
@@ -37,16 +38,13 @@ use crate::transport::{
 };
 use stages::Stages;
 
-/// The part of a worker's memory for queries that holds partial aggregates between them.
-const CACHE_SHARE: usize = 8;
-
 /// Fragments are numbered from one, so rows that are counted under this show in no `EXPLAIN`.
 const NO_FRAGMENT: FragmentId = 0;
 
 /// Answers queries from `worker`'s rows for as long as its host lives.
 pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
     let host = worker.host().clone();
-    let cache_bytes = settings.memory_bytes / CACHE_SHARE;
+    let cache_bytes = PARTIAL_AGGREGATES.of(settings.memory_bytes);
     settings.memory_bytes -= cache_bytes;
     let node = Node::new(host.clone(), worker.council().clone(), settings, Vec::new());
     let server = Arc::new(Server {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use understudy_budget::plan::gateway::QUERIES;
 use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::{Incarnation, NodeId};
@@ -32,10 +33,6 @@ use crate::statements::sweep_schemas;
 
 /// A system holds one database.
 const DATABASE_NAME: &str = "understudy";
-
-/// The part of a gateway's memory that operators may reserve, and beyond which they spill. The rest
-/// is for sessions, plans, and batches on their way.
-const QUERY_POOL_PERCENT: usize = 75;
 
 /// What an operator may choose about a gateway's statements.
 #[derive(Clone, Debug)]
@@ -109,7 +106,7 @@ impl Database {
             host.clone(),
             council,
             understudy_query::Settings {
-                memory_bytes: memory_bytes / 100 * QUERY_POOL_PERCENT,
+                memory_bytes: QUERIES.of(memory_bytes),
                 spill_directory,
                 disk_reserve,
                 temporary_quota,

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::watch;
+use understudy_budget::plan::gateway::STATEMENT_CACHE;
 use understudy_budget::{measured, uncounted};
 use understudy_values::{Result, SqlType};
 
@@ -30,9 +31,7 @@ use crate::scope::Environment;
 use crate::syntax::{self, Lexed, Lifted, LiteralRows, Parsed, Shape};
 use crate::variables::PlanCacheMode;
 
-/// Each of the three caches may take the gateway's memory divided by this, up to
-/// [`MAX_CACHE_BYTES`].
-const MEMORY_SHARE: usize = 24;
+/// Of each of the three caches.
 const MAX_CACHE_BYTES: usize = 384 << 20;
 /// The shards are few, because an entry has to fit in one of them.
 const SHARDS: usize = 16;
@@ -94,7 +93,7 @@ impl Drop for Making<'_> {
 
 impl PlanCache {
     pub fn new(gateway_bytes: usize) -> PlanCache {
-        let bytes = (gateway_bytes / MEMORY_SHARE).min(MAX_CACHE_BYTES);
+        let bytes = STATEMENT_CACHE.of(gateway_bytes).min(MAX_CACHE_BYTES);
         let mut options = OptionsBuilder::new();
         options
             .shards(SHARDS)
