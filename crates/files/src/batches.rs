@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use understudy_values::{Result, held_bytes, reserve};
 
-const MAX_PART_BYTES: usize = 8 << 20;
+pub(crate) const MAX_PART_BYTES: usize = 8 << 20;
 /// A writer gathers a row's values, and then encodes them.
 const COPIES: usize = 2;
 

@@ -1,16 +1,19 @@
 //! Writing a stream of batches as files, on whichever node has the stream.
 
 use std::io::{BufWriter, Write};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use flate2::write::GzEncoder;
 use futures::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use understudy_budget::{Claim, FairQueue, Permit, UserId, free_memory_bytes, heap_bytes};
 use understudy_host::Host;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, TimeZone};
 
+use crate::batches::{MAX_PART_BYTES, written_bytes};
 use crate::columnar::ParquetWriter;
 use crate::progress::{Counts, MeterId, Reporter};
 use crate::text::{CopyFormat, CopyOptions, Encoder};
@@ -21,6 +24,23 @@ const FILE_BYTES: u64 = 256 << 20;
 const TEXT_BUFFER_BYTES: usize = 256 << 10;
 /// Of the rows that are encoded at once.
 const MAX_FILLER_BYTES: usize = 8 << 20;
+
+/// A batch is copied several times as it is read and encoded, mostly outside its statement's budget.
+/// So those of over this fraction of the node's memory take turns, from before they are read.
+const LARGE_BATCH_SHARE: usize = 32;
+/// The holder may be waiting for its rows or writing to a hung mount, and must not stop the others.
+const TURN_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_TURN_WAIT: Duration = Duration::from_secs(30);
+
+async fn turn_for(bytes: usize) -> Option<Permit> {
+    static TURNS: LazyLock<FairQueue> = LazyLock::new(|| FairQueue::new(1, TURN_TIMEOUT));
+    if bytes <= free_memory_bytes().saturating_add(heap_bytes()) / LARGE_BATCH_SHARE {
+        return None;
+    }
+    tokio::time::timeout(MAX_TURN_WAIT, TURNS.acquire(UserId::current(), Claim::Slots(1)))
+        .await
+        .ok()
+}
 
 /// The format of a file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,11 +92,18 @@ impl Export {
         let (sender, receiver) = mpsc::channel(1);
         let (export, host) = (self.clone(), host.clone());
         let writing = aside_with_budget(move || export.write_files(host, memory_bytes, receiver));
+        // Each batch is expected to be as large as the one before it.
+        let mut bytes = MAX_PART_BYTES;
         loop {
+            let mut turn = turn_for(bytes).await;
             let batch = batches.try_next().await?;
             let is_end = batch.is_none();
+            bytes = batch.iter().flat_map(RecordBatch::columns).map(|it| written_bytes(it)).sum();
+            if turn.is_none() {
+                turn = turn_for(bytes).await;
+            }
             // The thread stops listening only when it has failed.
-            if sender.send(batch).await.is_err() || is_end {
+            if sender.send(batch.map(|batch| (turn, batch))).await.is_err() || is_end {
                 return Ok(writing.await?);
             }
         }
@@ -102,7 +129,7 @@ impl Export {
         &self,
         host: Host,
         memory_bytes: usize,
-        mut batches: mpsc::Receiver<Option<RecordBatch>>,
+        mut batches: mpsc::Receiver<Option<(Option<Permit>, RecordBatch)>>,
     ) -> Result<Vec<WrittenFile>> {
         let (mut reporter, mut written) = (Reporter::new(host.clone(), self.meter), Vec::new());
         let start = || match self.is_folder {
@@ -111,7 +138,7 @@ impl Export {
         };
         let mut open = (!self.is_folder).then(start).transpose()?;
         let abandoned = || SqlState::QUERY_CANCELED.error("the export was abandoned");
-        while let Some(batch) = batches.blocking_recv().ok_or_else(abandoned)? {
+        while let Some((_turn, batch)) = batches.blocking_recv().ok_or_else(abandoned)? {
             if batch.num_rows() == 0 {
                 continue;
             }

@@ -1,12 +1,10 @@
 //! Writing a query's rows as a Parquet file that any program can read.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, StringViewBuilder};
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use bytes::BytesMut;
-use parking_lot::Mutex;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
@@ -25,12 +23,6 @@ const HUGE_ROW_SHARE: usize = 8;
 /// A row group ends early once it has this fraction of the free memory, and at least so many bytes.
 const FREE_SHARE: usize = 4;
 const MIN_GROUP_BYTES: usize = 8 << 20;
-/// The library copies a part several times, so those of over this fraction take turns.
-const LARGE_PART_SHARE: usize = 32;
-/// The holder may be writing to a hung mount, which must not stop other exports.
-const TURN_WAIT: Duration = Duration::from_secs(2);
-
-static LARGE_PARTS: Mutex<()> = Mutex::new(());
 
 pub(crate) struct ParquetWriter {
     writer: ArrowWriter<Target>,
@@ -72,8 +64,6 @@ impl ParquetWriter {
         for (part, bytes) in sized_parts(batch.columns(), 0..batch.num_rows()) {
             checkpoint()?;
             let node_bytes = free_memory_bytes().saturating_add(heap_bytes());
-            let is_large = bytes > node_bytes / LARGE_PART_SHARE;
-            let _turn = is_large.then(|| LARGE_PARTS.try_lock_for(TURN_WAIT));
             if bytes > node_bytes / HUGE_ROW_SHARE {
                 reserve_copies(bytes)?;
             }

@@ -110,8 +110,13 @@ async fn the_largest_rows_are_exported_from_small_workers() {
         noise.rotate_left(1);
         client.execute("INSERT INTO big VALUES ($1, $2)", &[&k, &noise]).await.unwrap();
     }
-    let export = format!("COPY big TO '{path}/big/' (FORMAT parquet)");
-    assert_eq!(client.execute(&export, &[]).await.unwrap(), 16);
+    let export = async |nth| {
+        let export = format!("COPY big TO '{path}/{nth}/' (FORMAT parquet)");
+        assert_eq!(system.connect().await.execute(&export, &[]).await.unwrap(), 16);
+    };
+    export(0).await;
+    futures::future::join_all((1..=8).map(export)).await;
+    system.assert_each_within(128, &["worker-0", "worker-1"], "eight exports at once");
 }
 
 #[tokio::test]
