@@ -4,14 +4,19 @@
 //! stand still once its workers were [detached](crate::threads). So the totals are bounded, by the
 //! gateway's memory, and the runtime [may start more](MAX_THREADS). Part of each total is kept for
 //! users who have few threads.
+//!
+//! A large plan keeps its memory until its statement has run, which may take far longer than making
+//! it did. So while memory is short, each slow plan makes its user's next ones wait.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::memory::limit_bytes;
 use crate::{Budget, heap_bytes};
@@ -30,6 +35,9 @@ pub const MAX_THREADS: usize = 2 * MAX_POOL_THREADS + MAX_ALL_LONG_TURNS + 512;
 const NEWCOMER_FOR: Duration = Duration::from_millis(500);
 /// What the rest may still take. On a busy machine it may hardly have begun.
 const SLOW_WORK_BYTES: usize = 8 << 20;
+/// How long each slow plan delays its user's next, and how long all of them may.
+const PAUSE: Duration = Duration::from_secs(2);
+const MAX_PAUSE: Duration = Duration::from_secs(20);
 
 static SHARES: Mutex<BTreeMap<u64, Weak<ThreadShare>>> = Mutex::new(BTreeMap::new());
 /// Work that is no longer a [`Newcomer`] holds a clone.
@@ -80,17 +88,34 @@ impl Totals {
 }
 
 impl Pool {
-    async fn enter(&self, share: &Arc<Semaphore>) -> Option<(AskedThread, Newcomer)> {
-        let own = share.clone().acquire_owned().await.ok()?;
-        let thread = self.threads.clone().acquire_owned().await.ok()?;
-        let newcomer = self.newcomers.clone().acquire_owned().await.ok()?;
-        Some((AskedThread(Some([own, thread])), Newcomer(Some(newcomer), self.longest_wait)))
+    async fn enter(
+        &self,
+        share: &Arc<ThreadShare>,
+        own: &Arc<Semaphore>,
+    ) -> Option<(AskedThread, Newcomer)> {
+        let own = own.clone().acquire_owned().await.ok()?;
+        loop {
+            let thread = self.threads.clone().acquire_owned().await.ok()?;
+            let place = self.newcomers.clone().acquire_owned().await.ok()?;
+            if !is_memory_short() || *share.paused_until.lock() <= Instant::now() {
+                let newcomer = Newcomer(Some((place, share.clone())), self.longest_wait);
+                return Some((AskedThread(Some([own, thread])), newcomer));
+            }
+            drop((thread, place));
+            tokio::time::sleep(NEWCOMER_FOR).await;
+        }
     }
+}
+
+/// Caches and idle sessions [do not take so much](crate::plan::gateway) by themselves.
+fn is_memory_short() -> bool {
+    limit_bytes().is_some_and(|limit| heap_bytes() > limit / 4 * 3)
 }
 
 pub(crate) struct ThreadShare {
     common: Arc<Semaphore>,
     spare: Arc<Semaphore>,
+    paused_until: Mutex<Instant>,
     long_turns: AtomicUsize,
     /// Its threads of either kind that are being throttled.
     pub throttled: AtomicUsize,
@@ -117,16 +142,24 @@ impl AskedThread {
 /// A place among the few threads that may begin work at once. Work that began all together would
 /// run out of memory together, where it could have taken turns.
 #[derive(Default)]
-pub struct Newcomer(Option<OwnedSemaphorePermit>, Duration);
+pub struct Newcomer(Option<(OwnedSemaphorePermit, Arc<ThreadShare>)>, Duration);
 
 impl Newcomer {
     /// Awaits the thread's work. Slow work gives up the place while there is memory for more, so
     /// that quick work need not wait for it to end.
     pub async fn during<F: Future>(self, work: F) -> F::Output {
-        let (Newcomer(place, mut left), mut work) = (self, std::pin::pin!(work));
-        while place.is_some() && !left.is_zero() {
+        let Newcomer(Some((place, share)), mut left) = self else { return work.await };
+        let (mut work, began) = (std::pin::pin!(work), Instant::now());
+        let ended = |outcome| {
+            if began.elapsed() >= NEWCOMER_FOR {
+                let (now, mut until) = (Instant::now(), share.paused_until.lock());
+                *until = (now.max(*until) + PAUSE).min(now + MAX_PAUSE);
+            }
+            outcome
+        };
+        while !left.is_zero() {
             if let Ok(outcome) = tokio::time::timeout(NEWCOMER_FOR, &mut work).await {
-                return outcome;
+                return ended(outcome);
             }
             left = left.saturating_sub(NEWCOMER_FOR);
             let expected = heap_bytes() + Arc::strong_count(&SLOW_WORK) * SLOW_WORK_BYTES;
@@ -136,7 +169,7 @@ impl Newcomer {
         }
         let _counted = SLOW_WORK.clone();
         drop(place);
-        work.await
+        ended(work.await)
     }
 }
 
@@ -177,11 +210,13 @@ impl Budget {
     /// Counts the work's threads against this user's share. Budgets that are made under this one
     /// inherit that. Only the first call counts.
     pub fn share_threads_of(&self, user: u64) {
-        let mut shares = SHARES.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut shares = SHARES.lock();
         let share = shares.get(&user).and_then(Weak::upgrade).unwrap_or_else(|| {
             let [common, spare] = [MAX_ASKED_THREADS - 1, 1].map(|it| Arc::new(Semaphore::new(it)));
             let (long_turns, throttled) = Default::default();
-            let share = Arc::new(ThreadShare { common, spare, long_turns, throttled });
+            let paused_until = Mutex::new(Instant::now());
+            let share =
+                Arc::new(ThreadShare { common, spare, paused_until, long_turns, throttled });
             shares.retain(|_, share| share.strong_count() > 0);
             shares.insert(user, Arc::downgrade(&share));
             share
@@ -195,8 +230,8 @@ impl Budget {
         let Some(share) = self.0.thread_share.get() else { return Default::default() };
         let places = tokio::select! {
             biased;
-            places = TOTALS.common.enter(&share.common) => places,
-            places = TOTALS.spare.enter(&share.spare) => places,
+            places = TOTALS.common.enter(share, &share.common) => places,
+            places = TOTALS.spare.enter(share, &share.spare) => places,
         };
         places.unwrap_or_default()
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, mpsc};
 use std::task::{Context, Poll, Waker};
 use std::thread;
+use std::time::Duration;
 
 use understudy_budget::{
     Budget, Counting, MemoryLimit, Stopped, blame, catch_stop, check, heap_bytes, measured,
@@ -140,6 +141,30 @@ fn few_plans_are_begun_at_once_and_one_user_cannot_keep_another_from_beginning()
     assert!(begin(2).is_some());
     begun.swap_remove(0);
     assert!(begin(1).is_some());
+}
+
+#[test]
+fn while_memory_is_short_a_slow_plan_delays_only_its_own_users_next() {
+    let _alone = alone();
+    let [slow, other] = [11, 12].map(|user| {
+        let budget = unwatched();
+        budget.share_threads_of(user);
+        budget
+    });
+    let seconds_waited = async |budget: &Budget, planning_seconds| {
+        let asked = tokio::time::Instant::now();
+        let (_thread, newcomer) = budget.wait_for_thread().await;
+        let waited = asked.elapsed().as_secs();
+        newcomer.during(tokio::time::sleep(Duration::from_secs(planning_seconds))).await;
+        waited
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
+        assert_eq!([seconds_waited(&slow, 3).await, seconds_waited(&slow, 0).await], [0, 0]);
+        let _held = std::hint::black_box(vec![0u8; 200 * MIB]);
+        assert_eq!(seconds_waited(&other, 0).await, 0);
+        assert_eq!([seconds_waited(&slow, 0).await, seconds_waited(&slow, 0).await], [2, 0]);
+    });
 }
 
 #[test]

@@ -983,3 +983,18 @@ async fn parts_that_are_copied_for_each_item_or_level_keep_to_the_memory() {
         system.assert_within_memory(&sql);
     }
 }
+
+/// The plans pile up only if they are made faster than they run, as on a busy machine.
+#[tokio::test]
+async fn hundreds_of_large_plans_keep_to_the_memory() {
+    let system = System::start(&["--workers=2", "--set=gateway_memory=512MiB"]);
+    let table = "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a')";
+    rows(&system.connect().await, table).await;
+    let query = async |nth| {
+        let sums = list(60, |n| format!("sum(k + {n}) OVER (PARTITION BY k % {})", nth + n + 2));
+        system.connect().await.simple_query(&format!("SELECT {sums} FROM t")).await.map(drop)
+    };
+    let all = join_all((0..260).map(query));
+    _ = tokio::time::timeout(std::time::Duration::from_secs(40), all).await;
+    system.assert_each_within(512, &["gateway-0"], "hundreds of large plans");
+}
