@@ -38,3 +38,49 @@ The [idle class](bugs/starved-batch.md) had failed in two ways, which these leve
 
 A long query can still be preempted while it holds a lock of the allocator or the cache. It then
 waits five times as long for a core as it did, and a fifteenth as long as in the idle class.
+
+## Memory
+
+**Problem.** The fractions of a node's memory were in nine files. A worker's added up to 2.2 times
+`worker_memory`, and nothing said which could peak together. Only statements gave way, so a batch's
+journal beside a full cache could take a worker past its setting.
+
+**The plan.** `budget/src/plan.rs` has each fraction, unchanged, as guaranteed or borrowed. It
+removed nine constants and seven bare divisions. A worker's guaranteed shares are 32% and 40 MiB,
+and a test checks that any one borrower fits beside them.
+
+**The cache now lends.** It has what the rest of the heap leaves, less the 40 MiB, between a
+sixteenth and the size that it had before. So it shrinks only once the rest has half of the worker.
+
+| also considered, by reasoning | why not |
+| --- | --- |
+| shares that add up to one | An idle worker's cache would shrink, and batches that fit would fail. |
+| counting the cache as free for statements | A runaway query would empty the cache before it failed. |
+| refusing journals and locks when the heap is full | A passing query would end a long batch. |
+| counting stacks and the allocator's waste against statements | Waste that stays would refuse them all, on an idle node. |
+
+**What is left.** Journals, locks and summaries are not checked against each other. Their ceilings
+add up to 1.17 times a worker. One transaction gets only half of either of the first two.
+
+The two known excesses had other causes than the fractions. Both were measured on four cores of a
+busy machine, and are peaks in MiB.
+
+| | before | after |
+| --- | --- | --- |
+| [four exports of rows of 8 MB](bugs/exports-have-no-budget.md), worker of 128 | 163, 181, 188 | 74, 74, 72 |
+| eight of them | 198, 195, 152 | 89, 73, 74 |
+| [260 large plans](bugs/slow-statements-take-every-thread.md), five gateways of 512 at once | 652, 654, 653, 553, 655 | 541, 548, 544, 446, 539 |
+
+## Fairness
+
+Four places share something between users, and the aim was one semaphore for all. Read closely, they
+keep different promises, and three stay as they were.
+
+| | what it promises | why the fair queue would not do |
+| --- | --- | --- |
+| `budget/src/thread_shares.rs` | Any user gets a thread within a second, however many others plan for minutes. | Behind two such users, a third would wait for a slot to expire, which takes ever longer. |
+| `query/src/pools/turns.rs` | Equal turns, at no cost while a pool has one user. | It would still need its list of a pool's users, which is most of the file. |
+| `query/src/memory.rs` | An answer at once. | An operator cannot wait. Its rule is that of the queue: the largest other user is not counted. |
+
+The queue moved to `budget`, where it serves admission, large messages and now the turns of exports.
+Those had a mutex that knew nothing of users.

@@ -28,13 +28,23 @@ refused to export the largest rows that they store. Those buffers are now left o
 ends early when memory is short. Large parts take turns, and only a row that no table could hold
 asks for room. `the_largest_rows_are_exported_from_small_workers` shows it.
 
-**What is left.** With those buffers left out, four exports at once of rows of 8 MB can take a
-worker of 128 MiB to 1.4 times its setting, and eight to 1.5. Their scans fill it, and the library
-then makes about five copies of a row. Exports as text can pass the limit too, by less.
+## Several exports at once
 
-The best of several attempts read one batch ahead in place of two, and reserved those copies
+**How it showed.** With those buffers left out, four exports at once of rows of 8 MB took a worker
+of 128 MiB to 1.4 times its setting, and eight to 1.5. Their scans filled it, and the library then
+made about five copies of a row. Exports as text could pass the limit too, by less.
+
+**Rejected.** The best early attempt read one batch ahead in place of two, and reserved those copies
 whenever the node was writing another export. One that was refused waited and was run again. That
 lowered the usual peak to 1.1 times, but 4 of 20 runs still passed 1.25, and one reached 1.4. It
 also gave a new `53200` to an export to a single file, which cannot be run again, so it was not
 kept. The likely remainder is that each scan decodes a row between two checkpoints without asking
 first. Only looking at the free memory did worse, as did sparing the oldest export.
+
+**Fix.** A large batch has its turn from before it is read until it is written, in any format. Eight
+exports now peak at [under 90 MiB](../resources.md#memory), and end sooner.
+
+**Test.** `the_largest_rows_are_exported_from_small_workers` had one export, and now has eight.
+
+**Cost.** On a node of under 256 MiB every export's first batch takes a turn, since its size is not
+known. If its rows are slow to come, the next export waits for 2 s or more, and at most 30.

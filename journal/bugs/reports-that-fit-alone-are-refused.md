@@ -38,4 +38,4 @@ at every attempt. Three ways to end that were considered, and each is worse.
   error would pass to smaller queries, at the bidding of any user.
 - *Holding the others back.* That has to last until the query ends, or it is again the largest and
   is refused first. One user's query could then stop every other user's large ones, which the [fair
-  queues](../../crates/query/src/gateway/fair_queue.rs) exist to prevent.
+  queues](../../crates/budget/src/fair_queue.rs) exist to prevent.

@@ -84,5 +84,20 @@ one user keep that user's next waiting.
 users waiting for up to 15 s. If 128 users or more each keep a plan going for minutes, and so fill
 the second pool too, further plans wait for those. Logins and cancels need no plan.
 
-**What remains.** With five busy systems on four cores, 260 queries of 60 windows each still took a
+## Plans that pile up
+
+**How it showed.** With five busy systems on four cores, 260 queries of 60 windows each still took a
 gateway of 512 MiB to 650 MiB. Before the fix they took it to 694 with the cores to themselves.
+
+**Cause.** Only the plans that were being made were limited. Finished ones piled up in the queue for
+admission until the heap was full, and the threads' stacks came on top. Up to 108 then got `53200`.
+
+**Fix.** While the heap is three quarters full, each slow plan delays its user's next by 2 s, and
+all of them by at most 20 s at a time. The peak is now [548 MiB](../resources.md#memory), and no
+query had failed after a minute.
+
+**Test.** `while_memory_is_short_a_slow_plan_delays_only_its_own_users_next`, and
+`hundreds_of_large_plans_keep_to_the_memory`, which shows the bug only on a busy machine.
+
+**Cost.** That user's quick plans wait too. It slows the pile and does not bound it, so plans that
+never run would still end in `53200`.
