@@ -7,7 +7,7 @@ And the dashboards' tail was a wait for a core: in two traces, nine tenths of th
 time had a worker's `streams` thread ready but not running. It had the share of a report's thread.
 
 **The table.** `host/src/real/thread_table.rs` has a row for each kind of thread, and starts them
-all. It removed seven builders and four constants for stacks.
+all. It removed the builders of six files, and four constants for stacks.
 
 **The levels.** These were set from outside, on a running system at `c70c74a5`, on eight cores.
 Waits are the p99 in ms, one figure for each run.
@@ -46,7 +46,7 @@ waits five times as long for a core as it did, and a fifteenth as long as in the
 journal beside a full cache could take a worker past its setting.
 
 **The plan.** `budget/src/plan.rs` has each fraction, unchanged, as guaranteed or borrowed. It
-removed nine constants and seven bare divisions. A worker's guaranteed shares are 32% and 40 MiB,
+removed eleven constants and eight bare divisions. A worker's guaranteed shares are 32% and 40 MiB,
 and a test checks that any one borrower fits beside them.
 
 **The cache now lends.** It has what the rest of the heap leaves, less the 40 MiB, between a
@@ -60,7 +60,8 @@ sixteenth and the size that it had before. So it shrinks only once the rest has 
 | counting stacks and the allocator's waste against statements | Waste that stays would refuse them all, on an idle node. |
 
 **What is left.** Journals, locks and summaries are not checked against each other. Their ceilings
-add up to 1.17 times a worker. One transaction gets only half of either of the first two.
+add up to 1.17 times a worker. One transaction gets only half of either of the first two. Recent
+rows can also reach three times their share before writers wait for a flush.
 
 The two known excesses had other causes than the fractions. Both were measured on four cores of a
 busy machine, and are peaks in MiB.

@@ -31,7 +31,7 @@ pub mod worker {
     pub const PROCESS_BYTES: usize = 40 << 20;
     /// Guaranteed: what the cache of decoded columns keeps, however full the worker is.
     pub const LEAST_CACHE: Share = Share(1, 16);
-    /// Guaranteed: rows that have not been flushed.
+    /// Guaranteed: rows that have not been flushed. They can pass it while a flush lags.
     pub const RECENT_ROWS: Share = Share(1, 10);
     /// Guaranteed: the rows of large writes by key that are in progress.
     pub const WRITES: Share = Share(1, 32);

@@ -25,8 +25,9 @@ const TEXT_BUFFER_BYTES: usize = 256 << 10;
 /// Of the rows that are encoded at once.
 const MAX_FILLER_BYTES: usize = 8 << 20;
 
-/// A batch is copied several times as it is read and encoded, mostly outside its statement's budget.
-/// So those of over this fraction of the node's memory take turns, from before they are read.
+/// A batch is copied several times as it is read and encoded, mostly outside its statement's
+/// budget. So those of over this fraction of the node's memory take turns, from before they are
+/// read.
 const LARGE_BATCH_SHARE: usize = 32;
 /// The holder may be waiting for its rows or writing to a hung mount, and must not stop the others.
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
