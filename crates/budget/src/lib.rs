@@ -51,7 +51,8 @@ use crowd::Times;
 pub use crowd::{Crowd, was_crowded_lately};
 pub use fair_queue::{Claim, FairQueue, Permit};
 pub use memory::{
-    Charge, KeptBytes, MemoryLimit, OutOfMemory, free_memory_bytes, set_memory_limit,
+    Charge, KeptBytes, MemoryLimit, OutOfMemory, cache_bytes_now, free_memory_bytes,
+    set_memory_limit,
 };
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
 use thread_shares::ThreadShare;

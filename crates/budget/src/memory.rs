@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytesize::ByteSize;
 
 use crate::allocator::heap_growth;
+use crate::plan::cache_bytes_beside;
 use crate::plan::gateway::{ONE_SESSION, SESSIONS};
 use crate::{Budget, Crowd, heap_bytes};
 
@@ -83,6 +84,11 @@ pub fn free_memory_bytes() -> usize {
         limit.trim_now_and_then(0);
         limit.bytes.saturating_sub(heap_bytes())
     })
+}
+
+/// The size that this worker's cache should have now, if it has a limit. It holds `cached_bytes`.
+pub fn cache_bytes_now(cached_bytes: usize) -> Option<usize> {
+    Some(cache_bytes_beside(limit_bytes()?, heap_bytes().saturating_sub(cached_bytes)))
 }
 
 /// A statement or a session has wanted more than its share.

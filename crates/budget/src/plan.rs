@@ -10,9 +10,6 @@
 //!
 //! An operator's buffers are parts of the memory for queries, and are sized where they are used.
 
-use crate::heap_bytes;
-use crate::memory::limit_bytes;
-
 /// A fraction of some memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Share(usize, usize);
@@ -85,11 +82,6 @@ pub mod queries {
 pub fn cache_bytes_beside(worker_bytes: usize, other_bytes: usize) -> usize {
     let room = worker_bytes.saturating_sub(other_bytes).min(worker::CACHE.of(worker_bytes));
     room.saturating_sub(worker::PROCESS_BYTES).max(worker::LEAST_CACHE.of(worker_bytes))
-}
-
-/// The same for this process now, if it has a limit. Its cache holds `cached_bytes`.
-pub fn cache_bytes_now(cached_bytes: usize) -> Option<usize> {
-    Some(cache_bytes_beside(limit_bytes()?, heap_bytes().saturating_sub(cached_bytes)))
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use understudy_budget::plan::cache_bytes_now;
+use understudy_budget::cache_bytes_now;
 use understudy_formats::Format;
 use understudy_host::Disk;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
