@@ -173,13 +173,13 @@ pub fn optimize_subplan(
     optimize_with_subplans(state, &plan_with_values(subplan.plan.clone(), values, &all)?)
 }
 
-/// The generic plans of all the subplans that an optimized plan may run, and their
-/// materializations.
+/// The plans of all the subplans that a plan may run, and their materializations. They are
+/// optimized if it is.
 pub fn within_subplans(plan: &LogicalPlan) -> Vec<LogicalPlan> {
     let (mut found, mut seen, mut calls) = (Vec::new(), BTreeSet::new(), all_subplan_calls(plan));
     while let Some(call) = calls.pop() {
         if let Some(subplan) = Subplan::called_by(&call).filter(|it| seen.insert(it.id)) {
-            let plan = &subplan.generic().0;
+            let plan = subplan.generic.get().map_or(&subplan.plan, |(optimized, _)| optimized);
             found.extend(Materialization::all_in(plan).iter().map(|it| it.plan().clone()));
             found.push(plan.clone());
             calls.extend(all_subplan_calls(plan));
