@@ -22,9 +22,12 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
+use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use understudy_functions::Effects;
@@ -64,6 +67,13 @@ pub(crate) fn with_single_rows(plan: &Plan, is_in_turn: bool) -> Result<Plan> {
         return Ok(RowByRow { expressions, is_filter: filter.is_some() }.in_place_of(plan, inputs));
     } else if plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new)) {
         return Ok(plan.clone());
+    }
+    if plan.is::<AggregateExec>() || plan.is::<SortExec>() {
+        // It takes in all its rows anyway, and is far quicker with batches, which a filter makes.
+        return with_like_inputs(
+            plan,
+            vec![Arc::new(FilterExec::try_new(lit(true), inputs[0].clone())?)],
+        );
     }
     with_like_inputs(plan, inputs)
 }
