@@ -11,7 +11,8 @@ not see later changes.
 
 - a change of more than one row, or a later part of its `WITH`, that calls a volatile function which
   [reads what it changes](../../crates/sql/src/scope/volatile_reads.rs): the table if rows are added
-  or removed, and otherwise a column that is set;
+  or removed, and otherwise a column that is set. It may read the row that an `UPDATE` or `DELETE`
+  has come to, by its key;
 - a fetch after such a change;
 - under `FOR UPDATE`, the fetch of a row that [agrees with a replaced
   one](../../crates/sql/src/open_rows.rs) in the columns that it shows.
@@ -22,6 +23,6 @@ Giving PostgreSQL's answers would take a write and a new view for each row.
 **Test.** `tests/sql/own_changes_meanwhile.slt`. No earlier test had a function read the table that
 its statement writes.
 
-**Cost.** Some answers that were right are refused: where the function reads only its own row, is
-called beneath a sort, or the cursor shows no key. While such a cursor is open, keyed changes read
+**Cost.** Some answers that were right are refused: where the function is called beneath a sort, or
+the cursor shows no key. While such a cursor is open, keyed changes read
 their rows, and so take one more round trip where they would only have added to a number.

@@ -716,7 +716,7 @@ impl binder::Catalog for Scope {
     }
 
     fn use_body(&self, function: u64, body: &LogicalPlan) -> Result<()> {
-        self.note_volatile_reads(Oid(function), body)
+        self.note_volatile_reads(Oid(function), body, false)
     }
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {

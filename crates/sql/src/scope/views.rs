@@ -288,7 +288,7 @@ impl binder::Catalog for ViewScope<'_> {
     }
 
     fn use_body(&self, function: u64, body: &LogicalPlan) -> Result<()> {
-        self.scope.use_body(function, body)
+        self.scope.note_volatile_reads(Oid(function), body, true)
     }
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {

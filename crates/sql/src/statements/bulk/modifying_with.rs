@@ -68,7 +68,7 @@ pub async fn run_modifying_with(
         let reads = std::mem::take(&mut scope.notes.lock().dependencies.volatile_reads);
         let refuse_if_seen = |part: &Command, write: &BulkWrite| {
             let change = part.change().map(|it| TableChange::of(write.table().clone(), it, None));
-            change.map_or(Ok(()), |change| change.refuse_if_seen_by(&reads))
+            change.map_or(Ok(()), |change| change.refuse_if_read(&reads))
         };
         for (&earlier, (write, _)) in writes.iter().filter(|(_, (_, staged))| staged.count > 0) {
             refuse_if_seen(&parts[earlier], write)?;

@@ -21,6 +21,8 @@ pub(super) const MAX_VALUES: usize = 2000;
 
 pub struct TableChange {
     pub table: Arc<Table>,
+    /// Whether it is a plain `UPDATE` or `DELETE`.
+    is_search: bool,
     inserts: bool,
     deletes: bool,
     assigned: Vec<ColumnId>,
@@ -60,6 +62,7 @@ impl TableChange {
     pub fn loading(table: Arc<Table>) -> TableChange {
         TableChange {
             table,
+            is_search: false,
             inserts: true,
             deletes: false,
             assigned: Vec::new(),
@@ -96,7 +99,12 @@ impl TableChange {
         (!self.inserts && !self.deletes).then_some(&self.assigned)
     }
 
+    /// For the calls that the change itself makes.
     pub fn refuse_if_seen_by(&self, reads: &VolatileReads) -> Result<()> {
+        self.refuse_if_read(&if self.is_search { reads.of_other_rows() } else { reads.clone() })
+    }
+
+    pub fn refuse_if_read(&self, reads: &VolatileReads) -> Result<()> {
         match reads.would_see(self.table.shape.id, self.only_assigned()) {
             true => Err(VolatileReads::refusal("its own statement changes")),
             false => Ok(()),
@@ -213,6 +221,7 @@ impl TableChange {
             Action::Merge { arms, .. } => arms.iter().map(|arm| &arm.effect).collect(),
         };
         let mut table_change = TableChange {
+            is_search: matches!(change.action, Action::Search { .. }),
             inserts: matches!(change.action, Action::Insert { .. }),
             rows,
             ..TableChange::loading(table)
