@@ -75,6 +75,33 @@ async fn a_portal_gives_its_rows_a_few_at_a_time() {
 }
 
 #[tokio::test]
+async fn a_locking_portal_refuses_only_a_row_that_has_changed_before_it_is_fetched() {
+    let system = System::start(&["--workers", "2"]);
+    let mut client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v int)").await;
+    rows(&client, "INSERT INTO t SELECT generate_series(1, 3), 0").await;
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction.bind("SELECT * FROM t ORDER BY k FOR UPDATE", &[]).await.unwrap();
+    for (fetched, changed) in [(1, 1), (2, 3)] {
+        let row = transaction.query_portal(&portal, 1).await.unwrap();
+        assert_eq!(row[0].get::<_, i32>(0), fetched);
+        transaction.execute("UPDATE t SET v = v + 1 WHERE k = $1", &[&changed]).await.unwrap();
+    }
+    let error = transaction.query_portal(&portal, 1).await.expect_err("its row has changed");
+    assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+}
+
+#[tokio::test]
+async fn a_list_calls_its_volatile_functions_each_time_that_it_is_run() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, mut seen) = (system.connect().await, std::collections::BTreeSet::new());
+    for _ in 0..6 {
+        seen.extend(rows(&client, "VALUES (gen_random_uuid()), (gen_random_uuid())").await);
+    }
+    assert_eq!(seen.len(), 12);
+}
+
+#[tokio::test]
 async fn a_portal_ends_with_the_changes_that_it_could_show() {
     let system = System::start(&["--workers", "2"]);
     let mut client = system.connect().await;

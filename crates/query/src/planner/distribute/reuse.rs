@@ -20,6 +20,7 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::memory::{DataSourceExec, MemorySourceConfig};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
@@ -30,6 +31,7 @@ use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
+use understudy_functions::Effects;
 
 use super::Distributor;
 use super::aggregates::window_partition;
@@ -80,7 +82,12 @@ impl ReusablePlan {
         let mut broadcasts = std::mem::take(&mut notes.fetches);
         let plans = broadcasts.iter().map(|fetch| &fetch.source.plan).chain([plan]);
         let nodes = Vec::from_iter(plans.flat_map(with_fragments));
+        // The rows of a list are computed when it is planned.
+        let varies = |node: &LogicalPlan| {
+            Ok(matches!(node, LogicalPlan::Values(_)) && Effects::of_node(node).is_volatile)
+        };
         if notes.depends_on_rows
+            || bound.outline().exists(varies)?
             || !nodes.iter().all(|node| is_reusable(node, bound) && can_take_values(node))
         {
             return Ok(None);
