@@ -22,8 +22,8 @@ use understudy_values::{Result, ResultColumn, SqlError, SqlType};
 use super::conflicts::{Conflicts, key_of, numbered};
 use super::returning::{Returning, by_position};
 use crate::catalog::Table;
-use crate::exchanges::{self, UniqueKey};
 use crate::expression::Compiler;
+use crate::key_swaps::{self, UniqueKey};
 use crate::scope::Scope;
 use crate::syntax::ReferentialAction;
 use crate::targets::{Arbiter, RowPattern};
@@ -223,7 +223,7 @@ impl Lowered {
         for key in UniqueKey::all(&table, is_updated)? {
             let before = |&at: &usize| packed(old[at].clone(), table.columns[at].sql_type);
             let before = append(&mut columns, key.positions.iter().map(before));
-            let tables = [table.called(exchanges::ALIAS)];
+            let tables = [table.called(key_swaps::ALIAS)];
             let entry = compiler.binder.expression(&key.entry, &tables, None)?.expr;
             let entry_in = |staged: &[usize]| {
                 by_position(entry.clone(), &tables, |at| {

@@ -18,8 +18,8 @@ use super::source::Source;
 use super::{ChangedRows, KeyedResult};
 use crate::catalog::Table;
 use crate::error::failed;
-use crate::exchanges::{self, Moves, UniqueKey};
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs, Tables};
+use crate::key_swaps::{self, Moves, UniqueKey};
 use crate::syntax::{Action, Assignment, Change, Effect};
 use crate::targets;
 
@@ -164,7 +164,7 @@ impl Assignments {
         }
         let mut unique = Vec::new();
         for key in UniqueKey::all(table, |position| values.iter().any(|(at, _)| *at == position))? {
-            let tables = [table.called(exchanges::ALIAS)];
+            let tables = [table.called(key_swaps::ALIAS)];
             unique.push((key.name, compiler.compile(&key.entry, &tables, None)?));
         }
         Ok(Assignments { values, constants, unique })

@@ -9,7 +9,7 @@
 //! private *staging table*, which the later steps read. No step holds all its rows in memory or
 //! sends them through the gateway.
 
-mod exchanges;
+mod key_swaps;
 mod matching;
 mod modifying_with;
 mod scan_conditions;
@@ -24,7 +24,7 @@ use understudy_rows::{Column, ColumnId, ColumnType, Filter, Spread, TableShape, 
 use understudy_transaction::{BulkAction, BulkGrant, LockMode, TransactionError};
 use understudy_values::{Result, SqlError, SqlType};
 
-use exchanges::refuse_exchanges;
+use key_swaps::refuse_swaps;
 pub use modifying_with::run_modifying_with;
 use scan_conditions::add_scan_conditions;
 
@@ -110,7 +110,7 @@ pub async fn apply_staged(
     staged: &Staged,
 ) -> Result<u64> {
     for key in write.lowered.updated_keys.iter().filter(|_| staged.count > 1) {
-        refuse_exchanges(context, key, staged).await?;
+        refuse_swaps(context, key, staged).await?;
     }
     let (query, mut count) = (context.optimize(staged.scan.clone()).await?, staged.count);
     for outputs in write.lowered.outputs.chunk_by(|_, later| later.action != BulkAction::Insert) {

@@ -1,6 +1,6 @@
-//! Searching staged rows for an [exchange](crate::exchanges) of unique values.
+//! Searching staged rows for a [swap](crate::key_swaps) of unique values.
 //!
-//! Each row *moves* from its old entry to its new one, and an exchange is a cycle of moves. The
+//! Each row *moves* from its old entry to its new one, and a swap is a cycle of moves. The
 //! gateway can follow only so many. If there are more, the workers first shorten the paths, in
 //! rounds that keep every cycle and make no new one (randomized list contraction).
 
@@ -14,15 +14,15 @@ use understudy_values::{Result, SqlError, SqlType};
 use super::{Staged, Staging};
 use crate::bulk::{UpdatedKey, name_at, project};
 use crate::context::StatementContext;
-use crate::exchanges::{Moves, exchange_refused};
 use crate::expression::Compiler;
+use crate::key_swaps::{Moves, swap_refused};
 use crate::results::Batches;
 use crate::syntax::build;
 
 /// The gateway keeps this many moves in memory.
 const MAX_FOLLOWED_MOVES: u64 = 1 << 16;
 
-pub(super) async fn refuse_exchanges(
+pub(super) async fn refuse_swaps(
     context: &mut StatementContext<'_>,
     key: &UpdatedKey,
     staged: &Staged,
@@ -52,7 +52,7 @@ async fn search(
         let staged = Staging::new(context, shortened).await?.fill(context).await?;
         moves = project(staged.scan, vec![from.clone(), to.clone()])?;
         if exists(context, &moves, from.clone().eq(to.clone())).await? {
-            return Err(exchange_refused(&key.name));
+            return Err(swap_refused(&key.name));
         } else if staged.count >= count {
             // Only a row that is changed twice can make the paths branch, and that is an error too.
             return Ok(());

@@ -2,7 +2,7 @@
 //!
 //! Uniqueness is checked when a statement ends, so `SET k = k + 1` always works. PostgreSQL checks
 //! each row as it changes, and so accepts that only if it meets the rows in the right order. But
-//! where rows exchange their values in a cycle no order will do, and we give its `23505` too.
+//! where rows swap their values in a cycle no order will do, and we give its `23505` too.
 
 use std::hash::BuildHasher;
 
@@ -90,7 +90,7 @@ impl Moves {
             let mut reached = start;
             while let Some(next) = self.next.remove(&reached) {
                 if next == start {
-                    return Err(exchange_refused(constraint));
+                    return Err(swap_refused(constraint));
                 }
                 reached = next;
             }
@@ -99,7 +99,7 @@ impl Moves {
     }
 }
 
-pub fn exchange_refused(constraint: &str) -> SqlError {
+pub fn swap_refused(constraint: &str) -> SqlError {
     SqlState::UNIQUE_VIOLATION
         .error(format!("duplicate key value violates unique constraint \"{constraint}\""))
         .with_hint("Rows cannot exchange their values in one statement.")
