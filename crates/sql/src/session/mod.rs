@@ -11,9 +11,9 @@
 //! make. The wire protocol, including portals, belongs to the `gateway` crate.
 
 mod cursors;
-mod dispatch;
 mod literal_rows;
 mod transactions;
+mod utility;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
