@@ -136,6 +136,7 @@ issues](../../docs/known-issues.md).
 | [In `MERGE`, `WHEN NOT MATCHED` could see the target](unmatched-arm-sees-target.md) |
 | [An UPDATE that found no row accepted a constant that was too long](update-of-no-row-accepts-a-bad-constant.md) |
 | [An upsert computed a `WITH` query twice](upsert-computes-with-twice.md) |
+| [A prepared list's other literals took the session's later time zone](prepared-list-changes-zone.md) |
 | [The text shown for a view did not always define it again](view-text-does-not-restore.md) |
 | [A check of a whole row ignored added columns, and failed every write after a rename](whole-row-in-a-check-goes-stale.md) |
 

@@ -19,8 +19,7 @@
 //! | catalog | `access`, `catalog` | the stored definitions, roles and grants |
 //! | syntax | `syntax`, `variables` | parses statements and settings |
 //!
-//! To follow one statement, read `session/mod.rs`, `statements/planning.rs` and
-//! `statements/execute.rs`, in that order. Its commit is in `session/transactions.rs`.
+//! To follow one statement, read `session/run.rs`. Its commit is in `session/transactions.rs`.
 
 mod access;
 mod activity;

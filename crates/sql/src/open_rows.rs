@@ -40,8 +40,8 @@ impl OpenRows {
     /// Starts to watch a query's rows, for as long as the result is kept.
     pub fn watch(&mut self, plan: &Plan, locks_rows: bool) -> Arc<Watch> {
         let locked = match &plan.path {
-            ExecutionPath::Query(query) if locks_rows => locked_by(query.logical()),
-            ExecutionPath::Keyed(keyed) if locks_rows => vec![locked_by_key(keyed)],
+            Some(ExecutionPath::Query(query)) if locks_rows => locked_by(query.logical()),
+            Some(ExecutionPath::Keyed(keyed)) if locks_rows => vec![locked_by_key(keyed)],
             _ => Vec::new(),
         };
         let volatile_reads = plan.dependencies.volatile_reads.clone();

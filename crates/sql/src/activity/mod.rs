@@ -116,7 +116,6 @@ impl Activity {
                 Some(Kind::Query)
             }
             Command::Change(_)
-            | Command::Templated(_)
             | Command::ModifyingWith(_)
             | Command::CopyFrom { .. }
             | Command::Load(_) => Some(Kind::Change),
@@ -190,7 +189,7 @@ impl Activity {
         let shared = |plan: Arc<Plan>| {
             let first = || match &plan.path {
                 _ if is_concealed => Some(CONCEALED_PLAN.into()),
-                ExecutionPath::Keyed(keyed) => {
+                Some(ExecutionPath::Keyed(keyed)) => {
                     Some(keyed.explanation(running.verb).lines().join("\n").into())
                 }
                 _ => usage.as_ref().filter(|_| shows_own_plan)?.plan(),

@@ -167,11 +167,11 @@ impl SessionRegistry {
             _ if plan.dependencies.concealment == Concealment::Everything => {
                 return Ok(vec![CONCEALED_PLAN.to_owned()]);
             }
-            ExecutionPath::Keyed(keyed) => {
+            Some(ExecutionPath::Keyed(keyed)) => {
                 return Ok(keyed.explanation(verb).lines());
             }
-            ExecutionPath::Query(_) if let Some(query) = query => query,
-            ExecutionPath::Bulk(write) => write.query.plan.clone().into(),
+            Some(ExecutionPath::Query(_)) if let Some(query) = query => query,
+            Some(ExecutionPath::Bulk(write)) => write.query.plan.clone().into(),
             _ => return Ok(Vec::new()),
         };
         let mut transaction = services.coordinator().begin();

@@ -8,6 +8,8 @@ mod at_commit;
 mod client;
 mod memory;
 
+use std::borrow::Cow;
+
 use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
 use understudy_query::{BoundPlan, Engine, Reuse, Tuning, UserId};
@@ -71,13 +73,15 @@ impl StatementContext<'_> {
         }
     }
 
-    /// The tree of a statement whose text was not parsed when it arrived, because its shape was
-    /// known.
+    /// The statement with its own tree, which is parsed now if it arrived with a shortcut.
     #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
-    pub fn as_written(&mut self, text: &str) -> Result<Parsed> {
-        let statement = self.plans.parse(text)?.swap_remove(0);
-        self.client.memory.use_trees(statement.bytes);
-        Ok(statement)
+    pub fn as_written<'p>(&mut self, statement: &'p Parsed) -> Result<Cow<'p, Parsed>> {
+        if statement.shortcut.is_none() {
+            return Ok(Cow::Borrowed(statement));
+        }
+        let written = self.plans.parse(&statement.text)?.swap_remove(0);
+        self.client.memory.use_trees(written.bytes);
+        Ok(Cow::Owned(written))
     }
 
     /// The query engine, configured with this session's settings and its user's queue.

@@ -26,9 +26,9 @@ use understudy_budget::plan::gateway::STATEMENT_CACHE;
 use understudy_budget::{measured, uncounted};
 use understudy_values::{Result, SqlType};
 
-use super::Plan;
+use super::Planned;
 use crate::scope::Environment;
-use crate::syntax::{self, Lexed, Lifted, LiteralRows, Parsed, Shape};
+use crate::syntax::{self, Lexed, Lifted, LiteralRows, Parsed, Shape, Shortcut, Templated};
 use crate::variables::PlanCacheMode;
 
 /// Of each of the three caches.
@@ -70,7 +70,7 @@ pub struct PlanCache {
     /// By their keys. The first of each skeleton is also under that, to tell which literals belong
     /// in a key. `None` if statements with that skeleton have no shape.
     shapes: Cache<Arc<str>, Option<Arc<Shape>>, ByBytes>,
-    plans: Cache<PlanKey, Arc<Plan>, ByBytes>,
+    plans: Cache<PlanKey, Planned, ByBytes>,
     /// The hashes of keys that were recently looked for and not found.
     missed: Cache<u64, ()>,
     /// By the hashes of their keys, the plans that some session is making.
@@ -120,8 +120,8 @@ impl PlanCache {
     pub fn statements(&self, sql: &str, mode: PlanCacheMode) -> Result<Vec<Parsed>> {
         let lexed = (sql.len() <= MAX_SCRIPT_BYTES).then(|| syntax::lex(sql)).flatten();
         let lift = |it: &Lexed| {
-            let by_shape = || self.lift_lexed(it, mode).map(Parsed::from);
-            (it.parameters == 0).then(|| self.templated(it, mode).or_else(by_shape)).flatten()
+            (it.parameters == 0).then_some(())?;
+            self.templated(it, mode).or_else(|| self.lift_lexed(it, mode)).map(Parsed::from)
         };
         let lexed = lexed.unwrap_or_default();
         let lifted: Vec<_> = lexed.iter().map(lift).collect();
@@ -139,20 +139,21 @@ impl PlanCache {
 
     /// For a change with a list of literal rows, of which only the rest is parsed and cached.
     #[expect(clippy::disallowed_methods, reason = "this is a part of a client's statement")]
-    fn templated(&self, lexed: &Lexed, mode: PlanCacheMode) -> Option<Parsed> {
+    fn templated(&self, lexed: &Lexed, mode: PlanCacheMode) -> Option<Shortcut> {
         (mode != PlanCacheMode::ForceCustom).then_some(())?;
         let (template, rows) = measured(|| LiteralRows::take_from(lexed)).0?;
         let template = only(self.parse(&template).ok()?).filter(|it| it.truncated_names.is_empty());
-        Some(Parsed::templated(lexed.text, template?, rows))
+        let (template, text, rows) = (template?, lexed.text.into(), Arc::new(rows));
+        Some(Shortcut::Template(Arc::new(Templated { text, template, rows, converted: None })))
     }
 
     /// The shape and the literals of one statement, if it has a shape that is worth keeping.
-    pub fn lift(&self, statement: &str, mode: PlanCacheMode) -> Option<Lifted> {
+    pub fn lift(&self, statement: &str, mode: PlanCacheMode) -> Option<Shortcut> {
         let lexed = (statement.len() <= MAX_TEXT_BYTES).then(|| syntax::lex(statement))??;
         self.lift_lexed(&only(lexed)?, mode)
     }
 
-    fn lift_lexed(&self, lexed: &Lexed, mode: PlanCacheMode) -> Option<Lifted> {
+    fn lift_lexed(&self, lexed: &Lexed, mode: PlanCacheMode) -> Option<Shortcut> {
         let starts_with = |verb: &&str| {
             lexed.text.get(..verb.len()).is_some_and(|start| start.eq_ignore_ascii_case(verb))
         };
@@ -172,7 +173,8 @@ impl PlanCache {
                 },
             },
         };
-        Some(Lifted { shape, text: lexed.text.into(), literals: lexed.literals[..].into() })
+        let (text, literals) = (lexed.text.into(), lexed.literals[..].into());
+        Some(Shortcut::Shape(Lifted { shape, text, literals }))
     }
 
     #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
@@ -217,7 +219,7 @@ impl PlanCache {
         Ok(statements)
     }
 
-    pub fn get(&self, key: &PlanKey) -> Option<Arc<Plan>> {
+    pub fn get(&self, key: &PlanKey) -> Option<Planned> {
         self.plans.get(key)
     }
 
@@ -242,15 +244,13 @@ impl PlanCache {
         }
     }
 
-    pub fn insert(&self, key: &PlanKey, plan: Plan) -> Arc<Plan> {
-        let plan = Arc::new(plan);
+    pub fn insert(&self, key: &PlanKey, planned: &Planned) {
         if key.text.len() <= MAX_TEXT_BYTES
             && key.bytes() <= MAX_KEY_BYTES
-            && !plan.dependencies.is_single_use
+            && !planned.dependencies().is_single_use
         {
-            uncounted(|| self.plans.insert(key.clone(), plan.clone()));
+            uncounted(|| self.plans.insert(key.clone(), planned.clone()));
         }
-        plan
     }
 }
 
@@ -275,8 +275,12 @@ impl Weighter<Arc<str>, Vec<Parsed>> for ByBytes {
     }
 }
 
-impl Weighter<PlanKey, Arc<Plan>> for ByBytes {
-    fn weight(&self, key: &PlanKey, plan: &Arc<Plan>) -> u64 {
-        (ENTRY_BYTES + key.bytes() + plan.bytes) as u64
+impl Weighter<PlanKey, Planned> for ByBytes {
+    fn weight(&self, key: &PlanKey, planned: &Planned) -> u64 {
+        let bytes = match planned {
+            Planned::Plan(plan) => plan.bytes,
+            Planned::Rejected(_, bytes) => *bytes,
+        };
+        (ENTRY_BYTES + key.bytes() + bytes) as u64
     }
 }

@@ -1,10 +1,10 @@
 //! Planning: choosing how a query or a change is run.
 //!
 //! A keyed statement is compiled once, whatever the values of its parameters. Any other statement
-//! with parameters first gets a plan that is [`ExecutionPath::Unbound`], and gives only the types
-//! of its parameters and results. It is then optimized in one of two ways, which are named as in
-//! PostgreSQL. A *custom* plan has the values written in. A *generic* plan, which only a query can
-//! have, serves all values.
+//! with parameters first gets a plan that has no path, and gives only the types of its parameters
+//! and results. It is then optimized in one of two ways, which are named as in PostgreSQL. A
+//! *custom* plan has the values written in. A *generic* plan, which only a query can have, serves
+//! all values.
 //!
 //! A plan is immutable and may be shared by many sessions. It is logical: the `query` crate chooses
 //! the join order and divides the work among the workers when the plan is run.
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
-use understudy_budget::{measured, with_room_for_copies};
+use understudy_budget::{measured, uncounted, with_room_for_copies};
 use understudy_functions::{Effects, has_effect};
 use understudy_query::GenericPlan;
 use understudy_rewrite::subplan::is_subplan;
@@ -45,7 +45,8 @@ pub struct Plan {
     pub parameter_types: Arc<[SqlType]>,
     /// `None` if it gives no rows.
     pub columns: Option<Arc<[ResultColumn]>>,
-    pub path: ExecutionPath,
+    /// `None` if it cannot be optimized until the values of its parameters are known.
+    pub path: Option<ExecutionPath>,
     /// How long it waits before it runs, for `pg_sleep`.
     pub pause: Duration,
     /// The memory that it takes, once it has been measured.
@@ -68,10 +69,48 @@ pub enum ExecutionPath {
     /// A statement with changes in `WITH`. Its parts are planned as it runs, since each may read
     /// the rows that earlier parts have staged.
     ModifyingWith(ModifyingWith),
-    /// The statement cannot be optimized until the values of its parameters are known.
-    Unbound,
-    /// Not a plan, but a note that statements of this shape must be planned as they are written.
-    Rejected,
+}
+
+/// What the cache keeps under a key.
+#[derive(Clone)]
+pub enum Planned {
+    Plan(Arc<Plan>),
+    /// Statements of this shape must be planned as they are written, for as long as the catalog
+    /// entries that were read on the way stay the same. The number is the size of those.
+    Rejected(Arc<Dependencies>, usize),
+}
+
+impl Planned {
+    /// Plans a shape, or rejects it if it has no plan that can be used again.
+    pub fn of_shape(scope: &Scope, make: impl FnOnce() -> Result<Plan>) -> Result<Planned> {
+        let planned = Plan::measured(|| match make()? {
+            plan if !plan.dependencies.is_single_use && plan.pause.is_zero() => Ok(plan),
+            _ => Err(SqlError::unsupported("a generic plan that serves only once")),
+        });
+        // Neither these errors nor a lack of memory say anything about the shape.
+        understudy_values::checkpoint()?;
+        match planned {
+            Err(reason) if reason.state != SqlState::OUT_OF_MEMORY => {
+                tracing::debug!(?reason, "a shape has no generic plan");
+                scope.services.plans_made().fetch_add(1, Ordering::Relaxed);
+                let (mut read, bytes) = measured(|| scope.notes.lock().dependencies.clone());
+                read.is_single_use = false;
+                Ok(Planned::Rejected(uncounted(|| Arc::new(read)), bytes))
+            }
+            planned => planned.map(|plan| Planned::Plan(Arc::new(plan))),
+        }
+    }
+
+    pub fn dependencies(&self) -> &Dependencies {
+        match self {
+            Planned::Plan(plan) => &plan.dependencies,
+            Planned::Rejected(dependencies, _) => dependencies,
+        }
+    }
+
+    pub fn into_plan(self) -> Option<Arc<Plan>> {
+        if let Planned::Plan(plan) = self { Some(plan) } else { None }
+    }
 }
 
 impl Plan {
@@ -85,7 +124,7 @@ impl Plan {
             return None;
         }
         let columns = keyed.shown().map(|list| list.columns.clone());
-        Plan::new(&compiler, columns, ExecutionPath::Keyed(Box::new(keyed))).ok()
+        Plan::new(&compiler, columns, Some(ExecutionPath::Keyed(Box::new(keyed)))).ok()
     }
 
     /// A plan for the workers. With `values`, every parameter's type must be declared.
@@ -134,7 +173,7 @@ impl Plan {
             }
             _ => return Err(SqlError::internal("only queries and changes have plans")),
         };
-        Plan::new(&compiler, columns, path.unwrap_or(ExecutionPath::Unbound))
+        Plan::new(&compiler, columns, path)
     }
 
     /// A plan for a query whose first parameters have these values, and whose others may have any,
@@ -157,7 +196,7 @@ impl Plan {
         }
         let bound = compiler.binder.query(query)?;
         if values.is_none() {
-            return Plan::new(&compiler, Some(bound.columns.into()), ExecutionPath::Unbound);
+            return Plan::new(&compiler, Some(bound.columns.into()), None);
         }
         // A subplan numbers its own parameters, and a second binding would need the values.
         if nodes::plan_contains(&bound.plan, |part| is_subplan(part) || has_effect(part)) {
@@ -169,12 +208,12 @@ impl Plan {
             return Err(SqlError::unsupported("a generic plan with a materialization"));
         }
         let path = ExecutionPath::Query(GenericPlan::new(plan, parameters));
-        Plan::new(&compiler, Some(bound.columns.into()), path)
+        Plan::new(&compiler, Some(bound.columns.into()), Some(path))
     }
 
     /// This generic plan, unless the custom plan for these values is better.
     pub fn if_as_good_as(self, custom: &Plan, values: &[ScalarValue], now: i64) -> Result<Plan> {
-        if let (ExecutionPath::Query(ours), ExecutionPath::Query(theirs)) =
+        if let (Some(ExecutionPath::Query(ours)), Some(ExecutionPath::Query(theirs))) =
             (&self.path, &custom.path)
             && ours.bind(values, now).is_some_and(|ours| ours.is_as_good_as(&theirs.as_custom()))
             && self.columns == custom.columns
@@ -182,24 +221,6 @@ impl Plan {
             return Ok(self);
         }
         Err(SqlError::unsupported("a generic plan that is worse than the custom one"))
-    }
-
-    /// The plan of a shape, or if it has none that can be used again, a note of that. The note
-    /// holds for as long as the catalog entries that were read on the way do.
-    pub fn or_rejection(scope: &Scope, planned: Result<Plan>) -> Result<Plan> {
-        // These errors say nothing about the shape.
-        understudy_values::checkpoint()?;
-        match planned {
-            Ok(plan) if !plan.dependencies.is_single_use && plan.pause.is_zero() => Ok(plan),
-            Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
-            other => {
-                tracing::debug!(reason = ?other.err(), "a shape has no generic plan");
-                let mut note =
-                    Plan::new(&Compiler::new(scope, &[]), None, ExecutionPath::Rejected)?;
-                note.dependencies.is_single_use = false;
-                Ok(note)
-            }
-        }
     }
 
     /// Calls `make`, and records the size of the plan. Its memory is charged to the sessions that
@@ -212,7 +233,7 @@ impl Plan {
     fn new(
         compiler: &Compiler,
         columns: Option<Arc<[ResultColumn]>>,
-        path: ExecutionPath,
+        path: Option<ExecutionPath>,
     ) -> Result<Plan> {
         // Constant folding ignores errors, so it may have ignored a cancellation or a timeout.
         understudy_values::checkpoint()?;
@@ -235,11 +256,11 @@ impl Plan {
 
     /// Whether it can be run as it is, now and again later.
     pub fn is_ready(&self) -> bool {
-        !self.dependencies.is_single_use && !matches!(self.path, ExecutionPath::Unbound)
+        !self.dependencies.is_single_use && self.path.is_some()
     }
 
     pub fn is_keyed(&self) -> bool {
-        matches!(self.path, ExecutionPath::Keyed(_))
+        matches!(self.path, Some(ExecutionPath::Keyed(_)))
     }
 
     /// Whether a change could alter its rows.
@@ -254,7 +275,7 @@ impl Plan {
 
     /// The table that it changes, or finds rows of by key.
     pub fn table(&self) -> Option<&Table> {
-        match &self.path {
+        match self.path.as_ref()? {
             ExecutionPath::Keyed(keyed) => Some(keyed.table()),
             ExecutionPath::Bulk(write) => Some(write.table()),
             _ => None,

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use futures::TryFutureExt;
-use understudy_transaction::{ReadPoint, Savepoint, Transaction};
+use understudy_transaction::{Savepoint, Transaction};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::Session;
@@ -30,7 +30,7 @@ const READ_ONLY: &str = "transaction_read_only";
 /// A transaction, with the session state that ends or is restored with it.
 pub(super) struct SessionTransaction {
     pub cursors: Vec<Cursor>,
-    transaction: Transaction,
+    pub transaction: Transaction,
     /// The value of `now()`.
     pub started: i64,
     is_block: bool,
@@ -50,6 +50,14 @@ pub(super) struct SessionTransaction {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SavepointNumber(u64);
 
+/// What tells a portal whether it has been rolled back.
+#[derive(Default)]
+pub(super) struct SavepointMarks {
+    last: SavepointNumber,
+    /// See [`Session::take_ended`].
+    ended_from: Option<SavepointNumber>,
+}
+
 struct NamedSavepoint {
     name: String,
     number: SavepointNumber,
@@ -59,18 +67,6 @@ struct NamedSavepoint {
 }
 
 impl SessionTransaction {
-    pub fn may_hold_locks(&self) -> bool {
-        self.transaction.may_hold_locks()
-    }
-
-    pub fn read_point(&self) -> ReadPoint {
-        self.transaction.read_point()
-    }
-
-    pub fn has_changed_since(&self, point: &ReadPoint) -> bool {
-        self.transaction.has_changed_since(point)
-    }
-
     pub fn is_unseen(&self) -> bool {
         !self.has_answered && self.savepoints.is_empty()
     }
@@ -98,17 +94,18 @@ impl Session {
 
     /// The number with which to mark a portal, when it is bound and again when it starts to run.
     pub fn last_savepoint(&self) -> SavepointNumber {
-        self.last_savepoint
+        self.marks.last
     }
 
     /// If a transaction has ended or been rolled back to a savepoint since the last call, the
     /// portals that are marked with this number or a later one must be closed.
     pub fn take_ended(&mut self) -> Option<SavepointNumber> {
-        self.ended_from.take()
+        self.marks.ended_from.take()
     }
 
     fn note_ended(&mut self, from: SavepointNumber) {
-        self.ended_from = Some(self.ended_from.map_or(from, |earlier| earlier.min(from)));
+        self.marks.ended_from =
+            Some(self.marks.ended_from.map_or(from, |earlier| earlier.min(from)));
     }
 
     /// Commits the implicit transaction, if there is one. Call it at `Sync`, and in a simple query
@@ -134,7 +131,7 @@ impl Session {
     /// explicit one.
     pub async fn fail(&mut self) {
         self.client.interrupt.go_idle();
-        self.copy = None;
+        self.request.copy = None;
         self.client.pending_settings.take();
         match &mut self.open {
             Some(open) if open.is_block => {
@@ -205,7 +202,7 @@ impl Session {
     /// Refuses a statement whose effect would end as soon as it does. The statements of one query
     /// string share a transaction even without `BEGIN`.
     pub(super) fn expect_more_statements(&mut self, what: &str) -> Result<()> {
-        if self.is_in_script { Ok(()) } else { self.block(what).map(drop) }
+        if self.request.is_script { Ok(()) } else { self.block(what).map(drop) }
     }
 
     /// Starts a statement that needs the catalog or rows. The first one takes the transaction's
@@ -246,11 +243,6 @@ impl Session {
         Ok(())
     }
 
-    pub(super) async fn confirm_snapshot(&mut self) -> Result<()> {
-        let Some(open) = &mut self.open else { return Ok(()) };
-        open.transaction.confirm_snapshot().await.map_err(failed)
-    }
-
     /// Replaces the transaction with a new one if the client has seen nothing from it, and returns
     /// whether it did.
     pub(super) fn restart_transaction(&mut self) -> bool {
@@ -259,40 +251,6 @@ impl Session {
         unseen
             .map(|open| open.transaction = self.services.coordinator().begin_for(session))
             .is_some()
-    }
-
-    /// Fails a `CREATE TABLE AS` that is bound to fail at commit, if it can still be restarted.
-    pub(super) async fn check_creation(&mut self) -> Result<()> {
-        let Some(open) = self.open.as_mut().filter(|open| open.is_unseen()) else { return Ok(()) };
-        open.transaction.check_creation().await.map_err(failed)
-    }
-
-    pub(super) fn is_unlocked_creation(&self) -> bool {
-        self.open.as_ref().is_some_and(|open| open.transaction.is_unlocked_creation())
-    }
-
-    pub(super) fn lock_sources(&mut self) -> Result<()> {
-        self.open().map(|open| open.transaction.lock_sources())
-    }
-
-    /// Call this once a statement has written its rows: see `Counters::check`.
-    pub(super) async fn check_draws(&mut self) -> Result<()> {
-        let draws = &self.client.moments.draws;
-        let written = self.open.as_ref().filter(|open| open.transaction.has_written());
-        let Some(open) = written.filter(|_| !draws.lock().is_empty()) else { return Ok(()) };
-        // A keyed write that has waited for a table's lock has taken a timestamp since.
-        if open.transaction.has_written_in_bulk() {
-            Box::pin(self.services.coordinator().timestamp()).await.map_err(failed)?;
-        }
-        self.services.counters().check(&draws.lock())
-    }
-
-    /// Even a statement that reads no rows, or fails, tells its client something about the catalog
-    /// or about the keys that it inserted. That must be serializable too.
-    pub(super) async fn confirm_answer(&mut self) -> Result<()> {
-        let Some(open) = &mut self.open else { return Ok(()) };
-        open.transaction.confirm_bulk_inserts().await.map_err(failed)?;
-        open.transaction.declare_catalog_reads().await.map_err(failed)
     }
 
     /// Whether a statement that conflicted can be run again in the same transaction. It can if it
@@ -305,26 +263,23 @@ impl Session {
         })
     }
 
-    /// Warns the client if the statement that has just ended loaded rows very unevenly.
-    pub(super) fn warn_of_skew(&mut self) -> Result<()> {
-        if let Some(open) = self.open.as_mut().filter(|it| it.transaction.has_written()) {
+    /// Notes that the client is about to be told a statement's outcome, and warns it if the
+    /// statement loaded rows very unevenly. A conflict names the setting that would have avoided
+    /// it, if one would.
+    pub(super) fn end_statement<T>(&mut self, outcome: Result<T>) -> Result<T> {
+        let Some(open) = &mut self.open else { return outcome };
+        open.has_answered = open.has_snapshot;
+        if open.transaction.has_written() {
             let layout = self.services.council().map().layout.clone();
             for warning in crate::statements::skew_warnings(&mut open.transaction, &layout)? {
                 self.client.warn(warning);
             }
         }
-        Ok(())
-    }
-
-    /// Names the setting in a statement's serialization failure, if it would have avoided that.
-    pub(super) fn explain_conflict(&self, error: SqlError) -> SqlError {
-        let is_avoidable = error.state == SqlState::SERIALIZATION_FAILURE
-            && self.open.as_ref().is_some_and(|open| open.transaction.has_avoidable_conflict());
-        if is_avoidable { suggest_sources(error) } else { error }
-    }
-
-    pub(super) fn note_answer(&mut self) {
-        self.open.iter_mut().for_each(|open| open.has_answered = open.has_snapshot);
+        outcome.map_err(|error| {
+            let is_conflict = error.state == SqlState::SERIALIZATION_FAILURE;
+            let is_avoidable = is_conflict && open.transaction.has_avoidable_conflict();
+            if is_avoidable { suggest_sources(error) } else { error }
+        })
     }
 
     pub(super) async fn control(&mut self, control: &Control) -> Result<&'static str> {
@@ -355,8 +310,8 @@ impl Session {
             Control::Rollback { chain } => self.end(false, *chain).await?,
             Control::Savepoint(name) => {
                 let variables = self.client.variables.clone();
-                self.last_savepoint.0 += 1;
-                let number = self.last_savepoint;
+                self.marks.last.0 += 1;
+                let number = self.marks.last;
                 let open = self.block("SAVEPOINT")?;
                 let (savepoint, variables_to_keep) =
                     (open.transaction.savepoint(), open.variables_to_keep.clone());
@@ -436,7 +391,7 @@ impl Session {
         let failed = |error| failed_to_commit(error, &avoidable);
         let outcome = async {
             let prepared = interrupt.guard(transaction.prepare().map_err(failed)).await?;
-            self.may_have_committed.store(prepared.has_changes(), Ordering::Relaxed);
+            self.request.may_have_committed.store(prepared.has_changes(), Ordering::Relaxed);
             prepared.commit().await.map_err(failed)
         };
         let outcome = outcome.await;

@@ -1,4 +1,4 @@
-//! Running a query that was bound to a portal some statements ago.
+//! Planning a query that was bound to a portal some statements ago.
 //!
 //! In PostgreSQL such a query reads the tables as they were at `Bind`, but has its effects, such as
 //! locks or a `setval`, at `Execute`. So it is planned now with the catalog and the search path of
@@ -6,12 +6,10 @@
 
 use std::sync::Arc;
 
-use datafusion::common::ScalarValue;
 use understudy_transaction::ReadPoint;
-use understudy_values::{Result, SqlError, SqlState, SqlType};
+use understudy_values::{Result, SqlError, SqlState};
 
-use super::execute::run_plan;
-use super::response::Response;
+use super::planning::{Parameters, declared};
 use crate::context::StatementContext;
 use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::scope::Scope;
@@ -25,32 +23,27 @@ pub struct BindPoint {
 }
 
 /// The plan is never keyed, since that path sees all changes, and is of no use to the cache.
-pub async fn run_as_bound(
+pub async fn plan_as_bound(
     context: &mut StatementContext<'_>,
     query: &Parsed,
-    (types, values): (&[SqlType], &[ScalarValue]),
+    (types, values): Parameters<'_>,
     point: &BindPoint,
-) -> Result<Response> {
-    let command = match query.lifted {
-        Some(_) => context.as_written(&query.text)?.command,
-        None => query.command.clone(),
-    };
+) -> Result<Arc<Plan>> {
     let mut scope =
         Scope { catalog: context.transaction.look_back_to(&point.changes), ..context.scope() };
     scope.environment.search_path = point.search_path.clone();
     scope.notes.lock().present_catalog = Some(context.transaction.catalog().clone());
     // A listing would be run again with the present catalog and path.
     scope.catalog.note_unrepeatable();
-    let declared = Vec::from_iter(types.iter().copied().map(Some));
-    let (planned, literals) = (command.clone(), values.to_vec());
+    let (command, types, values) = (query.command.clone(), declared(types), values.to_vec());
     let planning = move || {
-        let plan = Plan::measured(|| Plan::general(&scope, &planned, &declared, Some(&literals)))?;
+        let plan = Plan::measured(|| Plan::general(&scope, &command, &types, Some(&values)))?;
         let reads_in_function = scope.notes.lock().reads_in_function;
         Ok((Arc::new(plan), reads_in_function, scope.calls_volatile_function()?))
     };
     let (plan, reads_in_function, is_volatile) =
         context.services.on_planning_thread(planning).await?;
-    let ExecutionPath::Query(planned) = &plan.path else {
+    let Some(ExecutionPath::Query(planned)) = &plan.path else {
         return Err(SqlError::internal("a query with its values has no plan"));
     };
     let tables = understudy_query::reads(planned.logical());
@@ -59,7 +52,7 @@ pub async fn run_as_bound(
     // One plan cannot read both states. PostgreSQL leaves out a row to be locked that has been
     // replaced since. It looks up the names in a function's body at the call, and a volatile one
     // also sees the rows that its query does not.
-    if lock_of(&command).is_some()
+    if lock_of(&query.command).is_some()
         && tables.clone().any(|table| transaction.has_overwritten_since(since, table))
     {
         return Err(outdated("locks rows"));
@@ -70,8 +63,7 @@ pub async fn run_as_bound(
     {
         return Err(outdated("reads within a function"));
     }
-    let response = run_plan(context, &command, &plan, values).await?;
-    Ok(response.expect("a custom plan suits its own values"))
+    Ok(plan)
 }
 
 fn outdated(what: &str) -> SqlError {

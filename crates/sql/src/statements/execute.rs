@@ -9,6 +9,7 @@
 //! those values, a generic plan that they do not suit, and a keyed statement that found too many
 //! rows. None has changed anything by then.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -34,39 +35,39 @@ use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::results::{Batches, Tag, one_batch};
 use crate::syntax::{Change, Command, Parsed};
 
-/// Runs a plan with these parameter values, and returns its rows or its command tag.
+/// One way to run a statement: a tree, a plan of it, and the values of that plan's parameters.
+pub struct Candidate<'c> {
+    pub command: &'c Command,
+    pub plan: Arc<Plan>,
+    pub values: Cow<'c, [ScalarValue]>,
+    /// See [`Arguments::repetitions`].
+    pub repetitions: usize,
+}
+
+/// Runs a statement as it was written: with `plan`, or else with a custom plan for these values.
 pub async fn execute(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
-    plan: &Arc<Plan>,
+    plan: Arc<Plan>,
     values: &[ScalarValue],
 ) -> Result<Response> {
-    if let Some(response) = run_plan(context, &statement.command, plan, values).await? {
+    let command = &statement.command;
+    let mut candidate = Candidate { command, plan, values: values.into(), repetitions: 1 };
+    if let Some(response) = run_candidate(context, &candidate).await? {
         return Ok(response);
     }
-    let bound = Box::pin(bind_values(context, statement, plan, values)).await?;
-    let response = Box::pin(run_plan(context, &statement.command, &bound, values)).await?;
+    candidate.plan = Box::pin(bind_values(context, statement, &candidate.plan, values)).await?;
+    let response = Box::pin(run_candidate(context, &candidate)).await?;
     Ok(response.expect("a custom plan suits its own values"))
 }
 
-/// Gives `None`, having changed nothing, if the statement needs another plan for these values.
-pub async fn run_plan(
+/// Gives the statement's rows or its command tag. Gives `None`, having changed nothing, if it needs
+/// another plan for these values.
+pub async fn run_candidate(
     context: &mut StatementContext<'_>,
-    command: &Command,
-    plan: &Arc<Plan>,
-    values: &[ScalarValue],
+    candidate: &Candidate<'_>,
 ) -> Result<Option<Response>> {
-    run_plan_repeatedly(context, command, plan, values, 1).await
-}
-
-/// The same for a keyed plan whose `VALUES` list has several [repetitions](Arguments::repetitions).
-pub async fn run_plan_repeatedly(
-    context: &mut StatementContext<'_>,
-    command: &Command,
-    plan: &Arc<Plan>,
-    values: &[ScalarValue],
-    repetitions: usize,
-) -> Result<Option<Response>> {
+    let &Candidate { command, ref plan, ref values, repetitions } = candidate;
     assert!(repetitions == 1 || plan.is_keyed(), "only the keyed path can repeat a row");
     context.client.activity.set_plan(plan);
     context.client.memory.use_plan(plan.bytes);
@@ -80,13 +81,14 @@ pub async fn run_plan_repeatedly(
     } else if lock_of(command).is_some() {
         context.may_write("SELECT FOR UPDATE", None)?;
     }
-    if !plan.pause.is_zero() && !matches!(plan.path, ExecutionPath::Unbound) {
+    let Some(path) = &plan.path else { return Ok(None) };
+    if !plan.pause.is_zero() {
         Box::pin(tokio::time::sleep(plan.pause)).await;
     }
     let table_change =
         |table: &Arc<Table>, rows| Some(TableChange::of(table.clone(), command.change()?, rows));
     // The rare branches are boxed, so that the future of a keyed statement stays small.
-    let done = match &plan.path {
+    let done = match path {
         ExecutionPath::Keyed(keyed) => {
             let (counters, identity) = (context.services.counters(), &*context.client.identity);
             let serials = SerialSource { counters, identity, moments: &context.client.moments };
@@ -137,7 +139,6 @@ pub async fn run_plan_repeatedly(
             let changing = run_modifying_with(context, with, command.parts(), types, values);
             Some(select(Box::pin(changing), Box::pin(surprise)).await.factor_first().0?)
         }
-        ExecutionPath::Unbound | ExecutionPath::Rejected => None,
     };
     let Some((count, batches)) = done else { return Ok(None) };
     // The zero is where PostgreSQL once gave the new row's oid.

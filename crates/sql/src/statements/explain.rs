@@ -18,7 +18,7 @@ use crate::syntax::{Change, ExplainOptions, Parsed};
 pub async fn explain(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
-    plan: &Arc<Plan>,
+    plan: Arc<Plan>,
     values: &[ScalarValue],
     options: ExplainOptions,
 ) -> Result<Response> {
@@ -27,26 +27,28 @@ pub async fn explain(
     let forbidding = if analyze { Concealment::Execution } else { Concealment::Everything };
     let is_concealed = plan.dependencies.concealment >= forbidding;
     let mut explanation = match &plan.path {
-        ExecutionPath::Unbound if plan.parameter_types.len() > values.len() => {
+        None if plan.parameter_types.len() > values.len() => {
             return Err(no_parameter(values.len() + 1));
         }
-        ExecutionPath::Unbound | ExecutionPath::Rejected => {
-            let bound = bind_values(context, statement, plan, values).await?;
-            return Box::pin(explain(context, statement, &bound, values, options)).await;
+        None => {
+            let bound = bind_values(context, statement, &plan, values).await?;
+            return Box::pin(explain(context, statement, bound, values, options)).await;
         }
         _ if is_concealed => Explanation::of(Step::new(CONCEALED_PLAN, "", Vec::new())),
-        ExecutionPath::Keyed(keyed) => keyed.explanation(verb),
-        ExecutionPath::Bulk(write) => {
+        Some(ExecutionPath::Keyed(keyed)) => keyed.explanation(verb),
+        Some(ExecutionPath::Bulk(write)) => {
             let below = explain_query(context, write.query.plan.clone().into(), false).await?.plan;
             let on = format!("on {}", write.table().name);
             Explanation::of(Step::new(format!("Bulk {verb}"), on, vec![below]))
         }
-        ExecutionPath::Query(custom) => explain_query(context, custom.as_custom(), analyze).await?,
-        ExecutionPath::ModifyingWith(_) => {
+        Some(ExecutionPath::Query(custom)) => {
+            explain_query(context, custom.as_custom(), analyze).await?
+        }
+        Some(ExecutionPath::ModifyingWith(_)) => {
             return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH"));
         }
     };
-    if analyze && (is_concealed || !matches!(plan.path, ExecutionPath::Query(_))) {
+    if analyze && (is_concealed || !matches!(plan.path, Some(ExecutionPath::Query(_)))) {
         let started = tokio::time::Instant::now();
         explanation.result = Some(execute(context, statement, plan, values).await?.drain().await?);
         explanation.execution_time = Some(milliseconds(started.elapsed()));

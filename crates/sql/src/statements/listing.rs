@@ -51,7 +51,8 @@ pub fn explain_listing(
     (plan, bound): (&Plan, &BoundPlan),
     values: &[ScalarValue],
 ) {
-    let (Command::Select { query, .. }, ExecutionPath::Query(planned)) = (command, &plan.path)
+    let (Command::Select { query, .. }, Some(ExecutionPath::Query(planned))) =
+        (command, &plan.path)
     else {
         return;
     };
@@ -119,7 +120,7 @@ impl CatalogQuery {
             (self.command.clone(), self.types.clone(), self.values.clone());
         let planning = move || Plan::general(&scope, &command, &types, Some(&values));
         let query = match services.on_planning_thread(planning).await?.path {
-            ExecutionPath::Query(query) => Some(query.as_custom()),
+            Some(ExecutionPath::Query(query)) => Some(query.as_custom()),
             _ => None,
         };
         let query = (query.filter(|query| query.reads().is_empty()))

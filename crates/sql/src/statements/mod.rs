@@ -25,12 +25,12 @@ mod response;
 mod skew;
 
 pub use before_commit::before_commit;
-pub use bound_query::{BindPoint, run_as_bound};
+pub use bound_query::{BindPoint, plan_as_bound};
 pub use copy::{CopyIn, CopyOut, export, load, serve_loads};
 pub use ddl::{define, drop_temporary_relations, invented_name, remove_within, sweep_schemas};
-pub use execute::{execute, run_plan_repeatedly};
+pub use execute::{Candidate, execute, run_candidate};
 pub use explain::{explain, explain_columns};
-pub use generic::{describe_shape, run_generic};
+pub use generic::{make_generic, shared_candidate};
 pub use integrity::{validate_foreign_key, validate_unique_index};
 pub use maintenance::{lock_tables, maintain};
 pub use planning::{current_plan, find_plan};

@@ -6,19 +6,46 @@ use datafusion::common::ScalarValue;
 use understudy_values::{Result, SqlType};
 
 use crate::context::StatementContext;
-use crate::plan::{Plan, PlanKey};
-use crate::scope::Scope;
+use crate::plan::{Plan, PlanKey, Planned};
 use crate::syntax::Parsed;
 
 /// A statement up to this long is tried on the keyed path on the session's own thread, because that
-/// costs less than moving to a planning thread.
+/// costs less than moving to a planning thread, where it could also wait behind queries.
 const MAX_INLINE_TEXT_BYTES: usize = 1024;
 
-/// Whether the plan was made with this session's settings and from the catalog entries that this
-/// transaction sees.
-pub fn is_plan_valid(context: &StatementContext<'_>, plan: &Plan) -> bool {
-    plan.environment == context.client.environment()
+/// The types and the values of the client's own parameters.
+pub type Parameters<'p> = (&'p [SqlType], &'p [ScalarValue]);
+
+pub fn declared(types: &[SqlType]) -> Vec<Option<SqlType>> {
+    types.iter().copied().map(Some).collect()
+}
+
+/// The plan that a statement was prepared with, if that was made with this session's settings and
+/// from the catalog entries that this transaction sees. Otherwise one with the same parameter
+/// types.
+pub async fn current_plan(
+    context: &mut StatementContext<'_>,
+    statement: &Parsed,
+    prepared: Option<&Arc<Plan>>,
+) -> Result<Arc<Plan>> {
+    if let Some(plan) = prepared
+        && plan.environment == context.client.environment()
         && plan.dependencies.are_valid_in(context.transaction)
+    {
+        return Ok(plan.clone());
+    }
+    let types = prepared.map_or(&[][..], |plan| &plan.parameter_types);
+    find_plan(context, statement, declared(types), None).await
+}
+
+/// Plans a statement again now that the values of its parameters are known.
+pub async fn bind_values(
+    context: &mut StatementContext<'_>,
+    statement: &Parsed,
+    plan: &Plan,
+    values: &[ScalarValue],
+) -> Result<Arc<Plan>> {
+    find_plan(context, statement, declared(&plan.parameter_types), Some(values)).await
 }
 
 /// Returns the cached plan if it is valid, and otherwise plans the statement and caches the result.
@@ -29,89 +56,83 @@ pub async fn find_plan(
     declared: Vec<Option<SqlType>>,
     values: Option<&[ScalarValue]>,
 ) -> Result<Arc<Plan>> {
-    assert!(statement.lifted.is_none(), "a shape's tree is not planned under another's text");
-    let environment = context.client.environment();
-    let key = PlanKey {
-        text: statement.text.clone(),
-        environment,
-        declared,
-        values: values.map(<[_]>::to_vec),
+    assert!(statement.shortcut.is_none(), "a shared tree is not planned under another's text");
+    let key = key_of(context, statement, declared, values.map(<[_]>::to_vec));
+    let planned = match cached_plan(context, &key) {
+        Some(planned) => planned,
+        None => Box::pin(make_plan(context, statement, key, Purpose::Statement)).await?,
     };
-    if let Some(plan) = cached_plan(context, &key) {
-        return Ok(plan);
-    }
-    let command = statement.command.clone();
-    let (may_be_keyed, is_short) =
-        (values.is_none(), statement.text.len() <= MAX_INLINE_TEXT_BYTES);
-    if let Some(plan) = may_be_keyed.then(|| keyed_in_place(context, statement, &key)).flatten() {
-        return Ok(context.plans.insert(&key, plan));
-    }
-    let make = move |scope: &Scope, key: &PlanKey| {
-        let keyed =
-            (may_be_keyed && !is_short).then(|| Plan::keyed(scope, &command, &key.declared));
-        let general = || Plan::general(scope, &command, &key.declared, key.values.as_deref());
-        keyed.flatten().map_or_else(general, Ok)
-    };
-    plan_for_key(context, key, make).await
+    Ok(planned.into_plan().expect("only a shape is rejected, and no statement has its text"))
 }
 
-/// The plan of a short statement on the keyed path. It needs no planning thread, and so does not
-/// wait behind the queries that do.
-pub fn keyed_in_place(
+pub fn key_of(
     context: &StatementContext<'_>,
     statement: &Parsed,
-    key: &PlanKey,
-) -> Option<Plan> {
-    let keyed = || Plan::keyed(&context.scope(), &statement.command, &key.declared).ok_or(());
-    (statement.text.len() <= MAX_INLINE_TEXT_BYTES).then(|| Plan::measured(keyed).ok())?
+    declared: Vec<Option<SqlType>>,
+    values: Option<Vec<ScalarValue>>,
+) -> PlanKey {
+    let (text, environment) = (statement.text.clone(), context.client.environment());
+    PlanKey { text, environment, declared, values }
 }
 
-/// The plan that is cached under this key, if it is valid.
-pub fn cached_plan(context: &StatementContext<'_>, key: &PlanKey) -> Option<Arc<Plan>> {
-    context.plans.get(key).filter(|plan| plan.dependencies.are_valid_in(context.transaction))
+/// What is cached under this key, if it is valid.
+pub fn cached_plan(context: &StatementContext<'_>, key: &PlanKey) -> Option<Planned> {
+    context.plans.get(key).filter(|it| it.dependencies().are_valid_in(context.transaction))
 }
 
-/// Calls `make` on a planning thread, and caches its plan. If a crowd of sessions wants the same
-/// plan at once, one makes it for all.
-pub async fn plan_for_key(
+/// What a plan is made for.
+pub enum Purpose {
+    Statement,
+    /// To run a shape if it is keyed, and otherwise to learn the types of its parameters.
+    Shape,
+    /// To serve all the values of a shape, if it serves these as well as their custom plan does.
+    Generic {
+        custom: Arc<Plan>,
+        values: Vec<ScalarValue>,
+    },
+}
+
+/// Plans a statement or a shape, and caches the result. If a crowd of sessions wants the same plan
+/// at once, one makes it for all.
+pub async fn make_plan(
     context: &mut StatementContext<'_>,
+    statement: &Parsed,
     key: PlanKey,
-    make: impl FnOnce(&Scope, &PlanKey) -> Result<Plan> + Send + 'static,
-) -> Result<Arc<Plan>> {
+    purpose: Purpose,
+) -> Result<Planned> {
+    let (command, is_short) =
+        (statement.command.clone(), statement.text.len() <= MAX_INLINE_TEXT_BYTES);
+    let keyed = || Plan::keyed(&context.scope(), &command, &key.declared).ok_or(());
+    if let Some(Ok(plan)) = (is_short && key.values.is_none()).then(|| Plan::measured(keyed))
+        && (matches!(purpose, Purpose::Statement) || !plan.dependencies.is_single_use)
+    {
+        let planned = Planned::Plan(Arc::new(plan));
+        context.plans.insert(&key, &planned);
+        return Ok(planned);
+    }
     let _making = context.plans.claim_or_wait(&key).await;
-    if let Some(plan) = cached_plan(context, &key) {
-        return Ok(plan);
+    if let Some(planned) = cached_plan(context, &key) {
+        return Ok(planned);
     }
     let scope = context.scope();
-    let planning = move || Ok((Plan::measured(|| make(&scope, &key))?, key));
-    let (plan, key) = context.services.on_planning_thread(planning).await?;
-    Ok(context.plans.insert(&key, plan))
-}
-
-/// Plans a statement again now that the values of its parameters are known.
-pub async fn bind_values(
-    context: &mut StatementContext<'_>,
-    statement: &Parsed,
-    plan: &Plan,
-    values: &[ScalarValue],
-) -> Result<Arc<Plan>> {
-    let declared = plan.parameter_types.iter().copied().map(Some).collect();
-    find_plan(context, statement, declared, Some(values)).await
-}
-
-/// The plan that a statement was prepared with if that still holds, or else one with the same
-/// parameter types.
-pub async fn current_plan(
-    context: &mut StatementContext<'_>,
-    statement: &Parsed,
-    prepared: Option<&Arc<Plan>>,
-) -> Result<Arc<Plan>> {
-    match prepared {
-        Some(plan) if is_plan_valid(context, plan) => Ok(plan.clone()),
-        _ => {
-            let declared =
-                prepared.iter().flat_map(|plan| plan.parameter_types.iter().copied().map(Some));
-            find_plan(context, statement, declared.collect(), None).await
-        }
-    }
+    let planning = move || {
+        let (declared, bound) = (&key.declared, key.values.as_deref());
+        let keyed = || Plan::keyed(&scope, &command, declared);
+        let generic = || Plan::generic(&scope, &command, declared, bound);
+        let planned = match purpose {
+            Purpose::Statement => {
+                let general = || Plan::general(&scope, &command, declared, bound);
+                let keyed = || (!is_short && bound.is_none()).then(keyed)?;
+                Planned::Plan(Arc::new(Plan::measured(|| keyed().map_or_else(general, Ok))?))
+            }
+            Purpose::Shape => Planned::of_shape(&scope, || keyed().map_or_else(generic, Ok))?,
+            Purpose::Generic { custom, values } => Planned::of_shape(&scope, || {
+                generic()?.if_as_good_as(&custom, &values, scope.context.now)
+            })?,
+        };
+        Ok((planned, key))
+    };
+    let (planned, key) = context.services.on_planning_thread(planning).await?;
+    context.plans.insert(&key, &planned);
+    Ok(planned)
 }

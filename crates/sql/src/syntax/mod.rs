@@ -58,9 +58,16 @@ pub struct Parsed {
     /// The identifiers of the whole query string that were too long. Only its first statement has
     /// them.
     pub(crate) truncated_names: Vec<String>,
-    /// Present if the text was not parsed, because its shape was known. `command` is then the
-    /// shape's, which tells what kind of statement this is but lacks its values.
-    pub(crate) lifted: Option<Lifted>,
+    /// Present if the text was not parsed. `command` is then the shortcut's, which tells what kind
+    /// of statement this is but lacks its values.
+    pub(crate) shortcut: Option<Shortcut>,
+}
+
+/// A tree that many statements share, and the literals that one of them would put into it.
+#[derive(Clone, Debug)]
+pub enum Shortcut {
+    Shape(Lifted),
+    Template(Arc<Templated>),
 }
 
 impl Parsed {
@@ -70,7 +77,7 @@ impl Parsed {
             command: Arc::new(command),
             truncated_names: Vec::new(),
             bytes: 0,
-            lifted: None,
+            shortcut: None,
         }
     }
 
@@ -92,18 +99,29 @@ impl Parsed {
         }
     }
 
-    /// The statement `text`, which is `template` with `rows` put back.
-    pub(crate) fn templated(text: &str, template: Parsed, rows: LiteralRows) -> Parsed {
-        let (bytes, rows) = (template.bytes + text.len() + rows.bytes(), Arc::new(rows));
-        let command = Command::Templated(Templated { template, rows, converted: None });
-        Parsed { bytes, ..Parsed::new(text, command) }
+    /// The statement as it is prepared, with a plan that has these parameters. That is when a
+    /// template's literals get their values.
+    pub(crate) fn keeping(&self, types: &Arc<[SqlType]>, values: Vec<ScalarValue>) -> Parsed {
+        let Some(Shortcut::Template(templated)) = &self.shortcut else { return self.clone() };
+        let bytes = self.bytes + values.iter().map(ScalarValue::size).sum::<usize>();
+        let kept = Templated { converted: Some((types.clone(), values)), ..(**templated).clone() };
+        Parsed { bytes, shortcut: Some(Shortcut::Template(Arc::new(kept))), ..self.clone() }
     }
 }
 
-impl From<Lifted> for Parsed {
-    fn from(lifted: Lifted) -> Parsed {
-        let (text, of_shape) = (lifted.text.clone(), lifted.shape.statement.clone());
-        Parsed { bytes: of_shape.bytes + text.len(), text, lifted: Some(lifted), ..of_shape }
+impl From<Shortcut> for Parsed {
+    fn from(shortcut: Shortcut) -> Parsed {
+        let (shared, text, of_rows) = match &shortcut {
+            Shortcut::Shape(lifted) => (&lifted.shape.statement, &lifted.text, 0),
+            Shortcut::Template(it) => (&it.template, &it.text, it.rows.bytes()),
+        };
+        Parsed {
+            text: text.clone(),
+            command: shared.command.clone(),
+            bytes: shared.bytes + text.len() + of_rows,
+            truncated_names: Vec::new(),
+            shortcut: Some(shortcut),
+        }
     }
 }
 
@@ -116,7 +134,6 @@ pub enum Command {
         never_waits: bool,
     },
     Change(Box<Change>),
-    Templated(Templated),
     /// The items of a `WITH` that holds changes, and last the statement that it belongs to. Each
     /// part finds what an earlier one gave under the name that [`build::provided`] gives its index.
     ModifyingWith(Vec<Arc<Command>>),
@@ -187,6 +204,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it is a query or a change of rows.
+    pub fn has_plan(&self) -> bool {
+        matches!(self, Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_))
+    }
+
     /// The parts of a statement that has changes in `WITH`. Any other statement has none.
     pub fn parts(&self) -> &[Arc<Command>] {
         if let Command::ModifyingWith(parts) = self { parts } else { &[] }
@@ -217,8 +239,9 @@ impl Command {
 }
 
 /// A change whose `VALUES` list has not been parsed, but [taken out](literal_rows) of its text.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Templated {
+    pub text: Arc<str>,
     pub template: Parsed,
     pub rows: Arc<LiteralRows>,
     /// For a prepared statement, the types that the template's parameters had when it was

@@ -113,3 +113,20 @@ async fn a_plan_is_reused_only_while_its_user_has_the_privileges() {
         rows(&bob, &statement).await;
     }
 }
+
+#[tokio::test]
+async fn a_prepared_list_and_the_literals_beside_it_keep_their_time_zone() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE seen (id int PRIMARY KEY, at timestamptz)").await;
+    rows(&client, "SET TimeZone = 'UTC'; INSERT INTO seen VALUES (0, NULL)").await;
+    let list = Vec::from_iter((0..40).map(|id| format!("({id}, '2026-01-01 12:00')"))).join(",");
+    let upsert = format!(
+        "INSERT INTO seen VALUES {list} ON CONFLICT (id) DO UPDATE SET at = '2026-01-01 12:00'"
+    );
+    let upsert = client.prepare(&upsert).await.unwrap();
+    rows(&client, "SET TimeZone = 'Asia/Tokyo'").await;
+    client.execute(&upsert, &[]).await.unwrap();
+    let at_noon = "SELECT count(*) FROM seen WHERE at = '2026-01-01 12:00+00'";
+    assert_eq!(client.query_one(at_noon, &[]).await.unwrap().get::<_, i64>(0), 40);
+}

@@ -74,7 +74,7 @@ pub async fn run_modifying_with(
             refuse_if_seen(&parts[earlier], write)?;
         }
         match planned.path {
-            ExecutionPath::Bulk(write) => {
+            Some(ExecutionPath::Bulk(write)) => {
                 scope.note_access_to(write.table().oid);
                 context.may_write(
                     part.change().map_or("WITH", |change| change.verb()),
@@ -95,7 +95,7 @@ pub async fn run_modifying_with(
                 }
                 writes.insert(index, (write, staged));
             }
-            ExecutionPath::Query(query) => {
+            Some(ExecutionPath::Query(query)) => {
                 context.next_statement().await?;
                 rows = Some(run_query(context, query.as_custom(), lock_of(part)).await?);
             }

@@ -358,7 +358,7 @@ fn any_differs(table: TransitionName, columns: &[ColumnId]) -> Option<Expr> {
 async fn plan_internal(
     context: &mut StatementContext<'_>,
     statement: Statement,
-) -> Result<(Command, ExecutionPath)> {
+) -> Result<(Command, Option<ExecutionPath>)> {
     let Statement {
         command,
         parameters: Parameters { types, values },
@@ -385,7 +385,7 @@ pub(super) async fn all_values(
     context: &mut StatementContext<'_>,
     statement: Statement,
 ) -> Result<Vec<Value>> {
-    let (_, ExecutionPath::Query(query)) = plan_internal(context, statement).await? else {
+    let (_, Some(ExecutionPath::Query(query))) = plan_internal(context, statement).await? else {
         return Err(SqlError::internal("a search for violations is not a query"));
     };
     let purpose = context.transaction.read_for(ReadsFor::Constraint);
@@ -411,7 +411,7 @@ pub(super) async fn run_action(
     statement: Statement,
 ) -> Result<TableChange> {
     let (command, path) = plan_internal(context, statement).await?;
-    let (Some(change), ExecutionPath::Bulk(write)) = (command.change(), path) else {
+    let (Some(change), Some(ExecutionPath::Bulk(write))) = (command.change(), path) else {
         return Err(SqlError::internal("a foreign key's action is not a change"));
     };
     let table = Arc::clone(write.table());

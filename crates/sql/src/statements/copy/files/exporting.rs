@@ -47,14 +47,14 @@ pub async fn export(context: &mut StatementContext<'_>, statement: &Export) -> R
     };
     let is_plain = lock_of(&statement.source.command).is_none() && plan.pause.is_zero();
     let mut written: Vec<WrittenFile> = match &plan.path {
-        ExecutionPath::Query(query) if output.is_folder && is_plain => {
+        Some(ExecutionPath::Query(query)) if output.is_folder && is_plain => {
             plan.dependencies.declare_private(context.transaction);
             let writing = exporting(query.logical().clone(), export.clone())?;
             let query = Query { reads: reads(&writing), plan: writing };
             let results = context.stream(&query).await?;
             results.map_ok(|batch| exported_files(&batch)).try_concat().await?
         }
-        _ => match Box::pin(execute(context, &statement.source, &plan, &[])).await? {
+        _ => match Box::pin(execute(context, &statement.source, plan, &[])).await? {
             Response::Rows(rows) => export.write(&host, BUFFER_BYTES, rows.batches).await?,
             _ => return Err(SqlError::internal("a statement with columns gave no rows")),
         },
