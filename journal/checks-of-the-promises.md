@@ -358,7 +358,7 @@ Without the logs, it is not proved that the first failure had the same cause.
 Somebody who wrote none of the code added P79 to P92 to the list, and six scenarios: `upgrade`,
 `upgrade-away`, `past`, `summaries`, `racks` and `saturated`. Every run is below. They ran two at a
 time on six cores, with the profile `timing`, while builds kept the machine's load average between
-85 and 350. No limit on a wait was ignored. The old program in the upgrades was `c70c74a5`.
+85 and 550. No limit on a wait was ignored. The old program in the upgrades was `c70c74a5`.
 
 | commit | seed | scenarios | broken |
 | --- | --- | --- | --- |
@@ -367,6 +367,17 @@ time on six cores, with the profile `timing`, while builds kept the machine's lo
 | `9a310e0f` | 9101 | `torment`, `riot`, `mixed`, `clocks`, `replace`, `backup`, `undo`, `requests` | none |
 | `9a310e0f` | 9102 | `upgrade`, `upgrade-away`, `past`, `racks`, `saturated`, `foreign` | none |
 | `9a310e0f` | 9103 | `upgrade`, `gateways`, `everything`, `past-budget`, `two-down`, `leader`, `hung-disk`, `wide` | none |
+| `9a310e0f` | 9104 | `disks`, `pairs`, `planned`, `full-disk`, by the user's own copy of the check | none |
+| `9a310e0f` | 9105 | `salvage`, `two-workers`, `secure`, `redo`, `partitions`, `partial`, `lossy`, `machines`, `damage`, `survivor` | none |
+| `9195e601` | 9106 | `summaries`, `torment`, `riot`, `backup`, `one-way`, `long-partitions`, `saturated`, `upgrade` | none |
+| `9195e601` | 9107 | `summaries` and `past`, with the workloads *probe*, *bank*, *batch*, *small*, *catalog*, *past* and *summaries* | none |
+| `9195e601` | 9108 | `workers`, `three`, `together`, `bad-disk` | none |
+
+That is 50 runs of the new code, and 42 of the 48 scenarios. Of 672,629 transactions, 606,142
+committed and 1,486 were left in doubt. `plant.py` had all of its 44 errors caught. `calm`,
+`large-packets`, `detour`, `budget`, `pairs-past-budget` and `one-port` were not run. `9a310e0f` is
+from before the one policy for retries and the new shares of the processor, so only the last three
+rows check those. Data beyond memory and more than 40 workers still have no scenario.
 
 **The old program shows that `past` can fail.** It gave 432 answers that contradicted another, and
 167 that were inexact. That is [the known bug](bugs/as-of-moves-as-it-ages.md). `9a310e0f` answered
