@@ -96,3 +96,11 @@ later ones 0.4 to 0.9 s. The aim of 1 s has not been met in any run.
 
 Killing 256 of those 1,024 workers, under 5 queries and 500 changes a second, held up no request for
 more than 2.4 s, and none failed. Killing 800 of 3,200 was not tried.
+
+## Review of spans, shared planning and counts
+
+An independent review read these changes, and found no fault. The simulator passed 700 new seeds.
+With several sessions on one statement that takes 1.5 s to plan, a cancel or a timeout ended only
+its own session's statement, whether that was planning or waiting, and a revoke meanwhile refused
+them all. Sessions with another user, search path, temporary table or uncommitted `ALTER` each got
+their own answer.

@@ -106,6 +106,19 @@ fn a_slice_that_has_lost_a_lock_refuses_the_write_that_relied_on_it() {
 }
 
 #[test]
+fn a_disk_that_lacks_the_settlement_of_a_forgotten_commit_is_not_believed() {
+    catches(Bug::SettleWithoutPositions, (Err("58000"), Ok(100)), async |system| {
+        let primary = open_and_settle(&system).await.primary;
+        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+        let image = system.world.disk(primary).image();
+        sleep(Duration::from_secs(1)).await;
+        come_back_on(&system, image).await;
+        sleep(Duration::from_secs(3)).await;
+        balance_of(&system, 0).await
+    });
+}
+
+#[test]
 fn an_addition_that_arrives_again_after_its_commit_is_not_made_twice() {
     catches(Bug::AcceptLateRequests, (Ok(101), Ok(102)), async |system| {
         let primary = open_and_settle(&system).await.primary;
