@@ -227,7 +227,7 @@ never run.
 | 17001023 | [`53100` after a pause, from a disk with room](bugs/pause-hides-that-a-disk-was-full.md) | yes |
 | 10017000191 | [`58000` for a slice that served through a peer](bugs/serving-copy-is-taken-for-down.md) | yes |
 | 18003693 | as 17001023, whose fix makes it pass | yes |
-| 20013243 | [`40001` where `72000` was due](bugs/given-up-snapshot-looks-like-a-conflict.md) | no |
+| 20013243 | [`40001` where `72000` was due](bugs/given-up-snapshot-looks-like-a-conflict.md) | later |
 
 Seed 12010475 was a false alarm. A primary offers a new file to its standby while it is still
 syncing it. Here a power cut at 13.026 s tore `slice-15/5-1-000022.parquet`, and the primary

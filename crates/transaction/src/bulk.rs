@@ -282,7 +282,8 @@ impl BulkWriter {
             Finding::Vacant(table.clone(), Filter { conditions })
         });
         let is_newer = self.batch_sender.is_after_snapshot.load(Ordering::Relaxed);
-        let findings = vacant.into_iter().chain(is_newer.then_some(Finding::AfterSnapshot));
+        let findings =
+            vacant.into_iter().chain(is_newer.then(|| Finding::AfterSnapshot(table.clone())));
         self.batch_sender.report(findings.collect()).await
     }
 

@@ -339,7 +339,7 @@ pub enum Finding {
     /// [watched](crate::Transaction::watch_writes) writer has replaced or deleted.
     Vacant(Arc<TableShape>, Filter),
     /// See [`BatchOutcome::is_after_snapshot`].
-    AfterSnapshot,
+    AfterSnapshot(Arc<TableShape>),
     /// See [`Answer::Taken`].
     Taken { table: Arc<TableShape>, key: Key, changed_by: Option<Timestamp> },
 }

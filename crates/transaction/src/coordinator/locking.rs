@@ -185,7 +185,10 @@ impl Transaction {
         assert!(self.locks.open_call.is_none(), "a lock call is complete before its rows are used");
         if let Some(newest) = newest.filter(|_| !self.definitions.is_private(table.id)) {
             self.locks.are_contended = true;
-            self.move_snapshot_past(newest).await?;
+            if let Err(error) = self.move_snapshot_past(newest).await {
+                let newer = Reads::of_keys(table, keys);
+                return Err(Box::pin(self.explain_failed_move(error, newer)).await);
+            }
         }
         Ok(locked)
     }

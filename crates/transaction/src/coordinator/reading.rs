@@ -31,6 +31,12 @@ const MAX_FILTERS: usize = 10_000;
 pub struct Reads(BTreeMap<TableId, (Arc<TableShape>, IndexSet<Filter>)>);
 
 impl Reads {
+    pub fn of_keys<'k>(table: &Arc<TableShape>, keys: impl IntoIterator<Item = &'k Key>) -> Reads {
+        let mut reads = Reads::default();
+        keys.into_iter().for_each(|key| reads.add(table, Filter::for_key(table, key)));
+        reads
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -16,6 +16,7 @@ use understudy_placement::Timestamp;
 use super::Transaction;
 use super::backdating::as_target_used;
 use super::catalog::Extent;
+use super::reading::Reads;
 use crate::protocol::LockMode;
 use crate::{Result, TransactionError};
 
@@ -157,6 +158,24 @@ impl Transaction {
         }
         // With no reads to check, this seldom needs a message.
         self.share_snapshot(newest).await
+    }
+
+    /// The error for a failed move past the rows of `newer`. A slice that has given up the snapshot
+    /// calls all its rows newer. If the transaction could have been backdated, it was that loss
+    /// which failed it, and not the change to its source.
+    pub(super) async fn explain_failed_move(
+        &mut self,
+        error: TransactionError,
+        newer: Reads,
+    ) -> TransactionError {
+        if matches!(error, TransactionError::Conflict { .. })
+            && self.may_backdate()
+            && let Err(lost @ TransactionError::SnapshotTooOld { .. }) =
+                self.check_unchanged(&newer, self.snapshot(), self.snapshot()).await
+        {
+            return lost;
+        }
+        error
     }
 
     /// Moves the snapshot to another transaction's commit.

@@ -8,7 +8,10 @@ use tokio::time::{sleep, timeout};
 use understudy_host::simulated::DiskFaults;
 use understudy_placement::{GatewayId, WorkerId};
 use understudy_rows::{ColumnId, ColumnType, Condition, Filter, TableId, TableShape, Test, Value};
-use understudy_transaction::{BulkAction, CatalogEntry, LockMode};
+use understudy_transaction::{
+    AddedColumn, BulkAction, Catalog, CatalogEntry, LockMode, LockPolicy, Operation, Operations,
+    ReadBack, Transaction,
+};
 
 use crate::bulk::{load, lock_all, many};
 use crate::system::*;
@@ -92,28 +95,46 @@ fn a_snapshot_is_given_up_when_its_history_fills_the_memory() {
     });
 }
 
-/// An open bug: see `journal/bugs/given-up-snapshot-looks-like-a-conflict.md`.
+/// A transaction whose source has changed, so that its snapshot cannot move, and a key for it to
+/// fill. The key's slice has given up that snapshot, and the source's still has it.
+async fn late_fill(system: &System) -> (Transaction, Arc<TableShape>, i64) {
+    load(system, 600).await;
+    sleep(Duration::from_secs(20)).await;
+    let workers = |id| [system.slice_of(id).primary, system.slice_of(id).fallback];
+    let far = (2..).find(|&id| workers(id).iter().all(|it| !workers(1).contains(it))).unwrap();
+    let target = Arc::new(TableShape { id: TableId(1_001), ..TableShape::clone(&accounts()) });
+    let mut filler = system.begin(0).await;
+    filler.balances(&[1]).await.unwrap();
+    add_and_commit(system.begin(1).await, vec![(far, 1)]).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    add_and_commit(system.begin(1).await, vec![(1, 1)]).await.unwrap();
+    (filler, target, far)
+}
+
 #[test]
-#[should_panic(expected = "Conflict")]
 fn a_fill_whose_snapshot_was_given_up_is_told_so() {
+    // A small write is backdated only for a user who may not lock its source.
+    let no_locks: LockPolicy = Arc::new(|_: &Catalog, _: &str| false);
     let options = Options { journal_memory: Some(100), ..Options::default() };
     transcript_with(options, async |system| {
-        load(&system, 600).await;
-        sleep(Duration::from_secs(20)).await;
-        let workers = |id| [system.slice_of(id).primary, system.slice_of(id).fallback];
-        let is_apart = |&id: &i64| workers(id).iter().all(|it| !workers(1).contains(it));
-        let far = (2..600).find(is_apart).unwrap();
-        let mut fill = system.begin(0).await;
-        fill.balances(&[1]).await.unwrap();
-        // The target's slice gives up the snapshot, and the source's still has it.
-        add_and_commit(system.begin(1).await, vec![(far, 1)]).await.unwrap();
-        sleep(Duration::from_secs(20)).await;
-        let target = TableShape { id: TableId(1_001), ..TableShape::clone(&accounts()) };
-        let grant = fill.bulk_grant(&target.into()).await.unwrap();
-        system.write_bulk(&grant, BulkAction::Insert, vec![account(far, 0)]).await.unwrap();
-        add_and_commit(system.begin(1).await, vec![(1, 1)]).await.unwrap();
-        let error = fill.confirm_bulk_inserts().await.unwrap_err();
-        assert_eq!(error.sqlstate(), "72000", "{error:?}");
+        let (mut filler, target, id) = late_fill(&system).await;
+        let grant = filler.bulk_grant(&target).await.unwrap();
+        system.write_bulk(&grant, BulkAction::Insert, many(id..id + 1, 1)).await.unwrap();
+        assert_eq!(sqlstate(filler.confirm_bulk_inserts().await), "72000");
+    });
+    transcript_with(options, async |system| {
+        let (mut filler, target, id) = late_fill(&system).await;
+        filler.restrict_locks(&no_locks);
+        assert_eq!(sqlstate(filler.lock(&target, &[key(id)]).await), "72000");
+    });
+    transcript_with(options, async |system| {
+        let (mut filler, table, id) = late_fill(&system).await;
+        filler.restrict_locks(&no_locks);
+        let rows = vec![Operation::InsertOrAdd(account(id, 1), vec![1])];
+        let columns = vec![AddedColumn { position: 2, bounds: 0..=100 }];
+        let insert = Arc::new(Operations { table, columns, rows });
+        let inserted = filler.try_operations(&insert, &ReadBack::default()).await;
+        assert_eq!(sqlstate(inserted), "72000");
     });
 }
 
@@ -203,7 +224,7 @@ async fn churn_tables(system: &System, id_of: impl Fn(u64) -> TableId) {
     system.world.pause(GatewayId(0));
     sleep(Duration::from_secs(30)).await;
     for number in 2_000..2_040 {
-        let table = std::sync::Arc::new(TableShape { id: id_of(number), ..(*accounts()).clone() });
+        let table = Arc::new(TableShape { id: id_of(number), ..(*accounts()).clone() });
         let mut filling = system.begin(1).await;
         let entry = CatalogEntry { value: "".into(), table: Some(table.id) };
         filling.change_catalog("scratch".to_owned(), Some(entry));
@@ -262,7 +283,7 @@ fn a_table_that_was_never_committed_is_dropped() {
     transcript(async |system| {
         let mut transaction = system.begin(0).await;
         let id = transaction.create_table().await.unwrap();
-        let table = std::sync::Arc::new(TableShape { id, ..TableShape::clone(&accounts()) });
+        let table = Arc::new(TableShape { id, ..TableShape::clone(&accounts()) });
         let grant = transaction.bulk_grant(&table).await.unwrap();
         system.write_bulk(&grant, BulkAction::Insert, many(0..300, 1)).await.unwrap();
         transaction.rollback();

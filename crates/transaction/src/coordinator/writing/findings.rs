@@ -17,6 +17,7 @@ use understudy_rows::{Filter, TableId, TableShape, Test, Value};
 
 use crate::Result;
 use crate::coordinator::Transaction;
+use crate::coordinator::reading::Reads;
 use crate::protocol::Finding;
 
 #[derive(Default)]
@@ -30,20 +31,24 @@ pub struct Findings {
 impl Transaction {
     /// Call this before telling the client the outcome of a bulk insert, even if that is an error.
     pub async fn confirm_bulk_inserts(&mut self) -> Result<()> {
-        let (mut taken, mut is_behind) = (Vec::new(), false);
+        let (mut taken, mut newer) = (Vec::new(), Reads::default());
         for (statement, finding) in self.take_findings() {
             match finding {
                 Finding::Vacant(table, filter) => {
                     self.findings.vacancies.push((statement, table, filter))
                 }
-                Finding::AfterSnapshot => is_behind = true,
+                Finding::AfterSnapshot(table) => newer.add(&table, Filter::default()),
                 Finding::Taken { table, key, changed_by } => {
                     taken.push((changed_by, statement, table, key))
                 }
             }
         }
-        if is_behind && taken.is_empty() {
-            Box::pin(self.move_snapshot(self.coordinator.timestamp().await?)).await?;
+        if !newer.is_empty()
+            && taken.is_empty()
+            && let Err(error) =
+                Box::pin(self.move_snapshot(self.coordinator.timestamp().await?)).await
+        {
+            return Err(Box::pin(self.explain_failed_move(error, newer)).await);
         }
         // Several slices may have refused, and the client may be told of any one of them.
         taken.sort_by_key(|(changed_by, ..)| *changed_by);
@@ -51,8 +56,11 @@ impl Transaction {
             // A statement that fails says nothing of its other keys.
             self.findings.vacancies.retain(|(statement, ..)| *statement != failed);
             // At any later timestamp the key might be vacant again.
-            if let Some(changed_by) = changed_by.filter(|&it| it > self.snapshot()) {
-                Box::pin(self.share_snapshot(changed_by)).await?;
+            if let Some(changed_by) = changed_by.filter(|&it| it > self.snapshot())
+                && let Err(error) = Box::pin(self.share_snapshot(changed_by)).await
+            {
+                let newer = Reads::of_keys(&table, [&key]);
+                return Err(Box::pin(self.explain_failed_move(error, newer)).await);
             }
             self.note_read(&table, &Filter::for_key(&table, &key));
         }
@@ -104,7 +112,7 @@ impl Transaction {
                 Finding::Taken { table, key, .. } => {
                     self.note_read(&table, &Filter::for_key(&table, &key))
                 }
-                Finding::AfterSnapshot => {}
+                Finding::AfterSnapshot(_) => {}
             }
         }
         let undone = self.findings.vacancies.extract_if(.., |(statement, ..)| *statement >= from);

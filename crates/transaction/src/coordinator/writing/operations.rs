@@ -34,7 +34,7 @@ use understudy_rows::{Filter, Key, TableId, TableShape};
 use understudy_storage::{Applied, Operation, Operations};
 
 use crate::coordinator::Transaction;
-use crate::coordinator::reading::KeysBySlice;
+use crate::coordinator::reading::{KeysBySlice, Reads};
 use crate::protocol::{Answer, OperationsRequest, Prepared, Request, WriteRequest};
 use crate::router::unexpected;
 use crate::{Result, TransactionError, sizes};
@@ -140,8 +140,11 @@ impl Transaction {
         self.writes.sent.unindexed.push((operations.clone(), read_back.clone()));
         if let Some(newest) = applied.changed_by
             && !self.planted(Bug::KeepSnapshotOnAdding)
+            && let Err(error) = Box::pin(self.move_snapshot_past(newest)).await
         {
-            Box::pin(self.move_snapshot_past(newest)).await?;
+            let keys = Vec::from_iter(operations.rows.iter().map(|row| row.key(table)));
+            let newer = Reads::of_keys(table, &keys);
+            return Err(Box::pin(self.explain_failed_move(error, newer)).await);
         }
         Ok(Some(applied))
     }
