@@ -77,3 +77,14 @@ to the first machine of the next. So each slice starts from its own place among 
 `Site::crowding` ranks the places for one worker beside its peers, by machine and then by rack.
 `slices_in_one_rack` and `rack_with_majority` say what a move should repair. None of them knows of
 the topology file.
+
+## Review
+
+An independent review started a fleet one machine at a time and in reverse. It upgraded one of
+`c70c74a5` while moving its directories, replaced a machine that had died before the upgrade, and
+changed the credentials. All of that worked. But [the layout was in no node's
+directory](bugs/moved-nodes-get-other-clusters.md), so a fleet that kept only those got another.
+
+By reading, a machine can still get another layout than the council's. It must have saved its choice
+for a new system in the second before the members do, and all must then be stopped and given other
+racks. The council refuses its nodes, which have no rows yet, and its directory must be emptied.

@@ -34,6 +34,13 @@ pub enum Error {
         "the machine of {0} has a topology with other clusters; give every machine the same file"
     )]
     OtherTopology(NodeId),
+    #[error(
+        "{} has other clusters than {}, so one of them belongs to another system. Give the node \
+         its own directory, or an empty one. If the nodes' directories are right, remove that file",
+        node.display(),
+        file.display()
+    )]
+    OtherLayout { node: PathBuf, file: PathBuf },
     #[error("there cannot be more racks than machines")]
     TooManyRacks,
     #[error("cannot listen on {address}: {source}")]

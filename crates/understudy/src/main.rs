@@ -27,6 +27,7 @@ mod reconfiguration;
 mod releases;
 mod runtimes;
 mod settings;
+mod stored_layout;
 mod supervisor;
 mod system;
 mod topology;

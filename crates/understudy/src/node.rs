@@ -55,6 +55,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         let lifecycle = Lifecycle::new(system, node)?;
         let (directory, address) = (system.directory_of(&location), location.address());
         releases::refuse_to_upgrade_alone(system, &directory).await?;
+        system.require_layout_of(&location)?;
         let open = async || {
             Ok(real::open_divided(
                 node,
@@ -70,6 +71,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         admin::serve_starting(&host, lifecycle.clone());
         crashes::serve(system, &host);
         joining::learn_layout(system, &host).await?;
+        system.copy_layout_to(&location)?;
         match node {
             NodeId::Council(_) => understudy_council::serve_with_history(
                 &host,

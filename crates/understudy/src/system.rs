@@ -27,7 +27,7 @@ use nix::unistd::Pid;
 use understudy_host::Host;
 use understudy_host::real::privacy;
 use understudy_host::real::{self, Peers};
-use understudy_placement::{Layout, NodeId};
+use understudy_placement::NodeId;
 
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
@@ -35,8 +35,6 @@ use crate::topology::{Machine, NodeLocation, Topology};
 use crate::{allocator, program};
 
 pub const SUPERVISOR: &str = "supervisor";
-
-const LAYOUT_FILE: &str = "clusters.json";
 
 #[derive(Clone)]
 pub struct System {
@@ -95,41 +93,6 @@ impl System {
         self.topology.machines.iter().take_while(|it| it.host != self.machine.host).count()
     }
 
-    /// The system's layout, unless this machine [has yet to learn it](crate::joining).
-    pub fn known_layout(&self) -> Result<Option<Layout>> {
-        let path = self.directory.join(LAYOUT_FILE);
-        let layout: Option<Layout> = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let has_run = System::exists_in(&self.directory)
-                    && self.local_seats().iter().any(|it| self.directory_of(it).exists());
-                has_run.then(|| self.topology.layout_of_format_8()).transpose()?
-            }
-            read => read
-                .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
-                .doing(format!("read {}", path.display()))?,
-        };
-        match layout {
-            Some(layout) if layout.worker_count() != self.topology.worker_count() => {
-                Err(Error::Mismatch {
-                    directory: self.directory.clone(),
-                    what: "a worker count of",
-                    has: layout.worker_count().to_string(),
-                    asked: self.topology.worker_count().to_string(),
-                })
-            }
-            layout => Ok(layout),
-        }
-    }
-
-    /// The known layout, or else the one that the system will have if it is new.
-    pub fn layout(&self) -> Result<Layout> {
-        self.known_layout()?.map_or_else(|| Ok(self.topology.choose_layout()?), Ok)
-    }
-
-    pub fn save_layout(&self, layout: Option<&Layout>) -> Result<()> {
-        self.write_file(LAYOUT_FILE, &format!("{}\n", serde_json::json!(layout)))
-    }
-
     /// Fails if a worker or a member would start empty beside the directory of another of its kind.
     /// The nodes have then been numbered anew, or the disk is another machine's.
     pub fn require_own_directories(&self) -> Result<()> {
@@ -182,8 +145,9 @@ impl System {
             _ = fchown(&file, Some(fs::metadata(&self.directory)?.uid()), None);
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
-            fs::rename(temporary, self.directory.join(name))?;
-            File::open(&self.directory)?.sync_all()
+            let path = self.directory.join(name);
+            fs::rename(temporary, &path)?;
+            File::open(path.parent().unwrap_or(&self.directory))?.sync_all()
         };
         replace().doing(format!("write to {}", self.directory.display()))
     }

@@ -119,7 +119,7 @@ fn a_system_keeps_its_layout_when_racks_are_named_and_a_new_machine_learns_it() 
         let directory = disk.directory.path();
         fs::copy(&fleet.file, directory.join("topology.toml")).unwrap();
         fs::write(directory.join("machine"), format!("127.0.0.{}\n", host + 1)).unwrap();
-        fs::create_dir(directory.join(format!("worker-{host}"))).unwrap();
+        fs::create_dir_all(directory.join(format!("worker-{host}/format-8"))).unwrap();
     }
     fleet.start(&plain);
     fleet.psql(SALES);
@@ -142,6 +142,53 @@ fn a_system_keeps_its_layout_when_racks_are_named_and_a_new_machine_learns_it() 
     assert!(new.wait().unwrap().success());
     assert_eq!(fleet.clusters(4), [0, 0, 1, 1]);
     fleet.stop([3]);
+    assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
+}
+
+#[test]
+fn the_nodes_directories_are_all_that_a_system_needs_to_keep_its_layout() {
+    let (fleet, plain) = (Fleet::new(2), entries(&[1, 1, 1, 0]));
+    let mut racked = plain.clone();
+    racked.iter_mut().zip([0, 1, 0, 1]).for_each(|(entry, rack)| entry.rack = Some(rack));
+    fleet.start(&racked);
+    fleet.psql(SALES);
+    let clusters = fleet.clusters(0);
+    assert_ne!(clusters, [0, 1, 0, 1], "that is what the plain topology would give");
+    fleet.stop(0..4);
+    for disk in &fleet.disks[..4] {
+        for lost in ["clusters.json", "topology.toml", "topology-source.toml", "machine"] {
+            fs::remove_file(disk.directory.path().join(lost)).unwrap();
+        }
+    }
+    fleet.start(&plain);
+    assert_eq!(fleet.clusters(0), clusters);
+    assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
+}
+
+#[test]
+fn directories_of_format_8_keep_their_layout_on_machines_that_have_nothing_else() {
+    let fleet = Fleet::new(2);
+    for (host, disk) in fleet.disks[..4].iter().enumerate() {
+        fs::create_dir_all(disk.directory.path().join(format!("worker-{host}/format-8"))).unwrap();
+    }
+    fleet.start(&entries(&[1, 1, 1, 0]));
+    assert_eq!(fleet.clusters(0), [0, 0, 1, 1]);
+}
+
+#[test]
+fn no_node_opens_its_directory_under_another_layout() {
+    let (fleet, plain) = (Fleet::new(2), entries(&[1, 1, 1, 0]));
+    fleet.start(&plain);
+    fleet.psql(SALES);
+    fleet.stop(0..4);
+    let file = fleet.disks[0].directory.path().join("clusters.json");
+    fs::write(&file, "[[0,1],[2,3]]").unwrap();
+    let refusal = fail(fleet.disks[0].command("node").arg("council-0"));
+    assert!(refusal.contains("council-0 has other clusters than"), "{refusal}");
+    // A file that is damaged is made good from the nodes' copies.
+    fs::write(&file, "[[0,").unwrap();
+    assert_eq!(fleet.clusters(0), [0, 1, 0, 1]);
+    fleet.start(&plain);
     assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
 }
 
