@@ -19,6 +19,8 @@ issues](../../docs/known-issues.md).
 | [A log that had lost a compaction destroyed the slice's rows on both disks](copy-without-files-replaces-good-one.md) |
 | [A council that had lost commits was believed, and a new table showed another table's rows](council-that-has-gone-back.md) |
 | [A reordered topology served a new, empty database](reordered-topology-serves-nothing.md) |
+| [Nodes that were moved without their machines' files got other clusters](moved-nodes-get-other-clusters.md) |
+| [After an upgrade in mid-batch, `check` said that equal copies differed](copies-differ-after-upgrade.md) |
 | [One rack held both copies of its rows](one-rack-holds-both-copies.md) |
 | [A damaged file was copied to the returning worker, and the good third copy was deleted](damaged-file-replaces-third-copy.md) |
 | [`drain` said that a starting worker had handed over slices of which it had the only copy](drain-gives-up-only-copy.md) |

@@ -85,12 +85,12 @@ impl History {
         trimmed.sort_by_key(|commit| (commit.at, commit.arrival));
         for commit in trimmed {
             self.before_images -= commit.effect.replaced.len();
-            self.memory_bytes -= commit.effect.memory_bytes();
+            self.memory_bytes = self.memory_bytes.saturating_sub(commit.effect.memory_bytes());
             if commit.at > history_horizon {
                 self.retired.get_or_insert_default().push(&commit);
             }
         }
-        // The figure is stored, and the release that added to it may have estimated more.
+        // The figure is stored, and the release that added to it may have estimated otherwise.
         if self.commits.len() == 0 {
             self.memory_bytes = 0;
         }
@@ -203,5 +203,23 @@ impl Part {
     pub fn retained_before_images(&self, horizon: Timestamp) -> u64 {
         let stamped = self.segment().filter(|_| self.has_stamps_after(horizon));
         self.history.before_images + stamped.map_or(0, |segment| segment.before_images.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_history_whose_size_format_8_estimated_is_trimmed_to_nothing() {
+        // It counted a bit for each position up to the last, and 162 bytes besides.
+        for (rows, estimate) in [(3, 162), (8_000, 1_161)] {
+            let mut history = History::default();
+            let created = RoaringBitmap::from_iter(0..rows);
+            history.record(Timestamp(1), Effect { created, ..Effect::default() });
+            history.memory_bytes = estimate;
+            history.trim(Timestamp(1), Timestamp(1));
+            assert_eq!(history.memory_bytes, 0);
+        }
     }
 }

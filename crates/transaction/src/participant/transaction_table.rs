@@ -40,6 +40,7 @@ pub struct TransactionRecord {
     pub first_live_statement: Statement,
     /// How many rows each writer's latest batch changed. A writer sends a slice no batch until the
     /// one before has been answered, so the record need not grow with the rows.
+    #[serde(deserialize_with = "super::old_formats::batches")]
     batches: BTreeMap<BatchId, BatchOutcome>,
 }
 
@@ -169,6 +170,9 @@ impl TransactionTable {
 
 #[cfg(test)]
 mod tests {
+    use understudy_formats::Format;
+    use understudy_host::codec::encode;
+
     use super::*;
 
     #[test]
@@ -186,5 +190,18 @@ mod tests {
         assert_eq!(record.outcome_of(batch(7, 99)).unwrap().unwrap().affected, 99);
         assert!(record.outcome_of(batch(7, 98)).is_err());
         assert!(record.outcome_of(batch(9, 0)).unwrap().is_none());
+    }
+
+    /// `check` compares the encodings of the two copies' open transactions.
+    #[test]
+    fn a_record_from_a_checkpoint_of_format_8_equals_one_that_is_replayed() {
+        let (mut saved, mut replayed) = <(TransactionRecord, TransactionRecord)>::default();
+        for (writer, sequence) in [(7, 0), (8, 0), (7, 1), (7, 2), (8, 1)] {
+            let outcome = BatchOutcome { affected: sequence, is_after_snapshot: false };
+            saved.batches.insert(BatchId { writer, sequence }, outcome);
+            replayed.note_batch(BatchId { writer, sequence }, outcome);
+        }
+        let restored: TransactionRecord = Format(8).decode(&encode(&saved)).unwrap();
+        assert_eq!(encode(&restored), encode(&replayed));
     }
 }
