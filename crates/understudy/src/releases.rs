@@ -63,7 +63,12 @@ impl Programs {
     /// Fails if most of the running nodes are of another release. Nothing is known of their state.
     pub fn require_this_release(&self) -> Result<()> {
         let is_outnumbered = self.refusals.len() > self.versions.len();
-        other_release(&self.refusals).filter(|_| is_outnumbered).map_or(Ok(()), Err)
+        self.other_release().filter(|_| is_outnumbered).map_or(Ok(()), Err)
+    }
+
+    /// Names the nodes that run another release, if any does.
+    pub fn other_release(&self) -> Option<Error> {
+        other_release(&self.refusals)
     }
 
     /// A line for each program that is running.
@@ -74,7 +79,7 @@ impl Programs {
             1 => format!("Program:  {version}"),
             _ => format!("Program:  {version} on {}", some_of(its)),
         };
-        let warning = other_release(&self.refusals).map(|error| format!("Warning:  {error}"));
+        let warning = self.other_release().map(|error| format!("Warning:  {error}"));
         nodes.iter().map(line).chain(warning).collect()
     }
 }

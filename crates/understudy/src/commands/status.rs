@@ -15,14 +15,16 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     let poller = StatusPoller::new(system, host.clone())?;
     let (mut statuses, programs) = tokio::join!(poller.everything(), Programs::of(system, &host));
     let programs = programs?;
-    programs.require_this_release()?;
     for (node, location) in statuses.nodes.iter_mut().zip(system.topology.locations()) {
         node.version = programs.versions.get(&location.node).cloned();
     }
     if json {
-        println!("{:#}", serde_json::json!(statuses));
+        let mut report = serde_json::json!(statuses);
+        report["other_release"] = programs.other_release().map(|it| it.to_string()).into();
+        println!("{report:#}");
         return Ok(());
     }
+    programs.require_this_release()?;
     let mut table = Table::new();
     table.load_style(presets::NOTHING);
     table.set_header([

@@ -231,7 +231,6 @@ fn a_program_that_finds_another_release_running_says_so_and_upgrades_nothing() {
     let backup = system.directory.path().join("backup");
     for arguments in [
         &["status"][..],
-        &["status", "--json"],
         &["restart"],
         &["backup", "--to", backup.to_str().unwrap()],
         &["node", "worker-0"],
@@ -240,6 +239,11 @@ fn a_program_that_finds_another_release_running_says_so_and_upgrades_nothing() {
         assert!(complaint.contains("another release is running on council-0"), "{complaint}");
         assert!(complaint.contains("reads only format 8"), "{complaint}");
     }
+    // Scripts get their report whatever is broken.
+    let report = system.status();
+    let complaint = report["other_release"].as_str().unwrap();
+    assert!(complaint.contains("another release is running on council-0"), "{complaint}");
+    assert_eq!(report["nodes"].as_array().unwrap().len(), 8);
     assert_eq!(nodes_marked(&system, saved.format), 8);
     assert_eq!(nodes_marked(&system, Format::CURRENT), 0);
 }
