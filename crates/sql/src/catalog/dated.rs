@@ -26,7 +26,14 @@ pub struct Dated<T> {
 #[derive(Serialize, Deserialize)]
 pub struct DatedEntry<T> {
     date: [u8; 8],
-    items: Vec<(T, Timestamp)>,
+    items: Vec<Item<T>>,
+}
+
+/// An outline could not reach the date in a tuple without making up a valid `T`.
+#[derive(Serialize, Deserialize)]
+struct Item<T> {
+    item: T,
+    marked: Timestamp,
 }
 
 impl<T> Dated<T>
@@ -39,15 +46,17 @@ where
         let Some(value) = catalog.read(key.clone()) else {
             return Ok(Dated { key, items: Vec::new() });
         };
-        let DatedEntry::<T> { date, mut items } = decode(&value)?;
-        for (_, marked) in items.iter_mut().filter(|(_, marked)| *marked == UNCOMMITTED) {
-            *marked = Timestamp(u64::from_le_bytes(date));
-        }
-        Ok(Dated { key, items })
+        let DatedEntry::<T> { date, items } = decode(&value)?;
+        let dated = |Item { item, marked }| match marked {
+            UNCOMMITTED => (item, Timestamp(u64::from_le_bytes(date))),
+            _ => (item, marked),
+        };
+        Ok(Dated { key, items: items.into_iter().map(dated).collect() })
     }
 
     pub fn store(self, transaction: &mut Transaction) {
-        let entry = DatedEntry { date: UNCOMMITTED.0.to_le_bytes(), items: self.items };
+        let items = self.items.into_iter().map(|(item, marked)| Item { item, marked }).collect();
+        let entry = DatedEntry { date: UNCOMMITTED.0.to_le_bytes(), items };
         set(transaction, self.key, (!entry.items.is_empty()).then(|| Encoded::of(&entry)));
     }
 }
