@@ -61,3 +61,22 @@ An outline cannot see into a string of bytes, or a change of meaning. For those 
 with their slices, saved bitmaps, and a whole system that `c70c74a5` wrote. The outlines and keys of
 format 8 were saved by the first program that could make them, and the system by `c70c74a5` itself.
 The simulator holds one program, so it has no part in this.
+
+## Review
+
+An independent review compared the 135 types in the outlines of format 8 with the source of
+`c70c74a5`. They differ only where a conversion or an equal encoding covers it. It then had
+`c70c74a5` run four fleets of four loopback machines, two with credentials, under transfers, bulk
+batches and DDL. A member of the council died early, then a worker, and then all the rest. Each
+fleet opened whole, with its history, indexes and grants. So it did again after a kill in the new
+release, with an old image of a worker put back, after `restart`, and with an empty machine.
+
+- Two later changes had kept a type and changed what is done with it, [so that `check` failed for a
+  moment](bugs/copies-differ-after-upgrade.md). No outline can show that.
+- The catalog's outline could no longer be made, since a dated conversion holds a time zone and was
+  the first of a pair. It is in a struct now, with the same bytes.
+- `status --json` failed while another release was running. It reports that instead.
+- The change to `a_killed_worker_is_failed_over_at_once_and_catches_up` was right in kind. Every
+  assertion is still made at the same moment and with the same seeds, and the test had relied on a
+  record just fitting in 48 KiB. But under the new budget of 1 MiB it would not have noticed a
+  record that was abandoned early. The record now needs between 52 and 56 KiB, so it is given 64.

@@ -70,3 +70,68 @@ impl Entry {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::SliceId;
+
+    use super::*;
+    use crate::machine::MachineError;
+
+    /// Each entry is the name of a file.
+    struct Files;
+
+    impl Machine for Files {
+        type Context = ();
+        type Entry = String;
+        type Snapshot = ();
+
+        fn new(_: &(), _: SliceId) -> Files {
+            Files
+        }
+
+        fn apply(&mut self, _: String) {}
+
+        fn files_of_entry(name: &String) -> Vec<FilePath> {
+            vec![name.clone()]
+        }
+
+        fn files_in_use(&self) -> Vec<FilePath> {
+            Vec::new()
+        }
+
+        fn snapshot(&self) {}
+
+        fn files_of_snapshot(_: &()) -> Vec<FilePath> {
+            Vec::new()
+        }
+
+        fn encode(_: ()) -> Encoded {
+            Encoded::default()
+        }
+
+        fn restore(_: &(), _: SliceId, _: Encoded) -> Result<Files, MachineError> {
+            Ok(Files)
+        }
+
+        fn digest(_: &(), _: ()) -> Result<u64, MachineError> {
+            Ok(0)
+        }
+
+        fn is_intact(_: &(), _: &str, _: &str) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn an_entry_that_cannot_be_read_is_not_taken_for_one_without_files() {
+        let entry = |body| Entry::after(Position::default(), Epoch(1), body);
+        let naming = |name: &str| entry(Body::Machine(Encoded::of(&name.to_owned())));
+        let readable = [naming("a"), entry(Body::Noop), naming("b")];
+        assert_eq!(Entry::files::<Files>(&readable).unwrap(), ["a", "b"]);
+        for unreadable in [vec![9, b'a'], vec![1, b'a', b'b']] {
+            let entries = [naming("a"), entry(Body::Machine(unreadable.into()))];
+            assert!(Entry::files::<Files>(&entries).is_err());
+        }
+    }
+}

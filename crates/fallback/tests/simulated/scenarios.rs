@@ -86,7 +86,8 @@ fn a_killed_worker_is_failed_over_at_once_and_catches_up() {
     };
     in_every_shape(|system| scenario(system, false));
     for (seed, (workers, cluster_size)) in (0..).zip(SHAPES.repeat(2)) {
-        let settings = Settings { missed_change_budget: 1 << 20, ..small_settings() };
+        // It is little more than is needed, so that a record which is abandoned early is noticed.
+        let settings = Settings { missed_change_budget: 64 << 10, ..small_settings() };
         let layout = Layout::even(workers, cluster_size).unwrap();
         run_with(seed, layout, settings, |system| scenario(system, true));
     }
