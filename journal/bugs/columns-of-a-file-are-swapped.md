@@ -9,7 +9,7 @@ ASCII. A CSV header was not read.
 
 **Fix.** Parquet uses positions only if the statement lists the columns. Case is folded in every
 alphabet, and a name that matches two of a file's columns is refused. Without a list, a header that
-has a column's name in another column's place is refused.
+has two columns' names in other columns' places is refused.
 
 A header that comes below a title, and was loaded as a row of texts, is refused too, and so is one
 with another delimiter.
@@ -19,3 +19,10 @@ with another delimiter.
 another order with other names.
 
 **Cost.** None.
+
+**An independent review** found that one misplaced name was enough for a refusal. That stopped sound
+files, such as a join's `name,title` for `(category, name)`. Such a header cannot be told from a
+swap in which one column has another name, so both load by position, as in PostgreSQL. `HEADER
+match` refuses them. It also found that listing only a partition's column, as in `COPY stock
+(store)`, took the file's one column by position. Folders that give all the listed columns now come
+first.

@@ -31,7 +31,8 @@ pub struct WantedColumns<'w> {
 }
 
 impl WantedColumns<'_> {
-    /// They are matched by name. Listed ones are matched by position if the file has none of them.
+    /// They are matched by name. Listed ones are matched by position if the file has none of them,
+    /// unless its folders give them all.
     pub fn find_in(&self, file: &Location, fields: &Fields) -> Result<Vec<ColumnSource>> {
         if self.names.is_empty() {
             return Err(SqlError::unsupported("loading a table without columns"));
@@ -39,7 +40,8 @@ impl WantedColumns<'_> {
         let stored = Vec::from_iter(fields.iter().map(|field| field.name().as_str()));
         let data = Vec::from_iter((0..stored.len()).filter(|&at| !is_pandas_index(stored[at])));
         let found = self.positions_among(&stored)?;
-        if found.iter().all(Option::is_none) {
+        let are_partitions = || self.names.iter().all(|name| self.partition(file, name).is_ok());
+        if found.iter().all(Option::is_none) && (stored.is_empty() || !are_partitions()) {
             return match self.are_listed && data.len() == found.len() {
                 true => Ok(data.into_iter().map(ColumnSource::Stored).collect()),
                 false => Err(no_match(&stored)),

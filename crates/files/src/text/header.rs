@@ -107,6 +107,8 @@ fn ensure_match(names: &[String], count: usize, columns: &[&str]) -> Result<()> 
     }
 }
 
+/// Fails if two or more of the columns' names stand in other columns' places. One alone may be a
+/// namesake, as a category's `name` is when it is loaded into `(category, name)`.
 fn ensure_order(names: &[String], columns: &[&str], folded: &[String]) -> Result<()> {
     let given = Vec::from_iter(names.iter().map(|name| fold_case(name.trim())));
     // The export of a join may have a name twice, once in its right place.
@@ -114,12 +116,12 @@ fn ensure_order(names: &[String], columns: &[&str], folded: &[String]) -> Result
         let own_place = folded.iter().position(|column| *column == given[at]);
         given[at] != folded[at] && own_place.is_some_and(|it| given.get(it) != Some(&given[at]))
     };
-    match names.iter().enumerate().find(is_misplaced) {
-        Some((at, name)) => Err(malformed(format!(
+    match Vec::from_iter(names.iter().enumerate().filter(is_misplaced))[..] {
+        [(at, name), _, ..] => Err(malformed(format!(
             "the header has \"{name}\" where the table has column \"{}\"",
             columns[at]
         ))
         .with_hint("List the columns after the table's name, in the order of the file.")),
-        None => Ok(()),
+        _ => Ok(()),
     }
 }

@@ -172,7 +172,7 @@ async fn a_header_guards_against_swapped_columns() {
         let listed = format!("{copy} goods (name, sku) FROM 'DIR/goods' CSV HEADER");
         assert_eq!(shop.after(&listed, GOODS).await, CLEAN);
     }
-    for header in ["Item,Description", "name,name"] {
+    for header in ["Item,Description", "name,name", "name,title"] {
         shop.both_load(format!("{header}\nA1,café\nA2,tea\n"), "CSV HEADER", &CLEAN).await;
     }
     for title in ["Goods,\n\nMarch,\n", "sep=,\n"] {
@@ -233,6 +233,8 @@ pq.write_to_dataset(table, 'parts', partition_cols=['Store', 'shelf'])",
         COPY stock FROM 'DIR/parts/' (FORMAT parquet)";
     let stock = shop.after(load, "SELECT * FROM stock ORDER BY sku").await;
     assert_eq!(stock, ["1 5 a/b é", "2 6 =", "NULL 7 c"]);
+    let load = "TRUNCATE stock; COPY stock (store) FROM 'DIR/parts/' (FORMAT parquet)";
+    assert_eq!(shop.after(load, "SELECT store FROM stock ORDER BY 1").await, ["1", "2", "NULL"]);
     shop.refuses("COPY stock FROM 'DIR/parts/'", &["FORMAT parquet"]);
 }
 

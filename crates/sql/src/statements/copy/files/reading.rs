@@ -140,8 +140,12 @@ impl PieceReader<'_> {
             });
             conversions.push((column, assignment.transpose().map_err(in_file)?));
         }
+        // If all the values come from folders, the first column is read to count the rows.
+        let stored = chosen.len();
+        chosen.resize(stored.max(1), 0);
         reader.read(&chosen, piece.range.clone(), self.memory_bytes, |batch| {
             let (count, mut columns) = (batch.columns[0].len(), batch.columns);
+            columns.truncate(stored);
             for (at, source) in sources.iter().enumerate() {
                 if let ColumnSource::Partition(value) = source {
                     let values = std::iter::repeat_n(value.as_deref(), count);
