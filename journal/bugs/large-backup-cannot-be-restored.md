@@ -31,3 +31,8 @@ needs a record of unnamed tables and their removal after a crash, and would not 
 `a_full_system_of_the_smallest_workers_is_restored_into_another_like_it`.
 
 **Cost.** A transaction of several unsorted loads leaves more sorting for after its commit.
+
+**An independent review** found that listing the backup's folders had made a restore fail where the
+store allows only reading. A file that no listing shows is now asked after by name
+(`a_restore_needs_no_right_to_list_its_backup`). It also confirmed, by reading, that a writer awaits
+each batch before it sends that slice the next, and that a task which is redone has a new writer.

@@ -11,8 +11,8 @@ The stored backups in the tests held nothing whose rules had changed.
 
 **Fix.** A backup from before format 8 is known by its tables' entries. In its transaction, the
 restore asks the binder which views have a whole row with a newer column, and puts each such table
-in `(SELECT * FROM t)`. A view's star has only the columns that it was made with, so the text means
-what it did, also in a dump. A flag on the view would have been lost by a dump.
+in `(SELECT * FROM t AS "former rows")`. A view's star has only the columns that it was made with,
+so the text means what it did, also in a dump. A flag on the view would have been lost by a dump.
 
 After the commit, every definition is bound and every unique key is tested, and what fails is a
 warning. That is not done before the commit, where a query on a snapshot that is days old could
@@ -25,6 +25,12 @@ of `c70c74a5`, since no program of `e762e96` was at hand.
 
 **Cost.** One grouping of each table for each unique index. The rows can be used meanwhile.
 
-**What remains.** A rewritten view that groups by the table's primary key no longer binds, and is
-reported. Rows are not tested against checks, or against other foreign keys. An old backup with no
-table at all is taken for a new one.
+**What remains.** Rows are not tested against checks, or against other foreign keys. An old backup
+with no table at all is taken for a new one.
+
+**An independent review** restored 17 forms of whole row, and none gained a column that it had
+hidden. But a plain subquery has no key, so a rewritten view stopped working if it grouped by the
+table's key, sampled it, or had it on the far side of an outer join. The alias `"former rows"` now
+has the subquery bound as the table itself. A view whose whole row was only in a function was said
+to be rewritten, and was not; one whose row had column aliases lost those names. The first test
+covers all of these.

@@ -20,6 +20,18 @@ INSERT INTO staff VALUES (1, 0, 'eve');
 CREATE VIEW card AS SELECT to_json(staff)::text AS j FROM staff;
 CREATE VIEW cards AS SELECT json_agg(s.*)::text AS j FROM card JOIN ONLY public.staff s ON true;
 CREATE VIEW grouped AS SELECT to_json(s)::text AS j FROM staff s GROUP BY s.id;
+CREATE VIEW joined AS SELECT to_json(s)::text AS j
+    FROM (VALUES (1), (2)) v (id) LEFT JOIN staff s ON s.id = v.id;
+CREATE VIEW sampled AS SELECT to_json(s)::text AS j FROM staff s TABLESAMPLE BERNOULLI (100);
+CREATE TABLE note (a int);
+INSERT INTO note VALUES (NULL);
+CREATE VIEW keyless AS SELECT to_json(note)::text AS j FROM card LEFT JOIN note ON true;
+CREATE FUNCTION noted() RETURNS text AS 'SELECT to_json(note)::text FROM note' LANGUAGE sql;
+CREATE VIEW calling AS SELECT noted();
+ALTER TABLE note ADD b int;
+CREATE TABLE shelf (a int);
+INSERT INTO shelf VALUES (1);
+CREATE VIEW aliased AS SELECT to_json(s)::text AS j FROM shelf s (b);
 CREATE VIEW plain AS SELECT name AS staff FROM staff GROUP BY id ORDER BY staff;
 CREATE MATERIALIZED VIEW kept AS SELECT to_json(staff)::text AS j FROM staff;
 ALTER TABLE staff ADD salary int DEFAULT 90000;

@@ -4,6 +4,9 @@
 //! SQL can hide a column only by a subquery, but the view may need what only a table has: a primary
 //! key to group by, its whole present row, or a sample. So a subquery of just this form is bound as
 //! the table itself. Any other has no key, as in PostgreSQL.
+//!
+//! `(SELECT * FROM t AS "former rows") AS t` is the table too, but its whole rows have only what
+//! the star gives. A restore writes that into views from when every whole row was so.
 
 use std::collections::HashSet;
 
@@ -17,6 +20,8 @@ use super::scope::{Scope, ScopeColumn};
 
 /// The alias that marks such a subquery.
 pub const FORMER_COLUMNS: &str = "former columns";
+/// The alias that marks one whose whole rows gain no columns.
+pub const FORMER_ROWS: &str = "former rows";
 
 impl Binder<'_> {
     /// `None` if the subquery is not of this form.
@@ -28,11 +33,18 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
-        let is_marked = alias.as_ref().is_some_and(|it| identifier(&it.name) == FORMER_COLUMNS);
+        let is_marked = |mark| alias.as_ref().is_some_and(|it| identifier(&it.name) == mark);
         let items =
             || Vec::from_iter(select.projection.iter().map(SelectItem::to_string)).join(", ");
         // A query has many clauses, and printing it shows whether it has any of them.
-        if !is_marked || query.to_string() != format!("SELECT {} FROM {}", items(), from.relation) {
+        let selects_only =
+            |items: &str| query.to_string() == format!("SELECT {items} FROM {}", from.relation);
+        if is_marked(FORMER_ROWS) && selects_only("*") {
+            let (plan, mut table) = self.joined_tables(from, &Scope::default())?;
+            table.names_in_rows.clear();
+            table.unaliased.clear();
+            return Ok(Some((plan, table)));
+        } else if !is_marked(FORMER_COLUMNS) || !selects_only(&items()) {
             return Ok(None);
         }
         let Some(items) = select.projection.iter().map(renaming).collect::<Option<Vec<_>>>() else {

@@ -80,7 +80,7 @@ pub(crate) use constants::looks_constant;
 pub use constants::looks_immutable;
 pub use expression::check_collation;
 pub(crate) use expression::unparenthesized;
-pub use former_columns::FORMER_COLUMNS;
+pub use former_columns::{FORMER_COLUMNS, FORMER_ROWS};
 pub use listed_rows::is_list;
 pub use records::NEWER_ROW;
 pub use row_order::has_written_order;

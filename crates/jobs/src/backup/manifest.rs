@@ -23,7 +23,7 @@ pub const NAME: &str = "manifest.json";
 pub const TEMPORARY_NAME: &str = "manifest.json.new";
 /// More objects than any system has made. A restore must use up all the numbers below the backup's.
 const MAX_NEXT_ID: u64 = 1 << 44;
-const LISTINGS_AT_ONCE: usize = 16;
+const REQUESTS_AT_ONCE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Sealed {
@@ -129,25 +129,30 @@ impl Manifest {
     }
 
     /// Makes sure that every file is there, at its full size. There may be a million, so their
-    /// folders are listed, and no file is asked after.
+    /// folders are listed, and only a file that no listing shows is asked after. Reading a backup
+    /// needs no right to list it.
     pub async fn check_files(&self, directory: &Location) -> Result<()> {
         let files = || self.tables.iter().flat_map(|table| &table.files);
         let folders = BTreeSet::from_iter(files().filter_map(|(file, _)| file.parent()));
         let folders = Vec::from_iter(folders.into_iter().map(|folder| within(directory, folder)));
-        let listings = stream::iter(folders).map(|folder| aside(move || folder.contents()));
-        let found = listings.buffer_unordered(LISTINGS_AT_ONCE).try_concat().await?.into_iter();
+        let list = |folder: Location| match folder.contents() {
+            Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => Ok(Vec::new()),
+            listed => listed,
+        };
+        let listings = stream::iter(folders).map(|folder| aside(move || list(folder)));
+        let found = listings.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?.into_iter();
         let sizes = BTreeMap::from_iter(found.map(|file| (file.location.to_string(), file.bytes)));
-        for (file, summary) in files() {
-            let path = within(directory, file);
-            match sizes.get(&path.to_string()) {
-                None => return Err(damaged(&path, "is missing")),
-                Some(bytes) if *bytes != summary.bytes => {
-                    return Err(damaged(&path, "has the wrong size"));
-                }
-                Some(_) => {}
-            }
-        }
-        Ok(())
+        let expected = files().map(|(file, summary)| (within(directory, file), summary.bytes));
+        let unseen = Vec::from_iter(
+            expected.filter(|(path, bytes)| sizes.get(&path.to_string()) != Some(bytes)),
+        );
+        let check = |(path, bytes): (Location, u64)| match path.size()? {
+            None => Err(damaged(&path, "is missing")),
+            Some(found) if found != bytes => Err(damaged(&path, "has the wrong size")),
+            Some(_) => Ok(()),
+        };
+        let checks = stream::iter(unseen).map(|file| aside(move || check(file)));
+        checks.buffered(REQUESTS_AT_ONCE).try_collect().await
     }
 
     /// Anybody can compute a checksum, so it shows only that there has been no accident.

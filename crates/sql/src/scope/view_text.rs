@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
-use understudy_binder::{FORMER_COLUMNS, NEWER_ROW};
+use understudy_binder::{FORMER_COLUMNS, FORMER_ROWS, NEWER_ROW};
 use understudy_parser::{SqlText, ast, is_table_with_clauses, name_parts};
 use understudy_rows::ColumnId;
 use understudy_values::{Result, identifier};
@@ -296,7 +296,7 @@ impl Scope {
 
     /// A text for a view whose whole rows have only the columns that it was made with, by the names
     /// that they had. `None` if they have no others as it is. A star gives just those columns, so
-    /// each such table is put in a subquery.
+    /// each such table is put in a subquery, which is marked so that it keeps the table's keys.
     pub fn with_former_rows(&self, view: &ViewDefinition) -> Result<Option<SqlText>> {
         if !self.uses_field(view, NEWER_ROW)? {
             return Ok(None);
@@ -309,17 +309,23 @@ impl Scope {
         for reference in found.iter().filter(|it| words.take_whole_row_of(it)) {
             let binding = view.bindings.iter().find(|it| it.written == reference.name);
             let (Some(binding), Some(name)) = (binding, reference.name.last()) else { continue };
-            if binding.new_column_names(&self.relation_of(binding.oid)?).is_empty() {
+            if binding.new_column_names(&self.relation_of(binding.oid)?).is_empty()
+                && !reference.has_column_aliases
+            {
                 continue;
             }
             let (start, end) = (reference.span.start, reference.end);
-            let mut closing = SqlText::of(")");
+            let mut closing = SqlText::of(" AS ").name(FORMER_ROWS).syntax(")");
             if !reference.has_alias {
                 closing = closing.syntax(" AS ").name(name);
                 aliases.insert(name);
             }
             edits.push((Span::new(start, start), SqlText::of(" (SELECT * FROM ")));
             edits.push((Span::new(end, end), closing));
+        }
+        // The row is in a function's body, which has always seen the present columns.
+        if edits.is_empty() {
+            return Ok(None);
         }
         let schemas = words.schemas_of_columns(&found, |name| aliases.contains(name));
         edits.extend(schemas.map(|span| (span, SqlText::default())));
@@ -495,7 +501,9 @@ impl Words {
     fn take_whole_row_of(&self, reference: &TableReference) -> bool {
         let at = self.alias_at(reference);
         self.tokens.get(at).and_then(name_of).is_none_or(|alias| {
-            self.starred.contains(&alias) || self.unqualifying[&alias] > self.table_names[&alias]
+            alias == FORMER_ROWS
+                || self.starred.contains(&alias)
+                || self.unqualifying[&alias] > self.table_names[&alias]
         })
     }
 

@@ -340,7 +340,10 @@ async fn an_old_backup_shows_nothing_that_it_hid_and_says_what_no_longer_works()
         "view public.card was rewritten",
         "view public.cards was rewritten",
         "view public.grouped was rewritten",
-        "view public.grouped does not work",
+        "view public.joined was rewritten",
+        "view public.sampled was rewritten",
+        "view public.keyless was rewritten",
+        "view public.aliased was rewritten",
         "materialized view public.kept was rewritten",
         "table public.bill has a default for \"due\" that does not work",
         "table public.bill has a check \"soon\" that does not work",
@@ -361,7 +364,22 @@ async fn an_old_backup_shows_nothing_that_it_hid_and_says_what_no_longer_works()
     assert_eq!(rows(&ann, "TABLE card; TABLE kept; TABLE plain").await, [row, row, "eve"]);
     assert_eq!(rows(&ann, "TABLE cards").await, [format!("[{row}]")]);
     assert_eq!(rows(&client, "TABLE dumped").await, [row]);
-    assert_eq!(refusal(&ann, "TABLE grouped").await.0, "42803");
+    assert_eq!(rows(&ann, "TABLE grouped").await, [row]);
+    // These need what only a table has, also once they have been dumped.
+    for (view, expected) in [
+        ("grouped", &[row][..]),
+        ("sampled", &[row]),
+        ("joined", &[row, "none"]),
+        ("keyless", &[r#"{"a":null}"#]),
+        ("aliased", &[r#"{"b":1}"#]),
+    ] {
+        let text = rows(&client, &format!("SELECT pg_get_viewdef('{view}')")).await.concat();
+        rows(&client, &format!("CREATE VIEW dumped_{view} AS {text}")).await;
+        for prefix in ["", "dumped_"] {
+            let query = format!("SELECT coalesce(j, 'none') FROM {prefix}{view} ORDER BY j");
+            assert_eq!(rows(&client, &query).await, expected, "{query}: {text}");
+        }
+    }
 
     let alone = ["--table", "reading", "--as", "again"];
     let warnings = warnings_of(restore(&system, &old.join("awkward")).args(alone));
@@ -398,4 +416,45 @@ async fn a_backup_outlasts_a_pause_of_its_gateway() {
     kill(gateway, Signal::SIGCONT).unwrap();
     assert!(command.wait().unwrap().success());
     succeed(restore(&system, saved.path()).args(["--table", "t299", "--as", "again"]));
+}
+
+/// Serves the files under `root` as the bucket `lake`, which may be read but not listed.
+fn store_that_refuses_listings(root: std::path::PathBuf) -> std::net::SocketAddr {
+    use std::io::{BufRead, BufReader, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let answer = move |mut stream: std::net::TcpStream| {
+        let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+        let lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let (method, rest) = lines.first()?.split_once(" /lake")?;
+        let file = std::fs::read(root.join(rest.split(' ').next()?.trim_start_matches('/')));
+        let range = lines.iter().find_map(|it| it.strip_prefix("range: bytes=")?.split_once('-'));
+        let (status, body) = match (&file, range) {
+            (Err(_), _) => ("403 Forbidden".to_owned(), &[][..]),
+            (Ok(all), None) => ("200 OK".to_owned(), &all[..]),
+            (Ok(all), Some((first, last))) => (
+                format!("206 Partial\r\ncontent-range: bytes {first}-{last}/{}", all.len()),
+                &all[first.parse::<usize>().ok()?..=last.parse().ok()?],
+            ),
+        };
+        let head = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length");
+        write!(stream, "{head}: {}\r\n\r\n", body.len()).ok()?;
+        stream.write_all(if method == "HEAD" { &[] } else { body }).ok()
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| _ = answer(it)));
+    address
+}
+
+#[tokio::test]
+async fn a_restore_needs_no_right_to_list_its_backup() {
+    let store = store_that_refuses_listings(repository().join("tests/backups"));
+    let environment = [
+        ("AWS_ENDPOINT", format!("http://{store}")),
+        ("AWS_ALLOW_HTTP", "true".to_owned()),
+        ("AWS_ACCESS_KEY_ID", "dummy".to_owned()),
+        ("AWS_SECRET_ACCESS_KEY", "dummy".to_owned()),
+    ];
+    let system = System::start_in(&environment, &["--workers", "2"]);
+    succeed(&mut restore(&system, Path::new("s3://lake/awkward")));
+    assert_eq!(rows(&system.connect().await, "TABLE plain").await, ["eve"]);
 }
