@@ -34,3 +34,7 @@ table's key, sampled it, or had it on the far side of an outer join. The alias `
 has the subquery bound as the table itself. A view whose whole row was only in a function was said
 to be rewritten, and was not; one whose row had column aliases lost those names. The first test
 covers all of these.
+
+It also found that the dumped text of any view of a join's whole row, as in `to_json(j)` from `(a
+JOIN b ON ..) j`, showed the newer columns. A table in such a join is now written with its former
+ones (`the_text_of_a_view_of_a_joins_whole_row_shows_no_newer_column`).

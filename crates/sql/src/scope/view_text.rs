@@ -492,10 +492,12 @@ impl Words {
     }
 
     /// Whether the query may use, without naming them, all the columns that a table had. A whole
-    /// row has the present ones.
+    /// row has the present ones, unless it is that of a join with an alias.
     fn take_all_of(&self, reference: &TableReference) -> bool {
         let alias = self.tokens.get(self.alias_at(reference)).and_then(name_of);
-        self.takes_all_columns || alias.is_none_or(|alias| self.starred.contains(&alias))
+        self.takes_all_columns
+            || reference.stars.are_shared
+            || alias.is_none_or(|alias| self.starred.contains(&alias))
     }
 
     fn take_whole_row_of(&self, reference: &TableReference) -> bool {

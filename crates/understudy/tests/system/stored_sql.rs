@@ -363,3 +363,16 @@ async fn a_backup_of_the_second_format_still_restores() {
     assert_eq!(rows(&ann, "SELECT count(*) FROM shop.store").await, ["2"]);
     assert_eq!(refusal(&ann, "TABLE all_sales").await.0, "42501");
 }
+
+#[tokio::test]
+async fn the_text_of_a_view_of_a_joins_whole_row_shows_no_newer_column() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    let grown = "CREATE TABLE a (k int); CREATE TABLE b (n int);
+        INSERT INTO a VALUES (1); INSERT INTO b VALUES (2);
+        CREATE VIEW v AS SELECT to_json(j)::text FROM (a JOIN b ON true) j;
+        ALTER TABLE a ADD salary int DEFAULT 9";
+    rows(&client, grown).await;
+    let text = rows(&client, "SELECT pg_get_viewdef('v')").await.concat();
+    assert_eq!(rows(&client, &format!("TABLE v; {text}")).await, [r#"{"k":1,"n":2}"#; 2]);
+}
