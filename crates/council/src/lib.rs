@@ -50,5 +50,5 @@ pub use member::{Config, fuzzing, serve, serve_with_history};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,
-    Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable, When,
+    PastTable, Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable, When,
 };

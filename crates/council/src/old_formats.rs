@@ -4,11 +4,15 @@
 //! replay old commands from different snapshots, so what a released command does must never change.
 //! The catalog's values keep their own formats, and are read by the SQL layer.
 
+use std::ops::Range;
+
 use serde::Deserializer;
 use understudy_formats::{Format, changed_in};
+use understudy_placement::Timestamp;
+use understudy_rows::TableId;
 
 use crate::member::image::{Frame, Image, Record};
-use crate::state::{Mark, Scale, State};
+use crate::state::{Backdated, Mark, Scale, State};
 
 understudy_formats::stored_types! {
     "frame" => Frame,
@@ -20,6 +24,13 @@ understudy_formats::stored_types! {
 
 pub fn scale<'de, D: Deserializer<'de>>(from: D) -> Result<Scale, D::Error> {
     changed_in(Format(9), from, Scale::Uneven)
+}
+
+pub fn backdated<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Backdated>, D::Error> {
+    let convert = |(table, undecided)| Backdated { table, undecided, is_overtaken: false };
+    changed_in(Format(9), from, |old: Vec<(TableId, Range<Timestamp>)>| {
+        old.into_iter().map(convert).collect()
+    })
 }
 
 pub fn answered_after<'de, D: Deserializer<'de>>(from: D) -> Result<Option<(i64, i64)>, D::Error> {

@@ -92,7 +92,7 @@ pub(crate) enum Question {
     TimestampAt(i64),
     /// Gives an `Option<i64>`, which is a time of day.
     TimeOf(Timestamp),
-    /// Gives a `Result<(Option<CatalogEntry>, Timestamp), CouncilError>`.
+    /// Gives a `Result<PastTable, CouncilError>`.
     TableEntryAt(String, Timestamp, Timestamp),
     /// Goes into the log as it is, and gives what the command gives.
     Propose(Command),

@@ -9,7 +9,7 @@ use understudy_rows::TableId;
 use super::Client;
 use crate::protocol::Question;
 use crate::state::{Command, Unreadable};
-use crate::{CatalogEntry, CouncilError, HistoryAccount, Resource};
+use crate::{CouncilError, HistoryAccount, PastTable, Resource};
 
 impl Client {
     /// What the council's clock showed at some moment of this call, in microseconds since 1970.
@@ -34,9 +34,9 @@ impl Client {
     }
 
     /// An entry for `key` that owns the rows which the key had at `timestamp`. If the key had none
-    /// then, it is the first that it had later. It comes with the timestamp at which to read those
-    /// rows, which is an earlier one if a commit to them has since been backdated past `timestamp`.
-    /// No further commit can be, once this has returned.
+    /// then, it is the first that it had later. It comes with how to read those rows without
+    /// the commits that have since been backdated past `timestamp`. No further commit can be, once
+    /// this has returned.
     ///
     /// The caller found the key in the catalog of `seen_at`. It gets no entry if the key was
     /// removed in between, since the earlier rows are then another table's.
@@ -45,18 +45,17 @@ impl Client {
         key: String,
         timestamp: Timestamp,
         seen_at: Timestamp,
-    ) -> Result<(Option<CatalogEntry>, Timestamp), CouncilError> {
-        type Answer = Result<(Option<CatalogEntry>, Timestamp), CouncilError>;
+    ) -> Result<PastTable, CouncilError> {
         let mut declared = None;
         loop {
             let question = Question::TableEntryAt(key.clone(), timestamp, seen_at);
-            let (entry, corrected) = self.ask::<Answer>(question).await??;
-            let table = entry.as_ref().and_then(|entry| entry.table);
+            let past = self.ask::<Result<PastTable, CouncilError>>(question).await??;
+            let table = past.entry.as_ref().and_then(|entry| entry.table);
             let Some(table) = table.filter(|&table| declared != Some(table)) else {
-                return Ok((entry, corrected));
+                return Ok(past);
             };
             if self.link.host.planted(Bug::CorrectBeforeDeclaring) {
-                return Ok((entry, corrected));
+                return Ok(past);
             }
             // The answer holds only if it was given after the table's reservations had ended. A new
             // timestamp brings those that could reach back past the old one.

@@ -43,6 +43,16 @@ pub(crate) struct FormerTable {
     pub until: Timestamp,
 }
 
+/// What a backdated commit did to one table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Backdated {
+    pub table: TableId,
+    /// From the commit's timestamp to that of its decision.
+    pub undecided: Range<Timestamp>,
+    /// It only inserted, and so may others have in that time. They did nothing else to the table.
+    pub is_overtaken: bool,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     /// With none, no history is kept.
@@ -54,8 +64,9 @@ pub(crate) struct History {
     age: i64,
     /// Where the horizon will move to, each with the `age` at which it was the last timestamp.
     stops: VecDeque<(i64, Timestamp)>,
-    /// Tables that backdated commits wrote, from each commit's timestamp to that of its decision.
-    pub(super) backdated: Vec<(TableId, Range<Timestamp>)>,
+    /// In order of decision.
+    #[serde(deserialize_with = "crate::old_formats::backdated")]
+    pub(super) backdated: Vec<Backdated>,
     /// In order of replacement, each with its number in that order.
     former: VecDeque<(u64, FormerTable)>,
     /// How many former tables there have ever been.
@@ -66,6 +77,12 @@ pub(crate) struct History {
     table_cuts: BTreeMap<TableId, (u64, Timestamp)>,
     /// How many of those there have ever been.
     pub cut_count: u64,
+}
+
+impl Backdated {
+    pub fn just_before(&self) -> Timestamp {
+        Timestamp(self.undecided.start.0.saturating_sub(1))
+    }
 }
 
 impl History {
@@ -83,8 +100,8 @@ impl History {
         self.chronology.note(time, first, last);
         let Some(stop) = self.grow_older(time.elapsed, last, 0) else { return Vec::new() };
         // A time at the horizon is read at an earlier timestamp in a table that was being filled.
-        let written = self.backdated.iter().filter(|(_, undecided)| undecided.contains(&stop));
-        let needed = written.map(|&(table, _)| {
+        let written = self.backdated.iter().filter(|it| it.undecided.contains(&stop));
+        let needed = written.map(|&Backdated { table, .. }| {
             std::iter::successors(Some(stop), |&at| self.before_backdated(table, at)).last()
         });
         self.forget_before(needed.flatten().min().unwrap_or(stop))
@@ -96,7 +113,7 @@ impl History {
             return Vec::new();
         }
         if self.chronology.note_reading(time, issued) {
-            self.backdated.retain(|(_, undecided)| self.chronology.has_reading_in(undecided));
+            self.backdated.retain(|it| self.chronology.has_reading_in(&it.undecided));
         }
         // The earliest time that can be read needs a reading before it, which has been thinned.
         let margin = 2 * self.retention.as_micros() as i64 / AGE_PER_GAP;
@@ -125,33 +142,21 @@ impl History {
             && elapsed > self.retention.as_micros() as i64 / MOVES_PER_RETENTION
     }
 
-    /// Notes a commit that took the first of these timestamps, and was decided at their end.
-    pub fn note_backdated(
-        &mut self,
-        tables: impl Iterator<Item = TableId>,
-        undecided: Range<Timestamp>,
-    ) {
-        if !self.retention.is_zero() && !undecided.is_empty() {
-            let lasting = tables.filter(|table| table.temporary_owner().is_none());
-            self.backdated.extend(lasting.map(|table| (table, undecided.clone())));
+    pub fn note_backdated(&mut self, writes: impl IntoIterator<Item = Backdated>) {
+        if !self.retention.is_zero() {
+            let lasting = writes.into_iter().filter(|it| it.table.temporary_owner().is_none());
+            self.backdated.extend(lasting);
         }
     }
 
-    /// The first timestamp at which `AS OF` shows all the commits to `table` up to `timestamp`.
-    pub fn shown_from(&self, table: TableId, timestamp: Timestamp) -> Timestamp {
-        self.hiding(table, timestamp).map(|hidden| hidden.end).fold(timestamp, Timestamp::max)
+    /// The commits to `table` that `at` would show, although they had not been decided by then.
+    pub fn undecided_at(&self, table: TableId, at: Timestamp) -> impl Iterator<Item = &Backdated> {
+        self.backdated.iter().filter(move |it| it.table == table && it.undecided.contains(&at))
     }
 
-    fn hiding(&self, table: TableId, at: Timestamp) -> impl Iterator<Item = &Range<Timestamp>> {
-        let of_table = self.backdated.iter().filter(move |(written, _)| *written == table);
-        of_table.map(|(_, hidden)| hidden).filter(move |hidden| hidden.contains(&at))
-    }
-
-    /// The last timestamp before the commits to `table` that `timestamp` would show, although they
-    /// had not been decided by then. Every later commit up to it is one of those too.
+    /// The last timestamp before all of those.
     pub fn before_backdated(&self, table: TableId, timestamp: Timestamp) -> Option<Timestamp> {
-        let first = self.hiding(table, timestamp).map(|hidden| hidden.start).min()?;
-        Some(Timestamp(first.0.saturating_sub(1)))
+        self.undecided_at(table, timestamp).map(Backdated::just_before).min()
     }
 
     /// Gives the tables that may be dropped.
@@ -159,7 +164,7 @@ impl History {
         self.horizon = self.horizon.max(horizon);
         let horizon = self.horizon;
         self.chronology.forget_before(horizon);
-        self.backdated.retain(|(_, undecided)| undecided.end > horizon);
+        self.backdated.retain(|it| it.undecided.end > horizon);
         self.cuts.retain(|_, before| *before > horizon);
         self.table_cuts.retain(|_, (_, before)| *before > horizon);
         self.release(|former| former.until <= horizon)

@@ -42,12 +42,14 @@ use self::counters::Counters;
 use self::decisions::Decisions;
 pub use self::decisions::GatewayProcess;
 use self::dropped::Dropped;
+pub(crate) use self::history::Backdated;
 use self::history::{FormerTable, History};
 use self::lineage::Lineage;
 pub use self::lineage::Mark;
 pub(crate) use self::lineage::Witness;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
+pub use self::past_tables::PastTable;
 use self::positions::UnsettledWrites;
 pub use self::positions::{Claim, Positions};
 pub use self::proposals::{
@@ -509,14 +511,8 @@ impl State {
             }
             When::AtSnapshot { snapshot, written, catalog_changes, author, .. } => {
                 let now = self.timestamps.stamp();
+                self.note_backdated(&written, &catalog_changes, &used, snapshot..now);
                 self.changes.note(&written, now);
-                let latest = self.catalog.latest();
-                let made = catalog_changes.iter().filter_map(|change| {
-                    let before = latest.get(&change.key).and_then(|entry| entry.table);
-                    change.entry.as_ref()?.table.filter(|table| Some(*table) != before)
-                });
-                let hidden = snapshot..self.hidden_until(&written, snapshot, now).unwrap_or(now);
-                self.history.note_backdated(made.chain(written), hidden);
                 self.catalog.commit(now, snapshot, catalog_changes, author);
                 self.usage.note_backdated(transaction, now);
                 snapshot
@@ -555,9 +551,8 @@ impl State {
             {
                 Err(CouncilError::Aborted(transaction))
             }
-            When::AtSnapshot { snapshot, ref written, .. }
-                if !self.usage.can_backdate(transaction, snapshot)
-                    || self.hidden_until(written, snapshot, snapshot).is_none() =>
+            When::AtSnapshot { snapshot, .. }
+                if !self.usage.can_backdate(transaction, snapshot) =>
             {
                 Err(CouncilError::TargetUsed)
             }

@@ -2,17 +2,31 @@
 //! catalog: where its rows were, who is charged for them, and how they are given up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-use super::State;
-use crate::catalog::{CatalogEntry, Replacement};
+use super::{Backdated, Resource, State};
+use crate::catalog::{CatalogChange, CatalogEntry, Replacement};
 use crate::{CouncilError, HistoryAccount, fair_cuts};
 
-/// How many writes of backdated commits are remembered, at about 16 bytes each. Past this, whoever
+/// How many writes of backdated commits are remembered, at about 17 bytes each. Past this, whoever
 /// has most of them loses the history of the oldest.
 pub(super) const MAX_BACKDATED: usize = 100_000;
+
+/// Where the rows are that a table had at some time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PastTable {
+    /// The entry that owns them.
+    pub entry: Option<CatalogEntry>,
+    /// The timestamp at which to read them.
+    pub at: Timestamp,
+    /// The earlier commits whose rows are to be left out, in order. From the first of them on, the
+    /// table has had only inserts.
+    pub without: Vec<Timestamp>,
+}
 
 impl State {
     /// See [`Client::history_accounts`](crate::Client::history_accounts).
@@ -48,11 +62,11 @@ impl State {
         key: &str,
         mut snapshot: Timestamp,
         seen_at: Timestamp,
-    ) -> Result<(Option<CatalogEntry>, Timestamp), CouncilError> {
+    ) -> Result<PastTable, CouncilError> {
         // A restore can give a new table the key of one that was dropped.
         let mut removals = self.catalog.replacements().filter(|it| !it.has_successor);
         if removals.any(|it| it.key == key && snapshot < it.until && it.until <= seen_at) {
-            return Ok((None, snapshot));
+            return Ok(PastTable { entry: None, at: snapshot, without: Vec::new() });
         }
         let (horizon, asked) = (self.history.horizon, snapshot);
         while snapshot >= horizon {
@@ -62,41 +76,59 @@ impl State {
                 .or_else(|| self.catalog.replacements().find(is_later).map(|it| it.entry))
                 .or_else(|| self.catalog.latest().get(key).cloned());
             let table = entry.as_ref().and_then(|entry| entry.table);
-            // A commit that had been decided by the time that was asked for is not left out.
-            let earlier = table.and_then(|table| self.history.before_backdated(table, asked));
-            match earlier.filter(|&earlier| earlier < snapshot) {
-                Some(earlier) => snapshot = earlier,
-                None => return Ok((entry, snapshot)),
+            let undecided = table.into_iter().flat_map(|it| self.history.undecided_at(it, asked));
+            // To read before one that was overtaken would leave out the later commits too.
+            let (overtaken, others): (Vec<_>, Vec<_>) =
+                undecided.filter(|it| it.just_before() < snapshot).partition(|it| it.is_overtaken);
+            if let Some(earlier) = others.iter().map(|it| it.just_before()).min() {
+                snapshot = earlier;
+                continue;
             }
+            let earliest = overtaken.iter().map(|it| it.just_before()).fold(snapshot, Ord::min);
+            if earliest < horizon {
+                return Err(CouncilError::SnapshotTooOld { snapshot: earliest, horizon });
+            }
+            self.history.check_cut(key, earliest)?;
+            let without = BTreeSet::from_iter(overtaken.iter().map(|it| it.undecided.start));
+            return Ok(PastTable { entry, at: snapshot, without: Vec::from_iter(without) });
         }
         Err(CouncilError::SnapshotTooOld { snapshot, horizon })
     }
 
-    /// Until when `AS OF` is to leave out a commit that is backdated `now`. That is until now,
-    /// unless a later one has inserted into one of its tables: to hide it would then hide that one
-    /// too. So it is shown as soon as the earlier ones are. `None` if that is later in another
-    /// table, since it would be shown in part.
-    pub(super) fn hidden_until(
-        &self,
+    /// Has `AS OF` leave out a commit until its decision. Its changes must not have been noted yet.
+    pub(super) fn note_backdated(
+        &mut self,
         written: &[TableId],
-        snapshot: Timestamp,
-        now: Timestamp,
-    ) -> Option<Timestamp> {
-        let shown = |&table: &TableId| self.history.shown_from(table, snapshot);
-        let shared = written.iter().filter(|&&it| self.usage.has_inserts_after(it, snapshot));
-        let Some(earliest) = shared.map(shown).min() else { return Some(now) };
-        written.iter().all(|table| shown(table) <= earliest).then_some(earliest)
+        catalog_changes: &[CatalogChange],
+        used: &[Resource],
+        undecided: Range<Timestamp>,
+    ) {
+        let latest = self.catalog.latest();
+        let made = catalog_changes.iter().filter_map(|change| {
+            let before = latest.get(&change.key).and_then(|entry| entry.table);
+            change.entry.as_ref()?.table.filter(|table| Some(*table) != before)
+        });
+        let only_inserts = |table| {
+            used.contains(&Resource::inserts(table)) && !used.contains(&Resource::table(table))
+        };
+        // `changes` also knows of an inserter that has taken its stamp, and is yet to be decided.
+        let write = |table| Backdated {
+            table,
+            undecided: undecided.clone(),
+            is_overtaken: self.changes.latest(table) > undecided.start && only_inserts(table),
+        };
+        self.history.note_backdated(made.chain(written.iter().copied()).map(write));
     }
 
     pub(super) fn limit_backdated(&mut self) {
         if self.history.backdated.len() <= MAX_BACKDATED {
             return;
         }
-        self.history.backdated.retain(|(table, _)| !self.dropped.contains(*table));
+        self.history.backdated.retain(|it| !self.dropped.contains(it.table));
         let all = &self.history.backdated;
-        let accounts = self.history_accounts(&all.iter().map(|(table, _)| *table).collect());
+        let accounts = self.history_accounts(&all.iter().map(|it| it.table).collect());
         let nobody = HistoryAccount::default();
-        let pieces = all.iter().map(|(table, undecided)| {
+        let pieces = all.iter().map(|Backdated { table, undecided, .. }| {
             (accounts.get(table).unwrap_or(&nobody), (undecided.end, *table), 1)
         });
         // A little more than need be, so that this is not done for every commit.
@@ -105,7 +137,7 @@ impl State {
         let cuts = BTreeMap::from_iter(excess.into_iter().map(|(end, table)| (table, end)));
         self.history
             .backdated
-            .retain(|(table, it)| cuts.get(table).is_none_or(|cut| it.end > *cut));
+            .retain(|it| cuts.get(&it.table).is_none_or(|cut| it.undecided.end > *cut));
         self.cut_history(cuts.into_iter().collect());
     }
 }

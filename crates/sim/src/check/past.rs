@@ -26,6 +26,8 @@ pub struct PastAnswer {
     pub table: TableId,
     pub time: TimeOfDay,
     pub as_of: Timestamp,
+    /// The commits up to there that were left out.
+    pub without: Vec<Timestamp>,
     pub items: Vec<Item>,
 }
 
@@ -36,7 +38,7 @@ pub fn past(
     stalls: &Stalls,
 ) -> Result<(), Violation> {
     let mut first_answers = BTreeMap::new();
-    for PastAnswer { table, time, as_of, items } in answers {
+    for PastAnswer { table, time, as_of, without, items } in answers {
         let wrong = |what| Err(Violation::WrongAnswer(format!("{table} as of {time:?} {what}")));
         let first = *first_answers.entry((table, time.shown)).or_insert(items);
         if first != items {
@@ -47,11 +49,11 @@ pub fn past(
             let (timestamp, life) = (record.timestamp(|_| None), stalls.lives.get(&record.number));
             let Some((timestamp, life)) = timestamp.zip(life) else { continue };
             let writes = |step: &Step| matches!(step, Step::Put { table: it, .. } if it == table);
-            if *life.end() < time.truly && timestamp > *as_of && record.steps.iter().any(writes) {
+            let is_shown = timestamp <= *as_of && !without.contains(&timestamp);
+            if *life.end() < time.truly && !is_shown && record.steps.iter().any(writes) {
                 return wrong(format!("lacked transaction {}", record.number));
             }
-            if *life.start() > time.truly && timestamp <= *as_of && record.steps.iter().any(writes)
-            {
+            if *life.start() > time.truly && is_shown && record.steps.iter().any(writes) {
                 return wrong(format!("showed the later transaction {}", record.number));
             }
         }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use understudy_council::CouncilError;
-use understudy_placement::CouncilId;
+use understudy_council::{CouncilError, PastTable};
+use understudy_placement::{CouncilId, Timestamp};
 use understudy_rows::TableId;
-use understudy_transaction::{Coordinator, Result, TransactionError};
+use understudy_transaction::{BulkAction, Coordinator, Result, TransactionError};
 
 use super::fills::insert_select;
 use super::next_turn;
@@ -21,7 +21,7 @@ use crate::history::Kind;
 use crate::observer;
 use crate::query::Copies;
 use crate::system::System;
-use crate::tables::{ACCOUNTS, CANARIES, TOTALS, unshared_table};
+use crate::tables::{ACCOUNTS, CANARIES, Item, TOTALS, unshared_table};
 
 /// The tables that are read in this way, which therefore need entries in the catalog.
 pub const TABLES: [TableId; 4] = [ACCOUNTS, CANARIES, TOTALS[0], TOTALS[1]];
@@ -58,7 +58,8 @@ fn time_from_now(gateway: &Coordinator, ahead_ms: u64, back_ms: u64) -> TimeOfDa
 }
 
 /// Asks about a time at which a fill was running whose source had changed, while the fill commits
-/// and afterwards. Nobody else uses its target, so it is backdated unless the first read stops it.
+/// and afterwards. Others at most insert into its target, so it is backdated unless the first read
+/// stops it.
 async fn ask_about_a_fill(system: &Arc<System>, gateway: &Coordinator) -> Result<()> {
     let target = unshared_table(system.unique());
     let begin = || Session::begin(system, gateway, Kind::Contended);
@@ -72,7 +73,13 @@ async fn ask_about_a_fill(system: &Arc<System>, gateway: &Coordinator) -> Result
     let filled = insert_select(&mut filler, target, ACCOUNTS).await;
     let fed = Program::Transfer.run(&mut feed).await;
     _ = feed.finish(fed).await;
-    let (time, dice) = (time_from_now(gateway, 0, 0), &system.dice);
+    let dice = &system.dice;
+    if dice.percent(50) {
+        let mut other = begin();
+        let inserted = other.bulk(target, BulkAction::Insert, vec![Item::default()]).await;
+        _ = other.finish(inserted).await;
+    }
+    let time = time_from_now(gateway, 0, 0);
     let commit = async {
         dice.sleep_ms(0..=100).await;
         _ = filler.finish(filled).await;
@@ -119,20 +126,39 @@ async fn read(
 ) -> Result<()> {
     let (council, seen_at) = (gateway.council(), session.begin_statement().await?);
     let Ok(timestamp) = council.timestamp_at(time.shown).await? else { return Ok(()) };
-    let as_of = match council.table_entry_at(key_of(table), timestamp, seen_at).await {
+    let PastTable { at: as_of, without, .. } = match council
+        .table_entry_at(key_of(table), timestamp, seen_at)
+        .await
+    {
         Err(CouncilError::SnapshotTooOld { .. } | CouncilError::HistoryCut { .. }) => return Ok(()),
-        found => found?.1,
+        found => found?,
     };
     if as_of < timestamp {
         observer::count("clients: a time falls within a backdated fill");
     }
     // A query may start long after it was planned.
     session.dice.sleep_ms(0..=session.dice.pick(&[0, 100, 400])).await;
-    let items = match session.query_as_of(table, as_of, Copies::Either).await {
+    let items = match rows_without(session, table, as_of, &without).await {
         Err(TransactionError::SnapshotTooOld { .. }) => return Ok(()),
         read => read?,
     };
     observer::count("clients: a table is read as of a time");
-    session.system.past_answers.lock().push(PastAnswer { table, time, as_of, items });
+    session.system.past_answers.lock().push(PastAnswer { table, time, as_of, without, items });
     Ok(())
+}
+
+async fn rows_without(
+    session: &mut Session,
+    table: TableId,
+    as_of: Timestamp,
+    without: &[Timestamp],
+) -> Result<Vec<Item>> {
+    let mut items = session.query_as_of(table, as_of, Copies::Either).await?;
+    for &commit in without {
+        observer::count("clients: a time falls within a fill that an insert has overtaken");
+        let before = session.query_as_of(table, Timestamp(commit.0 - 1), Copies::Either).await?;
+        let after = session.query_as_of(table, commit, Copies::Either).await?;
+        items.retain(|item| before.contains(item) || !after.contains(item));
+    }
+    Ok(items)
 }

@@ -16,7 +16,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::Expr;
 use understudy_binder::{self as binder, RelationColumn};
-use understudy_council::{CouncilError, Unreadable};
+use understudy_council::{CouncilError, PastTable, Unreadable};
 use understudy_placement::Timestamp;
 use understudy_rows::Value;
 use understudy_values::{Result, SqlError, SqlState, SqlType, display_value};
@@ -135,16 +135,20 @@ impl Scope {
             }
             error => failed(error),
         };
-        let (entry, timestamp) =
-            entry.transpose().map_err(unreadable)?.unwrap_or((None, timestamp));
+        let unknown = PastTable { entry: None, at: timestamp, without: Vec::new() };
+        let PastTable { entry, at: timestamp, without } =
+            entry.transpose().map_err(unreadable)?.unwrap_or(unknown);
         let mut primary_key = table.row_id().map_or(table.shape.key.clone(), |_| Vec::new());
-        let Some(entry) = entry.filter(|entry| entry.table != Some(table.shape.id)) else {
-            let source = table.as_of(timestamp).source();
-            return Ok(binder::Relation::Table { source, columns, primary_key });
+        let former = match entry.filter(|entry| entry.table != Some(table.shape.id)) {
+            Some(entry) => Some(Table::new(catalog::decode::<Relation>(&entry.value)?)?),
+            None if without.is_empty() => {
+                let source = table.as_of(timestamp).source();
+                return Ok(binder::Relation::Table { source, columns, primary_key });
+            }
+            None => None,
         };
-        let former = Table::new(catalog::decode::<Relation>(&entry.value)?)?.as_of(timestamp);
-        // DataFusion takes two scans of one name for the same rows.
-        let mut rows = PastRows::scan(&former, &format!("{}_as_of_{}", table.name, timestamp.0))?;
+        let former = former.as_deref().unwrap_or(table);
+        let mut rows = PastRows::scan(former, &table.name, timestamp, &without)?;
         let conversions = Conversion::after(self, table.oid, timestamp)?;
         for (step, conversion) in conversions.iter().enumerate() {
             rows = rows.convert(conversion, step)?;
@@ -155,8 +159,7 @@ impl Scope {
             Vec::from_iter(columns.map(|it| (it.id, it.sql_type, it.precision)))
         };
         let mut converted = conversions.iter().flat_map(|it| &it.outputs).map(|(it, _)| it.id);
-        if key_of(&former) != key_of(table)
-            || converted.any(|it| table.definition.key.contains(&it))
+        if key_of(former) != key_of(table) || converted.any(|it| table.definition.key.contains(&it))
         {
             primary_key.clear();
         }

@@ -4,11 +4,12 @@
 //! each gets the values that it would have today if nobody had changed it. A value that cannot be
 //! had is an error only if it is read.
 
-use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::common::{NullEquality, ScalarValue};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
 use understudy_binder::explicit_cast;
 use understudy_functions::{rounded, unknown_value, unpacked};
+use understudy_placement::Timestamp;
 use understudy_rows::array_of;
 use understudy_values::{Context, Result, SqlError, SqlType};
 
@@ -21,9 +22,39 @@ pub(super) struct PastRows {
 }
 
 impl PastRows {
-    pub fn scan(former: &Table, qualifier: &str) -> Result<PastRows> {
+    /// The rows at a timestamp, without those that some earlier commits inserted. Since the first
+    /// of those there have been only inserts, so the rows are gathered from the periods in between.
+    pub fn scan(
+        former: &Table,
+        name: &str,
+        at: Timestamp,
+        without: &[Timestamp],
+    ) -> Result<PastRows> {
+        let scan = |at: Timestamp| {
+            // DataFusion takes two scans of one name for the same rows.
+            let qualifier = format!("{name}_as_of_{}", at.0);
+            LogicalPlanBuilder::scan(qualifier, former.as_of(at).source(), None)
+        };
+        let key = |rows: &LogicalPlanBuilder| {
+            let columns = rows.schema().columns();
+            Vec::from_iter(former.shape.key.iter().map(|&at| columns[at].clone()))
+        };
+        let mut ends = without.iter().map(|it| Timestamp(it.0 - 1)).chain([at]);
+        let mut rows = scan(ends.next().unwrap_or(at))?;
+        for (&start, end) in without.iter().zip(ends).filter(|(start, end)| *start < end) {
+            let (later, earlier) = (scan(end)?, scan(start)?);
+            let keys = (key(&later), key(&earlier));
+            let inserted = later.join_detailed(
+                earlier.build()?,
+                JoinType::LeftAnti,
+                keys,
+                None,
+                NullEquality::NullEqualsNull,
+            )?;
+            rows = rows.union(inserted.build()?)?;
+        }
         let columns = former.definition.columns.iter().map(PastColumn::of).collect();
-        Ok(PastRows { plan: former.scan(qualifier)?, columns })
+        Ok(PastRows { plan: former.unpack(rows.build()?)?, columns })
     }
 
     /// `step` tells this conversion from the others that the rows go through.

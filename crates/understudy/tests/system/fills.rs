@@ -216,7 +216,8 @@ async fn jobs_that_only_insert_into_one_table_all_commit_and_lose_no_history() {
                 rows(job, &format!("BEGIN; CREATE TABLE model{n} AS {TOTAL}; {log}")).await;
                 shop.sell().await;
             }
-            let mut acknowledged = Vec::new();
+            rows(&reader, "INSERT INTO other VALUES (6, 0)").await;
+            let mut acknowledged = vec![(6, rows(&reader, "SELECT now()").await.remove(0))];
             for n in order {
                 rows(jobs[n], "COMMIT").await;
                 acknowledged.push((n, rows(&reader, "SELECT now()").await.remove(0)));
@@ -228,12 +229,26 @@ async fn jobs_that_only_insert_into_one_table_all_commit_and_lose_no_history() {
                 let logged = rows(&reader, &then("other".to_owned())).await;
                 let has = |n: usize| logged.iter().any(|row| row.starts_with(&format!("{n} ")));
                 assert!(acknowledged[..=nth].iter().all(|(n, _)| has(*n)), "{nth}: {logged:?}");
+                assert_eq!(logged.len(), nth + 1, "a later commit is among {logged:?}");
                 for n in order {
                     let built = rows(&reader, &then(format!("model{n}"))).await;
                     assert_eq!(built.len(), usize::from(has(n)), "half of job {n} at step {nth}");
                 }
             }
         }
+    }
+
+    // The rows need no key, may be alike, and may since have been replaced.
+    rows(&shop.ann, "CREATE TABLE notes (tags text[], n bigint)").await;
+    shop.begin(&shop.ann, "INSERT INTO notes SELECT '{a}', count(*) FROM sales").await;
+    rows(&reader, "INSERT INTO notes VALUES ('{a}', 100), (NULL, 1)").await;
+    let time = rows(&reader, "SELECT now()").await.remove(0);
+    rows(&shop.ann, "COMMIT").await;
+    for change in ["SELECT 1", "DELETE FROM notes", "ALTER TABLE notes ALTER n TYPE int"] {
+        rows(&shop.ann, change).await;
+        let then =
+            format!("SELECT count(*), max(tags[1]) FROM notes FOR SYSTEM_TIME AS OF '{time}'");
+        assert_eq!(rows(&reader, &then).await, ["2 a"], "{change}");
     }
 
     // One that has done more than insert is not ordered before another's insert.

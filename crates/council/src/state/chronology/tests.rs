@@ -159,7 +159,11 @@ fn the_horizon_stays_before_a_fill_that_was_running_at_the_earliest_time() {
     let (mut log, table) = (Log::new(), TableId(1));
     let commits =
         Vec::from_iter((0..30).map(|nth| log.commit(nth * 60 * SECOND, nth * 60 * SECOND)));
-    log.0.history.note_backdated([table].into_iter(), commits[1]..commits[20]);
+    log.0.history.note_backdated([crate::state::Backdated {
+        table,
+        undecided: commits[1]..commits[20],
+        is_overtaken: false,
+    }]);
     let now = HOUR + 600 * SECOND;
     log.commit(now, now);
     let earliest = log.0.history.timestamp_at(now - HOUR, now).unwrap();
@@ -178,11 +182,16 @@ fn a_table_with_too_many_backdated_commits_loses_only_its_own_history() {
     let first = log.0.timestamps.floor + 1;
     for nth in 0..=MAX_BACKDATED as u64 {
         let undecided = Timestamp(first + 2 * nth)..Timestamp(first + 2 * nth + 1);
-        log.0.history.note_backdated([if nth == 0 { quiet } else { busy }].into_iter(), undecided);
+        let table = if nth == 0 { quiet } else { busy };
+        log.0.history.note_backdated([crate::state::Backdated {
+            table,
+            undecided,
+            is_overtaken: false,
+        }]);
     }
     let last = log.commit(3 * SECOND, 3 * SECOND);
     assert!(log.0.history.backdated.len() < MAX_BACKDATED);
-    let read = |key, at| log.0.table_entry_at(key, Timestamp(at), last).map(|(_, at)| at.0).ok();
+    let read = |key, at| log.0.table_entry_at(key, Timestamp(at), last).map(|it| it.at.0).ok();
     assert_eq!(read("quiet", first), Some(first - 1));
     assert_eq!(read("busy", first + 2), None);
     assert_eq!(read("busy", first + 100_000), Some(first + 99_999));
