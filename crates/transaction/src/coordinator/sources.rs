@@ -120,6 +120,15 @@ impl Transaction {
         self.sources.reads_for = ReadsFor::Copy;
     }
 
+    /// Fails if a copy's catalog entry has changed since the sources were as they are now read. To
+    /// make the copy again would then take its rows back in time.
+    pub fn check_copy_is_older(&self, key: &String) -> Result<()> {
+        match self.sources.start.filter(|_| self.sources.are_as_of_start) {
+            Some(start) => Ok(self.council().check_catalog([key], start, self.snapshot())?),
+            None => Ok(()),
+        }
+    }
+
     /// Whether a read of the table would now take no lock, and would not be validated.
     pub fn is_source(&self, table: TableId) -> bool {
         self.is_read_at_start(table)

@@ -140,6 +140,17 @@ async fn sources_stay_as_of_the_start_and_are_neither_locked_nor_validated() {
 }
 
 #[tokio::test]
+async fn a_refresh_as_of_the_start_never_takes_a_view_back_in_time() {
+    let (_system, job, feed) = start().await;
+    let moves = "UPDATE totals SET amount = amount + 1";
+    rows(&job, &format!("{AS_OF_START}; BEGIN; {TOTAL}")).await;
+    rows(&feed, &format!("{SALE}; {REFRESH}; {moves}")).await;
+    rows(&job, moves).await;
+    conflict(&job, &format!("{REFRESH}; COMMIT")).await;
+    assert_eq!(rows(&job, SUMMARY).await, ["101"]);
+}
+
+#[tokio::test]
 async fn a_source_that_is_written_and_a_constraint_are_still_validated() {
     let (_system, job, feed) = start().await;
     rows(&feed, "CREATE TABLE refunds (sale int REFERENCES sales)").await;

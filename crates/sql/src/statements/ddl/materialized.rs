@@ -16,7 +16,7 @@ use understudy_transaction::LockMode;
 
 use super::create::fill;
 use crate::activity::now;
-use crate::catalog::{self, Relation, Table};
+use crate::catalog::{self, Relation, Table, relation_key};
 use crate::context::StatementContext;
 use crate::error::failed;
 use crate::scope::Scope;
@@ -55,6 +55,7 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     context.transaction.begin_copy(rows_id);
     // If the snapshot has to move, it must do so before the query is bound.
     context.transaction.view(&[]).await.map_err(failed)?;
+    context.transaction.check_copy_is_older(&relation_key(relation.oid)).map_err(failed)?;
     let catalog = context.transaction.catalog().for_sources();
     let (oid, scope) = (relation.oid, Scope { catalog, ..context.scope() }.as_owner_of(&relation)?);
     let binding = context.services.on_planning_thread(move || {
