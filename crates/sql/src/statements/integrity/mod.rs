@@ -381,12 +381,15 @@ pub async fn validate_foreign_key(
     Ok(())
 }
 
-/// Tests a new index on every row.
+/// Tests a new index on every row. A view that has not been filled has none, and cannot be read.
 pub async fn validate_unique_index(
     context: &mut StatementContext<'_>,
     table: &Table,
     index: &Index,
 ) -> Result<()> {
+    if !table.definition.is_populated {
+        return Ok(());
+    }
     ensure_unique(context, table, index, &Bounds::default()).await
 }
 
