@@ -26,9 +26,10 @@ reserves only if it does more to the table than insert. Two things had relied on
 - An insert that is rolled back has still told its client that a key was vacant. So the rollback
   revokes the table's reservations before it frees the key.
 - `AS OF` hid a backdated commit by reading its table at an earlier timestamp, which would now also
-  hide the other job's acknowledged row. Such a commit is shown from its snapshot instead, or as
-  soon as the commits before it are. The lookup also went on from one hidden commit to the one that
-  overlapped it, and so could leave out one that had been acknowledged. It no longer does.
+  hide the other job's acknowledged row. So [its own rows are left
+  out](bugs/past-shows-a-later-commit.md) instead. The lookup also went on from one hidden commit to
+  the one that overlapped it, and so could leave out one that had been acknowledged. It no longer
+  does.
 
 **dbt's threads** drop their old tables with `CASCADE`, each in a statement of its own, and two of
 them remove the same view. Locking the view would only have moved the conflict, so DDL that is a
@@ -54,9 +55,28 @@ its unique indexes, so every job that had read the view by name still failed.
 ## What remains
 
 - By default, beside a feed, a model still fails now and then. None did in six runs with four
-  threads, or in six without the incremental and materialized models, which query the catalog. So
-  the likely cause is that a listing spares at most four reservations: it is run again for each
-  combination of them.
+  threads, or in six without the incremental and materialized models, which query the catalog. The
+  cause is that a listing spares at most four reservations, since it is run again for each
+  combination of them. `test_many_fills_beside_a_listing.py` shows the fifth fill failing.
 - A transaction that locks a view, to fill another table from it, waits for a refresh.
 - Only a simple query is run again after a conflict at its commit, and not one of the extended
   protocol.
+
+## An independent review
+
+It ran about 80 interleavings on real processes: acting on a refreshed view through a key, a cursor,
+a function, a temporary table or a savepoint; DDL and `TRUNCATE` of a source; the setting switched
+within a transaction; and foreign and unique keys under it. None gave write skew, a lost update or a
+broken key. A backup keeps `rows_as_of`. It found three bugs, which are fixed:
+
+- [`AS OF` showed a job before it had committed.](bugs/past-shows-a-later-commit.md)
+- [With the setting, a refresh could take a view back in time.](bugs/refresh-goes-back-in-time.md)
+- [A dump lost a materialized view's unique index.](bugs/dump-loses-index-of-view.md)
+
+An insert that is lost with its gateway revokes no reservation. That breaks no promise: it never
+commits, and the key that it found vacant was vacant in all that had been committed by then.
+
+**Replaced tests.** A plain insert no longer fails a fill, by design. The upsert, the savepoint and
+the insert beside a delete that took its place cover each way in which it still must. The new test
+of history did not ask that later commits be absent, and now does. The scenario that replaced a seed
+failed for the seed's reason, and that bug has since been fixed.

@@ -64,6 +64,8 @@ issues](../../docs/known-issues.md).
 | [`AS OF` gave null for some added columns](as-of-loses-added-default.md) |
 | [`AS OF` missed commits from after its transaction's snapshot](as-of-misses-recent-commits.md) |
 | [`AS OF` showed a fill at a time before it was sent](as-of-shows-backdated-commit-early.md) |
+| [`AS OF` showed a job before it had committed](past-shows-a-later-commit.md) |
+| [With `sources_as_of_start`, a refresh could take a view back in time](refresh-goes-back-in-time.md) |
 | [What a bulk insert learned of its keys was not a read](bulk-insert-keys-not-read.md) |
 | [A gateway's cache kept showing rows that a salvage had given up](cache-keeps-salvaged-rows.md) |
 | [A row was inserted for a parent that `WITH` deleted, and the cascade took it](cascade-takes-a-new-row.md) |
@@ -91,6 +93,7 @@ issues](../../docs/known-issues.md).
 | [A function made with `RETURN` read another column after a rename](function-misses-a-rename.md) |
 | [What a function made with `RETURN` read could be dropped](function-loses-what-it-reads.md) |
 | [Loading a dump left some views out](dump-loses-views.md) |
+| [A dump lost a materialized view's unique index](dump-loses-index-of-view.md) |
 | [A query that had been bound showed its transaction's later changes](bound-query-sees-later-changes.md) |
 | [A restored sequence gave values that the restored rows already had](restored-sequence-repeats.md) |
 | [A restored table showed the history of a dropped one](restored-table-inherits-history.md) |

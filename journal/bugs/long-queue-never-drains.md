@@ -29,3 +29,10 @@ bug `SearchOneStep`. In the case above, on four cores of a busy machine, the row
 **Cost.** A deadlock that passes through a waiter in the middle of a queue is found only once that
 waiter holds the key. Until then the others would have waited for the holder anyway. A slice still
 scans the key's queue in memory at each report.
+
+**An independent review** read the search against shared turns, upgrades, barriers and bulk writers,
+and found no deadlock that it misses for good. Of several adders that share a key's turn only the
+first is named, so a cycle through another is likewise found once the first has had its turn.
+Nine kinds of deadlock across three gateways, with and without a queue, were broken within a second.
+But on four saturated cores the case above did not drain: the row took about 150 updates a second
+behind 1,500 waiters, and 320 behind 20. Each waiter's report, once a second, is still a cost.
