@@ -49,7 +49,7 @@ pub(crate) struct Backdated {
     pub table: TableId,
     /// From the commit's timestamp to that of its decision.
     pub undecided: Range<Timestamp>,
-    /// It only inserted, and so may others have in that time. They did nothing else to the table.
+    /// It only inserted, and so did others in that time. They did nothing else to the table.
     pub is_overtaken: bool,
 }
 

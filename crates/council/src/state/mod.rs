@@ -511,7 +511,7 @@ impl State {
             }
             When::AtSnapshot { snapshot, written, catalog_changes, author, .. } => {
                 let now = self.timestamps.stamp();
-                self.note_backdated(&written, &catalog_changes, &used, snapshot..now);
+                self.note_backdated(&written, &catalog_changes, snapshot..now);
                 self.changes.note(&written, now);
                 self.catalog.commit(now, snapshot, catalog_changes, author);
                 self.usage.note_backdated(transaction, now);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-use super::{Backdated, Resource, State};
+use super::{Backdated, State};
 use crate::catalog::{CatalogChange, CatalogEntry, Replacement};
 use crate::{CouncilError, HistoryAccount, fair_cuts};
 
@@ -95,12 +95,11 @@ impl State {
         Err(CouncilError::SnapshotTooOld { snapshot, horizon })
     }
 
-    /// Has `AS OF` leave out a commit until its decision. Its changes must not have been noted yet.
+    /// Has `AS OF` leave out a commit until its decision. Its uses must not have been noted yet.
     pub(super) fn note_backdated(
         &mut self,
         written: &[TableId],
         catalog_changes: &[CatalogChange],
-        used: &[Resource],
         undecided: Range<Timestamp>,
     ) {
         let latest = self.catalog.latest();
@@ -108,16 +107,16 @@ impl State {
             let before = latest.get(&change.key).and_then(|entry| entry.table);
             change.entry.as_ref()?.table.filter(|table| Some(*table) != before)
         });
-        let only_inserts = |table| {
-            used.contains(&Resource::inserts(table)) && !used.contains(&Resource::table(table))
-        };
-        // `changes` also knows of an inserter that has taken its stamp, and is yet to be decided.
         let write = |table| Backdated {
             table,
             undecided: undecided.clone(),
-            is_overtaken: self.changes.latest(table) > undecided.start && only_inserts(table),
+            is_overtaken: self.usage.has_inserts_after(table, undecided.start),
         };
-        self.history.note_backdated(made.chain(written.iter().copied()).map(write));
+        let writes = Vec::from_iter(made.chain(written.iter().copied()).map(write));
+        // An inserter that is waiting at an early stamp would be hidden too, in that table alone.
+        let hidden = writes.iter().filter(|it| !it.is_overtaken && written.contains(&it.table));
+        self.usage.refuse_inserts_before(hidden.map(|it| it.table), undecided.end);
+        self.history.note_backdated(writes);
     }
 
     pub(super) fn limit_backdated(&mut self) {

@@ -166,6 +166,16 @@ impl Usage {
         })
     }
 
+    /// Whether a commit that is ordered after `snapshot` has inserted into the table.
+    pub fn has_inserts_after(&self, table: TableId, snapshot: Timestamp) -> bool {
+        self.last_used.get(&Resource::inserts(table)).is_some_and(|&at| at > snapshot)
+    }
+
+    /// Has a commit that inserts into one of the tables refused, if its stamp is before `now`.
+    pub fn refuse_inserts_before(&mut self, tables: impl Iterator<Item = TableId>, now: Timestamp) {
+        self.last_backdated.extend(tables.map(|table| (Resource::inserts(table), now)));
+    }
+
     /// Records that the transaction was backdated, by a decision taken at `now`.
     pub fn note_backdated(&mut self, transaction: TransactionId, now: Timestamp) {
         let resources = self.revoke(transaction);
@@ -194,7 +204,9 @@ impl Usage {
         let reserved = || self.reservations.values().map(|(it, _)| &it.resources);
         let excess = self.last_used.len().saturating_sub(MAX_RESOURCES);
         if excess > 0 && excess > reserved().map(BTreeSet::len).sum() {
-            let reserved = BTreeSet::from_iter(reserved().flatten());
+            // `has_inserts_after` must not forget those into a reserved table.
+            let with_inserts = |&it: &Resource| [it, Resource::inserts(TableId(it.0))];
+            let reserved = BTreeSet::from_iter(reserved().flatten().flat_map(with_inserts));
             let upto = forget_older_half(&mut self.last_used, |at| *at, |it| reserved.contains(it));
             self.used_upto = self.used_upto.max(upto);
         }
