@@ -56,7 +56,7 @@ about 49,000 changes a second.
 The pause stalled baskets for 0.8 s and uploads for 1.5 s. [Later runs](catch-up.md#at-box)
 confirmed the time from an empty disk. This plot is of a kill at `small`, on a shared machine:
 
-![Waits through a worker's death and return, at small](../docs/day-small-kill.svg)
+![Waits through a worker's death and return, at small](day-small-kill.svg)
 
 ## PostgreSQL at read committed
 

@@ -94,15 +94,15 @@ pub struct FileName {
 impl FileName {
     pub fn path(self) -> String {
         let path = format!("{DIRECTORY}/{:010}-{:016x}", self.number, self.marker);
-        if self.format == UNNUMBERED_LOG { path } else { format!("{path}.{}", self.format) }
+        if self.format == UNNUMBERED_LOG { path } else { format!("{path}-{}", self.format) }
     }
 
     pub fn parse(name: &str) -> Option<FileName> {
-        let (name, format) = match name.split_once('.') {
-            Some((name, format)) => (name, Format(format.parse().ok()?)),
-            None => (name, UNNUMBERED_LOG),
+        let (number, rest) = name.split_once('-')?;
+        let (marker, format) = match rest.split_once('-') {
+            Some((marker, format)) => (marker, Format(format.parse().ok()?)),
+            None => (rest, UNNUMBERED_LOG),
         };
-        let (number, marker) = name.split_once('-')?;
         Some(FileName {
             number: number.parse().ok()?,
             marker: u64::from_str_radix(marker, 16).ok()?,
