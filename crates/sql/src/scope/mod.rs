@@ -5,6 +5,7 @@
 //! entries and the [`Environment`] are the same, whatever else has changed. So one analyst's
 //! scratch table does not invalidate everybody's plans.
 
+mod binding;
 mod call_names;
 mod checks;
 mod column_uses;
@@ -26,9 +27,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use datafusion::common::ScalarValue;
 use datafusion::datasource::{ViewTable, provider_as_source};
-use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
+use datafusion::logical_expr::LogicalPlan;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use understudy_binder::{self as binder, RelationColumn};
@@ -37,7 +37,7 @@ use understudy_introspection::SystemCatalog;
 use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Catalog, Transaction};
-use understudy_values::{Context, Result, SqlError, SqlState, SqlType, TimeZone};
+use understudy_values::{Context, Result, SqlError, SqlState, TimeZone};
 
 pub use checks::OWN_NAMES;
 pub use history::PastTimes;
@@ -607,127 +607,6 @@ fn others_temporary() -> SqlError {
 pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> binder::Relation {
     let source = provider_as_source(Arc::new(ViewTable::new(plan, None)));
     binder::Relation::Table { source, columns, primary_key: Vec::new() }
-}
-
-impl binder::Catalog for Scope {
-    fn relations_beside(&self, name: &[String]) -> Vec<String> {
-        let schemas = match self.split(name) {
-            Ok((Some(schema), _)) => vec![schema],
-            _ => self.schemas_searched(true).collect(),
-        };
-        schemas.into_iter().flat_map(|schema| catalog::names_in(&self.catalog, schema)).collect()
-    }
-
-    fn relation(&self, name: &[String]) -> Result<Option<binder::Relation>> {
-        if let [schema, name] = name
-            && schema.is_empty()
-        {
-            return Ok(self
-                .notes
-                .lock()
-                .provided
-                .get(name)
-                .cloned()
-                .map(|(rows, columns)| computed(rows, columns)));
-        }
-        if let Some(table) = self.system_table(name)? {
-            self.notes.lock().dependencies.reads_rows = true;
-            return Ok(Some(table));
-        }
-        self.relation_to_read(name, &[], None)
-    }
-
-    fn relation_known_to(
-        &self,
-        function: u64,
-        name: &[String],
-        time: Option<&Expr>,
-    ) -> Result<Option<binder::KnownRelation>> {
-        self.read_for_function(Oid(function), name, time, &[], None)
-    }
-
-    fn is_same_relation(&self, written: &[String], qualifier: &[String]) -> Result<bool> {
-        let meaning = |name| match self.system_schema_of(name)? {
-            Some(schema) => Ok::<_, SqlError>(Some(schema.to_owned())),
-            None => Ok(self.find(name)?.map(|relation| relation.schema)),
-        };
-        Ok(match (meaning(written)?, meaning(qualifier)?) {
-            // Such as `excluded`, or a table that is still being defined.
-            (None, None) => match (written, qualifier) {
-                ([.., ours, _], [.., theirs, _]) if theirs == "pg_temp" => {
-                    ours.starts_with(catalog::TEMPORARY_PREFIX)
-                }
-                _ => qualifier.ends_with(written),
-            },
-            (ours, theirs) => ours == theirs,
-        })
-    }
-
-    fn history_clock_offset(&self) -> Result<i64> {
-        self.council_clock_offset()
-    }
-
-    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
-        match self.system_table(name)? {
-            Some(_) => Err(SqlError::unsupported("AS OF for a system table")),
-            None => self.relation_to_read(name, &[], Some(self.timestamp_at(time)?)),
-        }
-    }
-
-    fn table_function(
-        &self,
-        name: &[String],
-        arguments: &[(ScalarValue, SqlType)],
-    ) -> Result<Option<binder::Relation>> {
-        match name.join(".").as_str() {
-            "understudy.locate" => self.locate(arguments).map(Some),
-            "pg_show_all_settings" | "pg_catalog.pg_show_all_settings" if arguments.is_empty() => {
-                Ok(self.unrecorded_inventory()?.table("pg_catalog", "pg_settings"))
-            }
-            "pg_get_keywords" | "pg_catalog.pg_get_keywords" if arguments.is_empty() => {
-                Ok(Some(self.unrecorded_inventory()?.keywords()))
-            }
-            _ => Ok(None),
-        }
-    }
-
-    fn session_function(
-        &self,
-        name: &str,
-        arguments: &[ScalarValue],
-    ) -> Result<Option<(ScalarValue, SqlType)>> {
-        match self.view_path {
-            Some(_) => self.with_view_path(None).about_session(name, arguments),
-            None => self.about_session(name, arguments),
-        }
-    }
-
-    fn sql_functions(
-        &self,
-        name: &[String],
-        arguments: usize,
-        rival: binder::BuiltInRival,
-    ) -> Result<Vec<binder::SqlFunction<'_>>> {
-        self.find_functions(name, arguments, rival)
-    }
-
-    fn use_function(&self, name: &[String], function: &binder::SqlFunction) -> Result<()> {
-        self.bind_call(name, function)
-    }
-
-    fn use_body(&self, function: u64, body: &LogicalPlan) -> Result<()> {
-        self.note_volatile_reads(Oid(function), body, false)
-    }
-
-    fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {
-        let found = (self.sequence_function(name, arguments)?)
-            .map_or_else(|| self.catalog_function(name, arguments), |found| Ok(Some(found)))?;
-        if found.iter().any(|it| it.body.signature().volatility == Volatility::Volatile) {
-            self.catalog.note_unrepeatable();
-            self.notes.lock().dependencies.has_effects |= name != "nextval";
-        }
-        Ok(found)
-    }
 }
 
 /// What is shown in place of a [concealed](Concealment) plan.
