@@ -34,5 +34,6 @@ scans the key's queue in memory at each report.
 and found no deadlock that it misses for good. Of several adders that share a key's turn only the
 first is named, so a cycle through another is likewise found once the first has had its turn.
 Nine kinds of deadlock across three gateways, with and without a queue, were broken within a second.
-But on four saturated cores the case above did not drain: the row took about 150 updates a second
-behind 1,500 waiters, and 320 behind 20. Each waiter's report, once a second, is still a cost.
+On four cores that other programs saturated, the case above drained in one of three runs. In the
+others the row took 100 to 170 updates a second, about half of what it took behind 20 waiters. Each
+waiter's report, once a second, is still a cost.
