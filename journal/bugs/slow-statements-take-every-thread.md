@@ -93,10 +93,10 @@ gateway of 512 MiB to 650 MiB. Before the fix they took it to 694 with the cores
 admission until the heap was full, and the threads' stacks came on top. Up to 108 then got `53200`.
 
 **Fix.** While the heap is three quarters full, each slow plan delays its user's next by 2 s, and
-all of them by at most 20 s at a time. The peak is now [548 MiB](../resources.md#memory), and no
-query had failed after a minute.
+all of them by at most 20 s at a time. The [first four are free](one-slow-plan-pauses-its-user.md).
+The peak is now [548 MiB](../resources.md#memory), and no query had failed after a minute.
 
-**Test.** `while_memory_is_short_a_slow_plan_delays_only_its_own_users_next`, and
+**Test.** `while_memory_is_short_a_run_of_slow_plans_delays_only_its_own_users_next_plans`, and
 `hundreds_of_large_plans_keep_to_the_memory`, which shows the bug only on a busy machine.
 
 **Cost.** That user's quick plans wait too. It slows the pile and does not bound it, so plans that

@@ -6,7 +6,7 @@
 //! users who have few threads.
 //!
 //! A large plan keeps its memory until its statement has run, which may take far longer than making
-//! it did. So while memory is short, each slow plan makes its user's next ones wait.
+//! it did. So while memory is short, a run of slow plans makes its user's next ones wait.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -38,6 +38,8 @@ const SLOW_WORK_BYTES: usize = 8 << 20;
 /// How long each slow plan delays its user's next, and how long all of them may.
 const PAUSE: Duration = Duration::from_secs(2);
 const MAX_PAUSE: Duration = Duration::from_secs(20);
+/// So much of that is waived. A few slow plans make no pile, and all dashboards may share the user.
+const WAIVED_PAUSE: Duration = Duration::from_secs(8);
 
 static SHARES: Mutex<BTreeMap<u64, Weak<ThreadShare>>> = Mutex::new(BTreeMap::new());
 /// Work that is no longer a [`Newcomer`] holds a clone.
@@ -88,17 +90,18 @@ impl Totals {
 }
 
 impl Pool {
+    /// `planner` is the user's share, if the work leaves a plan behind.
     async fn enter(
         &self,
-        share: &Arc<ThreadShare>,
+        planner: Option<&Arc<ThreadShare>>,
         own: &Arc<Semaphore>,
     ) -> Option<(AskedThread, Newcomer)> {
         let own = own.clone().acquire_owned().await.ok()?;
         loop {
             let thread = self.threads.clone().acquire_owned().await.ok()?;
             let place = self.newcomers.clone().acquire_owned().await.ok()?;
-            if !is_memory_short() || *share.paused_until.lock() <= Instant::now() {
-                let newcomer = Newcomer(Some((place, share.clone())), self.longest_wait);
+            if !planner.is_some_and(|share| share.is_paused()) {
+                let newcomer = Newcomer(Some((place, planner.cloned())), self.longest_wait);
                 return Some((AskedThread(Some([own, thread])), newcomer));
             }
             drop((thread, place));
@@ -142,18 +145,18 @@ impl AskedThread {
 /// A place among the few threads that may begin work at once. Work that began all together would
 /// run out of memory together, where it could have taken turns.
 #[derive(Default)]
-pub struct Newcomer(Option<(OwnedSemaphorePermit, Arc<ThreadShare>)>, Duration);
+pub struct Newcomer(Option<(OwnedSemaphorePermit, Option<Arc<ThreadShare>>)>, Duration);
 
 impl Newcomer {
     /// Awaits the thread's work. Slow work gives up the place while there is memory for more, so
     /// that quick work need not wait for it to end.
     pub async fn during<F: Future>(self, work: F) -> F::Output {
-        let Newcomer(Some((place, share)), mut left) = self else { return work.await };
+        let Newcomer(Some((place, planner)), mut left) = self else { return work.await };
         let (mut work, began) = (std::pin::pin!(work), Instant::now());
         let ended = |outcome| {
-            if began.elapsed() >= NEWCOMER_FOR {
+            if let Some(share) = planner.as_ref().filter(|_| began.elapsed() >= NEWCOMER_FOR) {
                 let (now, mut until) = (Instant::now(), share.paused_until.lock());
-                *until = (now.max(*until) + PAUSE).min(now + MAX_PAUSE);
+                *until = (now.max(*until) + PAUSE).min(now + WAIVED_PAUSE + MAX_PAUSE);
             }
             outcome
         };
@@ -187,6 +190,10 @@ pub(crate) enum Full {
 }
 
 impl ThreadShare {
+    fn is_paused(&self) -> bool {
+        is_memory_short() && *self.paused_until.lock() > Instant::now() + WAIVED_PAUSE
+    }
+
     pub fn begin_long_turn(self: &Arc<Self>) -> Result<LongTurn, Full> {
         let own = self.long_turns.fetch_add(1, Relaxed);
         let free = TOTALS.max_long_turns.saturating_sub(TOTALS.long_turns.fetch_add(1, Relaxed));
@@ -227,11 +234,21 @@ impl Budget {
     /// Waits until the work's user may have another thread, which is counted while the result is
     /// kept.
     pub async fn wait_for_thread(&self) -> (AskedThread, Newcomer) {
+        self.take_thread(false).await
+    }
+
+    /// The same for making a plan, which also waits while its user's slow plans are piling up.
+    pub async fn wait_to_plan(&self) -> (AskedThread, Newcomer) {
+        self.take_thread(true).await
+    }
+
+    async fn take_thread(&self, is_planning: bool) -> (AskedThread, Newcomer) {
         let Some(share) = self.0.thread_share.get() else { return Default::default() };
+        let planner = is_planning.then_some(share);
         let places = tokio::select! {
             biased;
-            places = TOTALS.common.enter(share, &share.common) => places,
-            places = TOTALS.spare.enter(share, &share.spare) => places,
+            places = TOTALS.common.enter(planner, &share.common) => places,
+            places = TOTALS.spare.enter(planner, &share.spare) => places,
         };
         places.unwrap_or_default()
     }

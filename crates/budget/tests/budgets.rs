@@ -144,26 +144,39 @@ fn few_plans_are_begun_at_once_and_one_user_cannot_keep_another_from_beginning()
 }
 
 #[test]
-fn while_memory_is_short_a_slow_plan_delays_only_its_own_users_next() {
+fn while_memory_is_short_a_run_of_slow_plans_delays_only_its_own_users_next_plans() {
     let _alone = alone();
     let [slow, other] = [11, 12].map(|user| {
         let budget = unwatched();
         budget.share_threads_of(user);
         budget
     });
-    let seconds_waited = async |budget: &Budget, planning_seconds| {
-        let asked = tokio::time::Instant::now();
-        let (_thread, newcomer) = budget.wait_for_thread().await;
-        let waited = asked.elapsed().as_secs();
-        newcomer.during(tokio::time::sleep(Duration::from_secs(planning_seconds))).await;
-        waited
+    // The seconds for which so many pieces of work wait in all, if each takes one.
+    let waited = async |budget: &Budget, is_planning: bool, count: usize| {
+        let mut waited = Duration::ZERO;
+        for _ in 0..count {
+            let asked = tokio::time::Instant::now();
+            let (_thread, newcomer) = match is_planning {
+                true => budget.wait_to_plan().await,
+                false => budget.wait_for_thread().await,
+            };
+            waited += asked.elapsed();
+            newcomer.during(tokio::time::sleep(Duration::from_secs(1))).await;
+        }
+        waited.as_secs()
     };
+    let fill_memory = || std::hint::black_box(vec![0u8; 200 * MIB]);
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
-        assert_eq!([seconds_waited(&slow, 3).await, seconds_waited(&slow, 0).await], [0, 0]);
-        let _held = std::hint::black_box(vec![0u8; 200 * MIB]);
-        assert_eq!(seconds_waited(&other, 0).await, 0);
-        assert_eq!([seconds_waited(&slow, 0).await, seconds_waited(&slow, 0).await], [2, 0]);
+        let held = fill_memory();
+        assert_eq!(waited(&slow, false, 50).await, 0, "other work leaves no plan behind");
+        assert_eq!(waited(&slow, true, 8).await, 0, "a few slow plans make no pile");
+        drop(held);
+        assert_eq!(waited(&slow, true, 50).await, 0);
+        let _held = fill_memory();
+        assert_eq!([waited(&other, true, 1).await, waited(&slow, false, 1).await], [0, 0]);
+        assert_eq!(waited(&slow, true, 1).await, 18, "the rest of the longest pause");
+        assert_eq!(waited(&slow, true, 10).await, 10, "then one in 2 s");
     });
 }
 

@@ -123,7 +123,7 @@ impl Services {
     ) -> Result<T> {
         let stop = Budget::until_dropped();
         // First, so that one user cannot fill the queue for the permits.
-        let thread = stop.budget().wait_for_thread().await;
+        let thread = stop.budget().wait_to_plan().await;
         let permit = self.0.planners.acquire().await.map_err(SqlError::internal)?;
         let work = || with_room_for_copies(PLAN_COPIES, work);
         let mut planning = std::pin::pin!(run_on_thread(stop, thread, work));
