@@ -237,6 +237,7 @@ issues](../../docs/known-issues.md).
 | [One bad Parquet file killed every worker](bad-parquet-file-kills-every-worker.md) |
 | [A forged backup killed workers, and could name files outside itself](forged-backup-kills-workers.md) |
 | [Hundreds of slow statements froze a gateway](slow-statements-take-every-thread.md) |
+| [On a full gateway, one slow plan paused its user's dashboards and inserts](one-slow-plan-pauses-its-user.md) |
 | [Binding a view ran functions with the privileges of whoever caused it to be bound](binding-a-view-runs-its-functions.md) |
 | [A cast that failed in a cascade quoted a row to a user who may not read it](cascade-quotes-a-hidden-value.md) |
 | [A link out of `file_locations` told whether its target existed](dangling-link-tells-what-is-missing.md) |
@@ -347,6 +348,7 @@ issues](../../docs/known-issues.md).
 | [`up` did not say why no node could start](up-hides-why-no-node-starts.md) |
 | [Dashboards starved every report and batch, and a starved batch stopped the feed](starved-batch.md) |
 | [A starved report held a lock that commits needed, and a healthy worker was evicted](starved-thread-evicts-worker.md) |
+| [Under `nice`, short queries and commits lost their short time slices](nice-loses-the-time-slices.md) |
 | [The `t` of `t.a[1]` was taken for a column](subscripted-column-loses-its-qualifier.md) |
 | [A column named `user` needed its quotes after a qualifier](reserved-word-after-a-qualifier.md) |
 | [Aggregates of a few megabytes of text were refused for memory](texts-in-small-groups-are-refused.md) |

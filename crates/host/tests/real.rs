@@ -337,3 +337,20 @@ async fn a_node_that_gets_only_small_packets_answers_no_ping() {
     tokio::time::sleep(Duration::from_millis(300)).await;
     assert_eq!(caller.round_trip(WORKER, Duration::from_secs(1)).await, Err(Unanswered::Silent));
 }
+
+#[test]
+#[allow(unsafe_code)]
+fn a_thread_that_cannot_rise_to_its_niceness_still_gets_its_policy() {
+    const NOBODY: libc::uid_t = 65534;
+    // SAFETY: none takes a pointer, and each applies only to the calling thread. The first fails
+    // only for a user who has no privileges to give up.
+    let policies = std::thread::spawn(|| unsafe {
+        libc::syscall(libc::SYS_setresuid, NOBODY, NOBODY, NOBODY);
+        libc::setpriority(libc::PRIO_PROCESS, 0, 19);
+        [real::Priority::Long, real::Priority::Quick].map(|priority| {
+            priority.adopt();
+            libc::sched_getscheduler(0)
+        })
+    });
+    assert_eq!(policies.join().unwrap(), [libc::SCHED_BATCH, libc::SCHED_OTHER]);
+}

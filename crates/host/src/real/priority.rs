@@ -104,7 +104,7 @@ impl Priority {
             Priority::Quick => (libc::SCHED_OTHER, Duration::from_micros(700)),
             Priority::Compute | Priority::Long => (libc::SCHED_BATCH, default_slice),
         };
-        let attributes = libc::sched_attr {
+        let mut attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: policy as u32,
             sched_flags: 0,
@@ -116,6 +116,14 @@ impl Priority {
         };
         // SAFETY: the kernel only reads `attributes`, whose size it is told. Thread 0 is the
         // caller. A failure leaves the scheduling as it was, which costs only time.
-        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+        let set = |attributes: &libc::sched_attr| unsafe {
+            libc::syscall(libc::SYS_sched_setattr, 0, std::ptr::from_ref(attributes), 0) == 0
+        };
+        if !set(&attributes) {
+            // A process that was started under `nice` cannot rise, but may still have the rest.
+            // SAFETY: it takes no pointer.
+            attributes.sched_nice = unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
+            set(&attributes);
+        }
     }
 }
