@@ -4,7 +4,7 @@ use std::io;
 
 use tokio::runtime::{Handle, Runtime};
 use understudy_budget::MAX_THREADS;
-use understudy_host::real::ThreadKind;
+use understudy_host::real::{Priority, ThreadKind};
 use understudy_placement::NodeId;
 
 use crate::system::System;
@@ -12,6 +12,7 @@ use crate::system::System;
 /// Linux may allow only 32,768 threads in all.
 const DISK_THREADS_ON_A_MACHINE: usize = 4096;
 /// On a machine more crowded than this, a second thread for each worker would only cost memory.
+/// Nor may short queries outrank long ones [there](Priority::level_queries).
 const WORKERS_PER_CORE: usize = 4;
 
 pub struct NodeRuntimes {
@@ -35,8 +36,11 @@ pub fn is_crowded(system: &System) -> bool {
 impl NodeRuntimes {
     pub fn start(system: &System, node: NodeId) -> io::Result<NodeRuntimes> {
         let workers = system.machine.workers as usize;
-        let has_streams =
-            matches!(node, NodeId::Worker(_)) && workers <= WORKERS_PER_CORE * cores();
+        let has_room = workers <= WORKERS_PER_CORE * cores();
+        if !has_room {
+            Priority::level_queries();
+        }
+        let has_streams = has_room && matches!(node, NodeId::Worker(_));
         let for_disk = || Some((DISK_THREADS_ON_A_MACHINE / workers).max(2));
         let (kind, threads, on_demand) = match node {
             NodeId::Gateway(_) => {

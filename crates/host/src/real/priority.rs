@@ -21,6 +21,7 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
@@ -51,6 +52,8 @@ pub enum Priority {
     Long,
 }
 
+static ARE_QUERIES_LEVEL: AtomicBool = AtomicBool::new(false);
+
 thread_local! {
     static ADOPTED: Cell<Option<Priority>> = const { Cell::new(None) };
 }
@@ -61,12 +64,20 @@ impl Priority {
         ADOPTED.get()
     }
 
+    /// Gives short and long queries the share of bulk writes. Call it before starting any thread,
+    /// on a machine with many workers for each core. Their short queries would together leave
+    /// commits and heartbeats too little, and starve the long ones while those hold locks.
+    pub fn level_queries() {
+        ARE_QUERIES_LEVEL.store(true, Relaxed);
+    }
+
     /// A niceness of 3 gives half the share of a thread that carries commits, 7 a fifth, and 14 a
     /// twenty-third.
     fn niceness(self) -> i32 {
         match self {
             Priority::Heartbeats => -10,
             Priority::Protocol => 0,
+            Priority::Quick | Priority::Long if ARE_QUERIES_LEVEL.load(Relaxed) => 7,
             Priority::Quick => 3,
             Priority::Compute => 7,
             Priority::Long => 14,

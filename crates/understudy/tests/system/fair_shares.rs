@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use nix::libc;
+use nix::sched::{CpuSet, sched_getcpu, sched_setaffinity};
+use nix::unistd::Pid;
 
 use crate::roles::url_for;
 use crate::support::{System, connect, eventually, rows, until};
@@ -59,6 +61,30 @@ async fn every_thread_has_its_share_without_privileges() {
     eventually("each new thread has taken its niceness", || {
         let threads = ["worker", "gateway", "council"].map(|role| threads_of(&system, role));
         threads.iter().flatten().all(|(name, it)| *it.max(&0) == niceness(name).max(least))
+    });
+}
+
+#[tokio::test]
+#[allow(unsafe_code)]
+async fn with_many_workers_on_a_core_all_queries_have_one_share() {
+    let mut core = CpuSet::new();
+    core.set(sched_getcpu().unwrap()).unwrap();
+    sched_setaffinity(Pid::from_raw(0), &core).unwrap();
+    let system = System::start(&["--workers=6"]);
+    let work = "CREATE TABLE r AS SELECT i AS n FROM generate_series(1, 300000) i";
+    let client = system.connect().await;
+    rows(&client, work).await;
+    rows(&client, "SELECT count(*) FROM r a JOIN r b ON a.n = b.n + 1").await;
+    rows(&client, "SELECT count(*) FROM r WHERE n < 5").await;
+    // SAFETY: it takes no pointer. Whoever runs the tests may have lowered them all.
+    let least = unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
+    eventually("short and long queries have the niceness of bulk writes", || {
+        let mut pools = threads_of(&system, "worker");
+        pools.retain(|(name, _)| name.ends_with("-pool"));
+        let has = |pool: &str| pools.iter().any(|(name, _)| name == pool);
+        has("quick-pool")
+            && (has("steady-pool") || has("heavy-pool"))
+            && pools.iter().all(|(_, niceness)| (7..=least.max(7)).contains(niceness))
     });
 }
 

@@ -1,0 +1,23 @@
+# The levels for short and long queries got crowded workers evicted
+
+**How it showed.** [The overload](heartbeats-wait-for-the-heap.md) of 280 workers of 64 MiB on one
+core gave `58000` again, after hundreds of failovers. These runs were on a busy machine. Most set
+the levels from outside, on one build.
+
+| niceness of short and long queries | runs that refused a request |
+| --- | --- |
+| 3 and 14 | 6 of 9 |
+| 7 and 7, as at `c70c74a5` | 1 of 8 |
+| 3 and 7; 7 and 14; 7 and 19 | 0 of 4 in all |
+
+**Cause.** The [new levels](../resources.md#threads), which were measured with few workers for each
+core. No trace was taken. Hundreds of quick threads leave the heartbeats less, and a long query that
+is preempted with a lock waits far longer behind them. Either may be the way.
+
+**Fix.** A machine with more than four workers for each core gives all queries 7.
+
+**Test.** `with_many_workers_on_a_core_all_queries_have_one_share`. The overload is not in the
+suite.
+
+**Limits.** The threshold is that for a worker's `streams` thread, and nothing between 4 and 280 was
+tried. The one failure at 7 shows that this overload is near the edge beside other programs.
