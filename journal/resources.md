@@ -85,3 +85,23 @@ keep different promises, and three stay as they were.
 
 The queue moved to `budget`, where it serves admission, large messages and now the turns of exports.
 Those had a mutex that knew nothing of users.
+
+## An independent review
+
+It found and fixed three faults: [crowded workers were
+evicted](bugs/levels-evict-crowded-workers.md), [one slow plan paused its
+user](bugs/one-slow-plan-pauses-its-user.md), and [`nice` lost the time
+slices](bugs/nice-loses-the-time-slices.md). On one core, a batch beside 16 dashboards still ended,
+and reports beside 12 busy programs evicted nobody.
+
+- **The replaced test.** The old one required that no thread be below the quick pool, which the new
+  levels give up on purpose. Otherwise the new one is stricter. It still forbids the idle class, and
+  pins each thread's level, without privileges and after a restart.
+- **The cache,** by reading. It is fitted at each miss and on a timer, so it grows back. It moves in
+  steps of a 32nd, frees outside its locks, and is never fitted under a slice's lock. A read that
+  misses there goes to the disk, and does not wait for the cache to keep a piece. Each miss now also
+  takes two read locks on each shard, which was not measured.
+- **Exports,** by reading. On a node of under 256 MiB each takes a turn before its first batch, so
+  one whose query is slow delays the next by 2 s or more. No wait passes 30 s.
+- **Kept broadcasts.** Their lower cost leaves the cap on their size as it was, and that cap ignores
+  `worker_memory`. Eight joins at once with a list of 100,000 rows ran on 16 workers of 64 MiB.

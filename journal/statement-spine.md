@@ -46,3 +46,10 @@ median. The later build also had an unrelated change to the admission of queries
 | insert of three literal rows | 617 | 604 |
 | aggregate, prepared | 1,002 | 1,003 |
 | aggregate, as text | 996 | 964 |
+
+**An independent review** compared the checks one by one with the old code, and found none lost and
+no new way to run a statement again. `prepare` now also repeats after a refresh of the catalog whose
+confirmation passes, which no client can see. A script of 99 steps, with templates, portals, cursors
+and `COPY`, differed from PostgreSQL in two ways, as it did before. A suspended `INSERT ..
+RETURNING` counts all its rows in its tag, and a changed result type is refused at `Execute` and not
+at `Bind`. Six clients beside constant DDL and a killed worker lost and repeated no change.
