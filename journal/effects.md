@@ -86,3 +86,25 @@ figure is the worse of two runs.
 
 So a volatile function whose body is a query costs 0.3 ms a call, or 0.6 ms if it reads a table,
 which is 11 to 22 times as much as before. The other differences are within the machine's noise.
+
+## Review
+
+An independent review compared about 140 new statements with PostgreSQL and with `c70c74a5`, and
+6,057 random ones with PostgreSQL, of which none differed. A subplan's reads were locked and
+validated in five kinds of write skew, and checked for privileges. Forty-eight such statements at
+once did not deadlock on their slots, and a query and an insert each outlasted a worker's death.
+
+A function that makes no volatile call is still joined, whatever it is declared to be: a lookup for
+a million rows took 0.14 s before and after. The review changed these:
+
+- A function's body that only calls `random()` or its like over the rows that its arguments pick is
+  joined again, as the same subquery is. For 100,000 rows it had gone from 3.3 s to over 10 s. So
+  the third row of the table above no longer holds.
+- A joined subquery [gave one value to a whole set](bugs/subquery-beside-a-set.md).
+- A volatile subquery with grouping sets or a `LIMIT` that is no constant was refused if its calls
+  depended on the outer row. It is now a subplan.
+
+These are still slower than in `c70c74a5`, at about 0.2 ms a row in an optimized build: a correlated
+subquery with `nextval` (0.44 s for 100,000 rows before, about 20 s now), and a volatile function
+with constant arguments, in `ON`, or of the form `RETURN (SELECT ..)`. Such a function is still
+refused in a `FULL JOIN`'s `ON`. Two needless refusals of locking cursors became known issues.

@@ -170,6 +170,7 @@ issues](../../docs/known-issues.md).
 | [A guarded product overflowed, and a union called setval out of order](effects-are-known-by-name.md) |
 | [A volatile function and a locking cursor missed their transaction's changes](own-changes-are-missed.md) |
 | [A list gave the same random values each time](list-keeps-its-random-values.md) |
+| [A subquery gave one random value to all the elements of a set](subquery-beside-a-set.md) |
 | [Equal volatile calls were merged](equal-volatile-calls-are-merged.md) |
 | [FILTER did not keep rows from the argument of its aggregate](filter-does-not-guard-its-aggregate.md) |
 | [The value of a function in FROM was taken for a row](function-value-taken-for-a-row.md) |

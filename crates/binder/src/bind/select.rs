@@ -275,6 +275,9 @@ impl Binder<'_> {
         if let Some(having) = exprs.pop_if(|_| has_having) {
             plan = self.restrict(plan, having)?;
         }
+        if exprs.iter().any(has_set) {
+            self.unjoin_volatile(&plan, &mut exprs)?;
+        }
         let mut order_to_keep = Vec::new();
         if shows_order {
             (plan, order_to_keep) = self.order_to_restore(plan, &exprs)?;

@@ -3,7 +3,8 @@
 //!
 //! The body sees its parameters and nothing else of the calling query. A body that is only an
 //! expression takes the call's place. Any other is a subquery, correlated through its arguments.
-//! If it makes a volatile call, it is a [subplan](super::subplans) that is run anew for each row.
+//! If it makes a volatile call that a join would not make anew for each row, it is a
+//! [subplan](super::subplans).
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -180,8 +181,11 @@ impl<'a> Binder<'a> {
         let references = references_of(&arguments);
         let Rows { plan, columns } = self.rows_of_call(function, arguments)?;
         self.note_body(function, &plan, &columns, is_from)?;
-        let body = Rows { plan: first_row(plan), columns };
+        let mut body = Rows { plan: first_row(plan), columns };
         let value = if body.is_volatile() {
+            if self.can_join_call(&mut body)? {
+                return Ok(self.values_of_only_row(body)?.remove(0));
+            }
             let Rows { plan, columns } = self.projected(body)?;
             let passed = Vec::from_iter(references.into_iter().map(|it| (it.clone(), it)));
             Typed::new(self.subplan(plan, Runs::EachCall, &passed)?, columns[0].value.sql_type)

@@ -27,6 +27,7 @@ use understudy_values::{Result, SqlType};
 
 use super::decorrelate::{is_correlated, refers_to};
 use super::query::Rows;
+use super::scope::Clause;
 use super::volatility::once_per_row;
 use super::{Binder, Typed};
 
@@ -67,8 +68,34 @@ impl Binder<'_> {
         Ok(runs)
     }
 
-    /// The same for any subquery of the `outer` rows, which may draw numbers that are read later.
-    /// One that is to become a join may be changed for that.
+    /// Whether a function's volatile body may be joined. Unlike a subquery, it is run anew for each
+    /// call in all its parts, even in those that PostgreSQL would keep or that refer to no row.
+    pub(super) fn can_join_call(&mut self, body: &mut Rows) -> Result<bool> {
+        let scope = self.scope();
+        let is_for_each_row = match scope.clause {
+            // It would be joined to one side, and so give one value to many pairs.
+            Clause::Plain("JOIN/ON" | "FROM") => false,
+            Clause::Plain("WHERE" | "the arguments of an aggregate") => true,
+            // Two such calls must be equal in case one is a key, and yet give two values.
+            _ => scope.subqueries.is_none(),
+        };
+        let is_own = |part: &Expr| match part {
+            Expr::OuterReferenceColumn(_, column) => scope.value_of(column).is_some(),
+            _ => false,
+        };
+        let is_correlated = nodes::plan_contains(&body.plan, is_own)
+            || body.columns.iter().any(|output| nodes::contains(&output.value.expr, is_own));
+        let shares_calls = |node: &LogicalPlan| {
+            Ok(Shared::of(node).is_some() && Effects::of_plan(node).is_volatile)
+        };
+        Ok(is_for_each_row
+            && is_correlated
+            && !body.plan.exists(shares_calls)?
+            && self.runs(body, Usage::Once)?.is_none())
+    }
+
+    /// The same as [`runs`](Self::runs) for any subquery of the `outer` rows, which may draw
+    /// numbers that are read later. One that is to become a join may be changed for that.
     pub(super) fn runs_over(
         &mut self,
         plan: &mut LogicalPlan,
@@ -83,19 +110,16 @@ impl Binder<'_> {
             return Ok(Some(Runs::EachTime));
         }
         let is_apart = usage != Usage::Joined;
-        let calls =
-            |it: &LogicalPlan| Ok(Effects::of_node(it).is_volatile && is_correlated(it, outer));
         let has_free_calls = has_free_call(plan, outer, is_apart);
-        if !own.is_volatile || !(has_free_calls || plan.exists(calls)?) {
+        if !own.is_volatile || !(has_free_calls || calls_for_each_row(plan, outer)?) {
             return Ok(None);
         }
         self.volatile_joins += 1;
-        let shares =
-            |node: &LogicalPlan| Ok(Shared::of(node).is_some() && is_correlated(node, outer));
+        let is_obstacle = |node: &LogicalPlan| Ok(is_run_whole(node) && is_correlated(node, outer));
         let can_join = usage != Usage::Repeatedly
             && self.volatile_joins <= MAX_VOLATILE_JOINS
             && !(own.acts || own.draws.any() || nodes::plan_contains(plan, is_subplan))
-            && !plan.exists(shares)?;
+            && !plan.exists(is_obstacle)?;
         let lowered = match can_join && has_free_calls {
             true => plan.clone().transform_down(|node| Ok(with_tests_lowered(node, outer)?))?.data,
             false => plan.clone(),
@@ -162,6 +186,23 @@ impl Binder<'_> {
         let answers = answers.map(|(count, answer)| (count.gt(lit(0i64)), answer));
         let answer = nodes::case(answers.collect(), lit(false));
         self.subplan(nodes::project(plan, vec![answer])?, Runs::EachTime, &passed)
+    }
+}
+
+/// Whether it makes a volatile call over rows that depend on the `outer` row.
+pub fn calls_for_each_row(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
+    Ok(plan.exists(|it| Ok(Effects::of_node(it).is_volatile && is_correlated(it, outer)))?)
+}
+
+/// Whether a join cannot carry the outer row's tag through this step.
+fn is_run_whole(node: &LogicalPlan) -> bool {
+    match node {
+        LogicalPlan::RecursiveQuery(_) => true,
+        LogicalPlan::Aggregate(it) => matches!(it.group_expr[..], [Expr::GroupingSet(_), ..]),
+        LogicalPlan::Limit(it) => {
+            it.skip.iter().chain(&it.fetch).any(|count| count.as_literal().is_none())
+        }
+        _ => Shared::of(node).is_some(),
     }
 }
 

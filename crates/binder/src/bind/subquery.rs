@@ -40,7 +40,7 @@ use super::guards::{
 };
 use super::query::{Output, Rows};
 use super::scope::Clause;
-use super::subplans::{Usage, is_aggregated, is_picked_by_keys};
+use super::subplans::{Usage, calls_for_each_row, is_aggregated, is_picked_by_keys};
 use super::volatility::{is_volatile, once_per_row_value, with_steps_kept};
 use super::{Binder, Typed};
 
@@ -397,6 +397,20 @@ impl Binder<'_> {
             |expr| Ok(expr.transform_up(&mut answer)?.data),
         )?;
         Ok(plan)
+    }
+
+    /// Makes subplans of the marked subqueries that have volatile calls for each row of `outer`. A
+    /// join would give one answer to all the rows that are later made of that one.
+    pub(super) fn unjoin_volatile(&self, outer: &LogicalPlan, exprs: &mut [Expr]) -> Result<()> {
+        let mut pairs = Vec::new();
+        for marked in nodes::find_all(exprs.iter(), |part| as_marker(part).is_some()) {
+            let (_, number, _) = as_marker(&marked).expect("it was found as one");
+            if calls_for_each_row(&self.subqueries[number].plan, outer.schema())? {
+                let subplan = self.as_subplan(&marked, outer)?;
+                pairs.push((marked, subplan));
+            }
+        }
+        nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs))
     }
 
     fn as_subplan(&self, marked: &Expr, outer: &LogicalPlan) -> Result<Expr> {

@@ -102,6 +102,20 @@ async fn a_list_calls_its_volatile_functions_each_time_that_it_is_run() {
 }
 
 #[tokio::test]
+async fn a_function_that_finds_a_row_and_calls_random_is_joined() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v int)").await;
+    let body = "SELECT v * random() FROM t WHERE k = n";
+    let head = "CREATE FUNCTION f(n int) RETURNS float8 LANGUAGE sql";
+    rows(&client, &format!("{head} AS '{body}'")).await;
+    for query in ["f(v) FROM t", "k FROM t WHERE f(v) > 1", "v, sum(f(v)) FROM t GROUP BY v"] {
+        let plan = rows(&client, &format!("EXPLAIN SELECT {query}")).await.concat();
+        assert!(plan.contains("Join") && !plan.contains("subplan"), "{plan}");
+    }
+}
+
+#[tokio::test]
 async fn a_portal_ends_with_the_changes_that_it_could_show() {
     let system = System::start(&["--workers", "2"]);
     let mut client = system.connect().await;
