@@ -7,7 +7,7 @@ the levels from outside, on one build.
 | niceness of short and long queries | runs that refused a request |
 | --- | --- |
 | 3 and 14 | 6 of 9 |
-| 7 and 7, as at `c70c74a5` | 1 of 8 |
+| 7 and 7, as at `c70c74a5` | 1 of 10 |
 | 3 and 7; 7 and 14; 7 and 19 | 0 of 4 in all |
 
 **Cause.** The [new levels](../resources.md#threads), which were measured with few workers for each
@@ -20,4 +20,5 @@ is preempted with a lock waits far longer behind them. Either may be the way.
 suite.
 
 **Limits.** The threshold is that for a worker's `streams` thread, and nothing between 4 and 280 was
-tried. The one failure at 7 shows that this overload is near the edge beside other programs.
+tried. The overload is still near the edge. A `dev` build with the fix failed two of three runs
+beside a compiler, and none of four afterwards. An optimized build with it has not been tried.
