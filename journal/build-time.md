@@ -43,3 +43,31 @@ server's milliseconds, over its 20 kinds of request.
 The second and third machines were noisy. The new profile was never more than 2% slower than the
 default, so it stays. The new code was slower than the old in four of six pairs, by 3 to 15% on the
 quiet machine, and the cause of that is still unknown.
+
+## A second try: the critical path
+
+The aims were to halve the release build by the clock, and to have a profile that is fit for timing
+and rebuilds within 90 s of a change to `query` or `storage`.
+
+- `dialect`, of 33,040 lines, was split into `values`, `parser`, `functions`, `rewrite` and
+  `binder`. The first three, and `files`, now build beside DataFusion and not after it.
+- Our own crates went from 4 codegen units to 16, since they are built when most cores are idle.
+- The profile `timing` is a release with 256 units and incremental compilation.
+
+These are cold runs of `cargo build --release` after `cargo fetch`, on an idle machine of 32 cores,
+one each.
+
+| code | by the clock | processor time |
+| --- | --- | --- |
+| `c70c74a5` | 581 s | 4,483 s |
+| `7b8eec1c` | 542 s | 5,675 s |
+| `7b8eec1c` again, after a change to `host`, which most of our crates use | 264 s | 1,674 s |
+
+**The clock gained 7%, so the aim was missed, and the processors lost 27%.** A machine of few cores
+will therefore probably build more slowly than before. The 16 units are the likely cause, though the
+code has also grown, and the two were not measured apart.
+
+Halving is not possible while DataFusion's own chain remains. On a busy machine the old build took
+1,025 s, of which 471 passed before DataFusion's metadata was ready. That is a series of
+single-threaded front ends: 82 s for `physical-plan`, 75 for `catalog`, 29 for `catalog-listing` and
+107 for the umbrella crate.

@@ -25,6 +25,11 @@ At `box`, on 32 cores, 3 and 14 took the dashboards' p99 from 157, 121 and 107 m
 The price is paid in an overload, where the feed made 35,700 changes a second against 40,900, and by
 long queries beside other programs.
 
+Built into the program, the levels were timed by themselves at `7b8eec1c`, against a build of it
+with 7 and 7. The dashboards' p99 went from 91, 108 and 122 ms to 49, 40 and 45. The reports' was
+263, 206 and 329 against 334, 157 and 213, and the baskets' 178, 200 and 176 against 296, 111 and
+153, so neither moved clearly. [All the figures](five-days.md#the-runs) are recorded.
+
 The [idle class](bugs/starved-batch.md) had failed in two ways, which these levels must not repeat.
 
 - **A thread inherits its parent's niceness,** and cannot rise without privileges. One thread of
