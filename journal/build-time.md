@@ -71,3 +71,8 @@ Halving is not possible while DataFusion's own chain remains. On a busy machine 
 1,025 s, of which 471 passed before DataFusion's metadata was ready. That is a series of
 single-threaded front ends: 82 s for `physical-plan`, 75 for `catalog`, 29 for `catalog-listing` and
 107 for the umbrella crate.
+
+**The profile `timing` meets its aim.** At `e3a0844b`, on an idle machine of that kind, `cargo build
+--profile timing` took 21 s after a change to one constant in `query`, and 25 s after one in
+`storage`. A change to a widely used type will take longer. On an overloaded machine, three builds
+that each followed many commits took 9 to 14 minutes.

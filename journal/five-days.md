@@ -58,3 +58,65 @@ slower than the old in the other two pairs, by a third.
 
 `8c754d80` stopped the product dashboard from being planned as a shuffle among all workers. It was
 not timed by itself, and it is not enough to hold this day.
+
+### Second series: new is `e3a0844b`
+
+The commands are those of [the current figures](../docs/benchmarks.md#current-figures), with seeds
+71, 72 and 73. No answer was wrong and no request failed. For lack of time the old program ran only
+with the first two seeds, and its prepared day only with the first. The host was busy during the
+first round: the cores waited 350 s for it under the old program and 73 s under the new, against at
+most 5 s later. So only the second round is a fair pair.
+
+| | old | new |
+| --- | --- | --- |
+| prepared: dashboard p99 | 863 | 33, 40, 46 |
+| prepared: report p99; basket p99 | 3,063; 16,017 | 134, 178, 305; 99, 80, 157 |
+| text: dashboard p99 | 205, 72 | 57, 39, 44 |
+| text: report p99; basket p99 | 746, 286; 8,505, 84 | 291, 183, 335; 450, 84, 109 |
+| the batch, million rows a second | 19.9, 24.2 | 18.0, 23.5, 21.9 |
+| dashboard p99 in the night's run | 24, 14 | 20, 26, 11 |
+| TPC-H at scale 5, geometric mean | 78, 62 | 69, 63, 60 |
+| its first query | 215, 229 | 272, 285, 295 |
+
+So the reshaping of the upper layers shows no cost in TPC-H's mean. The batch was 10% and 3% slower
+in the two pairs, which is within its spread. TPC-H's first query was a quarter slower in both, and
+the cause is unknown.
+
+**A worker's death.** Each is one run of `--profile box --seed 71 --duration 30s --fault kill`, in
+that first round. The worker is started again 10 s before the end. No answer was wrong, no request
+failed, and the tables matched.
+
+| | new, `day` | old, `stampede` | new, `stampede` |
+| --- | --- | --- | --- |
+| serving again after | 1.3 s | 4.3 s | 4.3 s |
+| queries; changes, a second | 305; 50,178 | 786; 48,934 | 852; 46,539 |
+| never sent | 0 | 0 | 1,105 |
+| dashboard p99; in the worst 10 s | 77; 98 | 1,426; 1,451 | 1,661; 1,692 |
+| report p99; basket p99 | 431; 1,033 | 41,782; 11,463 | 39,183; 24,053 |
+
+The old program passes too, so this run is no evidence for the cure of its collapse. The new one
+answered more queries and fell further behind with the feed.
+
+**The late and deep days collapse.** Each ran once, on the new program only, with `--duration 10s
+--patience 10s`. No answer was wrong. All failures but one in each were timeouts. That one was not
+recorded, and the final tables were not compared.
+
+| | late, seed 73 | deep, seed 72 |
+| --- | --- | --- |
+| loading | 103 s | 96 s |
+| queries a second, of 300; changes, of 50,000 | 143; 33,104 | 272; 35,638 |
+| requests that failed; never sent | 2,156; 4,681 | 301; 2,069 |
+| dashboard p50; p99 | 634; 10,529 | 32; 9,914 |
+| basket p99; upload p99 | 19,582; 2,302 | 19,236; 1,245 |
+
+## The distance from the goals
+
+| | goal | now |
+| --- | --- | --- |
+| standard day, dashboard p99, prepared; text | 10 ms | 33 to 46; 39 to 57 |
+| the same, in the worst 10 s of a worker's death and return | 20 ms | 98 |
+| prepared, basket p99; report p99 | 25 ms; 200 | 80 to 157; 134 to 305 |
+| late day, dashboard p99 | 10 ms | not held |
+| deep day, dashboard p99 | 50 ms | not held |
+| wide day, dashboard p99 | twice that of 16 workers | not held |
+| crowded day | the feed held | 93% of it, with a worker's death |
