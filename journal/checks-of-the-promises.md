@@ -390,3 +390,36 @@ they differ.
 **`saturated`** had 50 analysts on three cores. Their median query took 1 s, and the slowest 10 s.
 Small writes waited up to 0.7 s for killed workers and 2.1 s for the other faults. On `c70c74a5` it
 was 0.6 and 2.0 s, so at this size the scenario does not tell the two apart.
+
+### At `aedc8324`
+
+Somebody who wrote neither the code nor the check ran each of these once, with the profile `timing`,
+four at a time on sixteen cores. The whole test suite ran beside them, and the machine's load
+average was from 50 to 803. No limit on a wait was ignored. The old program was `c70c74a5`.
+
+| seed | scenarios | transactions | committed | in doubt | broken |
+| --- | --- | --- | --- | --- | --- |
+| 9201 | all 48 | 763,273 | 686,425 | 1,092 | none |
+| 9202 | `torment`, `riot`, `mixed`, by the user's own copy of the check | 66,237 | 58,800 | 203 | none |
+
+Every scenario finished, and all 66 promises that the check judges were kept. Under faults for which
+3 s is promised, the longest small writes took 2.8 s, in `racks` and `together`. They took up to
+4.2 s under `torment`, and up to 4.8 s where both copies were down. The check sets no limit of 3 s
+for those. `plant.py` was stopped after 45 s for lack of time. It had caught the first 29 of its 44
+errors, and missed none.
+
+**The changes to the check since `c70c74a5` were read too.** No limit, excuse or verdict of an
+existing scenario was loosened, and no workload of one was changed. The one change to the judge's
+rules takes a rebuild for a writer, whose `40001` is excused when its own gateway is struck, in an
+outage, or with two workers down. Only `summaries` has rebuilds. `plant.py` now goes on without a
+missing record, but still fails. These verdicts say less than they may seem to:
+
+- **P47** is judged with 8 workers and 50 analysts. `docs/known-issues.md` has overloads that are
+  still refused, so "kept" here does not mean that the promise holds at every size.
+- **P13 and P15** have gained an exception in the list, for P86. It is said to be one that the user
+  asks for, but only `sources_as_of_start` is a setting: a plain `REFRESH` has it too. *summaries*
+  checks that a summary is one snapshot, and does not search for cycles.
+- **P79** sets no limit on waits during the upgrade itself, which counts as an outage. The scenario
+  also copies `clusters.json` to the operator's directory by hand.
+- Without `--old`, the two upgrades are left out and the check still ends with 0. P79 and P80 then
+  show as "not run".
