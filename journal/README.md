@@ -63,7 +63,8 @@ the chosen option was built, so that no measurement decided it.
 | --- | --- | --- | --- |
 | [How does an old snapshot undo later commits?](old-snapshots.md) | By spans, each summed once by its first reader | A dashboard 25,000 commits behind: 81 times a fresh one before, 1.4 after | Yes |
 | [What does the undo journal hold?](before-images-by-reference.md) | The addresses of old versions, never copies | Rollback of 416,000 rows: 0.05 ms, against 77 by value | Yes |
-| [What is in a segment?](segment-format-and-key-index.md) | Parquet columns in blocks of 8,192 rows, our own directory, and a sorted key index | A cold point read: 0.36 ms, against 2.2 with blocks of 65,536 | Yes |
+| [What is in a segment?](segment-format-and-key-index.md) | Parquet columns in blocks of 8,192 rows, our own directory, and a sorted key index | A cold point read: 0.36 ms, against 2.2 with blocks of 65,536 | But for Parquet |
+| [How are its columns encoded?](segment-encodings.md) | End to end, with `fastlanes` and FSST, and cached as they are stored | A sale line: 5.8 bytes, against 13.4 in Parquet | Yes |
 | [How does a slice cope with 19,000 segments?](many-segments.md) | Segment groups with zone maps | An insert: 21 ms before, 4.8 after | Yes |
 | [How is a key found when all those segments overlap?](tablet-index.md) | A replicated hash index from keys to segments, built in the background | An insert: 278 ms before, 0.24 after | Yes |
 | [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and cached | A lookup: 79 processor ms without, 3.6 with | Yes |

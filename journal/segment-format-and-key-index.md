@@ -1,5 +1,7 @@
 # Segments: Parquet columns, our own directory, a sorted key index
 
+Parquet has since given way to [other encodings](segment-encodings.md). The rest stands.
+
 **The problem.** One file must serve a scan of two years, one store's week, one receipt in a table
 ordered by date, and the check that each of 25,000 new keys a second is new. Nothing kept in memory
 may grow with each row.

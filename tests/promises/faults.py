@@ -13,7 +13,7 @@ from record import now
 KILLED, SILENT = (1, "waits-for-a-kill"), (3, "waits-for-silence")
 STALLED, LOSSY = (3, "waits-for-a-disk"), (10, "waits-for-quarantine")
 CATCH_UP_LIMIT = 120
-SEGMENTS, THIRD_COPIES = "slice-*/*.parquet", "third-copies/*"
+SEGMENTS, THIRD_COPIES = "slice-*/*.segment", "third-copies/*"
 
 
 class Stuck(Exception):

@@ -17,6 +17,7 @@ mod rig;
 
 pub use client::run;
 pub use rig::{RIG, keep_files_in};
+use understudy_storage::fuzzing as storage;
 
 pub struct Target {
     pub name: &'static str,
@@ -26,7 +27,7 @@ pub struct Target {
     pub brief: usize,
 }
 
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     Target { name: "protocol", seeds: client::conversations, run: client::protocol, brief: 1_000 },
     Target { name: "sql", seeds: client::statements, run: client::sql, brief: 1_000 },
     Target { name: "copy", seeds: client::copies, run: client::copy, brief: 1_000 },
@@ -35,4 +36,5 @@ pub const TARGETS: [Target; 8] = [
     Target { name: "log", seeds: nodes::logs, run: nodes::log, brief: 50_000 },
     Target { name: "journal", seeds: nodes::checkpoints, run: nodes::checkpoint, brief: 50_000 },
     Target { name: "segment", seeds: nodes::segments, run: nodes::segment, brief: 50_000 },
+    Target { name: "block", seeds: storage::blocks, run: storage::block, brief: 20_000 },
 ];

@@ -93,7 +93,7 @@ pub fn segment(bytes: &[u8]) {
 
 /// Only a segment's summary says where its pieces begin, so every place is tried.
 pub fn segments() -> Vec<Vec<u8>> {
-    let mut files = some_of(files(|path| path.ends_with(".parquet")));
+    let mut files = some_of(files(|path| path.ends_with(".segment")));
     files.sort_by_key(Vec::len);
     let file = &files[files.len() / 2];
     (0..file.len().min(SEED_BYTES / 8)).map(|start| file[start..].to_vec()).collect()

@@ -66,6 +66,9 @@ pub trait File: Send + Sync {
     /// Exactly `length` bytes, or `UnexpectedEof`.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
 
+    /// A hint that these bytes will soon be read. It does not wait for them.
+    fn prefetch(&self, _offset: u64, _length: usize) {}
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     fn truncate(&self, size: u64) -> io::Result<()>;

@@ -1,6 +1,9 @@
 //! Small helpers over the Arrow arrays that hold stored columns.
 
+use std::ops::Range;
+
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, Time64MicrosecondType,
     TimestampMicrosecondType,
@@ -51,6 +54,36 @@ pub(crate) fn stored_value(array: &dyn Array, index: usize) -> Value {
 
 pub(crate) fn take(array: &dyn Array, indices: &UInt32Array) -> ArrayRef {
     arrow::compute::take(array, indices, None).expect("every stored type can be gathered")
+}
+
+/// A bit for each value, which is set if it passes.
+pub(crate) fn bits<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> BooleanBuffer {
+    let (whole, rest) = values.as_chunks::<64>();
+    let words = whole.iter().map(|values| word_of(values, &passes)).chain([word_of(rest, &passes)]);
+    BooleanBuffer::new(Buffer::from_vec(Vec::from_iter(words)), 0, values.len())
+}
+
+/// Tests up to 64 values into bytes, which the compiler can vectorize, and then packs the bytes
+/// into one word.
+#[inline(always)]
+pub(crate) fn word_of<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> u64 {
+    /// Multiplying eight bytes of zero or one by this gathers their low bits in the top byte.
+    const GATHER: u64 = 0x0102_0408_1020_4080;
+    let mut bytes = [0_u8; 64];
+    bytes.iter_mut().zip(values).for_each(|(byte, &value)| *byte = u8::from(passes(value)));
+    let eights = bytes.as_chunks().0.iter();
+    let eights = eights.map(|&eight| u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56);
+    eights.enumerate().fold(0_u64, |word, (nth, byte)| word | byte << (8 * nth)).to_le()
+}
+
+/// The first index of the range that is not `before`, or its end, by binary search.
+pub(crate) fn bisect(range: Range<usize>, before: impl Fn(usize) -> bool) -> usize {
+    let Range { start: mut low, end: mut high } = range;
+    while low < high {
+        let middle = low.midpoint(high);
+        if before(middle) { low = middle + 1 } else { high = middle }
+    }
+    low
 }
 
 /// The values of `column` in `rows` rows that were written before the column was added.

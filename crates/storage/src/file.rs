@@ -6,6 +6,7 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_formats::Format;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
@@ -19,17 +20,35 @@ pub(crate) struct FileId {
     pub worker: WorkerId,
     pub incarnation: Incarnation,
     pub number: u64,
-    /// Whether it belongs to a tablet index. Any other file is a segment.
-    pub is_index: bool,
+    #[serde(deserialize_with = "crate::old_formats::file_kind")]
+    pub kind: FileKind,
     /// That of the file's contents, which stay as they were written.
     #[serde(deserialize_with = "understudy_formats::being_read")]
     pub format: Format,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum FileKind {
+    /// A segment as earlier releases wrote it.
+    ParquetSegment,
+    TabletIndex,
+    Segment,
+}
+
+impl FileKind {
+    fn extension(self) -> &'static str {
+        match self {
+            FileKind::ParquetSegment => "parquet",
+            FileKind::TabletIndex => "index",
+            FileKind::Segment => "segment",
+        }
+    }
+}
+
 impl fmt::Display for FileId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let FileId { slice, worker, incarnation, number, is_index, .. } = self;
-        let extension = if *is_index { "index" } else { "parquet" };
+        let FileId { slice, worker, incarnation, number, kind, .. } = self;
+        let extension = kind.extension();
         write!(formatter, "{slice}/{}-{incarnation}-{number:06}.{extension}", worker.0)
     }
 }
@@ -47,19 +66,45 @@ impl Piece {
         Piece { offset: offset as u64, length: bytes.len(), checksum: xxh3_64(bytes) }
     }
 
+    /// Makes a piece of what `write` adds to `file`.
+    pub fn append(file: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> Piece {
+        pad(file);
+        let offset = file.len();
+        write(file);
+        Piece::new(offset, &file[offset..])
+    }
+
+    pub fn within<'f>(&self, file: &'f [u8]) -> Option<&'f [u8]> {
+        file.get(self.offset as usize..)?.get(..self.length)
+    }
+
     pub fn is_in(&self, file: &[u8]) -> bool {
-        let bytes = file.get(self.offset as usize..).and_then(|rest| rest.get(..self.length));
-        bytes.is_some_and(|bytes| xxh3_64(bytes) == self.checksum)
+        self.within(file).is_some_and(|bytes| xxh3_64(bytes) == self.checksum)
+    }
+
+    /// Gives back the bytes if they are the piece's.
+    pub fn checked(&self, bytes: Bytes) -> Result<Bytes, Box<dyn std::error::Error>> {
+        match xxh3_64(&bytes) == self.checksum {
+            true => Ok(bytes),
+            false => Err(format!("the checksum at offset {} does not match", self.offset).into()),
+        }
     }
 }
 
-pub(crate) const MAGIC: &[u8] = b"PAR1";
-/// The header holds Parquet's magic number, and then a checksum of all that follows the header.
-pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>();
+/// Packed words lie at a multiple of this from the start of their piece, and are used in place.
+pub(crate) const ALIGNMENT: usize = align_of::<u64>();
+
+pub(crate) fn pad(bytes: &mut Vec<u8>) {
+    bytes.resize(bytes.len().next_multiple_of(ALIGNMENT), 0);
+}
+
+/// The header holds a magic number, and then a checksum of all that follows the header.
+pub(crate) const HEADER_BYTES: usize = size_of::<u32>() + size_of::<u64>();
 
 /// The checksum covers the name too, or one file's contents would pass under another's name.
 pub(crate) fn header_for(name: &str, body: &[u8]) -> Vec<u8> {
-    [MAGIC, &xxh3_64_with_seed(body, xxh3_64(name.as_bytes())).to_le_bytes()].concat()
+    let magic = if name.ends_with(FileKind::Segment.extension()) { b"USEG" } else { b"PAR1" };
+    [&magic[..], &xxh3_64_with_seed(body, xxh3_64(name.as_bytes())).to_le_bytes()].concat()
 }
 
 pub(crate) fn is_intact(name: &str, file: &[u8]) -> bool {

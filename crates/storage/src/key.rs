@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use understudy_rows::{TableShape, Value};
 
-use crate::column::{Native, stored_value};
+use crate::column::{Native, bisect, stored_value};
 
 const BYTES_TAG: u8 = 0x01;
 /// The first byte of an integer is this plus its length. For a negative integer it is one less than
@@ -227,12 +227,8 @@ impl Keys {
             .filter(|&at| at < self.len() && self.get(at) == key)
     }
 
-    fn bisect(&self, mut low: usize, mut high: usize, before: impl Fn(&[u8]) -> bool) -> usize {
-        while low < high {
-            let middle = low.midpoint(high);
-            if before(self.get(middle)) { low = middle + 1 } else { high = middle }
-        }
-        low
+    fn bisect(&self, low: usize, high: usize, before: impl Fn(&[u8]) -> bool) -> usize {
+        bisect(low..high, |index| before(self.get(index)))
     }
 
     /// `indices` in the order of their keys. Those with equal keys keep their order.

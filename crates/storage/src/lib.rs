@@ -70,6 +70,7 @@
 mod archive;
 mod change;
 mod column;
+mod encoding;
 mod error;
 mod escrow;
 mod file;
@@ -98,10 +99,11 @@ mod write;
 mod zone_map;
 
 pub use change::{Change, Indexed, Rewritten, Written};
+pub use encoding::{Integers, Lanes, Packed, Shape, StoredColumn};
 pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};
 pub use read::{Allowance, Few, PartIdentity, PartView, Scan, TableView, passing};
-pub use segment::fuzzing;
+pub use segment::{fuzzing, write_as_parquet};
 pub use settings::Settings;
 pub use slice::{HistoryPiece, SliceRows, TableSize, UndoSpace};
 pub use snapshot::{Digest, StateSnapshot};

@@ -4,16 +4,31 @@
 //! are decoded for as long as it lasts. The log's changes are outlined with the entries that hold
 //! them, in `understudy_transaction`.
 
+use serde::Deserializer;
+use understudy_formats::{Format, changed_in};
+
 use crate::escrow::LateAddition;
-use crate::segment::Directory;
+use crate::file::FileKind;
+use crate::segment::{Directory, Footer, KeyIndex, ParquetDirectory};
 use crate::slice::State;
 use crate::tablet_index::PageTable;
 
 understudy_formats::stored_types! {
     "state" => State,
-    "segment-directory" => Directory,
+    "segment-directory" => ParquetDirectory,
     "index-page-table" => PageTable,
     "late-addition" => LateAddition,
+    "block-directory" => Directory,
+    "key-index" => KeyIndex,
+    "segment-footer" => Footer,
+}
+
+/// Format 8 said only whether a file belonged to a tablet index.
+pub fn file_kind<'de, D: Deserializer<'de>>(from: D) -> Result<FileKind, D::Error> {
+    changed_in(Format(9), from, |is_index| match is_index {
+        true => FileKind::TabletIndex,
+        false => FileKind::ParquetSegment,
+    })
 }
 
 /// The encodings that an outline cannot see into. Each is as format 8 has it.

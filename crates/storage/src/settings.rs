@@ -9,10 +9,10 @@ use understudy_budget::plan::{cache_bytes_beside, worker};
 /// The sizes of one worker's cache, blocks, runs and segments.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The most that decoded columns, directories and key indexes may take.
+    /// The most that blocks, directories and key indexes may take.
     pub cache_bytes: u64,
     /// The number of rows in a block, which is the unit in which a segment is decoded, cached and
-    /// skipped.
+    /// skipped. It may be at most 32,768.
     pub block_rows: usize,
     /// The number of entries in a page of a key index, which is decoded as a unit.
     pub index_page_keys: usize,

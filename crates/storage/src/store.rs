@@ -2,14 +2,15 @@
 //!
 //! A file is written once, under a name that no other file ever has, so nothing in the cache can go
 //! stale. Every read names the checksum that it expects, which comes from the replicated state or
-//! from a piece that has already been checked. No file is held open, so a damaged file is repaired
-//! just by putting the other copy's file in its place.
+//! from a piece that has already been checked. No file is held open for longer than one visit, so a
+//! damaged file is repaired just by putting the other copy's file in its place.
 //!
 //! Each slice's files lie in a directory named after it. The store does not sync files, and deletes
 //! only one that it failed to write: only the layer that logs changes knows when either is due.
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -20,11 +21,10 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use understudy_budget::cache_bytes_now;
 use understudy_formats::Format;
-use understudy_host::Disk;
+use understudy_host::{Disk, File};
 use understudy_placement::{Incarnation, SliceId, WorkerId};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::file::{FileId, HEADER_BYTES, Piece, header_for, is_intact};
+use crate::file::{FileId, FileKind, HEADER_BYTES, Piece, header_for, is_intact};
 use crate::{Result, Settings, StorageError};
 
 /// What a read does when a piece is not in the cache. It is a type parameter so that code under the
@@ -221,7 +221,7 @@ impl Store {
         }
     }
 
-    fn keep<T: Decoded>(&self, key: CacheKey, decoded: T) -> Arc<T> {
+    pub(crate) fn keep<T: Decoded>(&self, key: CacheKey, decoded: T) -> Arc<T> {
         let (bytes, decoded) = (decoded.memory_bytes(), Arc::new(decoded));
         self.cache.insert(key, Cached { bytes, decoded: decoded.clone() });
         self.fit_cache();
@@ -235,7 +235,7 @@ impl Store {
             worker: self.worker,
             incarnation: self.incarnation,
             number,
-            is_index: false,
+            kind: FileKind::Segment,
             format: Format::CURRENT,
         }
     }
@@ -263,42 +263,66 @@ impl Store {
         piece: &Piece,
         decode: impl FnOnce(Bytes) -> DecodeResult<T>,
     ) -> std::result::Result<Arc<T>, R::Failure> {
-        let key = (file, piece.offset);
-        if let Some(cached) = self.cache.get(&key) {
-            return Ok(cached.decoded.downcast().expect("a piece always decodes to the same type"));
+        self.load_from::<R, T>(&mut LazyFile::default(), file, piece, decode)
+    }
+
+    /// The same, for a caller that may go on to read more of the file.
+    pub(crate) fn load_from<R: ReadMode, T: Decoded>(
+        &self,
+        opened: &mut LazyFile,
+        file: FileId,
+        piece: &Piece,
+        decode: impl FnOnce(Bytes) -> DecodeResult<T>,
+    ) -> std::result::Result<Arc<T>, R::Failure> {
+        self.cached::<R, T>(file, piece.offset, || decode(opened.piece(self, file, piece)?))
+    }
+
+    /// What the cache has for an offset of a file, or else what `read` gives. Something that is not
+    /// simply one piece takes an offset that no piece has.
+    pub(crate) fn cached<R: ReadMode, T: Decoded>(
+        &self,
+        file: FileId,
+        offset: u64,
+        read: impl FnOnce() -> DecodeResult<T>,
+    ) -> std::result::Result<Arc<T>, R::Failure> {
+        if let Some(cached) = self.cache.get(&(file, offset)) {
+            return Ok(cached.decoded.downcast().expect("an offset always has the same type"));
         }
-        R::miss(|| {
-            let path = file.to_string();
-            let decoded =
-                self.read(&path, piece).and_then(decode).map_err(|error| damaged(&path, error))?;
-            Ok(self.keep(key, decoded))
+        R::miss(|| match read() {
+            Ok(decoded) => Ok(self.keep((file, offset), decoded)),
+            Err(error) => Err(match error.downcast::<StorageError>() {
+                Ok(error) if matches!(*error, StorageError::Damaged { .. }) => *error,
+                Ok(error) => damaged(&file.to_string(), error),
+                Err(error) => damaged(&file.to_string(), error),
+            }),
         })
     }
 
-    /// Caches something that is computed from a file. It is keyed by an offset that no real piece
-    /// has, counted back from the greatest by `number`.
-    pub(crate) fn derive<R: ReadMode, T: Decoded>(
-        &self,
-        file: FileId,
-        number: usize,
-        compute: impl FnOnce() -> Result<T>,
-    ) -> std::result::Result<Arc<T>, R::Failure> {
-        let key = (file, u64::MAX - number as u64);
-        if let Some(cached) = self.cache.get(&key) {
-            return Ok(cached
-                .decoded
-                .downcast()
-                .expect("a number always stands for the same type"));
-        }
-        Ok(self.keep(key, R::miss(compute)?))
+    pub(crate) fn is_cached(&self, file: FileId, offset: u64) -> bool {
+        self.cache.contains_key(&(file, offset))
     }
 
-    fn read(&self, path: &str, piece: &Piece) -> DecodeResult<Bytes> {
-        let bytes = self.disk.open(path)?.read_at(piece.offset, piece.length)?;
-        if xxh3_64(&bytes) != piece.checksum {
-            return Err(format!("the checksum at offset {} does not match", piece.offset).into());
-        }
-        Ok(bytes)
+    /// Whether the cache can spend memory to save time, without pushing anything out.
+    pub(crate) fn has_spare_room(&self) -> bool {
+        self.cache.weight() < self.cache.capacity() / 4 * 3
+    }
+}
+
+/// A descriptor for one file, which is opened when it is first needed.
+#[derive(Default)]
+pub(crate) struct LazyFile(Option<Arc<dyn File>>);
+
+impl LazyFile {
+    pub fn open(&mut self, store: &Store, file: FileId) -> io::Result<&dyn File> {
+        let opened = match self.0.take() {
+            Some(opened) => opened,
+            None => store.disk.open(&file.to_string())?,
+        };
+        Ok(&**self.0.insert(opened))
+    }
+
+    pub fn piece(&mut self, store: &Store, file: FileId, piece: &Piece) -> DecodeResult<Bytes> {
+        piece.checked(self.open(store, file)?.read_at(piece.offset, piece.length)?)
     }
 }
 

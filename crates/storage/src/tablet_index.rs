@@ -31,7 +31,7 @@ use understudy_placement::SliceId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
-use crate::file::{FileId, HEADER_BYTES, Piece};
+use crate::file::{FileId, FileKind, HEADER_BYTES, Piece};
 use crate::key::{put_number, take_number};
 use crate::part_id::PartId;
 use crate::store::{DecodeResult, Decoded, FileUser, ReadMode, Store};
@@ -256,7 +256,7 @@ impl IndexFile {
         let table = Encoded::of(&PageTable(pages));
         let page_table = Piece::new(bytes.len(), table.bytes());
         bytes.extend(table.bytes());
-        let file = FileId { is_index: true, ..store.new_file(slice) };
+        let file = FileId { kind: FileKind::TabletIndex, ..store.new_file(slice) };
         let (file_bytes, entries) = (bytes.len() as u64, entries.len());
         store.write(IndexFile { file, file_bytes, entries, page_table }, bytes)
     }

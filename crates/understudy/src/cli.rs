@@ -9,7 +9,8 @@ use understudy_placement::NodeId;
 use understudy_sql::TableChoice;
 
 use crate::commands::{
-    Directory, backup, check, demo, down, plan, replace, restart, salvage, start, status, up, vouch,
+    Directory, backup, check, convert, demo, down, plan, replace, restart, salvage, start, status,
+    up, vouch,
 };
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
@@ -116,6 +117,15 @@ enum Command {
         #[arg(long, value_name = "WORKER")]
         prefer: Vec<NodeId>,
     },
+    /// Write segments that a salvage has set aside as Parquet files
+    Convert {
+        /// The files, whose names end in .segment
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// The folder for the Parquet files
+        #[arg(long)]
+        to: PathBuf,
+    },
     /// Compare cluster sizes for a system, and write a topology for the best
     Plan(plan::Options),
     /// Make the certificates and the password that a system off loopback needs
@@ -181,6 +191,7 @@ impl Cli {
             Command::Salvage { directory, yes, prefer } => {
                 call_nodes(&directory, async |it| salvage::run(it, yes, &prefer).await)
             }
+            Command::Convert { files, to } => convert::run(&files, &to),
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
             Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),

@@ -131,6 +131,8 @@ pub enum Error {
     NotConfirmed,
     #[error("{0} of the slices still have no current copy")]
     NotSalvaged(usize),
+    #[error("{0} of the files could not be converted")]
+    NotConverted(usize),
     #[error(transparent)]
     Council(#[from] understudy_council::CouncilError),
     #[error("no gateway is serving")]

@@ -172,6 +172,13 @@ impl File for OpenFile {
         Ok(bytes.into())
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, length: usize) {
+        use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_WILLNEED, posix_fadvise};
+        let advise = || posix_fadvise(&*self.file, offset as _, length as _, POSIX_FADV_WILLNEED);
+        _ = self.calls.timed(|| advise().map_err(io::Error::from));
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.calls.timed(|| self.file.write_all_at(bytes, offset))
     }

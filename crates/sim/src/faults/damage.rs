@@ -70,7 +70,7 @@ impl Faults {
     /// Damages or deletes files of which another disk has a copy.
     fn damage_files(&self, victim: NodeId) {
         self.note_unfit(victim);
-        let is_data = |path: &str| path.ends_with(".parquet") || path.ends_with(".index");
+        let is_data = |path: &str| path.ends_with(".segment") || path.ends_with(".index");
         let others = self.system.worker_nodes().into_iter().filter(|&other| other != victim);
         let elsewhere: BTreeSet<_> = others
             .flat_map(|other| self.world.disk(other).image().0)

@@ -1,16 +1,16 @@
-//! One interface to a part's blocks, whether they are row groups on disk, chunks in memory or the
+//! One interface to a part's blocks, whether they are on disk, chunks in memory or the
 //! tail of a run.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
 use understudy_rows::{Column, Test, Value};
 
 use crate::Store;
+use crate::encoding::StoredColumn;
 use crate::part::{Body, Part};
 use crate::recent::{Chunk, Run};
-use crate::segment::{Directory, Segment};
+use crate::segment::{Directory, OpenSegment, Segment, SegmentReader};
 use crate::store::ReadMode;
 use crate::zone_map::ZoneMap;
 
@@ -18,11 +18,17 @@ use crate::zone_map::ZoneMap;
 pub(super) struct Blocks {
     part: Arc<Part>,
     directory: Option<Arc<Directory>>,
+    reader: SegmentReader,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Block<'a> {
-    Stored { segment: &'a Segment, directory: &'a Directory, number: usize },
+    Stored {
+        segment: &'a Segment,
+        directory: &'a Directory,
+        reader: &'a SegmentReader,
+        number: usize,
+    },
     Chunk(&'a Chunk),
     Tail(&'a Run),
 }
@@ -30,7 +36,18 @@ pub(super) enum Block<'a> {
 impl Blocks {
     pub fn open<R: ReadMode>(store: &Store, part: &Arc<Part>) -> Result<Blocks, R::Failure> {
         let directory = part.segment().map(|segment| segment.directory::<R>(store)).transpose()?;
-        Ok(Blocks { part: part.clone(), directory })
+        Ok(Blocks { part: part.clone(), directory, reader: SegmentReader::default() })
+    }
+
+    /// Says that the blocks of these positions will be read in order.
+    pub fn expect(&mut self, positions: &Range<u32>) {
+        if let Some(rows) = self.part.segment().map(|segment| segment.block_rows) {
+            self.reader.expect((positions.start / rows) as _..positions.end.div_ceil(rows) as _);
+        }
+    }
+
+    pub fn has_read_disk(&self) -> bool {
+        self.reader.has_read_disk()
     }
 
     /// The positions of the only blocks in which `column` can pass `test`. Where a segment is in
@@ -68,7 +85,8 @@ impl Blocks {
         Some(match &self.part.body {
             Body::Segment(segment) => {
                 let number = (position / segment.block_rows) as usize;
-                Block::Stored { segment, directory: self.directory.as_deref()?, number }
+                let directory = self.directory.as_deref()?;
+                Block::Stored { segment, directory, reader: &self.reader, number }
             }
             Body::Recent(run) => {
                 run.chunk_containing(position).map_or(Block::Tail(run), Block::Chunk)
@@ -89,14 +107,17 @@ impl<'a> Block<'a> {
         start..start + rows as u32
     }
 
-    /// Which of the block's arrays holds `column`, if its rows were written with it.
-    pub fn index_of(self, column: &Column) -> Option<usize> {
-        let stored: &[Column] = match self {
+    fn columns(self) -> &'a [Column] {
+        match self {
             Block::Stored { segment, .. } => &segment.columns,
             Block::Chunk(chunk) => &chunk.columns,
             Block::Tail(run) => &run.tail_columns,
-        };
-        stored.iter().position(|stored| stored.id == column.id && stored == column)
+        }
+    }
+
+    /// Which of the block's arrays holds `column`, if its rows were written with it.
+    pub fn index_of(self, column: &Column) -> Option<usize> {
+        self.columns().iter().position(|stored| stored.id == column.id && stored == column)
     }
 
     pub fn zone_map(self, index: usize) -> &'a ZoneMap {
@@ -108,13 +129,19 @@ impl<'a> Block<'a> {
         }
     }
 
-    pub fn array<R: ReadMode>(self, store: &Store, index: usize) -> Result<ArrayRef, R::Failure> {
-        Ok(match self {
-            Block::Stored { segment, directory, number } => {
-                ArrayRef::clone(&*segment.open(store, directory).column::<R>(number, index)?)
+    pub fn column<R: ReadMode>(
+        self,
+        store: &Store,
+        index: usize,
+    ) -> Result<Arc<StoredColumn>, R::Failure> {
+        let array = match self {
+            Block::Stored { segment, directory, reader, number } => {
+                return OpenSegment { store, segment, directory, reader }
+                    .column::<R>(number, index);
             }
             Block::Chunk(chunk) => chunk.arrays[index].clone(),
             Block::Tail(run) => run.tail_array(index),
-        })
+        };
+        Ok(Arc::new(StoredColumn::plain(self.columns()[index].column_type, array)))
     }
 }

@@ -7,13 +7,15 @@
 //! It chooses rows exactly as a [`Scan`](super::Scan) does. It then gathers each column from all
 //! the blocks in one step, where a scan would make a batch of each block's two or three rows.
 
-use arrow::array::{Array, ArrayRef, new_empty_array};
-use arrow::compute::interleave;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
 use understudy_rows::{ColumnId, Filter};
 
 use super::visible::Chosen;
 use super::{ScanPlan, TableView};
 use crate::column::missing_values;
+use crate::encoding::{StoredColumn, gather};
 use crate::{Result, StorageError};
 
 /// Opening a part or a block takes about as long as testing this many rows.
@@ -85,12 +87,11 @@ impl TableView {
         }
         let gather = |(nth, &position): (usize, &usize)| {
             let arrays = found.arrays.iter().skip(nth).step_by(projection.len());
-            match Vec::<&dyn Array>::from_iter(arrays.map(AsRef::as_ref))[..] {
-                [] => new_empty_array(&views[0].shape().columns[position].column_type.arrow()),
-                ref arrays => interleave(arrays, &found.rows).expect("a column has one type"),
-            }
+            let column_type = views[0].shape().columns[position].column_type;
+            gather(column_type, &Vec::from_iter(arrays.map(AsRef::as_ref)), &found.rows)
         };
-        let columns = projection.iter().enumerate().map(gather).collect();
+        let columns = projection.iter().enumerate().map(gather);
+        let columns = columns.collect::<Result<_>>().map_err(|error| (0, error))?;
         Ok(Few::Found { rows: found.count, columns })
     }
 }
@@ -101,7 +102,7 @@ struct Found {
     /// How many blocks have had some.
     blocks: usize,
     /// For each of those blocks in turn, an array for each projected column.
-    arrays: Vec<ArrayRef>,
+    arrays: Vec<Arc<StoredColumn>>,
     /// For each row, the number of its block and its index there, unless rows are only counted.
     rows: Vec<(usize, usize)>,
 }
@@ -135,8 +136,11 @@ impl Found {
                 }
                 for column in projection.iter().map(|&position| &view.shape().columns[position]) {
                     self.arrays.push(match block.index_of(column) {
-                        Some(index) => query.array(block, index)?,
-                        None => missing_values(column, block.positions().len())?,
+                        Some(index) => query.column(block, index)?,
+                        None => {
+                            let values = missing_values(column, block.positions().len())?;
+                            Arc::new(StoredColumn::plain(column.column_type, values))
+                        }
                     });
                 }
                 let in_block = |row| (self.blocks, row);

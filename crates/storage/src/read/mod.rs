@@ -7,6 +7,7 @@ mod block;
 mod few;
 mod scan;
 mod select;
+mod stored;
 mod view;
 mod visible;
 

@@ -8,8 +8,8 @@
 //! 3. It finds the range of rows by binary search, in any tested column that is in ascending order.
 //! 4. It tests the remaining rows one by one.
 //!
-//! The projected columns are read last, and only for a block in which some row passed. If the rows
-//! that passed are consecutive, the result shares the cached arrays and nothing is copied.
+//! The projected columns are read last, and only for a block in which some row passed. Only the
+//! rows that passed are decoded.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,8 +25,9 @@ use understudy_rows::{Column, ColumnId, Filter, TableShape, Test};
 use super::block::{Block, Blocks};
 use super::view::Scope;
 use super::visible::{Chosen, Visible};
-use super::{PartView, select};
-use crate::column::{missing_value_bytes, missing_values, pinned_bytes, take};
+use super::{PartView, stored};
+use crate::column::{missing_value_bytes, missing_values, pinned_bytes};
+use crate::encoding::StoredColumn;
 use crate::key::{self, Keys};
 use crate::part::Part;
 use crate::part_id::PartId;
@@ -217,8 +218,11 @@ impl ScanPlan {
         if self.cached_only && view.is_far_behind() {
             return Err(StorageError::NotCached);
         }
-        let (blocks, span) = self.blocks_and_span(view.part())?;
+        let (mut blocks, span) = self.blocks_and_span(view.part())?;
         let unread = overlap(span, view.positions.clone());
+        if candidates.is_none() {
+            blocks.expect(&unread);
+        }
         Ok(Some(Cursor { blocks, visible: view.visible(unread.clone(), candidates)?, unread }))
     }
 
@@ -283,10 +287,23 @@ impl ScanPlan {
         }
     }
 
-    pub(super) fn array(&self, block: Block<'_>, index: usize) -> Result<ArrayRef> {
+    pub(super) fn column(&self, block: Block<'_>, index: usize) -> Result<Arc<StoredColumn>> {
         match self.cached_only {
-            true => Ok(block.array::<CacheOnly>(&self.store, index)?),
-            false => block.array::<CacheOrDisk>(&self.store, index),
+            true => Ok(block.column::<CacheOnly>(&self.store, index)?),
+            false => block.column::<CacheOrDisk>(&self.store, index),
+        }
+    }
+
+    /// Has the disk begin on a part that will probably be read from end to end.
+    fn prefetch(&self, part: &Part) {
+        let Some(segment) = part.segment().filter(|_| self.may_match(part)) else { return };
+        let tested = self.tests.iter().filter_map(|(column, test)| {
+            let zone_map = segment.zone_map_of(column)?;
+            (zone_map.passing(test) == Passing::Some).then_some((column, zone_map.ascending))
+        });
+        let has_index = self.prefixes.is_some() || !self.indexed_values.is_empty();
+        if !has_index && tested.clone().all(|(_, is_searched)| !is_searched) {
+            segment.prefetch(&self.store, tested.map(|it| it.0).chain(&self.projection));
         }
     }
 
@@ -317,7 +334,7 @@ impl ScanPlan {
         for (index, test) in undecided {
             let mut exact = false;
             if block.zone_map(index).ascending && !rows.is_empty() {
-                (rows, exact) = select::search_sorted(&self.array(block, index)?, test, rows);
+                (rows, exact) = stored::search_sorted(&*self.column(block, index)?, test, rows)?;
             }
             open.extend((!exact).then_some((index, test)));
         }
@@ -337,8 +354,7 @@ impl ScanPlan {
             if passing.as_ref().is_some_and(|passing| passing.count_set_bits() == 0) {
                 return Ok(None);
             }
-            let array = self.array(block, index)?;
-            let passed = select::passing_within(&array, rows.clone(), test);
+            let passed = stored::passing(&*self.column(block, index)?, rows.clone(), test)?;
             passing = Some(match passing {
                 Some(passing) => &passing & &passed,
                 None => passed,
@@ -351,12 +367,10 @@ impl ScanPlan {
         let rows = chosen.len();
         let array = |column: &Column| -> Result<ArrayRef> {
             let Some(index) = block.index_of(column) else { return missing_values(column, rows) };
-            let whole = self.array(block, index)?;
-            Ok(match chosen {
-                Chosen::Range(_) if rows == whole.len() => whole,
-                Chosen::Range(range) => whole.slice(range.start, rows),
-                Chosen::Listed(listed) => take(&whole, listed),
-            })
+            match chosen {
+                Chosen::Range(range) => self.column(block, index)?.slice(range.clone()),
+                Chosen::Listed(listed) => self.column(block, index)?.take(listed.values()),
+            }
         };
         let arrays = self.projection.iter().map(array).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
@@ -469,6 +483,9 @@ impl Scan {
                 return self.query.project(block, &chosen).map(Some);
             }
             let Some(part) = self.parts.next() else { return Ok(None) };
+            if self.cursor.as_ref().is_some_and(|cursor| cursor.blocks.has_read_disk()) {
+                self.parts.as_slice().iter().take(1).for_each(|it| self.query.prefetch(it.part()));
+            }
             self.cursor = self.query.open(&part)?;
         }
     }

@@ -4,10 +4,10 @@
 use std::ops::{Bound, Range, RangeBounds};
 
 use arrow::array::{Array, MAX_INLINE_VIEW_LEN, StringViewArray, make_view};
-use arrow::buffer::{BooleanBuffer, Buffer};
+use arrow::buffer::BooleanBuffer;
 use understudy_rows::{Test, Value};
 
-use crate::column::{Native, stored_value};
+use crate::column::{Native, bits, stored_value};
 
 /// Up to this many values, comparing with each is quicker than a binary search.
 const SHORT_LIST: usize = 8;
@@ -157,26 +157,6 @@ fn passing_by_table<T: Copy + Into<i128>>(values: &[T], listed: &[T]) -> Option<
     let mut table = vec![false; last + 1];
     listed.iter().filter_map(|&value| slot(value)).for_each(|slot| table[slot] = true);
     Some(bits(values, |value| slot(value).and_then(|slot| table.get(slot)) == Some(&true)))
-}
-
-/// Tests 64 values at a time into bytes, which the compiler can vectorize, and then packs the bytes
-/// into one word.
-fn bits<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> BooleanBuffer {
-    /// Multiplying eight bytes of zero or one by this gathers their low bits in the top byte.
-    const GATHER: u64 = 0x0102_0408_1020_4080;
-    let word = |values: &[T]| {
-        let mut bytes = [0_u8; 64];
-        bytes.iter_mut().zip(values).for_each(|(byte, &value)| *byte = u8::from(passes(value)));
-        let eights = bytes
-            .as_chunks()
-            .0
-            .iter()
-            .map(|&eight| u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56);
-        eights.enumerate().fold(0_u64, |word, (nth, byte)| word | byte << (8 * nth)).to_le()
-    };
-    let (whole, rest) = values.as_chunks::<64>();
-    let words: Vec<u64> = whole.iter().map(|values| word(values)).chain([word(rest)]).collect();
-    BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
 }
 
 fn passing_texts(texts: &StringViewArray, test: &Test) -> Option<BooleanBuffer> {

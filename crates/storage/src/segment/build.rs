@@ -8,24 +8,25 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, UInt32Array};
-use arrow::error::ArrowError;
-use understudy_formats::Encoded;
+use understudy_formats::{Encoded, Format};
 use understudy_placement::{SliceId, Timestamp};
-use understudy_rows::{Column, TableShape};
+use understudy_rows::{TableShape, Value};
 
 use super::filter::KeyFilter;
-use super::index::{Entry, encode_page};
-use super::parquet::FileWriter;
-use super::{CREATED, Directory, REPLACED, Segment};
+use super::index_page::{Entry, Page};
+use super::{CREATED, Directory, Footer, KeyIndex, REPLACED, Segment};
 use crate::Result;
 use crate::column::{decoded_bytes, take};
-use crate::file::Piece;
+use crate::encoding::ColumnWriter;
+use crate::file::{HEADER_BYTES, Piece};
 use crate::interned::intern;
 use crate::key::{self, Keys};
 use crate::settings::weight;
 use crate::store::Store;
 use crate::zone_map::{SUMMARIZED_COLUMNS, ZoneMap, ZoneMaps};
 
+/// The size of a page of the filter, in words for each key in a page of the index.
+const FILTER_PAGE_WORDS_PER_KEY: usize = 2;
 const QUANTILES: usize = 9;
 /// A segment's summary stays in memory, and is in every checkpoint. So its keys are cut short.
 const MAX_SUMMARY_KEY_BYTES: usize = 256;
@@ -114,6 +115,40 @@ fn cut_up(key: &[u8]) -> Vec<u8> {
     }
 }
 
+/// Assembles a file's columns in memory, one after another.
+struct FileBuilder {
+    /// The rows of each block.
+    rows: Vec<UInt32Array>,
+    bytes: Vec<u8>,
+    blocks: Vec<Vec<(Piece, ZoneMap)>>,
+    /// That of each whole column.
+    zone_maps: Vec<ZoneMap>,
+    decoded_bytes: usize,
+}
+
+impl FileBuilder {
+    fn new(sorted: &[u32], block_rows: usize) -> FileBuilder {
+        let rows = Vec::from_iter(sorted.chunks(block_rows).map(|rows| rows.to_vec().into()));
+        let (bytes, blocks) = (vec![0; HEADER_BYTES], vec![Vec::new(); rows.len()]);
+        FileBuilder { rows, bytes, blocks, zone_maps: Vec::new(), decoded_bytes: 0 }
+    }
+
+    fn add_column(&mut self, values_of: impl Fn(&UInt32Array) -> ArrayRef) {
+        let (mut writer, mut whole) = (ColumnWriter::new(self.rows.len()), None::<ZoneMap>);
+        for (rows, block) in self.rows.iter().zip(&mut self.blocks) {
+            let array = values_of(rows);
+            let zone_map = ZoneMap::of(&array);
+            whole = Some(whole.map_or_else(|| zone_map.clone(), |it| it.followed_by(&zone_map)));
+            self.decoded_bytes += decoded_bytes(&array);
+            block.push((
+                Piece::append(&mut self.bytes, |into| writer.write(&array, into)),
+                zone_map,
+            ));
+        }
+        self.zone_maps.extend(whole);
+    }
+}
+
 /// Writes one segment's share of the rows.
 struct SegmentBuilder<'a> {
     store: &'a Store,
@@ -135,10 +170,25 @@ impl SegmentBuilder<'_> {
         columns.extend([CREATED, REPLACED].into_iter().filter(|_| stamped));
 
         let block_rows = self.store.settings.block_rows;
-        let blocks: Vec<_> =
-            self.sorted.chunks(block_rows).map(|rows| self.gather(rows, stamped)).collect();
-        let (bytes, directory, zone_maps) =
-            self.encode(&columns, &blocks).map_err(ArrowError::from)?;
+        let mut file = FileBuilder::new(self.sorted, block_rows);
+        for array in self.rows.arrays {
+            file.add_column(|rows| take(array, rows));
+        }
+        let both: [fn(Stamps) -> Timestamp; 2] = [|it| it.created, |it| it.replaced];
+        for stamp in both.into_iter().filter(|_| stamped) {
+            file.add_column(|rows| {
+                let stamps = rows.values().iter().map(|&row| stamp(self.stamps_of(row)).0 as i64);
+                Arc::new(Int64Array::from_iter_values(stamps))
+            });
+        }
+        let FileBuilder { mut bytes, blocks, zone_maps, decoded_bytes, .. } = file;
+        let key_index = Encoded::of(&self.write_key_index(&zone_maps, &mut bytes));
+        let key_index = Piece::append(&mut bytes, |into| into.extend(key_index.bytes()));
+        let directory = Encoded::of(&Directory { blocks, key_index });
+        let directory = Piece::append(&mut bytes, |into| into.extend(directory.bytes()));
+        let (rows, block_rows) = (self.sorted.len() as u32, block_rows as u32);
+        let footer = Footer { format: Format::CURRENT, columns, rows, block_rows, directory };
+        footer.write(&mut bytes);
 
         let mut key_range = Keys::default();
         key_range.push(cut_down(self.key_of(self.index[0].0)));
@@ -146,10 +196,10 @@ impl SegmentBuilder<'_> {
         let segment = Segment {
             file: self.store.new_file(slice),
             file_bytes: bytes.len() as u64,
-            rows: self.sorted.len() as u32,
-            decoded_bytes: blocks.iter().flatten().map(|(array, _)| decoded_bytes(array)).sum(),
-            block_rows: block_rows as u32,
-            columns: intern(Arc::new(columns)),
+            rows,
+            decoded_bytes,
+            block_rows,
+            columns: intern(Arc::new(footer.columns)),
             zone_maps: self.summarize(zone_maps),
             key_range,
             quantiles: self.quantiles(),
@@ -172,80 +222,58 @@ impl SegmentBuilder<'_> {
         zone_maps.into_iter().enumerate().map(shorten).collect()
     }
 
-    fn gather(&self, rows: &[u32], stamped: bool) -> Vec<(ArrayRef, ZoneMap)> {
-        let indices = UInt32Array::from(rows.to_vec());
-        let mut arrays: Vec<ArrayRef> =
-            self.rows.arrays.iter().map(|array| take(array, &indices)).collect();
-        if stamped {
-            let stamps = || rows.iter().map(|&row| self.stamps_of(row));
-            arrays.push(Arc::new(Int64Array::from_iter_values(
-                stamps().map(|of| of.created.0 as i64),
-            )));
-            arrays.push(Arc::new(Int64Array::from_iter_values(
-                stamps().map(|of| of.replaced.0 as i64),
-            )));
-        }
-        arrays.into_iter().map(|array| (array.clone(), ZoneMap::of(&array))).collect()
-    }
-
-    /// Returns the bytes of the file, the location of its directory, and the zone map of each whole
-    /// column.
-    fn encode(
-        &self,
-        columns: &[Column],
-        blocks: &[Vec<(ArrayRef, ZoneMap)>],
-    ) -> parquet::errors::Result<(Vec<u8>, Piece, Vec<ZoneMap>)> {
-        let whole = |column: usize| {
-            blocks[1..]
-                .iter()
-                .fold(blocks[0][column].1.clone(), |all, block| all.followed_by(&block[column].1))
-        };
-        let zone_maps: Vec<ZoneMap> = (0..columns.len()).map(whole).collect();
-        let mut writer = FileWriter::new(
-            columns.iter().zip(zone_maps.iter().map(|zone_map| zone_map.has_nulls)),
-            &self.rows.shape.key,
-        )?;
-
-        let mut listed_blocks = Vec::new();
-        for block in blocks {
-            let (arrays, zone_maps): (Vec<_>, Vec<_>) = block.iter().cloned().unzip();
-            listed_blocks.push(writer.write_block(&arrays)?.into_iter().zip(zone_maps).collect());
-        }
-
-        let (mut index_pages, mut last_key_of_page, mut bytes) =
-            (Vec::new(), Keys::default(), Vec::new());
-        for page in self.index.chunks(self.store.settings.index_page_keys) {
-            bytes.clear();
-            encode_page(page.iter().map(|&(row, position)| self.entry(row, position)), &mut bytes);
-            index_pages.push(writer.write_piece(&bytes)?);
+    /// Appends the pages of the key index and of its filter.
+    fn write_key_index(&self, zone_maps: &[ZoneMap], file: &mut Vec<u8>) -> KeyIndex {
+        let (Unsorted { shape, arrays, .. }, settings) = (self.rows, &self.store.settings);
+        let (key, prefix_columns) = (key::index_columns(shape), key::prefix_columns(shape));
+        let (mut pages, mut last_key_of_page) = (Vec::new(), Keys::default());
+        for page in self.index.chunks(settings.index_page_keys) {
+            let rows = UInt32Array::from_iter_values(page.iter().map(|&(row, _)| row));
+            let entries = Vec::from_iter(page.iter().map(|&(row, at)| self.entry(row, at)));
+            let key = key.iter().map(|&position| take(&arrays[position], &rows));
+            pages.push(Piece::append(file, |into| Page::write(key, &entries, into)));
             last_key_of_page.push(self.key_of(page[page.len() - 1].0));
         }
 
-        let filter = writer.write_piece(&self.filter().0)?;
-        let directory = Directory { blocks: listed_blocks, index_pages, last_key_of_page, filter };
-        let directory = writer.write_piece(Encoded::of(&directory).bytes())?;
-        Ok((writer.finish()?, directory, zone_maps))
-    }
-
-    fn entry(&self, row: u32, position: u32) -> (&[u8], Entry) {
-        let stamps = self.stamps_of(row);
-        let stamp = Some(stamps.latest()).filter(|it| *it > self.rows.horizon).unwrap_or_default();
-        (self.key_of(row), Entry { position, replaced: stamps.is_replaced(), stamp })
-    }
-
-    fn filter(&self) -> KeyFilter {
-        let prefix_columns = key::prefix_columns(self.rows.shape);
-        let mut hashes = Vec::with_capacity(self.index.len());
-        let mut last_prefix = None;
-        for key in self.index.iter().map(|&(row, _)| self.key_of(row)) {
-            hashes.push(KeyFilter::hash(key));
-            if prefix_columns < self.rows.shape.key.len()
-                && !last_prefix.is_some_and(|last| key.starts_with(last))
-            {
-                hashes.push(KeyFilter::hash(last_prefix.insert(key::prefix(key, prefix_columns))));
+        let keys = || self.index.iter().map(|&(row, _)| self.key_of(row));
+        let (mut hashes, mut last_prefix) = (Vec::new(), None);
+        for whole in keys().take_while(|_| prefix_columns < key.len()) {
+            if !last_prefix.is_some_and(|last| whole.starts_with(last)) {
+                hashes
+                    .push(KeyFilter::hash(last_prefix.insert(key::prefix(whole, prefix_columns))));
             }
         }
-        KeyFilter::of(&hashes)
+        let later = key[prefix_columns..].iter().map(|&position| &zone_maps[position]);
+        let filtered_columns = self.is_dense(hashes.len(), later).then_some(prefix_columns);
+        if filtered_columns.is_none() {
+            hashes.extend(keys().map(KeyFilter::hash));
+        }
+        let filter =
+            KeyFilter::write(&hashes, FILTER_PAGE_WORDS_PER_KEY * settings.index_page_keys, file);
+        let key_types = key.iter().map(|&position| shape.columns[position].column_type).collect();
+        KeyIndex { key_types, pages, last_key_of_page, filter, filtered_columns }
+    }
+
+    /// Whether the segment holds a good share of all the keys that its `prefixes` and the zone maps
+    /// of the key's `later` columns allow, as it does of the lines of its receipts. A filter of
+    /// whole keys would then rule out little that one of the prefixes does not.
+    fn is_dense<'z>(&self, prefixes: usize, mut later: impl Iterator<Item = &'z ZoneMap>) -> bool {
+        const POSSIBLE_PER_KEY: u64 = 16;
+        let possible =
+            later.try_fold(prefixes as u64, |keys, zone_map| match zone_map.bounds()? {
+                (Value::Integer(low), Value::Integer(high)) => {
+                    keys.checked_mul(high.abs_diff(*low).checked_add(1)?)
+                }
+                _ => None,
+            });
+        possible
+            .is_some_and(|keys| (1..=POSSIBLE_PER_KEY * self.index.len() as u64).contains(&keys))
+    }
+
+    fn entry(&self, row: u32, position: u32) -> Entry {
+        let stamps = self.stamps_of(row);
+        let stamp = Some(stamps.latest()).filter(|it| *it > self.rows.horizon).unwrap_or_default();
+        Entry { position, replaced: stamps.is_replaced(), stamp }
     }
 
     /// Takes each key from the middle of an equal share of the rows, so that a few outliers at

@@ -1,14 +1,27 @@
 //! An entry point through which the fuzzer reaches the private decoders of a segment's pieces.
 
+use bytes::Bytes;
 use understudy_host::codec::exercise;
+use understudy_rows::ColumnType;
 
-use super::{Directory, index};
+use super::index_page::Page;
+use super::{Directory, Footer, KeyIndex, ParquetDirectory, parquet, write_as_parquet};
 use crate::file::is_intact;
+
+pub use crate::encoding::fuzzing::{block, blocks};
 
 /// Decodes `bytes` as each kind of piece, as if their checksums had matched. It must never panic.
 pub fn pieces(bytes: &[u8]) {
     is_intact("", bytes);
     exercise::<Directory>(bytes);
-    _ = index::decode_page(bytes);
+    exercise::<KeyIndex>(bytes);
+    exercise::<Footer>(bytes);
+    exercise::<ParquetDirectory>(bytes);
+    _ = parquet::decode_page(bytes);
     crate::tablet_index::exercise(bytes);
+    let bytes = Bytes::copy_from_slice(bytes);
+    _ = write_as_parquet(&bytes, std::io::sink());
+    for key in [&[ColumnType::Int64][..], &[ColumnType::Text, ColumnType::Int16]] {
+        _ = Page::read(bytes.clone(), key);
+    }
 }

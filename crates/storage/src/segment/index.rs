@@ -8,23 +8,43 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
-use understudy_rows::TableShape;
+use understudy_rows::{ColumnType, TableShape};
 
-use super::filter::KeyFilter;
-use super::{OpenSegment, Segment};
-use crate::key::{self, Keys, put_number, take_number};
-use crate::store::{CacheOrDisk, DecodeResult, Decoded, ReadMode, Store};
+use super::filter::{KeyFilter, Probe};
+use super::index_page::{Entry, Page};
+use super::{ParquetDirectory, Segment, parquet};
+use crate::file::{FileId, FileKind, Piece};
+use crate::key::{self, Keys};
+use crate::store::{CacheOrDisk, Decoded, LazyFile, ReadMode, Store};
 
 /// A prefix with more pages than this is found sooner by scanning its columns.
 const MAX_PAGES_PER_PREFIX: usize = 4;
 
-#[derive(Clone, Copy)]
-pub(super) struct Entry {
-    pub position: u32,
-    pub replaced: bool,
-    /// The later of the version's two stamps.
-    pub stamp: Timestamp,
+/// The offset under which a segment's [`KeyIndex`] is cached, so that a search that finds it there
+/// has no need of the directory.
+const CACHED_AT: u64 = u64::MAX;
+
+/// The location and checksum of the pages of a key index and of its filter.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeyIndex {
+    pub(super) key_types: Vec<ColumnType>,
+    pub(super) pages: Vec<Piece>,
+    pub(super) last_key_of_page: Keys,
+    pub(super) filter: KeyFilter,
+    /// If the filter holds only distribution prefixes, the number of their columns.
+    pub(super) filtered_columns: Option<usize>,
+}
+
+impl Decoded for KeyIndex {
+    fn memory_bytes(&self) -> usize {
+        size_of::<KeyIndex>()
+            + size_of_val(&*self.pages)
+            + self.last_key_of_page.memory_bytes()
+            + self.filter.memory_bytes()
+    }
 }
 
 /// A version of one of the keys searched for.
@@ -36,63 +56,20 @@ pub(crate) struct Hit {
     pub stamp: Timestamp,
 }
 
-#[derive(Default)]
-pub(super) struct Page {
-    keys: Keys,
-    entries: Vec<Entry>,
-}
-
-/// Encodes entries with prefix compression for the keys and delta encoding for the positions.
-pub(super) fn encode_page<'k>(
-    entries: impl Iterator<Item = (&'k [u8], Entry)>,
-    into: &mut Vec<u8>,
-) {
-    let (mut previous_key, mut previous_position): (&[u8], u32) = (&[], 0);
-    for (key, entry) in entries {
-        let shared =
-            key.iter().zip(previous_key).take_while(|(ours, theirs)| ours == theirs).count();
-        let step = i64::from(entry.position) - i64::from(previous_position);
-        let stamped = entry.stamp != Timestamp(0);
-        put_number(shared as u64, into);
-        put_number(
-            ((key.len() - shared) as u64) << 2
-                | u64::from(entry.replaced) << 1
-                | u64::from(stamped),
-            into,
-        );
-        into.extend_from_slice(&key[shared..]);
-        put_number((step << 1 ^ step >> 63) as u64, into);
-        if stamped {
-            put_number(entry.stamp.0, into);
-        }
-        (previous_key, previous_position) = (key, entry.position);
-    }
-}
-
-pub(super) fn decode_page(mut bytes: &[u8]) -> DecodeResult<Page> {
-    let (mut page, mut key, mut position) = (Page::default(), Vec::new(), 0);
-    while !bytes.is_empty() {
-        key.truncate(take_number(&mut bytes)? as usize);
-        let flagged = take_number(&mut bytes)?;
-        key.extend_from_slice(
-            bytes.split_off(..(flagged >> 2) as usize).ok_or("a key is cut short")?,
-        );
-        let step = take_number(&mut bytes)? as i64;
-        position = i64::wrapping_add(position, step >> 1 ^ -(step & 1));
-        let stamp = Timestamp(if flagged & 1 == 1 { take_number(&mut bytes)? } else { 0 });
-        page.keys.push(&key);
-        page.entries.push(Entry { position: position as u32, replaced: flagged & 2 == 2, stamp });
-    }
-    Ok(page)
-}
-
-impl Decoded for Page {
-    fn memory_bytes(&self) -> usize {
-        self.keys.memory_bytes() + self.entries.capacity() * size_of::<Entry>()
-    }
-}
-
 impl Segment {
+    fn key_index<R: ReadMode>(&self, store: &Store) -> Result<Arc<KeyIndex>, R::Failure> {
+        store.cached::<R, _>(self.file, CACHED_AT, || {
+            let piece = self.directory::<CacheOrDisk>(store)?.key_index;
+            let bytes = LazyFile::default().piece(store, self.file, &piece)?;
+            Ok(match self.file.kind {
+                FileKind::ParquetSegment => {
+                    self.file.format.decode::<ParquetDirectory>(&bytes)?.into()
+                }
+                _ => self.file.format.decode(&bytes)?,
+            })
+        })
+    }
+
     /// Which of some sorted keys, or prefixes of keys, fall within this segment's range.
     pub fn within_range(&self, keys: &Keys) -> Range<usize> {
         let (least, greatest) = (self.key_range.get(0), self.key_range.get(1));
@@ -112,10 +89,9 @@ impl Segment {
         keys: &Keys,
         located: Option<&[u32]>,
     ) -> Result<Vec<Hit>, R::Failure> {
-        let directory = self.directory::<R>(store)?;
-        let mut cursor = Cursor::new(self.open(store, &directory));
-        let filter = located.is_none().then(|| cursor.filter::<R>()).transpose()?;
+        let key_index = self.key_index::<R>(store)?;
         let in_range = if located.is_none() { self.within_range(keys) } else { 0..0 };
+        let mut cursor = Cursor::new(store, self.file, &key_index, in_range.len());
         let mut hits = Vec::new();
         for index in in_range.chain(located.into_iter().flatten().map(|&index| index as usize)) {
             let key = keys.get(index);
@@ -123,7 +99,7 @@ impl Segment {
             // would only add to the cost.
             let previous_was_found =
                 hits.last().is_some_and(|last: &Hit| last.key as usize + 1 == index);
-            if previous_was_found || filter.as_ref().is_none_or(|filter| filter.may_hold(key)) {
+            if previous_was_found || located.is_some() || cursor.may_hold::<R>(key)? {
                 cursor.visit::<R>(key, |Entry { position, replaced, stamp }| {
                     hits.push(Hit { key: index as u32, position, stamp });
                     !replaced
@@ -136,8 +112,7 @@ impl Segment {
 
     /// The positions of all versions whose keys start with one of some sorted prefixes, or `None`
     /// if they are too many for the index to help. Each prefix has at least `filtered_columns`
-    /// columns. The Bloom filter is large, and not worth reading if the tablet index has already
-    /// led here.
+    /// columns. The Bloom filter is not worth reading if the tablet index has already led here.
     pub fn find_prefixes<R: ReadMode>(
         &self,
         store: &Store,
@@ -145,16 +120,14 @@ impl Segment {
         filtered_columns: usize,
         uses_filter: bool,
     ) -> Result<Option<Vec<u32>>, R::Failure> {
-        let directory = self.directory::<R>(store)?;
-        let mut cursor = Cursor::new(self.open(store, &directory));
-        let filter = uses_filter.then(|| cursor.filter::<R>()).transpose()?;
+        let (key_index, in_range) = (self.key_index::<R>(store)?, self.within_range(prefixes));
+        let mut cursor = Cursor::new(store, self.file, &key_index, in_range.len());
         let mut positions = Vec::new();
-        for prefix in self.within_range(prefixes).map(|index| prefixes.get(index)) {
-            if filter.as_ref().is_some_and(|it| !it.may_hold(key::prefix(prefix, filtered_columns)))
-            {
+        for prefix in in_range.map(|index| prefixes.get(index)) {
+            if uses_filter && !cursor.may_hold::<R>(key::prefix(prefix, filtered_columns))? {
                 continue;
             }
-            let last_keys = &directory.last_key_of_page;
+            let last_keys = &key_index.last_key_of_page;
             let far_page = last_keys.count_while(|last| last < prefix) + MAX_PAGES_PER_PREFIX;
             if far_page < last_keys.len() && last_keys.get(far_page).starts_with(prefix) {
                 return Ok(None);
@@ -169,9 +142,9 @@ impl Segment {
 
     /// Shows `visitor` the index key of every version, in order.
     pub fn for_each_key(&self, store: &Store, mut visitor: impl FnMut(&[u8])) -> crate::Result<()> {
-        let directory = self.directory::<CacheOrDisk>(store)?;
-        let mut cursor = Cursor::new(self.open(store, &directory));
-        for number in 0..directory.index_pages.len() {
+        let key_index = self.key_index::<CacheOrDisk>(store)?;
+        let mut cursor = Cursor::new(store, self.file, &key_index, 0);
+        for number in 0..key_index.pages.len() {
             cursor.page::<CacheOrDisk>(number)?.keys.iter().for_each(&mut visitor);
         }
         Ok(())
@@ -194,7 +167,13 @@ impl Segment {
 /// Moves forward through the index as it is given ascending keys, so that a search for very many
 /// keys becomes a merge.
 struct Cursor<'a> {
-    open: OpenSegment<'a>,
+    store: &'a Store,
+    file: FileId,
+    opened: LazyFile,
+    index: &'a KeyIndex,
+    probe: Probe<'a>,
+    /// The prefix that the filter was last asked about, and its answer.
+    last_probe: Option<(&'a [u8], bool)>,
     page: Option<(usize, Arc<Page>)>,
     /// The page and entry at which the last search began. Everything before is less than the next
     /// key.
@@ -202,13 +181,22 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn new(open: OpenSegment<'a>) -> Cursor<'a> {
-        Cursor { open, page: None, start: (0, 0) }
+    /// It expects to look for about so many `keys` in the filter.
+    fn new(store: &'a Store, file: FileId, index: &'a KeyIndex, keys: usize) -> Cursor<'a> {
+        let (opened, probe) = (LazyFile::default(), index.filter.probe(store, file, keys));
+        Cursor { store, file, opened, index, probe, last_probe: None, page: None, start: (0, 0) }
     }
 
-    fn filter<R: ReadMode>(&self) -> Result<Arc<KeyFilter>, R::Failure> {
-        let OpenSegment { store, segment, directory } = self.open;
-        store.load::<R, _>(segment.file, &directory.filter, |bytes| Ok(KeyFilter(bytes)))
+    /// Asks the filter about a whole key or a distribution prefix.
+    fn may_hold<R: ReadMode>(&mut self, key: &'a [u8]) -> Result<bool, R::Failure> {
+        let Some(columns) = self.index.filtered_columns else {
+            return self.probe.may_hold::<R>(&mut self.opened, key);
+        };
+        if let Some((_, answer)) = self.last_probe.filter(|(prefix, _)| key.starts_with(prefix)) {
+            return Ok(answer);
+        }
+        let prefix = key::prefix(key, columns);
+        Ok(self.last_probe.insert((prefix, self.probe.may_hold::<R>(&mut self.opened, prefix)?)).1)
     }
 
     /// Shows `visitor` the entries whose keys start with `prefix`, for as long as it returns true.
@@ -217,7 +205,7 @@ impl<'a> Cursor<'a> {
         prefix: &[u8],
         mut visitor: impl FnMut(Entry) -> bool,
     ) -> Result<(), R::Failure> {
-        let last_keys = &self.open.directory.last_key_of_page;
+        let last_keys = &self.index.last_key_of_page;
         let first_page = match self.page {
             Some(_) => last_keys.gallop_while(self.start.0, |last| last < prefix),
             None => last_keys.count_while(|last| last < prefix),
@@ -244,26 +232,15 @@ impl<'a> Cursor<'a> {
     }
 
     fn page<R: ReadMode>(&mut self, number: usize) -> Result<&Page, R::Failure> {
-        let OpenSegment { store, segment, directory } = self.open;
+        let (file, KeyIndex { pages, key_types, .. }) = (self.file, self.index);
+        let decode = |bytes: Bytes| match file.kind {
+            FileKind::ParquetSegment => parquet::decode_page(&bytes),
+            _ => Page::read(bytes, key_types),
+        };
         let page = match self.page.take() {
             Some((held, page)) if held == number => page,
-            _ => store.load::<R, _>(segment.file, &directory.index_pages[number], |bytes| {
-                decode_page(&bytes)
-            })?,
+            _ => self.store.load_from::<R, _>(&mut self.opened, file, &pages[number], decode)?,
         };
         Ok(&self.page.insert((number, page)).1)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_damaged_page_whose_positions_overflow_causes_no_panic() {
-        // Two empty keys, each a step of `i64::MAX` after the one before.
-        let mut page = Vec::new();
-        [0, 0, u64::MAX - 1].repeat(2).into_iter().for_each(|number| put_number(number, &mut page));
-        assert_eq!(decode_page(&page).unwrap().entries.len(), 2);
     }
 }

@@ -1,15 +1,15 @@
 //! Segments: immutable columnar files, sorted by the table's sort order and then by key.
 //!
 //! ```text
-//! PAR1 | checksum | row groups ... | key index pages ... | key filter | directory | Parquet footer
+//! header | column | column ... | key index pages | filter pages | key index | directory | footer
 //! ```
 //!
-//! A segment is a valid Parquet file. Its row groups are called *blocks* here. Between the last
-//! block and the footer lie a key index, a Bloom filter and a directory, which other Parquet
-//! readers skip.
+//! The rows are cut into *blocks*. Each column holds its blocks end to end, each in an
+//! [encoding](crate::encoding) of its own, so a scan [reads](reader) a column in one call.
 //!
-//! Only the summary, [`Segment`], stays in memory. It locates the [`Directory`], which locates
-//! every other piece. We never read the footer, which is there for other tools.
+//! Only the summary, [`Segment`], stays in memory. It locates the [`Directory`], which locates the
+//! blocks and the [`KeyIndex`]. The footer serves only to [export] a file that has no summary.
+//! Segments of earlier releases are [Parquet](parquet) files, which are read until rewritten.
 //!
 //! A segment may hold several versions of a row. It then has two extra columns of *stamps*,
 //! [`CREATED`] and [`REPLACED`], which say which snapshots see each version. A snapshot from
@@ -24,24 +24,30 @@
 //! - The key index has exactly one entry for each stored version.
 
 mod build;
+mod export;
 mod filter;
 pub mod fuzzing;
 mod index;
+mod index_page;
 mod parquet;
+mod reader;
 mod secondary;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef};
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::{Column, ColumnId, ColumnType, Row, Value};
 
 pub(crate) use build::{Built, Stamps, Unsorted, build};
-pub(crate) use index::Hit;
+pub(crate) use export::Footer;
+pub use export::write_as_parquet;
+pub(crate) use index::{Hit, KeyIndex};
+pub(crate) use parquet::ParquetDirectory;
+pub(crate) use reader::SegmentReader;
 
-use crate::column::stored_value;
-use crate::file::{FileId, Piece};
+use crate::encoding::{Input, StoredColumn};
+use crate::file::{FileId, FileKind, Piece};
 use crate::key::Keys;
 use crate::store::{Decoded, FileUser, ReadMode, Store};
 use crate::zone_map::{ZoneMap, ZoneMaps};
@@ -80,35 +86,27 @@ pub(crate) struct Segment {
     directory: Piece,
 }
 
-/// The location and checksum of every other piece of a segment.
+/// The location and checksum of a segment's blocks and of its key index.
 #[derive(Serialize, Deserialize)]
+#[serde(rename = "BlockDirectory")]
 pub(crate) struct Directory {
     /// For each block, an entry for each column.
     pub blocks: Vec<Vec<(Piece, ZoneMap)>>,
-    index_pages: Vec<Piece>,
-    last_key_of_page: Keys,
-    filter: Piece,
+    key_index: Piece,
 }
 
 impl Decoded for Directory {
     fn memory_bytes(&self) -> usize {
         self.blocks.iter().map(|block| size_of_val(block.as_slice())).sum::<usize>()
-            + size_of_val(self.index_pages.as_slice())
-            + self.last_key_of_page.memory_bytes()
-    }
-}
-
-impl Decoded for ArrayRef {
-    fn memory_bytes(&self) -> usize {
-        self.get_array_memory_size()
     }
 }
 
 /// A segment whose directory has been loaded.
 pub(crate) struct OpenSegment<'a> {
-    store: &'a Store,
-    segment: &'a Segment,
-    directory: &'a Directory,
+    pub store: &'a Store,
+    pub segment: &'a Segment,
+    pub directory: &'a Directory,
+    pub reader: &'a SegmentReader,
 }
 
 understudy_rows::checked_when_decoded!(Segment);
@@ -135,13 +133,13 @@ impl Segment {
     }
 
     pub fn directory<R: ReadMode>(&self, store: &Store) -> Result<Arc<Directory>, R::Failure> {
-        store.load::<R, _>(self.file, &self.directory, |bytes| {
-            Ok(self.file.format.decode(&bytes)?)
+        store.load::<R, _>(self.file, &self.directory, |bytes| match self.file.kind {
+            FileKind::ParquetSegment => {
+                let ParquetDirectory { blocks, .. } = self.file.format.decode(&bytes)?;
+                Ok(Directory { blocks, key_index: self.directory })
+            }
+            _ => Ok(self.file.format.decode(&bytes)?),
         })
-    }
-
-    pub fn open<'a>(&'a self, store: &'a Store, directory: &'a Directory) -> OpenSegment<'a> {
-        OpenSegment { store, segment: self, directory }
     }
 
     /// Its columns, without the stamps.
@@ -171,13 +169,15 @@ impl Segment {
         columns: &[Column],
         position: u32,
     ) -> Result<Row, R::Failure> {
-        let directory = self.directory::<R>(store)?;
-        let open = self.open(store, &directory);
+        let (directory, reader) = (&*self.directory::<R>(store)?, &SegmentReader::default());
+        let open = OpenSegment { store, segment: self, directory, reader };
         let (block, offset) =
             ((position / self.block_rows) as usize, (position % self.block_rows) as usize);
         let value = |column: &Column| match self.columns.iter().position(|stored| stored == column)
         {
-            Some(index) => Ok(stored_value(&*open.column::<R>(block, index)?, offset)),
+            Some(index) => {
+                open.column::<R>(block, index)?.value(offset).or_else(|it| R::miss(|| Err(it)))
+            }
             None => Ok(column.missing.clone()),
         };
         columns.iter().map(value).collect()
@@ -189,11 +189,25 @@ impl OpenSegment<'_> {
         &self,
         block: usize,
         index: usize,
-    ) -> Result<Arc<ArrayRef>, R::Failure> {
-        let OpenSegment { store, segment, directory } = self;
-        store.load::<R, _>(segment.file, &directory.blocks[block][index].0, |bytes| {
-            let nullable = segment.zone_maps[index].has_nulls;
-            parquet::decode(bytes, &segment.columns[index], nullable, segment.rows_in_block(block))
-        })
+    ) -> Result<Arc<StoredColumn>, R::Failure> {
+        let OpenSegment { store, segment, directory, reader } = self;
+        let (column, rows) = (&segment.columns[index], segment.rows_in_block(block));
+        let offset = directory.blocks[block][index].0.offset;
+        let stored = store.cached::<R, _>(segment.file, offset, || {
+            let bytes = reader.block(self, block, index)?;
+            if segment.file.kind == FileKind::ParquetSegment {
+                let array =
+                    parquet::decode(bytes, column, segment.zone_maps[index].has_nulls, rows);
+                return Ok(StoredColumn::plain(column.column_type, array?));
+            }
+            StoredColumn::read(&mut Input::new(bytes), column.column_type, rows)
+        })?;
+        if !stored.is_worth_expanding() || !store.has_spare_room() {
+            return Ok(stored);
+        }
+        let expanded = R::miss(|| stored.slice(0..rows));
+        let keep =
+            |it| store.keep((segment.file, offset), StoredColumn::plain(column.column_type, it));
+        Ok(expanded.map_or(stored, keep))
     }
 }

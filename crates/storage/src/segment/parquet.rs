@@ -1,4 +1,8 @@
-//! The encoding of a segment's columns, which is Parquet's. Nothing else in the crate knows that.
+//! Reading the segments of earlier releases, which are Parquet files.
+//!
+//! ```text
+//! header | row groups ... | key index pages ... | key filter | directory | Parquet footer
+//! ```
 //!
 //! A column chunk is decoded from its own bytes alone, as if it were a file of one column and one
 //! row group. That spares us parsing and caching the footer, and lets the bytes be checksummed
@@ -6,100 +10,72 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonthDayNanoArray, RecordBatch,
-};
+use arrow::array::{Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonthDayNanoArray};
 use arrow::buffer::{Buffer, ScalarBuffer};
-use arrow::datatypes::{
-    DataType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType, Schema, SchemaRef,
-};
+use arrow::datatypes::{DataType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType, Schema};
 use bytes::Bytes;
+use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
-use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
-use parquet::basic::{Compression, Encoding};
-use parquet::errors::Result;
+use parquet::basic::Compression;
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData,
 };
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
-use parquet::schema::types::ColumnPath;
+use serde::{Deserialize, Serialize};
+use understudy_placement::Timestamp;
 use understudy_rows::{Column, ColumnType};
 
-use crate::file::{HEADER_BYTES, MAGIC, Piece};
+use super::KeyIndex;
+use super::filter::KeyFilter;
+use super::index_page::{Entry, Page};
+use crate::file::Piece;
+use crate::key::{Keys, take_number};
 use crate::store::DecodeResult;
+use crate::zone_map::ZoneMap;
 
-const COMPRESSION: Compression = Compression::LZ4_RAW;
+pub(super) const COMPRESSION: Compression = Compression::LZ4_RAW;
 /// Parquet's own interval keeps only milliseconds, so ours is stored as its bytes.
 const INTERVAL_BYTES: i32 = size_of::<IntervalMonthDayNano>() as i32;
 
-/// Assembles a file in memory.
-pub(super) struct FileWriter {
-    schema: SchemaRef,
-    writer: ArrowWriter<Vec<u8>>,
+/// Holds what a newer segment has in its directory and in its [`KeyIndex`].
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Directory")]
+pub(crate) struct ParquetDirectory {
+    pub(super) blocks: Vec<Vec<(Piece, ZoneMap)>>,
+    index_pages: Vec<Piece>,
+    last_key_of_page: Keys,
+    filter: Piece,
 }
 
-impl FileWriter {
-    /// Each column comes with whether it has nulls. `key` has the positions of the key's columns.
-    pub fn new<'c>(
-        columns: impl Iterator<Item = (&'c Column, bool)>,
-        key: &[usize],
-    ) -> Result<FileWriter> {
-        let mut properties = WriterProperties::builder()
-            .set_compression(COMPRESSION)
-            .set_dictionary_enabled(false)
-            .set_statistics_enabled(EnabledStatistics::None)
-            .set_offset_index_disabled(true);
-        let mut fields = Vec::new();
-        for (position, (column, nullable)) in columns.enumerate() {
-            let field = field_of(column, nullable);
-            let path = ColumnPath::from(field.name().as_str());
-            properties = match column.column_type {
-                // A dictionary of a whole key would have an entry for every row.
-                ColumnType::Text | ColumnType::Bytes => {
-                    properties.set_column_dictionary_enabled(path, key != [position])
-                }
-                ColumnType::Boolean
-                | ColumnType::Float32
-                | ColumnType::Float64
-                | ColumnType::Interval => properties,
-                ColumnType::Numeric { precision: 19.., .. } => properties,
-                _ => properties.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED),
-            };
-            fields.push(field);
+impl From<ParquetDirectory> for KeyIndex {
+    fn from(directory: ParquetDirectory) -> KeyIndex {
+        KeyIndex {
+            key_types: Vec::new(),
+            pages: directory.index_pages,
+            last_key_of_page: directory.last_key_of_page,
+            filter: KeyFilter::in_one_page(directory.filter),
+            filtered_columns: None,
         }
-        let schema = Arc::new(Schema::new(fields));
-        let mut writer =
-            ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build()))?;
-        writer.write_all(&[0; HEADER_BYTES - MAGIC.len()])?;
-        Ok(FileWriter { schema, writer })
     }
+}
 
-    /// Writes a row group, and returns where each of its columns went.
-    pub fn write_block(&mut self, arrays: &[ArrayRef]) -> Result<Vec<Piece>> {
-        let arrays = arrays.iter().map(intervals_to_bytes).collect();
-        self.writer.write(&RecordBatch::try_new(self.schema.clone(), arrays)?)?;
-        self.writer.flush()?;
-        self.writer.sync()?;
-        let group = self.writer.flushed_row_groups().last().expect("a row group was just flushed");
-        let piece = |chunk: &ColumnChunkMetaData| {
-            let (offset, length) = chunk.byte_range();
-            Piece::new(offset as usize, &self.writer.inner()[offset as usize..][..length as usize])
-        };
-        Ok(group.columns().iter().map(piece).collect())
+/// The keys have prefix compression, and the positions delta encoding.
+pub(super) fn decode_page(mut bytes: &[u8]) -> DecodeResult<Page> {
+    let (mut page, mut key, mut position) = (Page::default(), Vec::new(), 0);
+    while !bytes.is_empty() {
+        key.truncate(take_number(&mut bytes)? as usize);
+        let flagged = take_number(&mut bytes)?;
+        key.extend_from_slice(
+            bytes.split_off(..(flagged >> 2) as usize).ok_or("a key is cut short")?,
+        );
+        let step = take_number(&mut bytes)? as i64;
+        position = i64::wrapping_add(position, step >> 1 ^ -(step & 1));
+        let stamp = Timestamp(if flagged & 1 == 1 { take_number(&mut bytes)? } else { 0 });
+        page.keys.push(&key);
+        page.entries.push(Entry { position: position as u32, replaced: flagged & 2 == 2, stamp });
     }
-
-    /// Writes bytes that a Parquet reader will pass over.
-    pub fn write_piece(&mut self, bytes: &[u8]) -> Result<Piece> {
-        let piece = Piece::new(self.writer.bytes_written(), bytes);
-        self.writer.write_all(bytes)?;
-        Ok(piece)
-    }
-
-    pub fn finish(self) -> Result<Vec<u8>> {
-        self.writer.into_inner()
-    }
+    Ok(page)
 }
 
 pub(super) fn decode(
@@ -138,7 +114,7 @@ pub(super) fn decode(
     Ok(bytes_to_intervals(batch.column(0)))
 }
 
-fn field_of(column: &Column, nullable: bool) -> Field {
+pub(super) fn field_of(column: &Column, nullable: bool) -> Field {
     let data_type = match column.column_type {
         ColumnType::Interval => DataType::FixedSizeBinary(INTERVAL_BYTES),
         other => other.arrow(),
@@ -148,7 +124,7 @@ fn field_of(column: &Column, nullable: bool) -> Field {
     Field::new(format!("c{} {:?}", column.id.0, column.column_type), data_type, nullable)
 }
 
-fn intervals_to_bytes(array: &ArrayRef) -> ArrayRef {
+pub(super) fn intervals_to_bytes(array: &ArrayRef) -> ArrayRef {
     let Some(spans) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else {
         return array.clone();
     };
@@ -163,4 +139,18 @@ fn bytes_to_intervals(array: &ArrayRef) -> ArrayRef {
     let Some(bytes) = array.as_fixed_size_binary_opt() else { return array.clone() };
     let aligned = ScalarBuffer::from(Buffer::from_slice_ref(bytes.value_data()));
     Arc::new(IntervalMonthDayNanoArray::new(aligned, bytes.nulls().cloned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::key::put_number;
+
+    #[test]
+    fn a_damaged_page_whose_positions_overflow_causes_no_panic() {
+        // Two empty keys, each a step of `i64::MAX` after the one before.
+        let mut page = Vec::new();
+        [0, 0, u64::MAX - 1].repeat(2).into_iter().for_each(|number| put_number(number, &mut page));
+        assert_eq!(decode_page(&page).unwrap().entries.len(), 2);
+    }
 }

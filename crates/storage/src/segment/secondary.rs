@@ -7,7 +7,7 @@
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Segment;
+use super::{OpenSegment, Segment, SegmentReader};
 use crate::key::Keys;
 use crate::store::{CacheOrDisk, Decoded, ReadMode, Store};
 
@@ -40,7 +40,9 @@ impl Segment {
         if values.len() > most {
             return Ok(None);
         }
-        let postings = store.derive::<R, _>(self.file, column, || self.postings(store, column))?;
+        let postings = store.cached::<R, _>(self.file, u64::MAX - 1 - column as u64, || {
+            Ok(self.postings(store, column)?)
+        })?;
         let mut found = Vec::new();
         for hash in values.iter().map(hash) {
             let later = &postings.0[postings.0.partition_point(|&posting| posting < hash)..];
@@ -56,9 +58,12 @@ impl Segment {
     fn postings(&self, store: &Store, column: usize) -> crate::Result<Postings> {
         let (directory, mut postings) =
             (self.directory::<CacheOrDisk>(store)?, Vec::with_capacity(self.rows as usize));
+        let reader = &SegmentReader::default();
+        let open = OpenSegment { store, segment: self, directory: &directory, reader };
         for block in 0..directory.blocks.len() {
-            let array = self.open(store, &directory).column::<CacheOrDisk>(block, column)?;
-            let (values, start) = (Keys::of_columns([&*array], array.len()), postings.len() as u64);
+            let array =
+                open.column::<CacheOrDisk>(block, column)?.slice(0..self.rows_in_block(block))?;
+            let (values, start) = (Keys::of_columns([&array], array.len()), postings.len() as u64);
             postings
                 .extend(values.iter().zip(start..).map(|(value, position)| hash(value) | position));
         }

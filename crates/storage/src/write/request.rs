@@ -244,7 +244,7 @@ fn join(
             return Ok(new_empty_array(&stored));
         }
         let joined = concat(&pieces.iter().map(Arc::as_ref).collect::<Vec<_>>())?;
-        // A segment keeps only the digits that the type allows.
+        // Readers rely on a value having only the digits that its type allows.
         if let Some(numerics) = joined.as_primitive_opt::<Decimal128Type>() {
             numerics.validate_decimal_precision(numerics.precision())?;
         }

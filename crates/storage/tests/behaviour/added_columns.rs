@@ -23,8 +23,7 @@ impl Sales {
     /// The number of rows times the number of columns, over all files.
     fn stored_values(&self) -> i64 {
         let count = |path: &String| {
-            let file = fs::File::open(self.directory.path().join(path)).unwrap();
-            let reader = ParquetRecordBatchReaderBuilder::try_new(file).unwrap();
+            let reader = self.as_parquet(path);
             reader.metadata().file_metadata().num_rows() * reader.schema().fields().len() as i64
         };
         self.rows.files().iter().map(count).sum()

@@ -10,6 +10,7 @@ use std::ops::Bound::Included;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use support::{SLICE, transaction};
 use tempfile::TempDir;
@@ -22,6 +23,7 @@ use understudy_rows::{
 use understudy_storage::{
     AddedColumn, Admission, Applicant, Attempt, BulkAction, Change, Edit, Maintenance, Operation,
     Operations, Planned, Result, Settings, SliceRows, StorageError, Store, TableView, Write,
+    write_as_parquet,
 };
 
 /// A table of (receipt, day, amount), keyed by receipt and ordered by day, with nothing ever
@@ -105,6 +107,12 @@ impl Sales {
                 Attempt::Ready(_) => return false,
             }
         }
+    }
+
+    fn as_parquet(&self, path: &str) -> ParquetRecordBatchReaderBuilder<Bytes> {
+        let (segment, mut parquet) = (fs::read(self.directory.path().join(path)), Vec::new());
+        write_as_parquet(&segment.unwrap().into(), &mut parquet).unwrap();
+        ParquetRecordBatchReaderBuilder::try_new(parquet.into()).unwrap()
     }
 
     fn commit(&mut self) {
@@ -342,7 +350,7 @@ fn damage_to_any_byte_is_named_and_never_gives_a_wrong_row() {
     }
     fs::write(&on_disk, intact).unwrap();
     sales.store.verify(&file, &file).unwrap();
-    assert!(sales.store.verify("slice-0/another.parquet", &file).is_err());
+    assert!(sales.store.verify("slice-0/another.segment", &file).is_err());
     assert_eq!(read().unwrap(), expected);
 }
 
@@ -361,11 +369,10 @@ fn another_systems_file_of_the_same_name_is_damaged() {
 }
 
 #[test]
-fn a_segment_is_a_parquet_file() {
+fn a_segment_becomes_parquet_with_nothing_but_its_file() {
     let mut sales = Sales::new();
     sales.bulk(BulkAction::Insert, (0..20).map(|n| [n, 20 - n, 0])).unwrap();
-    let file = fs::File::open(sales.directory.path().join(&sales.rows.files()[0])).unwrap();
-    let batches = ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap();
+    let batches = sales.as_parquet(&sales.rows.files()[0]).build().unwrap();
     let rows: Vec<Row> = batches.flat_map(|batch| rows_of(&batch.unwrap()).unwrap()).collect();
     assert_eq!(rows, Vec::from_iter((0..20).rev().map(|n| row([n, 20 - n, 0]))));
 }

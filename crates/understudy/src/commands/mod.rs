@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod check;
+pub mod convert;
 pub mod demo;
 pub mod down;
 pub mod plan;

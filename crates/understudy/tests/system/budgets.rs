@@ -22,7 +22,7 @@ impl System {
             match std::fs::read_dir(path) {
                 Ok(entries) => entries.flatten().map(|entry| count(&entry.path())).sum(),
                 Err(_) => {
-                    usize::from(path.extension().is_some_and(|extension| extension == "parquet"))
+                    usize::from(path.extension().is_some_and(|extension| extension == "segment"))
                 }
             }
         }

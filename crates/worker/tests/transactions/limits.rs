@@ -416,7 +416,7 @@ fn damaged_segments_are_read_from_the_other_copy_and_replaced() {
         system.start_worker(WorkerId(1)).await;
         system.await_serving().await;
         let disk = system.world.disk(WorkerId(1));
-        for (path, bytes) in disk.image().0.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+        for (path, bytes) in disk.image().0.iter().filter(|(path, _)| path.ends_with(".segment")) {
             disk.flip_bit(path, system.world.roll(0..=bytes.len() as u64 - 1) as usize);
         }
         assert_eq!(system.total().await, 60_000);

@@ -140,7 +140,7 @@ fn a_comparison_reports_damage_that_no_query_has_met_and_repairs_it() {
         system.open(0..600).await;
         sleep(Duration::from_secs(30)).await;
         let disk = system.world.disk(WorkerId(1));
-        for (path, bytes) in disk.image().0.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+        for (path, bytes) in disk.image().0.iter().filter(|(path, _)| path.ends_with(".segment")) {
             disk.flip_bit(path, system.world.roll(0..=bytes.len() as u64 - 1) as usize);
         }
         let mut reported = 0;
@@ -168,7 +168,7 @@ async fn damage_the_files_of_account_0(system: &System, compute_ms: u64) -> Vec<
     system.await_serving().await;
     let (disk, folder) = (system.world.disk(slice.primary), format!("{}/", slice.id));
     let mut segments = disk.image().0;
-    segments.retain(|path, _| path.starts_with(&folder) && path.ends_with(".parquet"));
+    segments.retain(|path, _| path.starts_with(&folder) && path.ends_with(".segment"));
     for (path, bytes) in &segments {
         (0..bytes.len()).for_each(|offset| disk.flip_bit(path, offset));
     }
@@ -240,7 +240,7 @@ fn damage_that_nobody_looks_for_is_repaired_in_the_background() {
         sleep(Duration::from_secs(30)).await;
         let disk = system.world.disk(WorkerId(1));
         let mut segments = disk.image().0;
-        segments.retain(|path, _| path.ends_with(".parquet"));
+        segments.retain(|path, _| path.ends_with(".segment"));
         segments.iter().for_each(|(path, bytes)| disk.flip_bit(path, bytes.len() / 2));
         sleep(Duration::from_secs(15)).await;
         let now = disk.image().0;
@@ -259,7 +259,7 @@ fn a_segment_that_is_damaged_before_it_is_shipped_is_not_copied() {
             let mut seen = BTreeSet::new();
             for _ in 0..1_000 {
                 for (path, bytes) in disk.image().0 {
-                    if path.ends_with(".parquet") && seen.insert(path.clone()) {
+                    if path.ends_with(".segment") && seen.insert(path.clone()) {
                         disk.flip_bit(&path, bytes.len() / 2);
                     }
                 }

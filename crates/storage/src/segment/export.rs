@@ -1,0 +1,77 @@
+//! Reading a segment's file with nothing but its own bytes, and turning it into Parquet.
+//!
+//! This is for a file that no state refers to any longer, such as one that a salvage has set aside.
+//! The file ends with a [`Footer`] and that footer's length, which nothing else reads.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
+use serde::{Deserialize, Serialize};
+use understudy_formats::{Format, seal, unseal};
+use understudy_rows::Column;
+
+use super::Directory;
+use super::parquet::{COMPRESSION, field_of, intervals_to_bytes};
+use crate::encoding::{Input, StoredColumn};
+use crate::file::Piece;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Footer {
+    pub format: Format,
+    pub columns: Vec<Column>,
+    pub rows: u32,
+    pub block_rows: u32,
+    pub directory: Piece,
+}
+
+impl Footer {
+    pub fn write(&self, file: &mut Vec<u8>) {
+        let sealed = seal(self);
+        file.extend(&sealed);
+        file.extend((sealed.len() as u32).to_le_bytes());
+    }
+}
+
+/// Writes every version in a segment's file as Parquet, and returns how many there are. The file
+/// does not say which of them were committed, or were later replaced.
+pub fn write_as_parquet(
+    file: &Bytes,
+    to: impl Write + Send,
+) -> Result<u32, Box<dyn std::error::Error>> {
+    if file.starts_with(b"PAR1") && file.ends_with(b"PAR1") {
+        return Err("it is a Parquet file already".into());
+    }
+    let sealed = file.split_last_chunk().and_then(|(rest, length)| {
+        rest.get(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)
+    });
+    let Footer { format, columns, rows, block_rows, directory } =
+        unseal(sealed.ok_or("it is not a whole segment")?)?;
+    let checked = |piece: &Piece| {
+        piece.checked(file.slice_ref(piece.within(file).ok_or("a piece lies outside the file")?))
+    };
+    let directory: Directory = format.decode(&checked(&directory)?)?;
+
+    let fields = Vec::from_iter(columns.iter().map(|column| field_of(column, true)));
+    let schema = Arc::new(Schema::new(fields));
+    let properties = WriterProperties::builder().set_compression(COMPRESSION).build();
+    let mut writer = ArrowWriter::try_new(to, schema.clone(), Some(properties))?;
+    let mut left = rows;
+    for block in &directory.blocks {
+        let (count, mut arrays) = (left.min(block_rows) as usize, Vec::new());
+        for (column, (piece, _)) in columns.iter().zip(block) {
+            let mut input = Input::new(checked(piece)?);
+            arrays
+                .push(StoredColumn::read(&mut input, column.column_type, count)?.slice(0..count)?);
+        }
+        let arrays = arrays.iter().map(intervals_to_bytes).collect();
+        writer.write(&RecordBatch::try_new(schema.clone(), arrays)?)?;
+        left -= count as u32;
+    }
+    writer.close()?;
+    Ok(rows - left)
+}
