@@ -93,5 +93,5 @@ no leak.
   function, or any kind of view.
 - The simulator passed 700 new seeds, and caught every planted bug.
 
-One limit remains. A step back of up to 100 ms delays commits but not `now()`, so for that long `AS
-OF now()` can lack a commit from just before the step. By the clock, that commit is still to come.
+It found one limit, [since removed](bugs/present-lacks-a-commit-after-a-step-back.md): a small step
+back of the clock could put `now()` before a commit.

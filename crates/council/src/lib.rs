@@ -42,6 +42,7 @@ mod state;
 pub use catalog::{
     Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, check_catalog_changes,
 };
+pub use client::history::ClockReading;
 pub use client::{Client, Hold};
 pub use error::CouncilError;
 pub use fair_cuts::{HistoryAccount, fair_cuts};

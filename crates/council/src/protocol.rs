@@ -104,8 +104,8 @@ pub(crate) enum Question {
     MakeRoom,
     /// Gives a `BTreeMap<TableId, HistoryAccount>`.
     HistoryAccounts(BTreeSet<TableId>),
-    /// Gives the council's time of day, as an `i64`.
-    TimeOfDay,
+    /// Gives a [`ClockReading`](crate::ClockReading).
+    TimeOfDay { ago: i64 },
     /// Gives the id of each commit that a salvage must undo, if the copy's log ends here.
     CommitsToGiveUp(SliceId, Position),
     /// Gives a `BTreeMap<TransactionId, Positions>`, of those commits that are unsettled.

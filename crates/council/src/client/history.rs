@@ -1,7 +1,9 @@
 //! Asking about the history that `FOR SYSTEM_TIME AS OF` reads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use understudy_host::Bug;
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
@@ -11,10 +13,20 @@ use crate::protocol::Question;
 use crate::state::{Command, Unreadable};
 use crate::{CouncilError, HistoryAccount, PastTable, Resource};
 
+/// The council's clock, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// What it showed at some moment of the call.
+    pub now: i64,
+    /// If it has gone back, `now` dates the moment that was asked about too early: before commits
+    /// that had been made by then. This time is not before those.
+    pub least_then: Option<i64>,
+}
+
 impl Client {
-    /// What the council's clock showed at some moment of this call, in microseconds since 1970.
-    pub async fn time_of_day(&self) -> Result<i64, CouncilError> {
-        self.ask(Question::TimeOfDay).await
+    /// For dating the moment that was `ago` before this call.
+    pub async fn read_clock(&self, ago: Duration) -> Result<ClockReading, CouncilError> {
+        self.ask(Question::TimeOfDay { ago: ago.as_micros() as i64 }).await
     }
 
     /// The timestamp that shows what had been committed by `time`, in microseconds since 1970. It

@@ -6,7 +6,7 @@
 mod cache;
 mod commits;
 mod fast_path;
-mod history;
+pub(crate) mod history;
 mod holds;
 mod link;
 mod reservations;

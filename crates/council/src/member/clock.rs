@@ -17,6 +17,7 @@ use understudy_placement::Timestamp;
 
 use super::MemberContext;
 use super::peers::Message;
+use crate::ClockReading;
 use crate::state::EntryTime;
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
@@ -29,6 +30,14 @@ pub(super) struct Clock {
     started: Instant,
     /// `None` until the clocks have been compared.
     offsets: Mutex<Option<Offsets>>,
+    /// The last entry before the clock last went back a little.
+    before_step: Mutex<Option<Dated>>,
+}
+
+#[derive(Clone, Copy)]
+struct Dated {
+    time: i64,
+    uptime: i64,
 }
 
 /// What must be added to the microseconds since `started` to give a time of day.
@@ -40,7 +49,7 @@ struct Offsets {
 
 impl Clock {
     pub fn new() -> Clock {
-        Clock { started: Instant::now(), offsets: Mutex::default() }
+        Clock { started: Instant::now(), offsets: Mutex::default(), before_step: Mutex::default() }
     }
 
     /// In microseconds, by the monotonic clock.
@@ -68,11 +77,32 @@ impl MemberContext {
         if is_own(agreed) { self.host.time_of_day() } else { self.clock.uptime() + agreed }
     }
 
+    /// What the clock shows, and the least that the time `ago` microseconds before can be called if
+    /// it is to follow every commit that had been made by then.
+    pub(super) async fn read_clock(&self, noted_at: &AtomicI64, ago: i64) -> ClockReading {
+        let now = self.time_noting_steps(noted_at).await;
+        let then = self.clock.uptime() - ago;
+        let before_step = *self.clock.before_step.lock();
+        ClockReading { now, least_then: before_step.map(|it| it.time - (it.uptime - then).max(0)) }
+    }
+
+    async fn time_noting_steps(&self, noted_at: &AtomicI64) -> i64 {
+        // In this order, a delay between two readings cannot look like a step back.
+        let (uptime, now) = (self.clock.uptime(), self.time_of_day().await);
+        let state = self.machine.state();
+        let noted_at = noted_at.load(Ordering::SeqCst);
+        let reading = EntryTime { now, elapsed: uptime - noted_at };
+        if let Some(time) = state.history.stepped_back_from(reading) {
+            *self.clock.before_step.lock() = Some(Dated { time, uptime: noted_at });
+        }
+        now
+    }
+
     /// The time of the next log entry, once that would not date its commits after their answers.
     /// `noted_at` holds this member's uptime at its last entry.
     pub(super) async fn time_for_entry(&self, noted_at: &AtomicI64) -> EntryTime {
         loop {
-            let (now, uptime) = (self.time_of_day().await, self.clock.uptime());
+            let (now, uptime) = (self.time_noting_steps(noted_at).await, self.clock.uptime());
             let time = EntryTime { now, elapsed: uptime - noted_at.load(Ordering::SeqCst) };
             let earliest = {
                 let state = self.machine.state();

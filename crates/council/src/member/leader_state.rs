@@ -280,7 +280,9 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().usage.can_backdate(transaction, snapshot)))
             }
-            Question::TimeOfDay => Some(encode(&self.context.time_of_day().await)),
+            Question::TimeOfDay { ago } => {
+                Some(encode(&self.context.read_clock(&self.noted_at, ago).await))
+            }
             Question::TimestampAt(time) => Some(encode(&self.timestamp_at(time).await?)),
             Question::TimeOf(timestamp) => {
                 self.confirmations.call(()).await?;

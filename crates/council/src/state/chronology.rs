@@ -104,6 +104,13 @@ impl Chronology {
         })
     }
 
+    /// The time of the last entry, if the clock has gone back since, but not into a new period.
+    pub fn stepped_back_from(&self, time: EntryTime) -> Option<i64> {
+        const ROUNDING: i64 = 2;
+        let until = self.periods.back().filter(|period| period.includes(time))?.until;
+        (time.now + ROUNDING < until + time.elapsed).then_some(until)
+    }
+
     /// Notes an entry, which could issue timestamps from `first` on, and left `last` as the last.
     pub fn note(&mut self, time: EntryTime, first: Timestamp, last: Timestamp) {
         match self.periods.back_mut().filter(|period| period.includes(time)) {

@@ -271,6 +271,11 @@ impl History {
         self.chronology.time_of(timestamp)
     }
 
+    /// See [`Chronology::stepped_back_from`].
+    pub fn stepped_back_from(&self, time: EntryTime) -> Option<i64> {
+        self.chronology.stepped_back_from(time)
+    }
+
     /// See [`Chronology::earliest_entry`].
     pub fn earliest_entry(&self, time: EntryTime, ceiling: Timestamp) -> i64 {
         self.chronology.earliest_entry(time, ceiling)

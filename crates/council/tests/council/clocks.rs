@@ -103,3 +103,26 @@ fn the_councils_clock_says_which_times_are_in_the_future() {
         assert_eq!(at(60).await.unwrap(), Err(understudy_council::Unreadable::InFuture));
     });
 }
+
+#[test]
+fn the_present_lacks_no_commit_when_the_clock_has_gone_back_a_little() {
+    for (before_step, after_step) in [(0, 0), (0, 3), (3, 0), (3, 3)] {
+        simulate(1, 3, async |system| {
+            Past::begin(&system).await;
+            let (client, id) = system.gateway(0).await;
+            let committed = crate::catalog::commit_nothing(&client, id(1)).await;
+            let began = tokio::time::Instant::now();
+            sleep(seconds(before_step)).await;
+            system.members().for_each(|it| system.world.set_clock_error_in_micros(it, -90_000));
+            for sequence in 0..after_step {
+                sleep(seconds(1)).await;
+                crate::catalog::commit_nothing(&client, id(2 + sequence)).await;
+            }
+
+            let ago = began.elapsed();
+            let reading = client.read_clock(ago).await.unwrap();
+            let then = Some(reading.now - ago.as_micros() as i64).max(reading.least_then).unwrap();
+            assert!(client.timestamp_at(then).await.unwrap().unwrap() >= committed);
+        });
+    }
+}

@@ -194,7 +194,11 @@ impl World {
 
     /// Puts the running process's time of day this far ahead of the true time.
     pub fn set_clock_error(&self, node: impl Into<NodeId>, seconds: i64) {
-        self.process(node.into()).inspect(|process| process.set_clock_error(seconds));
+        self.set_clock_error_in_micros(node, seconds * 1_000_000);
+    }
+
+    pub fn set_clock_error_in_micros(&self, node: impl Into<NodeId>, micros: i64) {
+        self.process(node.into()).inspect(|process| process.set_clock_error(micros));
     }
 
     /// False once the node has been killed or has halted itself.

@@ -79,7 +79,7 @@ struct State {
     paused: bool,
     /// Only the heartbeats' tasks run.
     held: bool,
-    clock_error_seconds: i64,
+    clock_error_micros: i64,
     frozen: Vec<Waker>,
     tasks: Vec<AbortHandle>,
     handlers: BTreeMap<Service, Handler>,
@@ -104,8 +104,8 @@ impl Process {
         result
     }
 
-    pub fn set_clock_error(&self, seconds: i64) {
-        self.state.lock().clock_error_seconds = seconds;
+    pub fn set_clock_error(&self, micros: i64) {
+        self.state.lock().clock_error_micros = micros;
     }
 
     pub fn is_alive(&self) -> bool {
@@ -199,7 +199,7 @@ impl Process {
 
 impl Tasks for Arc<Process> {
     fn time_of_day(&self) -> i64 {
-        self.epoch.elapsed().as_micros() as i64 + self.state.lock().clock_error_seconds * 1_000_000
+        self.epoch.elapsed().as_micros() as i64 + self.state.lock().clock_error_micros
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {

@@ -16,7 +16,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::Expr;
 use understudy_binder::{self as binder, RelationColumn};
-use understudy_council::{CouncilError, PastTable, Unreadable};
+use understudy_council::{ClockReading, CouncilError, PastTable, Unreadable};
 use understudy_placement::Timestamp;
 use understudy_rows::Value;
 use understudy_values::{Result, SqlError, SqlState, SqlType, display_value};
@@ -58,12 +58,14 @@ impl Scope {
         }
         let own_time = || time + instant.elapsed().as_micros() as i64;
         let asked = own_time();
-        let Some(answer) = wait_for(self.services.council().time_of_day()) else { return Ok(0) };
-        let answer = answer.map_err(failed)?;
+        let reading = self.services.council().read_clock(instant.elapsed());
+        let Some(reading) = wait_for(reading) else { return Ok(0) };
+        let ClockReading { now, least_then } = reading.map_err(failed)?;
         // The gateway's own clock is used unless this shows it to differ.
-        let agrees = (asked..=own_time()).contains(&answer);
+        let agrees = (asked..=own_time()).contains(&now);
         // The greatest that it can be, so that the present lacks no commit.
-        let offset = if agrees { 0 } else { answer - asked };
+        let offset = if agrees { 0 } else { now - asked };
+        let offset = least_then.map_or(offset, |least| offset.max(least - time));
         Ok(*self.moments.as_of.lock().clock_offset.get_or_insert(offset))
     }
 
