@@ -60,6 +60,7 @@ issues](../../docs/known-issues.md).
 | --- |
 | [One time gave other rows when it was asked about again](as-of-moves-as-it-ages.md) |
 | [`AS OF` showed a fill that committed while the query waited](as-of-races-with-backdating.md) |
+| [`AS OF now()` lacked a commit after the clock had gone back](present-lacks-a-commit-after-a-step-back.md) |
 | [`AS OF` cast old values, and ignored `USING`](as-of-ignores-using.md) |
 | [`AS OF` gave null for some added columns](as-of-loses-added-default.md) |
 | [`AS OF` missed commits from after its transaction's snapshot](as-of-misses-recent-commits.md) |

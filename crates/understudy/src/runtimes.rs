@@ -4,7 +4,7 @@ use std::io;
 
 use tokio::runtime::{Handle, Runtime};
 use understudy_budget::MAX_THREADS;
-use understudy_host::real::{Priority, ThreadKind};
+use understudy_host::real::{Priority, ThreadKind, core_leases};
 use understudy_placement::NodeId;
 
 use crate::system::System;
@@ -39,6 +39,9 @@ impl NodeRuntimes {
         let has_room = workers <= WORKERS_PER_CORE * cores();
         if !has_room {
             Priority::level_queries();
+        }
+        if let Err(error) = core_leases::join(&system.directory) {
+            tracing::warn!(%error, "cannot use /dev/shm, so long queries may delay short ones");
         }
         let has_streams = has_room && matches!(node, NodeId::Worker(_));
         let for_disk = || Some((DISK_THREADS_ON_A_MACHINE / workers).max(2));

@@ -95,6 +95,7 @@ pub async fn stop_nodes(system: &System) -> Result<()> {
         running.is_empty()
     };
     if within(NODES_LIMIT, all_gone).await {
+        understudy_host::real::core_leases::remove(&system.directory);
         Ok(())
     } else {
         Err(Error::TimedOut("the nodes to stop".into()))

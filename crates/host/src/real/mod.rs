@@ -2,6 +2,7 @@
 
 mod bulk_cpus;
 mod connection;
+pub mod core_leases;
 mod directory;
 mod disk_calls;
 mod format_mark;

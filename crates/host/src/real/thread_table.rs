@@ -6,7 +6,7 @@ use std::io;
 
 use tokio::runtime::{Builder, Runtime};
 
-use super::Priority;
+use super::{Priority, core_leases};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadKind {
@@ -102,6 +102,7 @@ impl ThreadKind {
             priority.adopt();
             prepare();
         });
+        builder.on_thread_park(core_leases::before_sleep);
         priority.starting(move || builder.build())
     }
 

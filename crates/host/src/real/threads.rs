@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
 use super::bulk_cpus::BulkCpuSet;
-use super::{OpenError, ThreadKind};
+use super::{OpenError, ThreadKind, core_leases};
 use crate::Tasks;
 use crate::network::Channel;
 
@@ -109,6 +109,7 @@ impl Tasks for Threads {
 
     fn note_short_request(&self) {
         self.bulk_cpus.note_short_request();
+        core_leases::note_short_request();
     }
 
     fn make_way(&self) {

@@ -15,6 +15,7 @@
 //!   priority is never left holding one.
 //! - Work whose transaction holds locks never enters the steady or the heavy pool. The *locking*
 //!   pool stands in for both, with the priority of bulk writes.
+//! - The steady and the heavy pools of a machine together keep to its [`core_leases`].
 //! - Work keeps its statement's budget and its user, in whichever pool it runs.
 //!
 //! There is no preemption, and no promotion. Work can be demoted only when it yields. If it does
@@ -42,6 +43,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use understudy_budget::Budget;
 use understudy_host::real::ThreadKind;
+use understudy_host::real::core_leases::{self, Length};
 
 use crate::failure::Failure;
 use charging::{charged, charging};
@@ -244,6 +246,16 @@ impl Drop for PriorityPools {
     }
 }
 
+/// In the steady and the heavy pool, waits until the machine has a core to spare. Call it between
+/// batches, with no lock held.
+pub(crate) fn pace() {
+    match CURRENT.get() {
+        Some(PriorityPool::Steady) => core_leases::pace(Length::Steady),
+        Some(PriorityPool::Heavy) => core_leases::pace(Length::Heavy),
+        _ => {}
+    }
+}
+
 /// Makes a stream that is always ready give up its thread now and then. Only then can the work that
 /// reads it be stopped, or moved to another pool.
 pub(crate) fn yielding<S: Stream + Send + Unpin>(
@@ -251,6 +263,7 @@ pub(crate) fn yielding<S: Stream + Send + Unpin>(
 ) -> impl Stream<Item = S::Item> + Send {
     let mut turn_began = None;
     futures::stream::poll_fn(move |context| {
+        pace();
         if turn_began.get_or_insert_with(Instant::now).elapsed() > TURN {
             turn_began = None;
             // Unlike a plain wake, this puts the work behind all else that is ready.

@@ -105,6 +105,7 @@ pub(super) async fn in_turns_of<F: Future>(user: UserId, work: F) -> F::Output {
             ready!(turn.poll_unpin(context));
             waiting = None;
         }
+        super::pace();
         work.as_mut().poll(context)
     })
     .await
