@@ -42,12 +42,12 @@ mod state;
 pub use catalog::{
     Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, check_catalog_changes,
 };
-pub use client::history::ClockReading;
 pub use client::{Client, Hold};
 pub use error::CouncilError;
 pub use fair_cuts::{HistoryAccount, fair_cuts};
 pub use indirect::Hearsay;
 pub use member::{Config, fuzzing, serve, serve_with_history};
+pub use protocol::ClockReading;
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,

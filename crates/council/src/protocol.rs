@@ -112,6 +112,16 @@ pub(crate) enum Question {
     WritesOf(Vec<TransactionId>),
 }
 
+/// The council's clock, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// What it showed at some moment of the call.
+    pub now: i64,
+    /// If it has gone back, `now` dates the moment that was asked about too early: before commits
+    /// that had been made by then. This time is not before those.
+    pub least_then: Option<i64>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TimestampRequest {
     pub count: u32,

@@ -3,25 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use understudy_host::Bug;
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use super::Client;
-use crate::protocol::Question;
+use crate::protocol::{ClockReading, Question};
 use crate::state::{Command, Unreadable};
 use crate::{CouncilError, HistoryAccount, PastTable, Resource};
-
-/// The council's clock, in microseconds since 1970.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ClockReading {
-    /// What it showed at some moment of the call.
-    pub now: i64,
-    /// If it has gone back, `now` dates the moment that was asked about too early: before commits
-    /// that had been made by then. This time is not before those.
-    pub least_then: Option<i64>,
-}
 
 impl Client {
     /// For dating the moment that was `ago` before this call.

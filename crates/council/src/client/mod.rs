@@ -6,7 +6,7 @@
 mod cache;
 mod commits;
 mod fast_path;
-pub(crate) mod history;
+mod history;
 mod holds;
 mod link;
 mod reservations;
