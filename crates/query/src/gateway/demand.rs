@@ -17,11 +17,11 @@ use super::Attempt;
 use super::admission::{AdmissionSlot, Demand};
 use super::attempt::STEADY_WORK;
 use super::groups::in_groups;
-use super::pushback::{MAX_SCAN_BYTES, is_light, suits_gateway};
+use super::pushback::{MAX_SCAN_BYTES, suits_gateway};
 use crate::dispatch::Scatter;
 use crate::memory::MemoryMode;
 use crate::operators::{
-    Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, Scan, nodes_of,
+    Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, Scan, is_light, nodes_of,
 };
 use crate::pools::PriorityPool;
 use crate::transport::{Read, Scanned};

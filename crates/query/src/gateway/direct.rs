@@ -15,13 +15,13 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
 use super::groups::in_groups;
-use super::pushback::{Pushback, is_light};
+use super::pushback::Pushback;
 use super::{Attempt, redo, small_tables};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
 use crate::operators::{
     Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Sink, check_template,
-    nodes_of, pack,
+    is_light, nodes_of, pack,
 };
 use crate::planner::merge_again;
 use crate::transport::PAGE_BYTES;

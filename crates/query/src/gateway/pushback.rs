@@ -12,12 +12,8 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::TaskContext;
-use datafusion::physical_expr::ScalarFunctionExpr;
-use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -28,7 +24,6 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::TryStreamExt;
-use understudy_functions::{LIKE_FUNCTIONS, PARAMETER};
 use understudy_host::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -37,7 +32,7 @@ use super::groups::in_groups;
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Scatter};
 use crate::operators::{
-    Concat, Expression, Fragment, GatewayBroadcast, Operation, PerPart, Plan, Scan, nodes_of,
+    Concat, Fragment, GatewayBroadcast, Operation, PerPart, Plan, Scan, is_light, nodes_of,
     over_rows,
 };
 use crate::pools::PriorityPool;
@@ -57,9 +52,6 @@ const MAX_DECLINING: usize = 4;
 
 /// Longer lists of values are not worth sending twice.
 pub(super) const MAX_SCAN_BYTES: usize = 16 << 10;
-
-/// These only pass on one of their arguments, whatever its type.
-const LIGHT_FUNCTIONS: [&str; 2] = ["unchanged", "first_present"];
 
 /// A fragment for which pushback is worth trying.
 pub(super) struct Pushback {
@@ -134,46 +126,6 @@ impl Pushback {
         let plan = over_rows(&fragment.plan, rows)?;
         Ok((Some(attempt.start(&fragment.plan, plan, context)?), declined))
     }
-}
-
-/// Whether a few rows surely make little work for the node. Some joins test every pair of
-/// them, and a function of texts or arrays can take any time over one. Such work is left to the
-/// workers, which share it.
-pub(super) fn is_light(node: &Plan) -> bool {
-    let tests_pairs = node.is::<NestedLoopJoinExec>()
-        || node.downcast_ref::<HashJoinExec>().is_some_and(|join| join.filter().is_some());
-    if tests_pairs || node.is::<CrossJoinExec>() || node.is::<UnnestExec>() {
-        return false;
-    }
-    let input = match node.downcast_ref::<AggregateExec>() {
-        // The arguments of one that merges states still refer to the rows that those came from.
-        Some(aggregate) => Some(aggregate.input_schema()),
-        None => node.children().first().map(|input| input.schema()),
-    };
-    let is_fixed =
-        |data_type: &DataType| data_type.is_primitive() || *data_type == DataType::Boolean;
-    let is_heavy = |expression: &Expression| {
-        let Some(call) = expression.downcast_ref::<ScalarFunctionExpr>() else { return Ok(false) };
-        let is_light_argument = |argument: &Expression| {
-            let of_input = |schema: &SchemaRef| argument.data_type(schema).ok();
-            argument.is::<Literal>()
-                || input.as_ref().and_then(of_input).is_some_and(|it| is_fixed(&it))
-        };
-        let has_fixed_widths =
-            is_fixed(call.return_type()) && call.args().iter().all(is_light_argument);
-        Ok(!has_fixed_widths
-            && call.name() != PARAMETER
-            && !LIGHT_FUNCTIONS.contains(&call.name())
-            && !LIKE_FUNCTIONS.contains(&call.name()))
-    };
-    let stop_at_heavy = &mut |expression: &Expression| {
-        Ok(if expression.exists(is_heavy)? {
-            TreeNodeRecursion::Stop
-        } else {
-            TreeNodeRecursion::Continue
-        })
-    };
-    matches!(node.apply_expressions(stop_at_heavy), Ok(TreeNodeRecursion::Continue))
 }
 
 /// Whether the gateway can run the node in a task's place.

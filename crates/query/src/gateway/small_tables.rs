@@ -18,11 +18,13 @@ use understudy_storage::passing;
 use understudy_values::{SqlState, held_bytes};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::pushback::{is_light, suits_gateway};
+use super::pushback::suits_gateway;
 use super::{Attempt, direct};
 use crate::batches::{Batches, compact};
 use crate::failure::Failure;
-use crate::operators::{Fragment, Gather, Operation, Plan, Scan, nodes_of, over_rows, relabel};
+use crate::operators::{
+    Fragment, Gather, Operation, Plan, Scan, is_light, nodes_of, over_rows, relabel,
+};
 use crate::planner::{BroadcastRows, CacheDependency, TableCache, TableSize, Tuning};
 use crate::transport::{CachedBroadcast, encode_batches};
 

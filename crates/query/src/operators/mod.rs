@@ -10,8 +10,10 @@ mod context;
 mod control;
 mod exchanges;
 mod joins;
+mod lightness;
 mod measured;
 mod order;
+pub(crate) mod parameters;
 mod reading;
 mod shipping;
 mod writing;
@@ -60,6 +62,7 @@ pub(crate) use joins::runtime_filter::{
     CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter,
 };
 pub(crate) use joins::spilled_join::Spilling;
+pub(crate) use lightness::is_light;
 pub(crate) use measured::{Steps, measured, step_for, steps_of};
 pub(crate) use order::is_sorted;
 pub(crate) use reading::parallel::probes;

@@ -22,8 +22,8 @@ use understudy_functions::{LIKE_FUNCTIONS, quick_form};
 use understudy_rows::{Filter, TableId, TableShape, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
-use super::parameters::position_of;
 use super::statistics::{ColumnSize, TableSize, magnitude};
+use crate::operators::parameters::position_of;
 use crate::operators::{
     Exchange, Expression, GatewayBroadcast, Gather, MaterializedScan, Operation, Plan,
     RuntimeFilter, Scan,

@@ -34,7 +34,6 @@ mod join_order;
 mod likely_distribution;
 mod lineage;
 mod materialized;
-mod parameters;
 mod percentiles;
 mod repeatability;
 mod semi_joins;

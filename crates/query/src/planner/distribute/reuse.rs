@@ -37,6 +37,7 @@ use super::Distributor;
 use super::aggregates::window_partition;
 use super::gateway_broadcasts::Fetched;
 use super::placement::Placed;
+use crate::operators::parameters::{can_take_values, has_parameters, with_values};
 use crate::operators::{
     CollectKeys, Concat, Expression, Fragment, GatewayBroadcast, Gather, Keys, Operation, Outline,
     Payload, PerPart, Plan, Restriction, RuntimeFilter, Scan, ScanOrigin, nodes_of,
@@ -44,7 +45,6 @@ use crate::operators::{
 };
 use crate::planner::context::PlanNotes;
 use crate::planner::lineage::Join;
-use crate::planner::parameters::{can_take_values, has_parameters, with_values};
 use crate::planner::{BoundPlan, Estimator, Executor, PlanContext};
 
 /// The plan was chosen for the rows that each broadcast had. If one has this many times as many,

@@ -19,7 +19,7 @@ use understudy_functions::PARAMETER;
 use crate::operators::{Expression, Plan};
 
 /// Which parameter the expression is, if it is one.
-pub(super) fn position_of(expression: &Expression) -> Option<usize> {
+pub(crate) fn position_of(expression: &Expression) -> Option<usize> {
     let call = expression.downcast_ref::<ScalarFunctionExpr>()?;
     let position = call.args().first().filter(|_| call.name() == PARAMETER)?;
     match position.downcast_ref::<Literal>()?.value() {
@@ -40,12 +40,12 @@ fn any_expression(node: &Plan, test: impl Fn(&Expression) -> bool) -> bool {
     !matches!(node.apply_expressions(visit), Ok(TreeNodeRecursion::Continue))
 }
 
-pub(super) fn has_parameters(node: &Plan) -> bool {
+pub(crate) fn has_parameters(node: &Plan) -> bool {
     any_expression(node, has_parameter)
 }
 
 /// Whether [`with_values`] reaches every parameter of the node.
-pub(super) fn can_take_values(node: &Plan) -> bool {
+pub(crate) fn can_take_values(node: &Plan) -> bool {
     // A list keeps a hash table of its first items, whatever becomes of them.
     let is_listed = |part: &Expression| {
         Ok(part.downcast_ref::<InListExpr>().is_some_and(|it| it.list().iter().any(has_parameter)))
@@ -67,7 +67,7 @@ pub(super) fn can_take_values(node: &Plan) -> bool {
 }
 
 /// The node with these values for its own parameters.
-pub(super) fn with_values(node: Plan, values: &[ScalarValue]) -> Result<Plan> {
+pub(crate) fn with_values(node: Plan, values: &[ScalarValue]) -> Result<Plan> {
     if !has_parameters(&node) {
         return Ok(node);
     }
