@@ -47,6 +47,7 @@ mod operators;
 mod planner;
 mod pools;
 mod row_functions;
+mod row_index;
 mod spill;
 mod spool;
 mod task_registry;

@@ -21,6 +21,7 @@ use understudy_placement::NodeId;
 use crate::deposit::Deposits;
 use crate::memory::QueryMemory;
 use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
+use crate::row_index::RowIndex;
 use crate::spill::Spills;
 use crate::transport::{BroadcastCache, BroadcastHash, HedgeBudget, Peers};
 
@@ -77,17 +78,27 @@ impl BuiltJoin {
     }
 }
 
+/// The hash table of a broadcast, for the ordinary operators or for a compiled plan.
+#[derive(Clone)]
+pub(crate) enum HashTable {
+    OfJoin(Arc<BuiltJoin>),
+    OfRows(Arc<RowIndex>),
+}
+
 #[derive(Clone)]
 pub(crate) struct ByBytes;
 
-impl<Key> Weighter<Key, Arc<BuiltJoin>> for ByBytes {
-    fn weight(&self, _: &Key, built: &Arc<BuiltJoin>) -> u64 {
-        built.bytes as u64
+impl<Key> Weighter<Key, HashTable> for ByBytes {
+    fn weight(&self, _: &Key, table: &HashTable) -> u64 {
+        match table {
+            HashTable::OfJoin(built) => built.bytes as u64,
+            HashTable::OfRows(index) => index.bytes() as u64,
+        }
     }
 }
 
 /// Each is under its broadcast, and a hash of how that is joined.
-type HashTables = Cache<(BroadcastHash, u64), Arc<BuiltJoin>, ByBytes>;
+type HashTables = Cache<(BroadcastHash, u128), HashTable, ByBytes>;
 
 /// The resources that all queries share on one gateway or worker.
 pub(crate) struct Node {

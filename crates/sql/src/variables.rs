@@ -91,7 +91,7 @@ const VARIABLES: &[Variable] = &[
         "force_plan_shape",
         "none",
         false,
-        Rule::OneOf(&["none", "sifting", "exchanging", "relaying", "spooling"]),
+        Rule::OneOf(&["none", "compiled", "sifting", "exchanging", "relaying", "spooling"]),
     ),
     Variable("idle_in_transaction_session_timeout", "0", false, Rule::Milliseconds),
     Variable("in_hot_standby", "off", true, Rule::Fixed),

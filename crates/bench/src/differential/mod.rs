@@ -173,8 +173,13 @@ impl Pair {
         Ok([ours, theirs])
     }
 
-    /// An answer that is right is asked for again, of a plan that the optimizer has left alone.
-    async fn compare_query(&self, statement: &Statement) -> Result<Verdict, BenchError> {
+    /// An answer that is right is asked for again, of a plan that the optimizer has left alone, and
+    /// of a compiled plan. `shape` is the session's own `force_plan_shape`.
+    async fn compare_query(
+        &self,
+        statement: &Statement,
+        shape: &str,
+    ) -> Result<Verdict, BenchError> {
         let [ours, theirs] = self.ask(&statement.text, statement.ordered).await?;
         let verdict_on = |mut ours: Answer| {
             if statement.rounds_floats {
@@ -186,25 +191,29 @@ impl Pair {
         if verdict != Verdict::Same {
             return Ok(verdict);
         }
-        self.set_up(["SET forbid_optional_rules = on", ""]).await?;
-        let again = Answer::of(&self.0[0], &statement.text, statement.ordered);
-        let again = tokio::time::timeout(TIMEOUT, again).await;
-        let again = again.unwrap_or(Err(Failure::Timeout(TIMEOUT)));
-        let again = again.map_err(BenchError::sql("run it without the optional rules"))?;
-        self.set_up(["RESET forbid_optional_rules", ""]).await?;
-        Ok(match verdict_on(again) {
-            Verdict::Different(how) => {
-                Verdict::Different(format!("without the optional rules, {how}"))
+        let variants = [
+            ("without the optional rules", "forbid_optional_rules", "on", "DEFAULT"),
+            ("with a compiled plan", "force_plan_shape", "compiled", shape),
+        ];
+        for (variant, setting, value, usual) in variants {
+            self.set_up([&format!("SET {setting} = {value}"), ""]).await?;
+            let again = Answer::of(&self.0[0], &statement.text, statement.ordered);
+            let again = tokio::time::timeout(TIMEOUT, again).await;
+            let again = again.unwrap_or(Err(Failure::Timeout(TIMEOUT)));
+            let again = again.map_err(BenchError::sql(format!("run it {variant}")))?;
+            self.set_up([&format!("SET {setting} = {usual}"), ""]).await?;
+            // Another plan may compute more, and so meet an error or need more memory.
+            if let Verdict::Different(how) = verdict_on(again) {
+                return Ok(Verdict::Different(format!("{variant}, {how}")));
             }
-            // Such a plan computes more, and so may meet an error or need more memory.
-            _ => verdict,
-        })
+        }
+        Ok(verdict)
     }
 
     /// A change is kept only if both servers made it alike, so that their tables never drift apart.
-    async fn compare(&self, statement: &Statement) -> Result<Verdict, BenchError> {
+    async fn compare(&self, statement: &Statement, shape: &str) -> Result<Verdict, BenchError> {
         if let Effect::None = statement.effect {
-            return self.compare_query(statement).await;
+            return self.compare_query(statement, shape).await;
         }
         self.set_up(["BEGIN"; 2]).await?;
         let answers = self.ask(&statement.text, false).await?;
@@ -272,7 +281,7 @@ async fn run_round(
         echo(&format!("/* {:?} session */ {}", statement.session, statement.text));
         // After a statement that got no answer the two sessions are out of step, so the round ends
         // there.
-        let outcome = pairs[statement.session as usize].compare(&statement).await;
+        let outcome = pairs[statement.session as usize].compare(&statement, shape).await;
         let is_broken = outcome.is_err();
         let verdict = match outcome.unwrap_or_else(|error| Verdict::Different(error.to_string())) {
             Verdict::OutOfMemory(how) if !options.little_memory => Verdict::Different(how),

@@ -233,13 +233,21 @@ impl Admission {
 impl super::Engine {
     /// Holds every slot for large readers, until the result is dropped.
     pub(crate) fn take_large_slots(&self) -> impl Sized + use<> {
+        Self::take_all(self.gateway.admission.for_readers.large.values().collect())
+    }
+
+    /// Likewise for short ones.
+    pub(crate) fn take_short_slots(&self) -> impl Sized + use<> {
+        Self::take_all(vec![&self.gateway.admission.for_readers.short])
+    }
+
+    fn take_all(queues: Vec<&FairQueue>) -> impl Sized + use<> {
         use futures::FutureExt;
         let take = |queue: &FairQueue| {
             tokio::task::unconstrained(queue.acquire(UserId::default(), Claim::Slots(1)))
                 .now_or_never()
         };
-        let queues = self.gateway.admission.for_readers.large.values();
-        Vec::from_iter(queues.flat_map(|queue| std::iter::from_fn(move || take(queue))))
+        Vec::from_iter(queues.into_iter().flat_map(|queue| std::iter::from_fn(move || take(queue))))
     }
 }
 

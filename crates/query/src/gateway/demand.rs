@@ -18,6 +18,7 @@ use super::admission::{AdmissionSlot, Demand};
 use super::attempt::STEADY_WORK;
 use super::groups::in_groups;
 use super::pushback::{MAX_SCAN_BYTES, suits_gateway};
+use super::small_tables::are_at_hand;
 use crate::dispatch::Scatter;
 use crate::memory::MemoryMode;
 use crate::operators::{
@@ -33,7 +34,10 @@ impl Attempt {
     pub(super) fn demand_of(&self, plan: &Plan) -> Demand {
         let layout = &self.context.layout;
         let of_reading = |fragment: &Fragment| {
-            let slices = fragment.slices(layout).len();
+            let mut slices = fragment.slices(layout).len();
+            if slices > 1 && are_at_hand(self, fragment, slices.min(layout.worker_count())) {
+                slices = 1;
+            }
             let workers = slices.clamp(1, layout.worker_count());
             match self.gateway.admission.demand_of_reading(self.rows_of(fragment), workers) {
                 Demand::Short(_) if slices == 1 => Demand::Negligible,

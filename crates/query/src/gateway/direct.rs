@@ -20,8 +20,8 @@ use super::{Attempt, redo, small_tables};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
 use crate::operators::{
-    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Sink, check_template,
-    is_light, nodes_of, pack,
+    Fragment, GatewayBroadcast, Gather, IntermediateGather, Kept, Operation, Sink, is_light,
+    nodes_of, pack, pack_merging,
 };
 use crate::planner::merge_again;
 use crate::transport::PAGE_BYTES;
@@ -88,10 +88,9 @@ fn start_tasks(
 ) -> Result<BoxStream<'static, Result<Batches>>> {
     let plan = &fragment.plan;
     let functions = attempt.caller.node.functions();
-    check_template(plan, functions)?;
     let job = Job {
         fragment: fragment.id,
-        plan: pack(plan)?,
+        plan: pack(plan, functions)?,
         view: attempt.view.clone(),
         leader: assignments[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / assignments.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
@@ -107,13 +106,11 @@ fn start_tasks(
         let counts = redo::gather(attempt, fragment, job, restarts, assignments);
         return Ok(stream::iter([Ok(counts)]).boxed());
     }
-    let sorts_everything = is_ordered && fragment.plan.fetch().is_none();
+    let sorts_everything = is_ordered && Kept::as_planned(plan).fetch().is_none();
     let requests = if job.repeatable && !sorts_everything {
         in_groups(attempt, assignments, |copies| {
             let gather = IntermediateGather { job: job.clone(), copies };
-            let merging = merge_again(plan, gather.plan(plan.schema(), Vec::new()))?;
-            check_template(&merging, functions)?;
-            pack(&merging)
+            pack_merging(plan, gather.plan(plan.schema(), Vec::new()), merge_again, functions)
         })?
     } else {
         assignments.into_iter().map(TaskRequest::from).collect()

@@ -31,8 +31,9 @@ use super::Attempt;
 use super::groups::in_groups;
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Scatter};
+use crate::operators::compiled::Compiled;
 use crate::operators::{
-    Concat, Fragment, GatewayBroadcast, Operation, PerPart, Plan, Scan, is_light, nodes_of,
+    Concat, Fragment, GatewayBroadcast, Kept, Operation, PerPart, Plan, Scan, is_light, nodes_of,
     over_rows,
 };
 use crate::pools::PriorityPool;
@@ -143,6 +144,8 @@ pub(super) fn suits_gateway(node: &Plan) -> bool {
         || node.is::<LocalLimitExec>()
         || node.is::<WindowAggExec>()
         || node.is::<BoundedWindowAggExec>()
+        || Compiled::of(node).is_some()
+        || Kept::of(node).is_some()
         || PerPart::of(node).is_some()
         || Concat::of(node).is_some()
         || GatewayBroadcast::of(node).is_some()

@@ -279,6 +279,12 @@ impl Query {
         }
         if self.explains {
             attempt.estimator.get_or_init(|| estimator);
+        } else if self.gateway.tuning.compiles_at_once
+            && may_reuse
+            && ReusablePlan::of(&plan, &self.plan, context)?.is_some()
+        {
+            let plan = ReusablePlan::compiled(&plan, &self.plan, context)?;
+            return Ok((attempt, plan));
         }
         Ok((attempt, plan))
     }

@@ -92,6 +92,6 @@ impl Writing {
     fn granted(&self, job: Job, grant: BulkGrant) -> Result<Job, Failure> {
         let sink = Sink::of(&self.plan).expect("only a sink gives restarts");
         let plan = Sink { grant, ..sink.clone() }.over(self.plan.children()[0].clone());
-        Ok(Job { plan: pack(&plan)?, ..job })
+        Ok(Job { plan: pack(&plan, self.caller.node.functions())?, ..job })
     }
 }

@@ -59,6 +59,14 @@ pub(super) fn suit(attempt: &Attempt, fragment: &Fragment, tasks: usize) -> bool
             .all(|node| suits_gateway(node) && (has_many_tasks || is_light(node)))
 }
 
+/// Whether [`run`] is likely to find all that it needs in the cache, and so to visit no worker.
+pub(super) fn are_at_hand(attempt: &Attempt, fragment: &Fragment, tasks: usize) -> bool {
+    let Some(cache) = &attempt.context.table_cache else { return false };
+    let mut scans = nodes_of(&fragment.plan).filter_map(Scan::of);
+    suit(attempt, fragment, tasks)
+        && scans.all(|scan| cache.has(fingerprint_of(&whole_columns(scan))))
+}
+
 /// All of the fragment's rows, unless some table turns out not to be worth caching.
 pub(super) async fn run(
     attempt: &Arc<Attempt>,
@@ -88,6 +96,10 @@ fn whole_columns(scan: &Scan) -> Scan {
     Scan { projection, filter: Filter::default(), is_large: false, ..scan.clone() }
 }
 
+fn fingerprint_of(whole: &Scan) -> u128 {
+    xxh3_128(&codec::encode(whole))
+}
+
 async fn cached_or_fetched(
     attempt: &Arc<Attempt>,
     cache: &TableCache,
@@ -96,7 +108,7 @@ async fn cached_or_fetched(
     context: &Arc<TaskContext>,
 ) -> Result<Option<Arc<BroadcastRows>>> {
     let (table, snapshot) = (whole.table.id, attempt.context.snapshot);
-    let fingerprint = xxh3_128(&codec::encode(whole));
+    let fingerprint = fingerprint_of(whole);
     if let Some((columns, _)) = cache.get(fingerprint, snapshot).await {
         return Ok(Some(columns));
     }

@@ -9,7 +9,8 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 use datafusion::physical_plan::unnest::UnnestExec;
 use understudy_functions::{LIKE_FUNCTIONS, PARAMETER};
 
-use super::{Expression, Plan};
+use super::compiled::Compiled;
+use super::{Expression, Operation, Plan};
 
 /// These only pass on one of their arguments, whatever its type.
 const LIGHT_FUNCTIONS: [&str; 2] = ["unchanged", "first_present"];
@@ -18,6 +19,9 @@ const LIGHT_FUNCTIONS: [&str; 2] = ["unchanged", "first_present"];
 /// them, and a function of texts or arrays can take any time over one. Such work is left to the
 /// workers, which share it.
 pub(crate) fn is_light(node: &Plan) -> bool {
+    if let Some(compiled) = Compiled::of(node) {
+        return compiled.is_light();
+    }
     let tests_pairs = node.is::<NestedLoopJoinExec>()
         || node.downcast_ref::<HashJoinExec>().is_some_and(|join| join.filter().is_some());
     if tests_pairs || node.is::<CrossJoinExec>() || node.is::<UnnestExec>() {

@@ -6,6 +6,7 @@
 
 mod aggregates;
 mod bounds;
+pub(crate) mod compiled;
 mod context;
 mod control;
 mod exchanges;
@@ -67,8 +68,9 @@ pub(crate) use measured::{Steps, measured, step_for, steps_of};
 pub(crate) use order::is_sorted;
 pub(crate) use reading::parallel::probes;
 pub(crate) use reading::scan::{ConditionOfRows, Restriction, Scan, ScanOrigin};
-pub(crate) use shipping::round_trip::{check_stage, check_template};
-pub(crate) use shipping::template::{PlanTemplates, pack};
+pub(crate) use shipping::kept::{Kept, pack, pack_merging};
+pub(crate) use shipping::round_trip::check_stage;
+pub(crate) use shipping::template::PlanTemplates;
 pub(crate) use writing::export::ToFiles;
 pub use writing::export::{exported_files, exporting};
 pub use writing::sink::Output;
@@ -165,6 +167,10 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
         }))
     }
 
+    fn reset_state(self: Arc<Self>) -> Result<Plan> {
+        Ok(self)
+    }
+
     fn execute(
         &self,
         partition: usize,
@@ -184,15 +190,18 @@ pub(crate) fn for_this_worker(
     shown: Option<&Plan>,
     running: &RunningTask,
 ) -> Result<Plan> {
-    let ready = for_running(&reading::parallel::with_threads(
-        aggregates::per_part::only_if_repeated(plan, running)?,
-    )?)?;
+    let plan = aggregates::per_part::only_if_repeated(plan, running)?;
+    let plan = compiled::expanded_over_large_scans(&plan)?;
+    let ready = for_running(&reading::parallel::with_threads(plan)?)?;
     let Some(shown) = shown.filter(|_| running.caller.query.is_analyzed) else { return Ok(ready) };
     measured(&ready, &steps_of(shown, running.task.fragment), &running.caller.row_counts)
 }
 
 /// The rewrites that both gateways and workers make to a plan just before running it.
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
+    if compiled::is_ready(plan) {
+        return Ok(plan.clone());
+    }
     let plan = control::recursion::with_own_recursion(&order::without_assumed_order(plan)?)?;
     let plan =
         joins::deduplicate::before_semi_joins(&aggregates::dense::with_dense_aggregates(&plan)?)?;
@@ -214,6 +223,8 @@ pub(crate) fn over_rows(plan: &Plan, rows: Vec<RecordBatch>) -> Result<Plan> {
         }
         if PerPart::of(plan).is_some() {
             return replace(PerPart::partial_beneath(plan), rows);
+        } else if Kept::of(plan).is_some() {
+            return replace(plan.children()[0], rows);
         }
         let inputs = plan.children().into_iter().map(|input| replace(input, rows));
         with_like_inputs(plan, inputs.collect::<Result<_>>()?)

@@ -30,12 +30,16 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
+use super::compiled::Compiled;
 use super::{Gather, Operation, Plan, with_inputs, with_like_inputs};
 use crate::batches::Batches;
 
 /// The keys by which a sort has ordered the rows, if they have since passed only through nodes that
 /// neither move, repeat nor pad any of them.
-fn known_order(plan: &Plan) -> Vec<PhysicalSortExpr> {
+pub(super) fn known_order(plan: &Plan) -> Vec<PhysicalSortExpr> {
+    if let Some(compiled) = Compiled::of(plan) {
+        return compiled.known_order().to_vec();
+    }
     let merged = Gather::of(plan).and_then(|gather| gather.order.as_ref());
     if let Some(order) = plan.downcast_ref::<SortExec>().map(SortExec::expr).or(merged) {
         return order.iter().take_while(|key| !is_volatile(&key.expr)).cloned().collect();

@@ -4,6 +4,7 @@
 //! its present value. So the plan can be run and sent like any other, and yet nothing that looks
 //! for a literal concludes anything from the value.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -16,7 +17,8 @@ use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_functions::PARAMETER;
 
-use crate::operators::{Expression, Plan};
+use super::compiled::{Compiled, Values};
+use super::{Expression, Kept, Operation, Plan, nodes_of, with_like_inputs};
 
 /// Which parameter the expression is, if it is one.
 pub(crate) fn position_of(expression: &Expression) -> Option<usize> {
@@ -28,12 +30,12 @@ pub(crate) fn position_of(expression: &Expression) -> Option<usize> {
     }
 }
 
-fn has_parameter(expression: &Expression) -> bool {
+pub(super) fn has_parameter(expression: &Expression) -> bool {
     matches!(expression.exists(|part| Ok(position_of(part).is_some())), Ok(true))
 }
 
 /// Whether any of the node's own expressions passes the test.
-fn any_expression(node: &Plan, test: impl Fn(&Expression) -> bool) -> bool {
+pub(super) fn any_expression(node: &Plan, test: impl Fn(&Expression) -> bool) -> bool {
     let visit = &mut |expression: &Expression| {
         Ok(if test(expression) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     };
@@ -42,6 +44,20 @@ fn any_expression(node: &Plan, test: impl Fn(&Expression) -> bool) -> bool {
 
 pub(crate) fn has_parameters(node: &Plan) -> bool {
     any_expression(node, has_parameter)
+}
+
+/// The parameters of all the nodes of a plan that is not compiled.
+pub(crate) fn positions_in(plan: &Plan) -> BTreeSet<usize> {
+    let mut positions = BTreeSet::new();
+    let mut note = |part: &Expression| {
+        positions.extend(position_of(part));
+        Ok(TreeNodeRecursion::Continue)
+    };
+    for node in nodes_of(plan) {
+        let visited = node.apply_expressions(&mut |it: &Expression| it.apply(&mut note));
+        visited.expect("the visitor does not fail");
+    }
+    positions
 }
 
 /// Whether [`with_values`] reaches every parameter of the node.
@@ -66,11 +82,8 @@ pub(crate) fn can_take_values(node: &Plan) -> bool {
     can_be_rebuilt && !any_expression(node, |it| matches!(it.exists(is_listed), Ok(true)))
 }
 
-/// The node with these values for its own parameters.
-pub(crate) fn with_values(node: Plan, values: &[ScalarValue]) -> Result<Plan> {
-    if !has_parameters(&node) {
-        return Ok(node);
-    }
+/// The expression with these values for its parameters.
+pub(super) fn bound(expression: &Expression, values: &[ScalarValue]) -> Result<Expression> {
     let replace = |part: Expression| match position_of(&part) {
         Some(position) => {
             let arguments = vec![part.children()[0].clone(), lit(values[position].clone())];
@@ -78,7 +91,34 @@ pub(crate) fn with_values(node: Plan, values: &[ScalarValue]) -> Result<Plan> {
         }
         None => Ok(Transformed::no(part)),
     };
-    let bound = |expression: &Expression| Ok(expression.clone().transform_up(replace)?.data);
+    Ok(expression.clone().transform_up(replace)?.data)
+}
+
+/// As [`bound`], for the call of an aggregate function.
+pub(super) fn bound_call(
+    call: &Arc<AggregateFunctionExpr>,
+    values: &[ScalarValue],
+) -> Result<Arc<AggregateFunctionExpr>> {
+    if !call.expressions().iter().any(has_parameter) {
+        return Ok(call.clone());
+    }
+    let unsuitable = || internal_datafusion_err!("{} cannot take other values", call.name());
+    let arguments = call.expressions().iter().map(|it| bound(it, values)).collect::<Result<_>>()?;
+    call.with_new_expressions(arguments, Vec::new()).map(Arc::new).ok_or_else(unsuitable)
+}
+
+/// A fresh copy of the node over inputs like its own, with these values for its parameters.
+pub(crate) fn with_values(node: &Plan, inputs: Vec<Plan>, values: &Values) -> Result<Plan> {
+    if let Some(compiled) = Compiled::of(node) {
+        return Ok(compiled.with_values(values).in_place_of(node, inputs));
+    } else if let Some(kept) = Kept::of(node) {
+        return Ok(kept.with_values(values).in_place_of(node, inputs));
+    }
+    let node = with_like_inputs(node, inputs)?;
+    if !has_parameters(&node) {
+        return Ok(node);
+    }
+    let bound = |expression: &Expression| bound(expression, values);
     if let Some(filter) = node.downcast_ref::<FilterExec>() {
         let builder = FilterExecBuilder::from(filter).with_predicate(bound(filter.predicate())?);
         return Ok(Arc::new(builder.build()?));
@@ -89,13 +129,7 @@ pub(crate) fn with_values(node: Plan, values: &[ScalarValue]) -> Result<Plan> {
     }
     let unsuitable = || internal_datafusion_err!("{} cannot take other values", node.name());
     let aggregate = node.downcast_ref::<AggregateExec>().ok_or_else(unsuitable)?;
-    let call = |call: &Arc<AggregateFunctionExpr>| {
-        if !call.expressions().iter().any(has_parameter) {
-            return Ok(call.clone());
-        }
-        let arguments = call.expressions().iter().map(bound).collect::<Result<_>>()?;
-        call.with_new_expressions(arguments, Vec::new()).map(Arc::new).ok_or_else(unsuitable)
-    };
-    let calls = aggregate.aggr_expr().iter().map(call).collect::<Result<Vec<_>>>()?;
+    let calls = aggregate.aggr_expr().iter().map(|call| bound_call(call, values));
+    let calls = calls.collect::<Result<Vec<_>>>()?;
     Ok(Arc::new(aggregate.with_new_aggr_exprs(calls)))
 }

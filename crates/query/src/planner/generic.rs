@@ -185,7 +185,7 @@ impl BoundPlan {
         self.generic.id
     }
 
-    pub(super) fn values(&self) -> &[ScalarValue] {
+    pub(super) fn values(&self) -> &Arc<[ScalarValue]> {
         &self.values
     }
 

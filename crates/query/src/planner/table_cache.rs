@@ -79,6 +79,11 @@ impl TableCache {
         self.holds(dependency, snapshot).await.then_some((rows, dependency))
     }
 
+    /// Whether [`get`](Self::get) will give rows, unless their table has just changed.
+    pub fn has(&self, fingerprint: u128) -> bool {
+        self.entries.contains_key(&fingerprint)
+    }
+
     /// Whether `snapshot` surely shows the table as the dependency's own snapshot did. An earlier
     /// one never does, because a commit may lie between the two.
     pub async fn holds(&self, dependency: CacheDependency, snapshot: Timestamp) -> bool {

@@ -30,6 +30,9 @@ pub struct Tuning {
     pub max_percentile_values: f64,
     /// A worker whose scans find up to this many rows sends them to the gateway, and runs no plan.
     pub pushback_rows: usize,
+    /// Compiles a plan for its first run too, so that tests compare compiled plans with the others.
+    /// It is off because a plan that runs once gains little. See `journal/compiled-plans.md`.
+    pub compiles_at_once: bool,
     /// A fragment with more tasks than this is sent through intermediate aggregators.
     pub max_direct_tasks: usize,
     /// A query of nothing but small tables that would ask more workers than this is answered from
@@ -68,6 +71,7 @@ impl Default for Tuning {
             read_twice: 0.8,
             max_percentile_values: 100e3,
             pushback_rows: 2048,
+            compiles_at_once: false,
             max_direct_tasks: 128,
             max_workers_for_small_tables: 32,
             min_cached_broadcast_bytes: 2048,
@@ -88,6 +92,12 @@ impl Tuning {
             return false;
         }
         true
+    }
+
+    /// Runs every plan as it would be run if it were reused. Of small tables, some workers then
+    /// send their rows and others run the plan.
+    pub fn compiled() -> Tuning {
+        Tuning { compiles_at_once: true, pushback_rows: 4, ..Tuning::default() }
     }
 
     /// Gives even the smallest scan a runtime filter, and has workers run every fragment.

@@ -39,3 +39,20 @@ async fn a_query_that_is_only_estimated_to_be_large_passes_those_that_are() {
         assert_eq!(found, expected);
     }
 }
+
+#[tokio::test]
+async fn a_lookup_joined_to_a_cached_table_needs_no_slot() {
+    let mut system = System::patient(4, 4).await;
+    shop::stock(&mut system, 80_000).await;
+    let lookup = "SELECT amount, name FROM line JOIN product ON price = number \
+                  WHERE store = 1 AND receipt = 1";
+    // The first run fills the cache with the products' columns.
+    system.check(&system.engine, &format!("{lookup} AND product.sku > 2")).await;
+    let (queueing, _slots) = (Queueing::default(), system.engine.take_short_slots());
+    let (engine, other) =
+        (system.engine.watched(&queueing), format!("{lookup} AND product.sku > 3"));
+    tokio::select! {
+        () = eventually("it ends", async || queueing.is_waiting()) => panic!("it waits for a slot"),
+        _ = system.check(&engine, &other) => {}
+    }
+}

@@ -89,6 +89,7 @@ impl StatementContext<'_> {
         let is_forbidden = self.client.variables.is_on("forbid_result_reuse");
         let reuse = if is_forbidden { Reuse::Forbidden } else { Reuse::Allowed };
         let engine = match self.client.variables.changed("force_plan_shape") {
+            Some("compiled") => &self.services.engine().tuned(Tuning::compiled()),
             Some("sifting") => &self.services.engine().tuned(Tuning::runtime_filters()),
             Some("exchanging") => &self.services.engine().tuned(Tuning::exchanging()),
             Some("relaying") => &self.services.engine().tuned(Tuning::relaying()),

@@ -184,6 +184,13 @@ async fn with_spooled_exchanges() {
     run_on_understudy(&["--workers", "4"], &[], spooling).await;
 }
 
+/// As a query runs once its plan is reused.
+#[tokio::test]
+async fn with_compiled_plans() {
+    let compiled = "?options=-c%20force_plan_shape%3Dcompiled";
+    run_on_understudy(&["--workers", "4"], &[], compiled).await;
+}
+
 #[tokio::test]
 async fn on_postgresql() {
     let postgres = Postgres::start();

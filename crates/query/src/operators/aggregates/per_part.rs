@@ -31,6 +31,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::batches::{Batches, compact};
 use crate::node::provided;
+use crate::operators::compiled::for_many_rows;
 use crate::operators::reading::parallel::threads_for;
 use crate::operators::reading::scan::{ChosenParts, Parts};
 use crate::operators::{
@@ -233,18 +234,23 @@ impl Operation for PerPart {
             let threads = if is_long { threads_for(&running).max(1) } else { 1 };
             let (pools, pool) =
                 (running.caller.node.pools.clone(), running.task.pool.max(PriorityPool::Steady));
+            let for_segments = match missing.is_empty() {
+                true => input.clone(),
+                false => for_many_rows(&input)?,
+            };
             // Its state is not reset between runs, so that they share the hash tables of its joins.
-            let aggregate = move |parts: Parts| -> Result<Batches> {
+            let aggregate = move |input: &Plan, parts: Parts| -> Result<Batches> {
                 let config =
                     context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
                 Ok(input.execute(0, running.caller.node.context(config))?.boxed())
             };
-            let rest = aggregate(rest)?;
+            let rest = aggregate(&input, rest)?;
             if found.is_empty() && missing.is_empty() {
                 return Ok(rest);
             }
             let computed = futures::stream::iter(missing).map(move |(key, slice, part)| {
-                let (computing, cache) = (aggregate(vec![(slice, vec![part])]), cache.clone());
+                let (computing, cache) =
+                    (aggregate(&for_segments, vec![(slice, vec![part])]), cache.clone());
                 let pools = pools.clone();
                 async move {
                     let collecting = computing?.try_collect::<Vec<_>>();

@@ -152,16 +152,40 @@ pub(crate) struct GatewayBroadcast {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload {
-    Inline(Bytes),
+    Inline(BroadcastHash, Bytes),
     /// Only the name travels with the plan.
     Cached(BroadcastHash, #[serde(skip)] Option<Arc<CachedBroadcast>>),
 }
 
 impl GatewayBroadcast {
+    /// A hash of its rows.
+    pub fn name(&self) -> BroadcastHash {
+        match &self.payload {
+            Payload::Inline(name, _) | Payload::Cached(name, _) => *name,
+        }
+    }
+
+    pub fn batches(&self, context: &TaskContext) -> Result<Vec<RecordBatch>> {
+        Ok(match &self.payload {
+            _ if let Some(rows) = &self.rows => vec![rows.clone()],
+            Payload::Inline(_, encoded) => decode_batches(encoded)?,
+            Payload::Cached(_, Some(broadcast)) => broadcast.batches()?,
+            Payload::Cached(name, None) => {
+                let running = provided::<RunningTask>(context)?;
+                running
+                    .broadcasts
+                    .iter()
+                    .find(|broadcast| broadcast.name == *name)
+                    .ok_or(Failure::BroadcastMissing)?
+                    .batches()?
+            }
+        })
+    }
+
     /// At the gateway: the cached broadcasts that `plan` names.
     pub fn cached_in(plan: &Plan) -> Vec<Arc<CachedBroadcast>> {
         let broadcast = |broadcast_input: &GatewayBroadcast| match &broadcast_input.payload {
-            Payload::Inline(_) => None,
+            Payload::Inline(..) => None,
             Payload::Cached(_, broadcast) => broadcast.clone(),
         };
         nodes_of(plan).filter_map(GatewayBroadcast::of).filter_map(broadcast).collect()
@@ -181,27 +205,14 @@ impl Operation for GatewayBroadcast {
         if self.once && provided::<RunningTask>(&context).is_ok_and(|it| !it.task.leads) {
             return Ok(futures::stream::empty().boxed());
         }
-        let batches = match &self.payload {
-            _ if let Some(rows) = &self.rows => vec![rows.clone()],
-            Payload::Inline(encoded) => decode_batches(encoded)?,
-            Payload::Cached(_, Some(broadcast)) => broadcast.batches()?,
-            Payload::Cached(name, None) => {
-                let running = provided::<RunningTask>(&context)?;
-                running
-                    .broadcasts
-                    .iter()
-                    .find(|broadcast| broadcast.name == *name)
-                    .ok_or(Failure::BroadcastMissing)?
-                    .batches()?
-            }
-        };
+        let batches = self.batches(&context)?;
         Ok(futures::stream::iter(batches).map(move |batch| relabel(batch, &schema)).boxed())
     }
 }
 
 impl fmt::Display for GatewayBroadcast {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let kind = if matches!(self.payload, Payload::Inline(_)) { "Inline" } else { "Cached" };
+        let kind = if matches!(self.payload, Payload::Inline(..)) { "Inline" } else { "Cached" };
         let tasks = if self.once { "one" } else { "every" };
         write!(formatter, "{kind} broadcast from the gateway to {tasks} task")
     }

@@ -8,7 +8,7 @@
 //! Only a join that never marks the rows of its hash table can share it.
 
 use std::fmt;
-use std::hash::{Hash, Hasher};
+use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -25,7 +25,7 @@ use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::batches::Batches;
-use crate::node::{BuiltJoin, Node, provided};
+use crate::node::{BuiltJoin, HashTable, Node, provided};
 use crate::operators::shipping::template::Placeholder;
 use crate::operators::{
     GatewayBroadcast, Given, Operation, Payload, Plan, Sink, Spilling, probes, with_like_inputs,
@@ -34,7 +34,7 @@ use crate::transport::BroadcastHash;
 
 /// A hash table is kept only if its broadcast takes at most this fraction of the room for them.
 /// Any other is built from its query's own memory.
-const MAX_SHARE: usize = 8;
+pub(crate) const MAX_SHARE: usize = 8;
 
 /// The copies of a join also share its list of metrics, which grows with each run.
 const MAX_RUNS: usize = 256;
@@ -62,7 +62,7 @@ fn hashed_broadcast(join: &HashJoinExec) -> Option<BroadcastHash> {
     let is_plain = probes(join) && join.filter().is_none();
     match GatewayBroadcast::of(join.left()).filter(|it| is_plain && !it.once)?.payload {
         Payload::Cached(name, _) => Some(name),
-        Payload::Inline(_) => None,
+        Payload::Inline(..) => None,
     }
 }
 
@@ -79,7 +79,7 @@ impl KeptJoin {
     /// A copy of the join that has its hash table, or will build it when it is first run.
     async fn built(&self, inputs: &[Plan], context: &Arc<TaskContext>) -> Result<Arc<BuiltJoin>> {
         let (node, key) = (provided::<Node>(context)?, self.key());
-        if let Some(kept) = node.hash_tables().get(&key)
+        if let Some(HashTable::OfJoin(kept)) = node.hash_tables().get(&key)
             && is_alike(&kept.join, &self.join)
             && kept.runs.load(Ordering::Relaxed) < MAX_RUNS
         {
@@ -106,15 +106,15 @@ impl KeptJoin {
         let join = as_join(&join).builder().with_new_children(blanks.collect())?.build_exec()?;
         let bytes = memory.reserved() + MAX_RUNS * METRICS_BYTES_PER_RUN;
         let kept = BuiltJoin::new(join, bytes);
-        node.hash_tables().insert(key, kept.clone());
+        node.hash_tables().insert(key, HashTable::OfJoin(kept.clone()));
         Ok(kept)
     }
 
     /// Joins that have one key are nearly always [alike](is_alike).
-    fn key(&self) -> (BroadcastHash, u64) {
+    fn key(&self) -> (BroadcastHash, u128) {
         let (join, mut hasher) = (as_join(&self.join), Xxh3::new());
         (join.on(), join.join_type(), &join.projection, self.join.schema()).hash(&mut hasher);
-        (self.broadcast, hasher.finish())
+        (self.broadcast, hasher.digest128())
     }
 }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::arrow::datatypes::Schema;
-use datafusion::common::{DataFusionError, Result, internal_datafusion_err, not_impl_err};
+use datafusion::common::{
+    DataFusionError, Result, ScalarValue, internal_datafusion_err, not_impl_err,
+};
 use datafusion::execution::TaskContext;
 use datafusion_distributed::DistributedCodec;
 use datafusion_proto::bytes::{
@@ -38,7 +40,7 @@ pub(crate) enum Codec {
 }
 
 /// The operations that run on workers.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Shipped {
     Concat,
     IntermediateGather(IntermediateGather),
@@ -72,6 +74,11 @@ impl Shipped {
             .or_else(|| crate::operators::ToFiles::of(plan).cloned().map(Shipped::ToFiles))
             .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
             .or_else(|| StageHead::of(plan).cloned().map(Shipped::StageHead))
+    }
+
+    /// Whether a template leaves it out. A `Concat` is the same in every run, and may be compiled.
+    pub fn is_filled_in(&self) -> bool {
+        !matches!(self, Shipped::Concat)
     }
 
     /// The operation of `node` with what is worked out only as it is sent.
@@ -142,6 +149,17 @@ impl Outline {
         Ok(Outline(xxh3_128(&Codec::Template.write(plan)?)))
     }
 
+    /// That of the same plan with these values for its parameters.
+    pub fn with_values<'v>(self, values: impl Iterator<Item = &'v ScalarValue>) -> Result<Outline> {
+        let encode = |value| Ok(protobuf::ScalarValue::try_from(value)?.encode_to_vec());
+        let values = values.map(encode).collect::<Result<Vec<_>>>()?;
+        Ok(if values.is_empty() {
+            self
+        } else {
+            Outline(xxh3_128(&codec::encode(&(self.0, values))))
+        })
+    }
+
     /// Equal only for plans that do the same to the same rows of the same table.
     pub fn fingerprint(self, scan: &Scan) -> u128 {
         xxh3_128(&codec::encode(&(self.0, scan)))
@@ -166,7 +184,8 @@ impl PhysicalExtensionCodec for Codec {
         let Some(shipped) = Shipped::of(&plan) else {
             return not_impl_err!("sending {} to a worker", plan.name());
         };
-        let shipped = (*self == Codec::Whole).then(|| shipped.finished(&plan)).transpose()?;
+        let is_written = *self == Codec::Whole || !shipped.is_filled_in();
+        let shipped = is_written.then(|| shipped.finished(&plan)).transpose()?;
         let schema = Bytes::from(protobuf::Schema::try_from(plan.schema())?.encode_to_vec());
         out.extend_from_slice(&codec::encode(&(shipped, schema)));
         Ok(())

@@ -5,36 +5,147 @@
 //! as a scan's filter or some broadcast rows. So a plan travels as a *template*, in which those
 //! nodes are placeholders, beside a list of the operations that fill them.
 //!
-//! A worker caches decoded templates by their bytes. They are never run and hold nothing of any
-//! table, so none can go stale.
+//! The template of a [kept](super::kept) fragment is also encoded only once, so the values of its
+//! parameters travel beside it too. A worker [compiles](crate::operators::compiled) such a one.
+//!
+//! A worker caches decoded templates under a hash of their bytes. They are never run and hold
+//! nothing of any table, so none can go stale.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err, internal_err};
 use datafusion::execution::TaskContext;
+use datafusion_proto::protobuf;
+use prost::Message;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
 use understudy_host::codec;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::codec::{Shipped, garbled};
+use super::round_trip::check_template;
 use crate::batches::Batches;
-use crate::operators::{Codec, Operation, Plan, nodes_of, with_like_inputs};
+use crate::operators::compiled::{Values, compile};
+use crate::operators::parameters::{positions_in, with_values};
+use crate::operators::{
+    Codec, GatewayBroadcast, Operation, PerPart, Plan, nodes_of, with_like_inputs,
+};
 
 /// Counted in encoded bytes, of which decoded plans are about ten times the size.
 const CACHE_BYTES: u64 = 1 << 20;
 const TYPICAL_TEMPLATE_BYTES: u64 = 2 << 10;
 
-/// Encodes the plan's template, and the operations for its placeholders from the top down.
-pub(crate) fn pack(plan: &Plan) -> Result<Bytes> {
-    let shipped = |node| Some(Shipped::of(node)?.finished(node));
-    let operations = nodes_of(plan).filter_map(shipped).collect::<Result<Vec<_>>>()?;
-    Ok(codec::encode(&(Codec::Template.write(plan)?, operations)))
+/// A template at the gateway.
+pub(super) struct Template {
+    /// Stands for `encoded`, `usage`, and the kinds of node that fill the placeholders.
+    name: u128,
+    encoded: Bytes,
+    usage: Usage,
+    /// The parameters whose values are sent with each run.
+    parameters: BTreeSet<usize>,
+    /// For each cached aggregate from the top down, a hash of its template, and its parameters.
+    partials: Vec<(u128, BTreeSet<usize>)>,
 }
 
-pub(crate) struct PlanTemplates(Cache<Bytes, Plan, ByLength>);
+#[derive(Clone, Copy, Hash, Serialize, Deserialize)]
+enum Usage {
+    /// The values in it are those of the run.
+    Once,
+    Kept {
+        is_read_whole: bool,
+    },
+}
+
+/// One run of a template, as it is sent.
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    name: u128,
+    template: Bytes,
+    usage: Usage,
+    values: Vec<(usize, Vec<u8>)>,
+    /// For its placeholders, from the top down.
+    operations: Vec<Shipped>,
+}
+
+impl Template {
+    pub fn once(plan: &Plan, functions: &TaskContext) -> Result<Template> {
+        Template::new(plan, Usage::Once, functions)
+    }
+
+    pub fn kept(plan: &Plan, is_read_whole: bool, functions: &TaskContext) -> Result<Template> {
+        Template::new(plan, Usage::Kept { is_read_whole }, functions)
+    }
+
+    fn new(plan: &Plan, usage: Usage, functions: &TaskContext) -> Result<Template> {
+        check_template(plan, functions)?;
+        let parameters = |plan| match usage {
+            Usage::Once => BTreeSet::new(),
+            Usage::Kept { .. } => positions_in(plan),
+        };
+        let (encoded, mut name) = (Codec::Template.write(plan)?, Xxh3::new());
+        (&encoded, usage).hash(&mut name);
+        nodes_of(plan).for_each(|node| node.name().hash(&mut name));
+        let cached = nodes_of(plan).filter(|node| PerPart::of(node).is_some());
+        let partials = cached
+            .map(PerPart::partial_beneath)
+            .map(|partial| Ok((xxh3_128(&Codec::Template.write(partial)?), parameters(partial))));
+        let partials = partials.collect::<Result<_>>()?;
+        Ok(Template {
+            name: name.digest128(),
+            encoded,
+            usage,
+            parameters: parameters(plan),
+            partials,
+        })
+    }
+
+    /// Encodes a run. Our nodes in `run` must be those of the template's plan, in the same order.
+    pub fn pack(&self, run: &Plan, values: &[ScalarValue]) -> Result<Bytes> {
+        let encode = |&position: &usize| {
+            Ok((position, protobuf::ScalarValue::try_from(&values[position])?.encode_to_vec()))
+        };
+        let values = self.parameters.iter().map(encode).collect::<Result<Vec<_>>>()?;
+        let mut partials = self.partials.iter();
+        let shipped = |node| match Shipped::of(node)? {
+            Shipped::PerPart(_) => {
+                let (outline, parameters) = partials.next().expect("the template has it too");
+                let own = values.iter().filter(|(position, _)| parameters.contains(position));
+                let fingerprint = Some(fingerprint(*outline, own, node));
+                Some(Shipped::PerPart(PerPart { fingerprint }))
+            }
+            other => Some(other).filter(Shipped::is_filled_in),
+        };
+        let operations = nodes_of(run).filter_map(shipped).collect();
+        let Template { name, usage, .. } = *self;
+        let template = self.encoded.clone();
+        Ok(codec::encode(&Packed { name, template, usage, values, operations }))
+    }
+}
+
+/// Equal only for cached aggregates that do the same to the same rows: it covers the template of
+/// the aggregate, the values of its parameters, and what fills its placeholders.
+fn fingerprint(outline: u128, values: impl Iterator<Item: Hash>, per_part: &Plan) -> u128 {
+    let mut hasher = Xxh3::new();
+    outline.hash(&mut hasher);
+    values.for_each(|value| value.hash(&mut hasher));
+    for node in nodes_of(PerPart::partial_beneath(per_part)) {
+        if let Some(broadcast) = GatewayBroadcast::of(node) {
+            (broadcast.name(), broadcast.once).hash(&mut hasher);
+        } else if let Some(operation) = Shipped::of(node) {
+            codec::encode(&operation).hash(&mut hasher);
+        }
+    }
+    hasher.digest128()
+}
+
+/// A worker's decoded templates, each with the length of its encoding.
+pub(crate) struct PlanTemplates(Cache<u128, (Plan, usize), ByLength>);
 
 impl Default for PlanTemplates {
     fn default() -> PlanTemplates {
@@ -49,35 +160,68 @@ impl Default for PlanTemplates {
 impl PlanTemplates {
     /// A plan that shares no state with any other.
     pub fn unpack(&self, packed: &[u8], functions: &TaskContext) -> Result<Plan> {
-        let (encoded, operations): (Bytes, Vec<Shipped>) =
+        let Packed { name, template: encoded, usage, values, operations } =
             codec::decode(packed).map_err(garbled)?;
-        let template =
-            self.0.get_or_insert_with(&encoded, || Codec::Template.read(&encoded, functions))?;
-        fill(&template, &mut operations.into_iter())
+        let values = decode_values(values)?;
+        let decode = || {
+            let mut template = Codec::Template.read(&encoded, functions)?;
+            if let Usage::Kept { is_read_whole } = usage {
+                // The compiler must see which of our nodes are where.
+                let filled = fill(&template, &mut operations.iter().cloned(), None)?;
+                template = blank(&compile(&filled, &Values::default(), is_read_whole)?)?;
+            }
+            Result::<_>::Ok((template, encoded.len()))
+        };
+        let (template, _) = self.0.get_or_insert_with(&name, decode)?;
+        let values = matches!(usage, Usage::Kept { .. }).then_some(&values);
+        fill(&template, &mut operations.into_iter(), values)
     }
 }
 
-fn fill(template: &Plan, operations: &mut impl Iterator<Item = Shipped>) -> Result<Plan> {
+/// The parameters that were not sent are null. The others must come in order.
+fn decode_values(sent: Vec<(usize, Vec<u8>)>) -> Result<Values> {
+    let mut values = Vec::new();
+    for (position, encoded) in sent {
+        let value = protobuf::ScalarValue::decode(&encoded[..]).map_err(garbled)?;
+        understudy_values::reserve(position.saturating_mul(size_of::<ScalarValue>()))?;
+        values.resize(position, ScalarValue::Null);
+        values.push(ScalarValue::try_from(&value)?);
+    }
+    Ok(values.into())
+}
+
+fn fill(
+    template: &Plan,
+    operations: &mut impl Iterator<Item = Shipped>,
+    values: Option<&Values>,
+) -> Result<Plan> {
     let missing = || internal_datafusion_err!("a plan has more blanks than operations");
     let operation =
         Placeholder::of(template).map(|_| operations.next().ok_or_else(missing)).transpose()?;
-    let inputs = template
-        .children()
-        .into_iter()
-        .map(|input| fill(input, operations))
-        .collect::<Result<_>>()?;
-    match operation {
-        Some(operation) => Ok(operation.in_place_of(template, inputs)),
-        None => with_like_inputs(template, inputs),
+    let inputs = template.children().into_iter().map(|input| fill(input, operations, values));
+    let inputs = inputs.collect::<Result<_>>()?;
+    match (operation, values) {
+        (Some(operation), _) => Ok(operation.in_place_of(template, inputs)),
+        (None, Some(values)) => with_values(template, inputs, values),
+        (None, None) => with_like_inputs(template, inputs),
+    }
+}
+
+/// Undoes [`fill`].
+fn blank(plan: &Plan) -> Result<Plan> {
+    let inputs = plan.children().into_iter().map(blank).collect::<Result<_>>()?;
+    match Shipped::of(plan).filter(Shipped::is_filled_in) {
+        Some(_) => Ok(Placeholder.in_place_of(plan, inputs)),
+        None => with_like_inputs(plan, inputs),
     }
 }
 
 #[derive(Clone)]
 struct ByLength;
 
-impl Weighter<Bytes, Plan> for ByLength {
-    fn weight(&self, encoded: &Bytes, _: &Plan) -> u64 {
-        encoded.len() as u64
+impl Weighter<u128, (Plan, usize)> for ByLength {
+    fn weight(&self, _: &u128, (_, length): &(Plan, usize)) -> u64 {
+        *length as u64
     }
 }
 

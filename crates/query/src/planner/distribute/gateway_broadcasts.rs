@@ -135,7 +135,7 @@ impl Distributor<'_> {
         let is_worth_caching = fetched.broadcast.encoded().len() > max_inline;
         let payload = match self.is_cached_by_workers(placed) && is_worth_caching {
             true => Payload::Cached(fetched.broadcast.name, Some(fetched.broadcast.clone())),
-            false => Payload::Inline(fetched.broadcast.encoded().clone()),
+            false => Payload::Inline(fetched.broadcast.name, fetched.broadcast.encoded().clone()),
         };
         let number = self.context.note_fetch(Fetch { source: placed.clone(), once, outline, rows });
         let broadcast_input = GatewayBroadcast {

@@ -7,12 +7,14 @@
 //!    its value.
 //! 2. Each gateway broadcast is fetched again, in the order in which the planner fetched it, and
 //!    restricts the same scans as it did then.
-//! 3. Every operator is copied without its state.
+//! 3. Every node is copied without its state. They are few, since the plan is kept
+//!    [compiled](crate::operators::compiled).
 //!
 //! The invariant is that nothing else in the plan depends on a value or on a row. That is checked
 //! against a list of the nodes that may appear, so a plan with any other is never reused. What the
 //! planner may have concluded from a filter is in the [key](crate::planner::DistributedPlans).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -37,14 +39,15 @@ use super::Distributor;
 use super::aggregates::window_partition;
 use super::gateway_broadcasts::Fetched;
 use super::placement::Placed;
-use crate::operators::parameters::{can_take_values, has_parameters, with_values};
+use crate::operators::compiled::{Values, compile, reads_whole_inputs};
+use crate::operators::parameters::{can_take_values, positions_in, with_values};
 use crate::operators::{
-    CollectKeys, Concat, Expression, Fragment, GatewayBroadcast, Gather, Keys, Operation, Outline,
-    Payload, PerPart, Plan, Restriction, RuntimeFilter, Scan, ScanOrigin, nodes_of,
+    CollectKeys, Concat, Expression, Fragment, GatewayBroadcast, Gather, Kept, Keys, Operation,
+    Outline, Payload, PerPart, Plan, Restriction, RuntimeFilter, Scan, ScanOrigin, nodes_of,
     with_like_inputs,
 };
 use crate::planner::context::PlanNotes;
-use crate::planner::lineage::Join;
+use crate::planner::lineage::{Join, scanned_row_by_row};
 use crate::planner::{BoundPlan, Estimator, Executor, PlanContext};
 
 /// The plan was chosen for the rows that each broadcast had. If one has this many times as many,
@@ -53,12 +56,13 @@ const MAX_GROWTH: f64 = 8.0;
 const FEW_ROWS: f64 = 32.0;
 
 /// About what a node takes, and each of its columns and of the nodes of its expressions.
-const NODE_BYTES: usize = 1024;
-const PART_BYTES: usize = 256;
+const NODE_BYTES: usize = 2048;
+const PART_BYTES: usize = 384;
 
 /// A distributed plan that holds no rows and no state.
 pub(crate) struct ReusablePlan {
-    broadcasts: Vec<Fetch>,
+    /// Each with the parameters in its expressions.
+    broadcasts: Vec<(Fetch, BTreeSet<usize>)>,
     plan: Plan,
     notes: PlanNotes,
     /// About how much memory it takes.
@@ -79,7 +83,7 @@ impl ReusablePlan {
     /// `plan` must have just been distributed for `bound`, in this context.
     pub fn of(plan: &Plan, bound: &BoundPlan, context: &PlanContext) -> Result<Option<Self>> {
         let mut notes = context.notes.lock().clone();
-        let mut broadcasts = std::mem::take(&mut notes.fetches);
+        let broadcasts = std::mem::take(&mut notes.fetches);
         let plans = broadcasts.iter().map(|fetch| &fetch.source.plan).chain([plan]);
         let nodes = Vec::from_iter(plans.flat_map(with_fragments));
         // The rows of a list are computed when it is planned.
@@ -93,10 +97,32 @@ impl ReusablePlan {
             return Ok(None);
         }
         let bytes = nodes.into_iter().map(bytes_of).sum::<Result<_>>()?;
-        for fetch in &mut broadcasts {
-            fetch.source.plan = copy(&fetch.source.plan, &without_rows)?;
+        let keep = |mut fetch: Fetch| {
+            let source = copy(&fetch.source.plan, &without_rows)?;
+            let parameters = positions_in(&source);
+            fetch.source.plan = if !context.tuning.allows_direct_dispatch() {
+                source
+            } else if !fetch.source.is_on_workers() {
+                compiled(&source, bound.values())?
+            } else if scanned_row_by_row(&source).is_none() {
+                Kept::over(&source, bound.values(), true)?
+            } else {
+                // The caches of broadcasts must see its operators, and mostly spare it from running.
+                source
+            };
+            Ok((fetch, parameters))
+        };
+        let broadcasts = broadcasts.into_iter().map(keep).collect::<Result<_>>()?;
+        let plan = Self::compiled(&copy(plan, &without_rows)?, bound, context)?;
+        Ok(Some(ReusablePlan { broadcasts, plan, notes, bytes }))
+    }
+
+    /// A reusable plan in the form in which it is kept.
+    pub fn compiled(plan: &Plan, bound: &BoundPlan, context: &PlanContext) -> Result<Plan> {
+        match context.tuning.allows_direct_dispatch() {
+            true => compiled(plan, bound.values()),
+            false => Ok(plan.clone()),
         }
-        Ok(Some(ReusablePlan { broadcasts, plan: copy(plan, &without_rows)?, notes, bytes }))
     }
 
     /// The plan for the gateway to run with these values, or `None` if some broadcast has outgrown
@@ -112,13 +138,11 @@ impl ReusablePlan {
             Distributor { estimator, context, executor, ordered: true, writes: false };
         *context.notes.lock() = self.notes.clone();
         let mut fetched = Vec::new();
-        for Fetch { source, once, outline, rows } in &self.broadcasts {
+        for (Fetch { source, once, outline, rows }, parameters) in &self.broadcasts {
             let plan = copy(&source.plan, &|node, it| distributor.fill(node, it, bound, &fetched))?;
             // The outline of a plan covers the values in its expressions.
-            let outline = match outline {
-                Some(_) if nodes_of(&plan).any(has_parameters) => Some(Outline::of(&plan)?),
-                known => *known,
-            };
+            let values = parameters.iter().map(|&position| &bound.values()[position]);
+            let outline = outline.map(|outline| outline.with_values(values)).transpose()?;
             match distributor.fetch_rows(&Placed { plan, ..source.clone() }, *once, outline).await?
             {
                 Some(now) if now.0.rows <= rows.max(FEW_ROWS) * MAX_GROWTH => fetched.push(now),
@@ -154,14 +178,30 @@ impl Distributor<'_> {
             let now = GatewayBroadcast::of(&fetched[broadcast.number].0.plan);
             now.expect("a fetch gives a broadcast").clone().in_place_of(node, inputs)
         } else {
-            with_values(with_like_inputs(node, inputs)?, bound.values())?
+            with_values(node, inputs, bound.values())?
         })
     }
 }
 
+/// Compiles a plan of the gateway, and the fragments that it gathers.
+fn compiled(plan: &Plan, values: &Values) -> Result<Plan> {
+    fn with_kept_fragments(plan: &Plan, values: &Values, is_read_whole: bool) -> Result<Plan> {
+        if let Some(Gather { fragment, order }) = Gather::of(plan) {
+            let kept = Kept::over(&fragment.plan, values, is_read_whole)?;
+            let fragment = Fragment { plan: kept, ..fragment.clone() };
+            return Ok(Gather { fragment, order: order.clone() }.in_place_of(plan, Vec::new()));
+        }
+        let is_whole = reads_whole_inputs(plan, is_read_whole);
+        let inputs =
+            plan.children().into_iter().map(|it| with_kept_fragments(it, values, is_whole));
+        with_like_inputs(plan, inputs.collect::<Result<_>>()?)
+    }
+    compile(&with_kept_fragments(plan, values, true)?, values, true)
+}
+
 fn without_rows(node: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     let Some(broadcast) = GatewayBroadcast::of(node) else { return with_like_inputs(node, inputs) };
-    let payload = Payload::Inline(Bytes::new());
+    let payload = Payload::Inline(0, Bytes::new());
     Ok(GatewayBroadcast { payload, rows: None, source: None, ..*broadcast }
         .in_place_of(node, inputs))
 }
