@@ -136,15 +136,19 @@ impl Connection<'_> {
             if matches!(message, Ok(Message::Terminate(_))) {
                 return Ok(());
             }
-            tokio::select! {
-                biased;
-                handled = AssertUnwindSafe(self.handle(message)).catch_unwind() => {
-                    // After a panic the session's state is unknown, so it ends, and with it its
-                    // transaction.
-                    handled.map_err(|_| Interruption::Fatal(SqlError::internal("the statement \
-                        panicked")))??;
+            {
+                // The future takes tens of kilobytes, and each wrapper would copy them.
+                let handling = std::pin::pin!(self.handle(message));
+                tokio::select! {
+                    biased;
+                    handled = AssertUnwindSafe(handling).catch_unwind() => {
+                        // After a panic the session's state is unknown, so it ends, and with it
+                        // its transaction.
+                        let panicked = |_| SqlError::internal("the statement panicked");
+                        handled.map_err(panicked).map_err(Interruption::Fatal)??;
+                    }
+                    () = inbox.hung_up(descriptor) => return Ok(()),
                 }
-                () = inbox.hung_up(descriptor) => return Ok(()),
             }
             self.close_ended_portals();
         }

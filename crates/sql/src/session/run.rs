@@ -16,6 +16,7 @@
 //! whose snapshot has been given up before it has any rows. Any other retry is the client's to
 //! make.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
@@ -116,7 +117,9 @@ impl Session {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
         }
         loop {
-            match interrupt.guard(self.attempt(&execution, &mut retries)).await {
+            // Pinned here, since the guard would otherwise copy the large future and hold it twice.
+            let outcome = interrupt.guard(pin!(self.attempt(&execution, &mut retries))).await;
+            match outcome {
                 Err(error) if self.may_retry(&statement.command, &error, &mut retries) => {}
                 outcome => return self.end_statement(outcome),
             }

@@ -390,7 +390,8 @@ impl Session {
         let avoidable = transaction.avoidable_reads();
         let failed = |error| failed_to_commit(error, &avoidable);
         let outcome = async {
-            let prepared = interrupt.guard(transaction.prepare().map_err(failed)).await?;
+            let preparing = std::pin::pin!(transaction.prepare());
+            let prepared = interrupt.guard(preparing.map_err(failed)).await?;
             self.request.may_have_committed.store(prepared.has_changes(), Ordering::Relaxed);
             prepared.commit().await.map_err(failed)
         };
