@@ -24,6 +24,9 @@ pub(crate) enum Failure {
     /// The worker has not been sent a cached broadcast, or no longer keeps it.
     #[error("a worker lacks a cached broadcast")]
     BroadcastMissing,
+    /// The worker was sent only the name of a plan's template, and does not have it.
+    #[error("a worker lacks the template of a plan")]
+    TemplateMissing,
     /// Materialized rows were lost with the worker that held them. No task can make up for that:
     /// they would come out differently, so all that has read them must run again too.
     #[error("{0} does not answer, and held intermediate rows")]
@@ -42,6 +45,7 @@ impl Failure {
             | Failure::Refused(worker, _)
             | Failure::CannotSpill(worker, _) => Some(*worker),
             Failure::BroadcastMissing
+            | Failure::TemplateMissing
             | Failure::MaterializationLost(_)
             | Failure::Transaction(_)
             | Failure::Sql(_) => None,
@@ -102,7 +106,7 @@ impl From<Failure> for SqlError {
             Failure::Refused(_, error) | Failure::Transaction(error) => {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }
-            Failure::BroadcastMissing => SqlError::internal(failure),
+            Failure::BroadcastMissing | Failure::TemplateMissing => SqlError::internal(failure),
             Failure::CannotSpill(_, error) | Failure::Sql(error) => error,
         }
     }

@@ -40,7 +40,7 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::pools::PriorityPool;
 use crate::spool::Spool;
-use crate::transport::{CachedBroadcast, FragmentId, Request, Task};
+use crate::transport::{CachedBroadcast, FragmentId, Request, Task, plan_bytes};
 
 /// How long a task runs before its worker is probed, and how long the worker then has to answer.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(8);
@@ -133,7 +133,7 @@ impl Work for Job {
             for_aggregator.map_or_else(|| (slices, self.plan.clone()), |plan| (Vec::new(), plan));
         let leads = slices.iter().any(|&(slice, _)| slice == leader);
         let task = Task { fragment, view: view.clone(), slices, leads, pool };
-        let run = |handle| {
+        let run = |handle, plan: &Bytes| {
             let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
             Request::Run {
                 handle,
@@ -146,9 +146,10 @@ impl Work for Job {
         };
         // Each worker's message is a copy of the plan.
         understudy_values::reserve(2 * plan.len()).map_err(Failure::Sql)?;
-        let node = &caller.node;
+        let (node, mut sent) = (&caller.node, plan_bytes::abridged(&plan));
         let batches = loop {
-            match caller.open(worker, &run).await {
+            match caller.open(worker, |handle| run(handle, &sent)).await {
+                Err(Failure::TemplateMissing) if sent.len() < plan.len() => sent = plan.clone(),
                 Err(Failure::BroadcastMissing) => {
                     node.broadcast_cache.send_missing(&node.peers, worker, broadcasts).await?
                 }

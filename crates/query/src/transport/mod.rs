@@ -8,6 +8,7 @@ mod broadcast_cache;
 mod hedge_budget;
 mod pages;
 mod peers;
+pub(crate) mod plan_bytes;
 mod protocol;
 mod scanned;
 

@@ -14,7 +14,7 @@ use understudy_values::held_bytes;
 
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};
 use crate::node::{Node, provided};
-use crate::operators::{Given, Operation, Plan};
+use crate::operators::{Given, Operation, Plan, Scan};
 
 /// With more rows than this, starting the ordinary operators is a small part of the work.
 pub(super) const MAX_ROWS: usize = 16 << 10;
@@ -84,6 +84,12 @@ impl Inputs {
             input.batches = vec![concat_batches(&input.plan.schema(), &input.batches).ok()?];
         }
         input.batches.first().cloned()
+    }
+
+    /// How many rows have been read from the inputs that are scans.
+    pub fn scanned_rows(&self) -> usize {
+        let scans = self.inputs.iter().filter(|input| Scan::of(&input.plan).is_some());
+        scans.flat_map(|scan| &scan.batches).map(RecordBatch::num_rows).sum()
     }
 
     /// Plans that give each input's rows from the first.

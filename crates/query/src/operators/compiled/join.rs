@@ -10,12 +10,16 @@ use datafusion::arrow::array::new_null_array;
 use datafusion::arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{concat_batches, take};
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{JoinSide, JoinType, NullEquality, Result, ScalarValue};
+use datafusion::physical_expr::expressions::{Column, lit};
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_join_schema};
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use understudy_budget::uncounted;
+use understudy_values::held_bytes;
 use xxhash_rust::xxh3::Xxh3;
 
+use super::MAX_CONSTANT_BYTES;
 use super::inputs::{Inputs, MAX_ROWS, bytes_of};
 use super::program::{Formula, batch_of, is_flat};
 use crate::node::HashTable;
@@ -44,7 +48,7 @@ pub(super) struct Join {
     /// Those of the left side, and of the right. Without any, every pair is tried.
     keys: [Vec<Expression>; 2],
     nulls: NullEquality,
-    filter: Option<(Formula, JoinFilter)>,
+    filter: Option<JoinFilter>,
     sides: [SchemaRef; 2],
     /// The side that is a broadcast, and a hash of all that its index depends on but the rows.
     indexed: Option<(usize, u128)>,
@@ -89,7 +93,7 @@ impl Join {
             columns = projection.iter().map(|&column| columns[column].clone()).collect();
         }
         let keys = <(Vec<_>, Vec<_>)>::from_iter(on.iter().cloned()).into();
-        let filter = filter.map(|filter| (Formula::new(filter.expression()), filter.clone()));
+        let filter = filter.cloned();
         Some(Join {
             kind,
             keys,
@@ -160,14 +164,14 @@ impl Join {
         use JoinType::*;
         let Some(mut pairs) = self.candidates(&sides)? else { return Ok(None) };
         let sides = sides.map(|side| side.rows);
-        if let Some((test, filter)) = self.filter.as_ref().filter(|_| !pairs[0].is_empty()) {
+        if let Some(filter) = self.filter.as_ref().filter(|_| !pairs[0].is_empty()) {
             let picks = pairs.clone().map(UInt32Array::from);
             let columns = pick(filter.column_indices(), &sides, &picks, &[])?;
             let both = batch_of(filter.schema(), columns, picks[0].len())?;
             if bytes_of(&both) > max_bytes {
                 return Ok(None);
             }
-            let verdicts = test.test(&both, &[])?;
+            let verdicts = Formula::new(&with_lone_rows(filter, &sides)?).test(&both, &[])?;
             for rows in &mut pairs {
                 let mut verdicts = verdicts.iter();
                 rows.retain(|_| verdicts.next() == Some(Some(true)));
@@ -229,6 +233,21 @@ impl Join {
         pairs.iter_mut().for_each(|pairs| pairs.swap(0, side));
         Ok(pairs)
     }
+}
+
+/// The filter with constants for the columns of a side that has only one row, as that of a scalar
+/// subquery does. What depends on those alone is then computed once, and not for each pair.
+fn with_lone_rows(filter: &JoinFilter, sides: &[RecordBatch; 2]) -> Result<Expression> {
+    let replace = |part: Expression| {
+        let source = part.downcast_ref().map(|it: &Column| &filter.column_indices()[it.index()]);
+        let values =
+            source.map(|it| sides[usize::from(it.side == JoinSide::Right)].column(it.index));
+        Ok(match values.filter(|it| it.len() == 1 && held_bytes(it) <= MAX_CONSTANT_BYTES) {
+            Some(value) => Transformed::yes(lit(ScalarValue::try_from_array(value, 0)?)),
+            None => Transformed::no(part),
+        })
+    };
+    Ok(filter.expression().clone().transform_up(replace)?.data)
 }
 
 /// These columns, for the rows that are picked from each side. A null picks a row of nulls.

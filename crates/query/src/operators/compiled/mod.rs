@@ -21,6 +21,7 @@ mod aggregate;
 mod inputs;
 mod join;
 mod program;
+mod streak;
 
 use std::fmt;
 use std::sync::Arc;
@@ -135,27 +136,34 @@ impl Compiled {
     }
 }
 
-/// `plan` with ordinary operators wherever they would take the rows of a large scan. Those are
-/// quicker for many rows, and can use several threads.
-pub(crate) fn expanded_over_large_scans(plan: &Plan) -> Result<Plan> {
+/// `plan` with ordinary operators wherever they would take the rows of a scan that is large, or has
+/// lately been. Those are quicker for many rows, and can use several threads.
+pub(super) fn expanded_over_large_scans(plan: &Plan) -> Result<Plan> {
     fn reads_many(plan: &Plan) -> bool {
         Scan::of(plan).is_some_and(|scan| scan.is_large)
             || (PerPart::of(plan).is_none() && plan.children().into_iter().any(reads_many))
     }
-    if !reads_many(plan) || nodes_of(plan).all(|node| Compiled::of(node).is_none()) {
-        return Ok(plan.clone());
-    }
-    let inputs = plan.children().into_iter().map(expanded_over_large_scans);
-    let inputs = inputs.collect::<Result<_>>()?;
-    match Compiled::of(plan) {
-        Some(compiled) => compiled.expand(inputs),
-        None => with_like_inputs(plan, inputs),
-    }
+    expanded_where(plan, |node, compiled| reads_many(node) || compiled.program.streak.skips_run())
 }
 
-/// As [`expanded_over_large_scans`], for a plan that is ready to run.
+/// A plan that is ready to run, with ordinary operators if it can still be given them.
 pub(super) fn for_many_rows(plan: &Plan) -> Result<Plan> {
-    if is_ready(plan) { for_running(&expanded_over_large_scans(plan)?) } else { Ok(plan.clone()) }
+    if is_ready(plan) { for_running(&expanded_where(plan, |_, _| true)?) } else { Ok(plan.clone()) }
+}
+
+/// It stops at a cached aggregate, which alone knows how many rows are left to read.
+fn expanded_where(plan: &Plan, is_chosen: fn(&Plan, &Compiled) -> bool) -> Result<Plan> {
+    let old = plan.children();
+    if old.is_empty() || PerPart::of(plan).is_some() {
+        return Ok(plan.clone());
+    }
+    let inputs = old.iter().map(|input| expanded_where(input, is_chosen));
+    let inputs = inputs.collect::<Result<Vec<_>>>()?;
+    match Compiled::of(plan) {
+        Some(compiled) if is_chosen(plan, compiled) => compiled.expand(inputs),
+        _ if old.iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new)) => Ok(plan.clone()),
+        _ => with_like_inputs(plan, inputs),
+    }
 }
 
 impl Operation for Compiled {
@@ -170,9 +178,12 @@ impl Operation for Compiled {
         let mut inputs = Inputs::new(inputs, context.clone())?;
         let running = async move {
             let are_short = self.values.iter().all(|value| value.size() <= MAX_CONSTANT_BYTES);
-            if (are_short || !self.program.has_parameters)
-                && let Some(rows) = self.program.run(&mut inputs, &self.values).await
-            {
+            let rows = match are_short || !self.program.has_parameters {
+                true => self.program.run(&mut inputs, &self.values).await,
+                false => None,
+            };
+            self.program.streak.note(inputs.scanned_rows());
+            if let Some(rows) = rows {
                 return Ok(in_batches(rows, context.session_config().batch_size()));
             }
             let operators = for_running(&self.expand(inputs.into_plans())?)?;

@@ -23,6 +23,7 @@ use understudy_values::checkpoint;
 use super::aggregate::Aggregate;
 use super::inputs::{Inputs, MAX_ROWS, bytes_of};
 use super::join::{Join, Operand};
+use super::streak::Streak;
 use super::{MAX_CONSTANT_BYTES, reads_whole_inputs};
 use crate::operators::order::{is_sorted, known_order};
 use crate::operators::parameters::{any_expression, bound, has_parameter, has_parameters};
@@ -42,6 +43,7 @@ pub(super) struct Program {
     pub order: Vec<PhysicalSortExpr>,
     pub is_light: bool,
     pub has_parameters: bool,
+    pub streak: Streak,
     steps: Vec<Step>,
 }
 
@@ -243,7 +245,14 @@ impl Program {
         let is_light = nodes_of(&operators).all(is_light);
         let has_parameters = nodes_of(&operators).any(has_parameters);
         let (order, steps) = (known_order(top), compiler.steps);
-        let program = Program { operators, order, is_light, has_parameters, steps };
+        let program = Program {
+            operators,
+            order,
+            is_light,
+            has_parameters,
+            streak: Streak::default(),
+            steps,
+        };
         Ok(Some((program, compiler.inputs)))
     }
 

@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::hash::Hash;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
@@ -31,11 +32,13 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 use super::codec::{Shipped, garbled};
 use super::round_trip::check_template;
 use crate::batches::Batches;
+use crate::failure::Failure;
 use crate::operators::compiled::{Values, compile};
 use crate::operators::parameters::{positions_in, with_values};
 use crate::operators::{
     Codec, GatewayBroadcast, Operation, PerPart, Plan, nodes_of, with_like_inputs,
 };
+use crate::transport::plan_bytes;
 
 /// Counted in encoded bytes, of which decoded plans are about ten times the size.
 const CACHE_BYTES: u64 = 1 << 20;
@@ -51,6 +54,7 @@ pub(super) struct Template {
     parameters: BTreeSet<usize>,
     /// For each cached aggregate from the top down, a hash of its template, and its parameters.
     partials: Vec<(u128, BTreeSet<usize>)>,
+    was_sent: AtomicBool,
 }
 
 #[derive(Clone, Copy, Hash, Serialize, Deserialize)]
@@ -66,7 +70,6 @@ enum Usage {
 #[derive(Serialize, Deserialize)]
 struct Packed {
     name: u128,
-    template: Bytes,
     usage: Usage,
     values: Vec<(usize, Vec<u8>)>,
     /// For its placeholders, from the top down.
@@ -102,6 +105,7 @@ impl Template {
             usage,
             parameters: parameters(plan),
             partials,
+            was_sent: false.into(),
         })
     }
 
@@ -123,8 +127,8 @@ impl Template {
         };
         let operations = nodes_of(run).filter_map(shipped).collect();
         let Template { name, usage, .. } = *self;
-        let template = self.encoded.clone();
-        Ok(codec::encode(&Packed { name, template, usage, values, operations }))
+        let own = codec::encode(&Packed { name, usage, values, operations });
+        Ok(plan_bytes::join(&own, &self.encoded, self.was_sent.swap(true, Ordering::Relaxed)))
     }
 }
 
@@ -160,11 +164,15 @@ impl Default for PlanTemplates {
 impl PlanTemplates {
     /// A plan that shares no state with any other.
     pub fn unpack(&self, packed: &[u8], functions: &TaskContext) -> Result<Plan> {
-        let Packed { name, template: encoded, usage, values, operations } =
-            codec::decode(packed).map_err(garbled)?;
+        let cut_short = || internal_datafusion_err!("a plan is cut short");
+        let (own, encoded) = plan_bytes::split(packed).ok_or_else(cut_short)?;
+        let Packed { name, usage, values, operations } = codec::decode(own).map_err(garbled)?;
         let values = decode_values(values)?;
         let decode = || {
-            let mut template = Codec::Template.read(&encoded, functions)?;
+            if encoded.is_empty() {
+                return Err(Failure::TemplateMissing.into());
+            }
+            let mut template = Codec::Template.read(encoded, functions)?;
             if let Usage::Kept { is_read_whole } = usage {
                 // The compiler must see which of our nodes are where.
                 let filled = fill(&template, &mut operations.iter().cloned(), None)?;

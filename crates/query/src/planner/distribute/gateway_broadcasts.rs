@@ -109,16 +109,17 @@ impl Distributor<'_> {
         let is_cacheable = self.cacheable_scan(placed).is_some_and(|scan| !is_lookup(scan))
             && self.context.executes;
         let outline = is_cacheable.then(|| Outline::of(&placed.plan)).transpose()?;
-        self.fetch_rows(placed, once, outline).await
+        self.fetch_rows(placed, once, outline, false).await
     }
 
     /// As [`broadcast_from_gateway`](Self::broadcast_from_gateway). The table cache is used only if
-    /// the plan's `outline` is given.
+    /// the plan's `outline` is given. `recurs` says that later runs will want the same rows.
     pub(super) async fn fetch_rows(
         &self,
         placed: &Placed,
         once: bool,
         outline: Option<Outline>,
+        recurs: bool,
     ) -> Result<Option<Fetched>> {
         let source = self.gather(placed.clone(), None).plan;
         if nodes_of(&source).any(|node| LastRound::of(node).is_some()) {
@@ -131,7 +132,7 @@ impl Distributor<'_> {
         let Some(fetched) = fetched else { return Ok(None) };
         let (schema, rows) = (source.schema(), fetched.rows.num_rows() as f64);
         let max_inline = self.context.tuning.min_cached_broadcast_bytes
-            * WORKERS_AT_MIN_INLINE.div_ceil(self.estimator.workers);
+            * if recurs { 1 } else { WORKERS_AT_MIN_INLINE.div_ceil(self.estimator.workers) };
         let is_worth_caching = fetched.broadcast.encoded().len() > max_inline;
         let payload = match self.is_cached_by_workers(placed) && is_worth_caching {
             true => Payload::Cached(fetched.broadcast.name, Some(fetched.broadcast.clone())),

@@ -107,7 +107,7 @@ impl ReusablePlan {
             } else if scanned_row_by_row(&source).is_none() {
                 Kept::over(&source, bound.values(), true)?
             } else {
-                // The caches of broadcasts must see its operators, and mostly spare it from running.
+                // The caches of broadcasts must see its operators, so that it seldom runs.
                 source
             };
             Ok((fetch, parameters))
@@ -143,8 +143,12 @@ impl ReusablePlan {
             // The outline of a plan covers the values in its expressions.
             let values = parameters.iter().map(|&position| &bound.values()[position]);
             let outline = outline.map(|outline| outline.with_values(values)).transpose()?;
-            match distributor.fetch_rows(&Placed { plan, ..source.clone() }, *once, outline).await?
-            {
+            let source = Placed { plan, ..source.clone() };
+            let is_whole = |scan: &Scan| scan.filter.conditions.is_empty();
+            let recurs = outline.is_some()
+                && parameters.is_empty()
+                && scanned_row_by_row(&source.plan).is_some_and(is_whole);
+            match distributor.fetch_rows(&source, *once, outline, recurs).await? {
                 Some(now) if now.0.rows <= rows.max(FEW_ROWS) * MAX_GROWTH => fetched.push(now),
                 _ => {
                     context.notes.lock().start_again();
