@@ -79,7 +79,8 @@ the chosen option was built, so that no measurement decided it.
 | [Who splits a plan among workers?](distributing-plans.md) | We do, and fragments without exchanges bypass the library | A count on 16 workers: 1.17 ms, against 2.03 as stages | Yes |
 | [How does one store's query avoid most workers?](two-level-hashing.md) | The store picks a few slices of one cluster, and the whole key picks among them | A store's week on 512 workers: 140 processor ms before, 2.9 after | Yes, at a high price in skew |
 | [How do 3,200 workers shuffle?](wide-systems.md) | In three hops round a ring, with cached broadcasts | 144,000 streams instead of 10,240,000 | The broadcasts do; the next row replaces the ring |
-| [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Yes |
+| [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Relays and spooling do; the next row replaces the library |
+| [Can a shuffle cost the same among many workers?](exchanges-between-machines.md) | Our own stages, whose relays pass parcels between machines undecoded | 10 million rows among 128 workers: 3.3 s of processor, against 11.9 | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
 | [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |
 | [What does a worker cost a short query?](pushback.md) | With few rows it sends them and runs no plan | 17 wake-ups on 16 workers, against 66 | Yes, but 0.15 ms for each misses 0.1 |

@@ -6,7 +6,7 @@
 **Cause.** The broadcast of `datafusion-distributed` reads its input in a task that nobody joins. If
 that panics its queue is dropped, and every reader sees a clean end.
 
-**Fix.** `StageHead`, which is the input of every broadcast, turns a panic into an error.
+**Fix.** The task of every stage turns a panic into an error for all its readers.
 
 **Test.** `a_panic_beneath_a_broadcast_is_not_taken_for_the_end_of_its_rows`, in `crates/query`.
 

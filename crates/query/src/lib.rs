@@ -29,6 +29,7 @@
 //! - `gateway` and `worker` are the two halves of execution. Neither imports the other.
 //! - `planner` orders joins and cuts plans into fragments.
 //! - `operators` holds the plan nodes that this crate adds to DataFusion's.
+//! - `exchange` carries rows from the tasks of one stage to those of another.
 //! - `dispatch` starts tasks on other workers, and `task_registry` tracks those that run on this
 //!   one.
 //! - `node` holds what all queries share on one gateway or worker.
@@ -38,6 +39,7 @@
 mod batches;
 mod deposit;
 mod dispatch;
+mod exchange;
 mod failure;
 pub mod fuzzing;
 mod gateway;

@@ -12,6 +12,7 @@
 use std::collections::HashMap;
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -114,17 +115,17 @@ impl Spills {
     pub fn keep(&self, user: UserId) -> KeptOnDisk {
         KeptOnDisk { directory: self.0.clone(), user, bytes: 0 }
     }
+
+    pub fn create(&self) -> Spill {
+        let path = self.0.path.join(self.0.files_named.fetch_add(1, Relaxed).to_string());
+        let (directory, user) = (self.0.clone(), UserId::current());
+        Spill(Arc::new(Written { directory, path, user, bytes: AtomicU64::new(0) }))
+    }
 }
 
 impl TempFileFactory for Spills {
     fn create_temp_file(&self, _: &str) -> Result<Arc<dyn SpillFile>> {
-        let path = self.0.path.join(self.0.files_named.fetch_add(1, Relaxed).to_string());
-        Ok(Arc::new(Spill(Arc::new(Written {
-            directory: self.0.clone(),
-            path,
-            user: UserId::current(),
-            bytes: AtomicU64::new(0),
-        }))))
+        Ok(Arc::new(self.create()))
     }
 }
 
@@ -156,7 +157,20 @@ impl Directory {
 
 /// A file is created by its first write, and removed with the last clone.
 #[derive(Clone)]
-struct Spill(Arc<Written>);
+pub(crate) struct Spill(Arc<Written>);
+
+impl Spill {
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        checkpoint()?;
+        let Written { directory, path, .. } = &*self.0;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        if !bytes.is_empty() {
+            let mut read = || File::open(path)?.read_exact_at(&mut bytes, range.start);
+            directory.host.disk.timed(&mut read).map_err(|error| directory.failed(error))?;
+        }
+        Ok(bytes.into())
+    }
+}
 
 struct Written {
     directory: Arc<Directory>,
@@ -209,17 +223,11 @@ impl SpillFile for Spill {
     }
 
     fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
-        let (file, mut offset) = (self.0.clone(), 0);
+        let (file, mut offset) = (self.clone(), 0);
         let mut read = move || {
-            checkpoint()?;
-            let mut bytes = vec![0; (file.bytes.load(Relaxed) - offset).min(READ_BYTES) as usize];
-            if !bytes.is_empty() {
-                let mut read = || File::open(&file.path)?.read_exact_at(&mut bytes, offset);
-                let directory = &file.directory;
-                directory.host.disk.timed(&mut read).map_err(|error| directory.failed(error))?;
-            }
+            let bytes = file.read(offset..file.0.bytes.load(Relaxed).min(offset + READ_BYTES))?;
             offset += bytes.len() as u64;
-            Ok(Some(Bytes::from(bytes)).filter(|bytes| !bytes.is_empty()))
+            Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
         };
         Ok(stream::iter(std::iter::from_fn(move || read().transpose())).boxed())
     }

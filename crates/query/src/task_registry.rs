@@ -5,6 +5,7 @@
 //! task is registered, the worker asks its gateway which queries have ended. Closing by mistake is
 //! safe: whoever still wanted the rows is told that this worker lost them, and starts again.
 
+use std::any::Any;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,6 @@ use understudy_placement::{NodeId, WorkerId};
 
 use crate::failure::Failure;
 use crate::node::Node;
-use crate::spool::Spooled;
 use crate::transport::{
     Answer, FromGateway, Page, QueryId, Reply, RowCounts, TaskHandle, ToGateway, WhichEnded,
 };
@@ -68,7 +68,8 @@ struct Entry {
     open: watch::Sender<()>,
     /// Away while a caller waits for the next page.
     pages: Option<Pages>,
-    materialized: Option<Arc<Spooled>>,
+    /// Materialized rows, or the tasks of stages.
+    kept: Option<Arc<dyn Any + Send + Sync>>,
 }
 
 /// A handle that has just been opened.
@@ -91,9 +92,7 @@ impl TaskRegistry {
         let queries = gateways.entry(handle.query.gateway).or_default();
         let query = queries.entry(handle.query).or_default();
         let (sender, open) = watch::channel(());
-        query
-            .handles
-            .insert(handle.number, Entry { open: sender, pages: None, materialized: None });
+        query.handles.insert(handle.number, Entry { open: sender, pages: None, kept: None });
         let (row_counts, budget) = (query.row_counts.clone(), query.budget.budget());
         budget.set_frugal(handle.query.is_frugal);
         budget.set_holds_locks(handle.query.holds_locks);
@@ -113,14 +112,13 @@ impl TaskRegistry {
         self.with_entry(handle, |entry| entry.pages = Some(pages));
     }
 
-    /// Keeps rows under a new handle, until its query ends.
-    pub fn keep_materialized(self: &Arc<Self>, handle: TaskHandle, rows: Arc<Spooled>) {
-        self.hold(handle);
-        self.with_entry(handle, |entry| entry.materialized = Some(rows));
+    /// Keeps something under an open handle, until that is closed or its query ends.
+    pub fn keep(&self, handle: TaskHandle, kept: Arc<dyn Any + Send + Sync>) {
+        self.with_entry(handle, |entry| entry.kept = Some(kept));
     }
 
-    pub fn materialized(&self, handle: TaskHandle) -> Option<Arc<Spooled>> {
-        self.with_entry(handle, |entry| entry.materialized.clone()).flatten()
+    pub fn kept<T: Any + Send + Sync>(&self, handle: TaskHandle) -> Option<Arc<T>> {
+        self.with_entry(handle, |entry| entry.kept.clone())??.downcast().ok()
     }
 
     pub fn next_page(

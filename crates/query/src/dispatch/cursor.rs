@@ -1,17 +1,22 @@
 //! The reading end of a stream of pages.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
+use understudy_host::Service;
 use understudy_placement::WorkerId;
 
 use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::transport::{
-    Answer, Page, QueryId, Reply, Request, RowCounts, TaskHandle, decode_batches,
+    Answer, FromGateway, Page, QueryId, Reply, Request, RowCounts, TaskHandle, ToGateway,
+    decode_batches,
 };
+
+const RESEND_PAUSE: Duration = Duration::from_millis(200);
 
 /// One node's means of calling workers on behalf of one query.
 #[derive(Clone)]
@@ -22,7 +27,7 @@ pub(crate) struct Caller {
 }
 
 /// A task that a worker runs for us. Dropping this closes its handle, which stops the task.
-pub(crate) struct RemoteTask {
+struct RemoteTask {
     caller: Caller,
     worker: WorkerId,
     handle: TaskHandle,
@@ -37,16 +42,14 @@ pub(crate) struct Cursor {
 }
 
 impl Caller {
-    /// Sends a request under a new handle, and waits for the reply.
-    pub async fn start_task(
-        &self,
-        worker: WorkerId,
-        request: impl FnOnce(TaskHandle) -> Request,
-    ) -> Result<(RemoteTask, Reply), Failure> {
-        let handle = TaskHandle { query: self.query, number: self.node.host.random() };
-        let remote_task = RemoteTask { caller: self.clone(), worker, handle, finished: false };
-        let answer = self.node.peers.call(worker, &request(handle));
-        Ok((remote_task, answer.await?))
+    /// From a worker. If the gateway has gone, this ends when the task registry finds that out.
+    pub async fn ask_gateway(&self, request: &ToGateway) -> FromGateway {
+        loop {
+            match self.node.host.call(self.query.gateway, Service::Query, request).await {
+                Ok(answer) => return answer,
+                Err(_) => tokio::time::sleep(RESEND_PAUSE).await,
+            }
+        }
     }
 
     /// Starts a task, and waits for its first page.
@@ -55,8 +58,10 @@ impl Caller {
         worker: WorkerId,
         request: impl FnOnce(TaskHandle) -> Request,
     ) -> Result<Cursor, Failure> {
-        let (mut remote_task, reply) = self.start_task(worker, request).await?;
-        let first = remote_task.accept(reply)?;
+        let handle = TaskHandle { query: self.query, number: self.node.host.random() };
+        let mut remote_task = RemoteTask { caller: self.clone(), worker, handle, finished: false };
+        let answer = self.node.peers.call(worker, &request(handle));
+        let first = remote_task.accept(answer.await?)?;
         Ok(Cursor { remote_task, first })
     }
 }
@@ -95,10 +100,8 @@ impl Cursor {
                 let RemoteTask { caller, worker, handle, .. } = &remote_task;
                 let coming =
                     (!page.last).then(|| caller.node.peers.call(*worker, &Request::Next(*handle)));
-                caller.row_counts.add(page.counts);
-                caller.row_counts.add_processor_time(page.processor_time);
-                page.steps.into_iter().for_each(|(step, it)| caller.row_counts.add_step(step, it));
-                let batches = futures::stream::iter(decode_batches(&page.batches)?).map(Ok);
+                let rows = caller.row_counts.open(page);
+                let batches = futures::stream::iter(decode_batches(&rows)?).map(Ok);
                 datafusion::common::Result::<_>::Ok(Some((batches, (remote_task, coming))))
             },
         );

@@ -2,16 +2,13 @@
 //!
 //! Gateways use this, and so do workers that act as intermediate aggregators or read another's
 //! stage. `routing` chooses a copy of each slice, `scatter` sends the tasks and retries or hedges
-//! them, and `cursor` pulls their pages. `channel` does the same calls for
-//! `datafusion-distributed`.
+//! them, and `cursor` pulls their pages.
 
-mod channel;
 mod cursor;
 mod read;
 mod routing;
 mod scatter;
 
-pub(crate) use channel::{Channels, Producers, spool_stream, url_of};
-pub(crate) use cursor::{Caller, RemoteTask};
+pub(crate) use cursor::Caller;
 pub(crate) use routing::{Assignment, RetryState};
 pub(crate) use scatter::{Job, Scatter, TaskRequest, Work};

@@ -134,8 +134,7 @@ impl Attempt {
         &self.caller.node
     }
 
-    /// The pool that the planner's estimate of the work calls for. It is used for stages, whose
-    /// tasks `datafusion-distributed` spawns, so that they cannot be metered and demoted.
+    /// The pool that the planner's estimate of the work calls for.
     pub(super) fn expected_pool(&self) -> PriorityPool {
         self.pool_for(self.context.expected_work())
     }
@@ -307,7 +306,7 @@ impl RunFragment for Attempt {
         if self.is_direct(&gather.fragment) {
             direct::gather(&self, gather, context)
         } else {
-            stages::gather(self, gather)
+            stages::gather(self, gather, context)
         }
     }
 

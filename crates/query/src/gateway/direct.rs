@@ -119,7 +119,7 @@ fn start_tasks(
 }
 
 /// One stream of all the tasks' rows, in the gather's order if it has one.
-fn combine(
+pub(super) fn combine(
     streams: BoxStream<'static, Result<Batches>>,
     gather: &Gather,
     context: &Arc<TaskContext>,

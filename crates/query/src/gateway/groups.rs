@@ -14,6 +14,13 @@ use crate::transport::Copies;
 /// is. Each keeps a connection to all the others.
 const AGGREGATORS_PER_GROUP: usize = 8;
 
+/// The size of the [groups](crate::transport::Machines) through which the gateway reaches so many
+/// workers, unless it asks each of them itself.
+pub(super) fn group_size(attempt: &Attempt, workers: usize) -> Option<usize> {
+    let all = attempt.context.layout.worker_count();
+    (workers > attempt.context.tuning.max_direct_tasks).then(|| 2 << (all.ilog2().max(2) / 2 - 1))
+}
+
 /// A request for each assignment or, if they are too many, for each group of them. `instruct` is
 /// given the copies of a group's slices.
 pub(super) fn in_groups<W: Work>(

@@ -9,13 +9,11 @@ use std::sync::Arc;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::ScalarUDF;
-use tokio::sync::watch;
 use understudy_worker::Worker;
 
 use super::{CollectedKeys, Gather, PartCache};
 use crate::batches::Batches;
 use crate::dispatch::Caller;
-use crate::failure::Failure;
 use crate::spool::Spooled;
 use crate::task_registry::TaskRegistry;
 use crate::transport::{CachedBroadcast, Count, Task, TaskHandle};
@@ -49,8 +47,6 @@ pub(crate) struct RunningTask {
     pub broadcasts: Vec<Arc<CachedBroadcast>>,
     pub collected_keys: CollectedKeys,
     pub registry: Arc<TaskRegistry>,
-    /// Its sender is dropped when the task's handle is closed.
-    pub open: watch::Receiver<()>,
 }
 
 impl RunningTask {
@@ -61,23 +57,14 @@ impl RunningTask {
     /// Keeps rows on this worker until the query ends, under the number that this gives.
     pub fn keep_materialized(&self, rows: Spooled) -> u64 {
         let number = self.caller.node.host.random();
-        self.registry
-            .keep_materialized(TaskHandle { query: self.caller.query, number }, Arc::new(rows));
+        let handle = TaskHandle { query: self.caller.query, number };
+        self.registry.hold(handle);
+        self.registry.keep(handle, Arc::new(rows));
         number
     }
 
     /// The rows that this worker keeps under such a number, unless it has lost them.
     pub fn materialized(&self, number: u64) -> Option<Arc<Spooled>> {
-        self.registry.materialized(TaskHandle { query: self.caller.query, number })
-    }
-
-    /// Ends when the task's handle is closed, with the failure that anyone still reading it must
-    /// get.
-    pub fn closed(&self) -> impl Future<Output = Failure> + use<> {
-        let (mut open, worker) = (self.open.clone(), self.worker.id());
-        async move {
-            while open.changed().await.is_ok() {}
-            Failure::Lost(worker)
-        }
+        self.registry.kept(TaskHandle { query: self.caller.query, number })
     }
 }

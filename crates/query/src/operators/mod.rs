@@ -56,8 +56,7 @@ pub(crate) use control::row_by_row::with_single_rows;
 pub(crate) use exchanges::edges::{
     Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning,
 };
-pub(crate) use exchanges::from_relay::FromRelay;
-pub(crate) use exchanges::stage_head::{Routes, StageHead};
+pub(crate) use exchanges::receive::Receive;
 pub(crate) use joins::key_set::KeySet;
 pub(crate) use joins::runtime_filter::{
     CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter,

@@ -43,7 +43,7 @@ pub struct Tuning {
     pub min_cached_broadcast_bytes: usize,
     /// An exchange may have this many streams between its two sides, however few its rows.
     pub min_streams: usize,
-    /// Beyond those it gets a stream for this many rows, which cost about as much to relay.
+    /// Beyond those it gets a stream for this many rows, which fill a page or two.
     pub rows_per_stream: f64,
     /// Spools exchanges from the first attempt, so that even the first lost worker costs only its
     /// own tasks. It is off because healthy queries would then write all that they exchange to
@@ -76,7 +76,7 @@ impl Default for Tuning {
             max_workers_for_small_tables: 32,
             min_cached_broadcast_bytes: 2048,
             min_streams: 1024,
-            rows_per_stream: 1000.0,
+            rows_per_stream: 20e3,
             always_spools: false,
             #[cfg(test)]
             always_staged: false,

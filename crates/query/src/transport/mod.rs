@@ -5,16 +5,22 @@
 //! conversation.
 
 mod broadcast_cache;
+mod columns;
 mod hedge_budget;
+mod machines;
 mod pages;
 mod peers;
 pub(crate) mod plan_bytes;
 mod protocol;
 mod scanned;
+mod stages;
 
 pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast};
+pub(crate) use columns::{ColumnWriter, Run, read_runs};
 pub(crate) use hedge_budget::HedgeBudget;
+pub(crate) use machines::Machines;
 pub(crate) use pages::{PAGE_BYTES, decode_batches, encode_batches, paginate};
-pub(crate) use peers::{Peers, answer_probe};
+pub(crate) use peers::{Peers, ProbeTurn, answer_probe};
 pub(crate) use protocol::*;
 pub(crate) use scanned::ScannedRows;
+pub(crate) use stages::*;

@@ -72,13 +72,7 @@ pub(crate) fn paginate(
             row_counts.add([(sender, Count { rows_sent, ..Count::default() })]);
             let (encoded, own) = (page.finish()?, Budget::current());
             let own = own.as_ref().map_or(Duration::ZERO, take_processor_time);
-            let page = Page {
-                batches: encoded,
-                last,
-                counts: row_counts.take(),
-                steps: row_counts.take_steps(),
-                processor_time: own + row_counts.take_processor_time(),
-            };
+            let page = row_counts.page(encoded, last, own);
             Ok(Some((page, (!last).then_some(batches))))
         }
     })

@@ -9,8 +9,8 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -22,7 +22,7 @@ use understudy_host::{DISK_STALL, Host, LOST_AFTER, Service};
 use understudy_placement::{NodeId, WorkerId};
 use understudy_values::SqlState;
 
-use super::{Answer, Reply, Request};
+use super::{Answer, Machines, Reply, Request};
 use crate::failure::Failure;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,6 +30,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL_PER_CALL: Duration = Duration::from_micros(200);
 /// In an exchange every worker waits for another, and their probes together must stay few.
 const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(400);
+/// Those whose turns come first may have had their answers already.
+const MAX_WAIT_FOR_TURN: Duration = Duration::from_millis(1400);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
 const JUDGED_EVERY: Duration = Duration::from_millis(300);
 /// Among thousands of workers one is always late, and losing it may cost the work of all.
@@ -52,6 +54,19 @@ pub(crate) struct Peers {
     waiting: Arc<()>,
     probes: Mutex<HashMap<WorkerId, Probe>>,
     max_plan_bytes: AtomicUsize,
+    machines: OnceLock<Machines>,
+}
+
+/// A caller's place among several on other nodes that wait for the same worker, if it is enough
+/// that one of them loses it. They take turns to probe it.
+#[derive(Clone, Copy)]
+pub(crate) struct ProbeTurn {
+    pub own: usize,
+    pub among: usize,
+}
+
+impl ProbeTurn {
+    pub const ALONE: ProbeTurn = ProbeTurn { own: 0, among: 1 };
 }
 
 struct Probe {
@@ -68,6 +83,17 @@ impl Peers {
             waiting: Arc::default(),
             probes: Mutex::default(),
             max_plan_bytes: usize::MAX.into(),
+            machines: OnceLock::new(),
+        })
+    }
+
+    pub fn machines(&self) -> &Machines {
+        // It outlives the statement that first asks, which must not be charged for it.
+        self.machines.get_or_init(|| {
+            understudy_budget::uncounted(|| {
+                let machine_of = |worker: WorkerId| self.host.network.machine_of(worker.into());
+                Machines::new(&Vec::from_iter(self.council.map().layout.workers().map(machine_of)))
+            })
         })
     }
 
@@ -82,6 +108,15 @@ impl Peers {
         self: &Arc<Self>,
         worker: WorkerId,
         request: &Request,
+    ) -> BoxFuture<'static, Answer> {
+        self.call_in_turn(worker, request, ProbeTurn::ALONE)
+    }
+
+    pub fn call_in_turn(
+        self: &Arc<Self>,
+        worker: WorkerId,
+        request: &Request,
+        turn: ProbeTurn,
     ) -> BoxFuture<'static, Answer> {
         let (bytes, limit) = (request.plan_bytes(), self.max_plan_bytes.load(Ordering::Relaxed));
         if bytes > limit {
@@ -98,17 +133,18 @@ impl Peers {
             tokio::select! {
                 biased;
                 answer = answer => if let Ok(answer) = answer { return answer },
-                () = peers.until_lost(worker) => {}
+                () = peers.until_lost(worker, turn) => {}
             }
             drop(peers.probe(worker, Duration::ZERO));
             Err(Failure::Lost(worker))
         })
     }
 
-    async fn until_lost(self: &Arc<Self>, worker: WorkerId) {
+    async fn until_lost(self: &Arc<Self>, worker: WorkerId, ProbeTurn { own, among }: ProbeTurn) {
         let workers = self.council.map().layout.worker_count() as u32;
-        let interval = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_WORKER * workers);
-        sleep(interval).await;
+        let alone = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_WORKER * workers);
+        let interval = (alone * among as u32).min(alone + MAX_WAIT_FOR_TURN);
+        sleep(alone + (interval - alone) * own as u32 / among as u32).await;
         let waiting = self.waiting.clone();
         while self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err() {
             sleep(interval.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, NodeId, Roles, SliceId, WorkerId};
 use understudy_rows::{ColumnId, TableShape, Value};
-use understudy_transaction::{BulkGrant, ReadView};
+use understudy_transaction::ReadView;
 
-use super::{BroadcastHash, ScannedRows};
+use super::{BroadcastHash, Installation, Lane, Pull, ScannedRows, StageTask, TaskLocation};
 use crate::UserId;
 use crate::failure::Failure;
 use crate::pools::PriorityPool;
@@ -77,37 +77,6 @@ pub(crate) enum Scanned {
     TooMany(WorkerId, Vec<(SliceId, Epoch)>),
 }
 
-/// A task, as `datafusion-distributed` names it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct StageTask {
-    pub run: u128,
-    pub stage: FragmentId,
-    pub number: usize,
-}
-
-/// What a task of a stage runs, and how it hands out its rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct StagePlan {
-    /// It has a partition for each of the task's readers.
-    pub encoded: Bytes,
-    pub broadcasts: Vec<BroadcastHash>,
-    /// How many tasks the stage has.
-    pub tasks: usize,
-    pub page_bytes: usize,
-    /// Whether the run's exchanges are spooled.
-    pub spools: bool,
-    /// For a task that replaces one whose writes have been undone.
-    pub grant: Option<BulkGrant>,
-}
-
-/// Where one run of a stage's task is.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct TaskLocation {
-    pub worker: WorkerId,
-    /// How many runs came before it.
-    pub replacements: u32,
-}
-
 /// From a gateway or a worker, to a worker.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -132,18 +101,17 @@ pub(crate) enum Request {
         /// Whether it should take less than a millisecond, judging by its last run.
         is_brief: bool,
     },
-    /// Keeps a stage's plan, for the next stage to `Open`, until the handle is closed.
-    Install {
+    /// Keeps the tasks of stages until their handle is closed, here and on the other workers named.
+    Install(Installation),
+    Pull(Pull),
+    /// Says that the rest of a lane is not wanted.
+    Abandon(TaskHandle, Lane),
+    /// Closes one task, of those that are kept under the handle.
+    Stop(TaskHandle, StageTask),
+    /// Closes the handle, here and on the other workers.
+    CloseGroup {
         handle: TaskHandle,
-        task: Task,
-        key: StageTask,
-        plan: StagePlan,
-    },
-    /// Gives the first page of one partition of an installed plan.
-    Open {
-        handle: TaskHandle,
-        key: StageTask,
-        partition: usize,
+        others: Vec<WorkerId>,
     },
     /// Gives the first page of some columns of the materialized rows that are kept under `rows`.
     ReadMaterialized {
@@ -154,11 +122,6 @@ pub(crate) enum Request {
     },
     HasBroadcast(BroadcastHash),
     CacheBroadcast(Bytes),
-    /// Has the worker send these cached broadcasts to another.
-    PassBroadcasts {
-        names: Vec<BroadcastHash>,
-        to: WorkerId,
-    },
     Next(TaskHandle),
     Close(TaskHandle),
     Sample {
@@ -176,7 +139,7 @@ impl Request {
         match self {
             Request::Read { read, .. } | Request::ReadGroup { read, .. } => read.scans.len(),
             Request::Run { plan, .. } => plan.len(),
-            Request::Install { plan, .. } => plan.encoded.len(),
+            Request::Install(it) => it.stages.iter().map(|it| it.stage.len()).max().unwrap_or(0),
             _ => 0,
         }
     }
@@ -185,6 +148,11 @@ impl Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Page(Page),
+    /// A page of parcels, and the number of the outlet that it came from.
+    Pulled {
+        outlet: u64,
+        page: Page,
+    },
     Scanned(Vec<Scanned>),
     Sample(Sample),
     Done,
@@ -219,6 +187,7 @@ pub(crate) enum FromGateway {
 /// Says that one run of a task has failed its reader, and asks where to read instead.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Replace {
+    pub run: TaskHandle,
     pub task: StageTask,
     pub lost: TaskLocation,
     pub failure: Failure,
@@ -238,7 +207,7 @@ pub(crate) struct WhichEnded {
 /// A piece of a task's result. The reader asks for each page in turn.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Page {
-    /// An Arrow stream, or nothing.
+    /// An Arrow stream, the parcels of an exchange, or nothing.
     pub batches: Bytes,
     pub last: bool,
     pub counts: Counts,
@@ -293,6 +262,20 @@ pub(crate) struct RowCounts {
 }
 
 impl RowCounts {
+    /// A page that takes along all the counts, and this node's `own` processor time.
+    pub fn page(&self, batches: Bytes, last: bool, own: Duration) -> Page {
+        let processor_time = own + self.take_processor_time();
+        Page { batches, last, counts: self.take(), steps: self.take_steps(), processor_time }
+    }
+
+    /// Takes in the counts of a page, and gives its rows.
+    pub fn open(&self, page: Page) -> Bytes {
+        self.add(page.counts);
+        self.add_processor_time(page.processor_time);
+        page.steps.into_iter().for_each(|(step, count)| self.add_step(step, count));
+        page.batches
+    }
+
     pub fn add(&self, counts: impl IntoIterator<Item = ((FragmentId, WorkerId), Count)>) {
         let mut totals = self.fragments.lock();
         for (key, count) in counts {

@@ -31,12 +31,12 @@ use crate::operators::{
     for_this_worker, nodes_of,
 };
 use crate::pools::PriorityPool;
+use crate::spool::Spooled;
 use crate::task_registry::{OpenHandle, TaskRegistry};
 use crate::transport::{
     Answer, CachedBroadcast, FragmentId, PAGE_BYTES, Reply, Request, Task, TaskHandle,
     answer_probe, paginate,
 };
-use stages::Stages;
 
 /// Fragments are numbered from one, so rows that are counted under this show in no `EXPLAIN`.
 const NO_FRAGMENT: FragmentId = 0;
@@ -57,7 +57,6 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
         cache_bytes,
         cache: OnceLock::new(),
         templates: OnceLock::new(),
-        stages: Stages::default(),
     });
     let serving = Serving(server.node.clone());
     host.serve(Service::Query, move |_, request| server.handle(request));
@@ -80,6 +79,10 @@ impl Serving {
     }
 }
 
+fn or_refusal(begun: Result<BoxFuture<'static, Answer>, Failure>) -> BoxFuture<'static, Answer> {
+    begun.unwrap_or_else(|failure| futures::future::err(failure).boxed())
+}
+
 struct Server {
     node: Arc<Node>,
     worker: Worker,
@@ -87,7 +90,6 @@ struct Server {
     cache_bytes: usize,
     cache: OnceLock<Arc<PartCache>>,
     templates: OnceLock<PlanTemplates>,
-    stages: Stages,
 }
 
 impl Server {
@@ -123,20 +125,23 @@ impl Server {
                 self.node.broadcast_cache.insert(CachedBroadcast::new(encoded));
                 futures::future::ok(Reply::Done).boxed()
             }
-            Request::PassBroadcasts { names, to } => {
-                let node = self.node.clone();
-                let passing = async move {
-                    let broadcasts = node.broadcast_cache.get_all(&names)?;
-                    node.broadcast_cache.send_missing(&node.peers, to, &broadcasts).await
-                };
-                passing.map_ok(|()| Reply::Done).boxed()
+            Request::Install(installation) => or_refusal(self.install(installation)),
+            Request::Pull(pull) => or_refusal(self.pull(pull)),
+            Request::Abandon(handle, lane) => {
+                self.abandon(handle, lane);
+                futures::future::ok(Reply::Done).boxed()
             }
-            Request::Install { handle, task, key, plan } => {
-                std::future::ready(self.install(handle, task, key, plan)).boxed()
+            Request::Stop(handle, task) => {
+                self.stop(handle, task);
+                futures::future::ok(Reply::Done).boxed()
             }
-            Request::Open { handle, key, partition } => self.open(handle, key, partition),
+            Request::CloseGroup { handle, others } => {
+                others.iter().for_each(|&it| self.node.peers.tell(it, &Request::Close(handle)));
+                self.handle(Request::Close(handle))
+            }
             Request::ReadMaterialized { handle, rows, columns, pool } => {
-                let rows = self.registry.materialized(rows).ok_or(Failure::Lost(self.worker.id()));
+                let rows =
+                    self.registry.kept::<Spooled>(rows).ok_or(Failure::Lost(self.worker.id()));
                 let batches = async move { rows?.read(columns) }.try_flatten_stream().boxed();
                 self.start(self.registry.hold(handle), NO_FRAGMENT, pool, PAGE_BYTES, batches)
             }
@@ -215,7 +220,7 @@ impl Server {
         &self,
         task: Task,
         broadcasts: Vec<Arc<CachedBroadcast>>,
-        OpenHandle { handle, row_counts, open, .. }: OpenHandle,
+        OpenHandle { handle, row_counts, .. }: OpenHandle,
     ) -> Arc<RunningTask> {
         let caller = Caller { node: self.node.clone(), query: handle.query, row_counts };
         let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
@@ -227,7 +232,6 @@ impl Server {
             broadcasts,
             collected_keys: CollectedKeys::default(),
             registry: self.registry.clone(),
-            open,
         })
     }
 }

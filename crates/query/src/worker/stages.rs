@@ -1,183 +1,224 @@
-//! The tasks of `datafusion-distributed`'s stages, from their installation until they are closed.
+//! The tasks of stages, from their installation until they are closed.
 //!
-//! The library's own registry of tasks is not used. It builds a whole session for each, gives up on
-//! a plan that is ten seconds late, and forgets one that has waited ten minutes to be read. None of
-//! that suits a busy system or a long query.
+//! A task starts when one of its lanes is first pulled. It is then one future in a priority pool,
+//! which fills its [outlet](crate::exchange).
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, OnceLock};
 
-use datafusion::physical_plan::ExecutionPlanProperties;
-use datafusion_distributed::{DistributedExt, DistributedTaskContext};
-use futures::future::{BoxFuture, Shared, try_join_all};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use bytes::Bytes;
+use datafusion::common::Result;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use understudy_host::codec;
 use understudy_placement::WorkerId;
+use understudy_rows::split_batch;
+use understudy_values::held_bytes;
 
 use super::Server;
-use crate::batches::Batches;
-use crate::dispatch::{Caller, Channels, Producers, spool_stream};
+use crate::batches::in_safe_batches;
+use crate::dispatch::Caller;
+use crate::exchange::{Inlet, Outlet, OutletWriter, Packer, Producers, install_each};
 use crate::failure::Failure;
-use crate::operators::{Codec, Plan, RenewedGrant, RunningTask};
-use crate::pools::PriorityPool;
-use crate::spool::Spooled;
+use crate::operators::{Codec, RenewedGrant, for_this_worker};
+use crate::pools::{Work, panicked, take_processor_time, yielding};
+use crate::task_registry::OpenHandle;
 use crate::transport::{
-    Answer, FromGateway, Replace, Reply, StagePlan, StageTask, Task, TaskHandle, TaskLocation,
-    ToGateway,
+    Answer, CachedBroadcast, Count, FromGateway, Installation, Lane, ProbeTurn, Pull, Replace,
+    Reply, Request, Shuffle, Stage, StageRun, StageTask, StageWork, Task, TaskHandle, TaskLocation,
+    TaskShare, ToGateway,
 };
 
-/// A shuffle fills a batch for each reader before it sends it. About this many rows wait in all.
-const ROWS_BEING_BATCHED: usize = 128 << 10;
-/// The rows may be wide, and a batch is also the unit in which each reader's queue and pages fill.
-const FRUGALLY_BATCHED: usize = 1 << 10;
-const MIN_BATCH_ROWS: usize = 256;
+/// Larger batches are cut before they are packed, since a page holds whole parcels.
+const MAX_PACKED_BYTES: usize = 1 << 20;
 
-/// One worker's installed tasks.
-#[derive(Default)]
-pub(super) struct Stages(Mutex<HashMap<StageTask, Arc<Installed>>>);
+/// The tasks that a worker keeps under one handle.
+type Installed = Mutex<HashMap<StageTask, Arc<Slot>>>;
 
-struct Installed {
-    pool: PriorityPool,
-    page_bytes: usize,
-    /// The first reader to ask for a partition starts the task.
-    partitions: Shared<BoxFuture<'static, Result<Arc<[Partition]>, Failure>>>,
+/// Dropping it stops the task.
+struct Slot {
+    /// This is dropped first, so that the task's files are removed in its pool.
+    task: Arc<InstalledTask>,
+    work: OnceLock<Work>,
 }
 
-/// A task's rows for one reader.
-enum Partition {
-    /// They can be read once.
-    Pipelined(Mutex<Option<Batches>>),
-    Spooled(Arc<Spooled>),
+struct InstalledTask {
+    server: Arc<Server>,
+    held: OpenHandle,
+    run: Arc<StageRun>,
+    /// An encoded [`Stage`].
+    stage: Bytes,
+    share: TaskShare,
+    broadcasts: Vec<Arc<CachedBroadcast>>,
+    outlet: Outlet,
+    /// See [`Pull::outlet`].
+    outlet_number: u64,
 }
 
-impl Installed {
-    async fn read(self: Arc<Self>, partition: usize) -> Result<Batches, Failure> {
-        let batches = match self.partitions.clone().await?.get(partition) {
-            Some(Partition::Pipelined(batches)) => batches.lock().take(),
-            Some(Partition::Spooled(spooled)) => Some(spooled.clone().read_all()?),
-            None => None,
-        };
-        batches.ok_or_else(|| Failure::internal("a partition is missing, or was read twice"))
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.task.outlet.fail(self.task.lost());
     }
 }
 
 impl Server {
+    /// Keeps this worker's tasks before it returns, and then passes on the others'.
     pub(super) fn install(
         self: &Arc<Self>,
-        handle: TaskHandle,
-        task: Task,
-        key: StageTask,
-        plan: StagePlan,
-    ) -> Answer {
-        let broadcasts = self.node.broadcast_cache.get_all(&plan.broadcasts)?;
-        let (pool, page_bytes, spools) = (task.pool, plan.page_bytes, plan.spools);
-        let running = self.running(task, broadcasts, self.registry.hold(handle));
-        let closed = running.closed();
-        let partitions = self.clone().start_stage(running, key, plan).boxed().shared();
-        let installed = Arc::new(Installed { pool, page_bytes, partitions });
-        self.stages.0.lock().insert(key, installed.clone());
-
-        let server = self.clone();
-        self.node.host.spawn(async move {
-            closed.await;
-            // The task may have been installed here again, as its own replacement.
-            server.stages.0.lock().retain(|_, other| !Arc::ptr_eq(other, &installed));
-            if spools {
-                // Removing its files must not hold up commits.
-                let removing = async move { drop(installed) };
-                _ = server.node.pools.run(pool, removing.map(Ok)).await;
-            }
-        });
-        Ok(Reply::Done)
+        mut whole: Installation,
+    ) -> Result<BoxFuture<'static, Answer>, Failure> {
+        let names = Vec::from_iter(whole.stages.iter().flat_map(|it| it.broadcasts.clone()));
+        let broadcasts = self.node.broadcast_cache.get_all(&names)?;
+        let own = Vec::from_iter(whole.tasks.extract_if(.., |(it, _)| *it == self.worker.id()));
+        // The gateway sends the tasks itself if it loses the worker that was to pass them on.
+        if !own.is_empty() && self.registry.kept::<Installed>(whole.handle).is_none() {
+            let (held, run) = (self.registry.hold(whole.handle), Arc::new(whole.run.clone()));
+            let slot = |(_, share): (_, TaskShare)| {
+                let stage = whole.stages.iter().find(|stage| stage.id == share.task.stage)?;
+                let task = Arc::new(InstalledTask {
+                    server: self.clone(),
+                    held: held.clone(),
+                    run: run.clone(),
+                    stage: stage.stage.clone(),
+                    broadcasts: broadcasts.clone(),
+                    outlet: Outlet::new(stage.lanes.of(share.task.number), run.spools),
+                    outlet_number: self.node.host.random(),
+                    share,
+                });
+                Some((task.share.task, Arc::new(Slot { task, work: OnceLock::new() })))
+            };
+            let slots = own.into_iter().map(slot).collect::<Option<_>>();
+            let slots = slots.ok_or_else(|| Failure::internal("a task came without its stage"))?;
+            self.registry.keep(whole.handle, Arc::new(Installed::new(slots)));
+        }
+        let node = self.node.clone();
+        Ok(Box::pin(async move {
+            install_each(&node, &whole, &broadcasts, &whole.tasks).await.map(|()| Reply::Done)
+        }))
     }
 
-    pub(super) fn open(
-        &self,
-        handle: TaskHandle,
-        key: StageTask,
-        partition: usize,
-    ) -> BoxFuture<'static, Answer> {
-        let installed = match self.installed(key) {
-            Ok(installed) => installed,
-            Err(lost) => return futures::future::err(lost).boxed(),
+    pub(super) fn pull(&self, pull: Pull) -> Result<BoxFuture<'static, Answer>, Failure> {
+        // A task that is missing has been closed, or was given to an earlier run of this process.
+        let slot = (self.slot(pull.handle, pull.lane.task))
+            .filter(|slot| pull.outlet.is_none_or(|it| it == slot.task.outlet_number))
+            .ok_or(Failure::Lost(self.worker.id()))?;
+        let task = slot.task.clone();
+        let start = || self.node.pools.spawn(task.run.pool, task.clone().run());
+        slot.work.get_or_init(|| task.held.budget.run(|| pull.handle.query.user.run(start)));
+        Ok(Box::pin(async move {
+            let OpenHandle { open, row_counts, budget, .. } = &task.held;
+            let place = (pull.lane.number, pull.position);
+            let page = task.outlet.page(place, &task.server.node, task.run.pool).await;
+            // A task that was closed as it computed has failed as if its query had been cancelled.
+            open.has_changed().map_err(|_| task.lost())?;
+            let (parcels, is_last) = page?;
+            let page = row_counts.page(parcels, is_last, budget.take_processor_time());
+            Ok(Reply::Pulled { outlet: task.outlet_number, page })
+        }))
+    }
+
+    pub(super) fn abandon(&self, handle: TaskHandle, Lane { task, number }: Lane) {
+        if self.slot(handle, task).is_some_and(|slot| slot.task.outlet.abandon(number)) {
+            self.stop(handle, task);
+        }
+    }
+
+    pub(super) fn stop(&self, handle: TaskHandle, task: StageTask) {
+        drop(self.registry.kept::<Installed>(handle).and_then(|it| it.lock().remove(&task)));
+    }
+
+    fn slot(&self, handle: TaskHandle, task: StageTask) -> Option<Arc<Slot>> {
+        self.registry.kept::<Installed>(handle)?.lock().get(&task).cloned()
+    }
+}
+
+impl InstalledTask {
+    fn lost(&self) -> Failure {
+        Failure::Lost(self.server.worker.id())
+    }
+
+    fn caller(&self) -> Caller {
+        let (node, row_counts) = (self.server.node.clone(), self.held.row_counts.clone());
+        Caller { node, query: self.held.handle.query, row_counts }
+    }
+
+    async fn run(self: Arc<Self>) {
+        let outcome = AssertUnwindSafe(self.fill_outlet()).catch_unwind().await;
+        if let Err(failure) = outcome.unwrap_or_else(|panic| Err(panicked(&*panic))) {
+            self.outlet.fail(failure);
+        }
+        // Whoever lets go last removes the files, and that must not hold up commits.
+        if self.outlet.has_spilled() {
+            std::future::pending().await
+        }
+    }
+
+    async fn fill_outlet(self: &Arc<Self>) -> Result<(), Failure> {
+        let Stage { work, page_bytes } = codec::decode(&self.stage).map_err(Failure::internal)?;
+        let (run, reader) = (self.run.clone(), self.share.task.number);
+        let inlet = Inlet { caller: self.caller(), run, producers: self.clone(), reader };
+        let parcels = match work {
+            StageWork::Plan { encoded, shuffle } => self.compute(&encoded, shuffle, inlet)?,
+            StageWork::Relay(sources) => inlet.pages(&sources),
         };
-        let (pool, page_bytes) = (installed.pool, installed.page_bytes);
-        let batches = installed.read(partition).err_into().try_flatten_stream().boxed();
-        self.start(self.registry.hold(handle), key.stage, pool, page_bytes, batches)
+        #[cfg(test)]
+        let parcels = rationed(parcels, self.server.node.settings.rows_allowed.clone());
+        let mut writer = OutletWriter::new(&self.outlet, &self.server.node, &self.run, page_bytes);
+        writer.write(yielding(parcels)).await?;
+        // The last pages may leave before this poll has been charged.
+        self.held.row_counts.add_processor_time(take_processor_time(&self.held.budget));
+        Ok(writer.finish()?)
     }
 
-    /// A task that is missing has been closed, or was given to an earlier run of this process.
-    fn installed(&self, key: StageTask) -> Result<Arc<Installed>, Failure> {
-        self.stages.0.lock().get(&key).cloned().ok_or(Failure::Lost(self.worker.id()))
-    }
-
-    async fn start_stage(
-        self: Arc<Self>,
-        running: Arc<RunningTask>,
-        key: StageTask,
-        StagePlan { encoded, tasks, spools, grant, .. }: StagePlan,
-    ) -> Result<Arc<[Partition]>, Failure> {
-        let (node, pool) = (self.node.clone(), running.task.pool);
-        let plan = Codec::read_stage(&encoded, node.functions())?;
-        let count = plan.output_partitioning().partition_count();
-        let inputs = Arc::new(Inputs { server: self, caller: running.caller.clone() });
-        let waiting =
-            if running.caller.query.is_frugal { FRUGALLY_BATCHED } else { ROWS_BEING_BATCHED };
-        let batch_rows =
-            (waiting / count).clamp(MIN_BATCH_ROWS, node.state().config().batch_size());
-        let mut config = node
-            .config()
-            .with_batch_size(batch_rows)
-            .with_distributed_channel_resolver(Channels::new(node.clone(), inputs, spools))
-            .with_extension(running)
-            .with_extension(Arc::new(DistributedTaskContext {
-                task_index: key.number,
-                task_count: tasks,
-            }));
+    /// Runs the stage's plan, and gives the parcels of each batch.
+    fn compute(
+        &self,
+        encoded: &[u8],
+        shuffle: Option<Shuffle>,
+        inlet: Inlet,
+    ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        let (node, TaskShare { task, slices, grant }) = (&self.server.node, self.share.clone());
+        let (view, pool) = (self.run.view.clone(), self.run.pool);
+        let task = Task { fragment: task.stage, view, slices, leads: task.number == 0, pool };
+        let running = self.server.running(task, self.broadcasts.clone(), self.held.clone());
+        let plan = Codec::Whole.read(encoded, node.functions())?;
+        // The keys of a shuffle may be computed by a node that was put above the fragment.
+        let has_keys = shuffle.as_ref().is_some_and(|it| it.width < plan.schema().fields().len());
+        let shown = if has_keys { plan.children()[0] } else { &plan };
+        let ready = for_this_worker(&plan, Some(shown), &running)?;
+        let mut config = node.config().with_extension(running.clone()).with_extension(inlet.into());
         if let Some(grant) = grant {
             config.set_extension(Arc::new(RenewedGrant(grant)));
         }
-        let context = node.context(config);
-        let streams = (0..count).map(|partition| plan.execute(partition, context.clone()));
-        let streams = streams.collect::<Result<Vec<_>, _>>()?.into_iter().map(StreamExt::boxed);
-        if !spools {
-            return Ok(streams.map(|rows| Partition::Pipelined(Some(rows).into())).collect());
-        }
-        // It runs on by itself, so that the loss of a reader does not interrupt it.
-        let pools = node.pools.clone();
-        let spooling = async move {
-            let spooled = try_join_all(streams.map(|rows| spool_stream(&node, rows))).await?;
-            Ok(spooled.into_iter().map(Partition::Spooled).collect())
-        };
-        pools.run(pool, spooling).await
+        let packer = Packer::new(plan.schema(), shuffle, node.council.map().layout.clone());
+        let batches = in_safe_batches(ready.execute(0, node.context(config))?.boxed());
+        let pieces = batches.map_ok(move |batch| {
+            running.count(Count { rows_sent: batch.num_rows() as u64, ..Count::default() });
+            stream::iter(split_batch(batch, MAX_PACKED_BYTES, |it| held_bytes(it))).map(Ok)
+        });
+        // `EXPLAIN` names the workers that have a count.
+        let own = (self.share.task.stage, self.server.worker.id());
+        self.held.row_counts.add([(own, Count::default())]);
+        Ok(pieces.try_flatten().map(move |piece: Result<_>| packer.pack(&piece?)).boxed())
     }
 }
 
-/// The tasks that one task reads.
-struct Inputs {
-    server: Arc<Server>,
-    caller: Caller,
-}
-
-impl Producers for Inputs {
-    fn install(self: Arc<Self>, _: StageTask, _: Plan) -> BoxFuture<'static, ()> {
-        unreachable!("only a gateway's plan has stages that are still to be sent")
+impl Producers for InstalledTask {
+    fn pull(&self, worker: WorkerId, pull: Pull, turn: ProbeTurn) -> BoxFuture<'static, Answer> {
+        match worker == self.server.worker.id() {
+            true => super::or_refusal(self.server.pull(pull)),
+            false => self.server.node.peers.call_in_turn(worker, &Request::Pull(pull), turn),
+        }
     }
 
-    fn open(
-        self: Arc<Self>,
-        worker: WorkerId,
-        task: StageTask,
-        partition: usize,
-    ) -> BoxFuture<'static, Result<Batches, Failure>> {
-        async move {
-            if worker == self.server.worker.id() {
-                self.server.installed(task)?.read(partition).await
-            } else {
-                self.caller.open_partition(worker, task, partition).await
-            }
+    fn abandon(&self, TaskLocation { worker, handle }: TaskLocation, lane: Lane) {
+        // Otherwise the whole run is being closed.
+        if self.held.open.has_changed().is_ok() {
+            self.server.node.peers.tell(worker, &Request::Abandon(handle, lane));
         }
-        .boxed()
     }
 
     fn replace(
@@ -185,11 +226,25 @@ impl Producers for Inputs {
         request: Replace,
     ) -> BoxFuture<'static, Result<TaskLocation, Failure>> {
         async move {
-            match self.caller.ask_gateway(&ToGateway::Replace(request)).await {
+            match self.caller().ask_gateway(&ToGateway::Replace(request)).await {
                 FromGateway::Replaced(location) => location,
                 _ => Err(Failure::internal("the gateway has answered another question")),
             }
         }
         .boxed()
     }
+}
+
+/// Takes a permit for each row.
+#[cfg(test)]
+fn rationed(
+    parcels: BoxStream<'static, Result<Bytes>>,
+    allowed: Arc<tokio::sync::Semaphore>,
+) -> BoxStream<'static, Result<Bytes>> {
+    let pay = move |some: Bytes| {
+        let rows = crate::exchange::Parcel::all_in(&some).map(|it| it.unwrap().run.0 as u32).sum();
+        let permits = allowed.clone().acquire_many_owned(rows);
+        permits.map(|permits| permits.expect("it is never closed").forget()).map(|()| Ok(some))
+    };
+    parcels.and_then(pay).boxed()
 }

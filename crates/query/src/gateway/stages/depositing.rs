@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::TaskContext;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -24,17 +25,22 @@ use crate::operators::{
 };
 use crate::transport::FragmentId;
 
-pub(super) fn gather(attempt: Arc<Attempt>, Gather { fragment, order }: &Gather) -> Batches {
+pub(super) fn gather(
+    attempt: Arc<Attempt>,
+    Gather { fragment, order }: &Gather,
+    context: Arc<TaskContext>,
+) -> Batches {
     let (fragment, order) = (fragment.clone(), order.clone());
     let starting = async move {
         let mut locations = HashMap::new();
         for varying in varying_beneath(&fragment) {
-            let rows = gather(attempt.clone(), &Gather { fragment: varying.clone(), order: None });
+            let whole = Gather { fragment: varying.clone(), order: None };
+            let rows = gather(attempt.clone(), &whole, context.clone());
             let (location, _) = Location::deposit(attempt.node(), rows, &varying).await?;
             locations.insert(varying.id, location);
         }
         let fragment = reading_deposits(&attempt, &fragment, &locations)?;
-        let rows = super::run(attempt, &Gather { fragment, order })?;
+        let rows = super::run(attempt, &Gather { fragment, order }, &context)?;
         // The deposits last for as long as tasks may read them.
         Ok(rows.inspect(move |_| _ = &locations))
     };

@@ -1,6 +1,6 @@
-//! Bounding the streams of an exchange by its rows.
+//! Bounding the lanes of an exchange by its rows.
 //!
-//! A shuffle has a stream from each producer to each consumer, which among 3,200 workers would be
+//! A shuffle has a lane from each producer to each consumer, which among 3,200 workers would be
 //! ten million. So either side may be divided into groups of neighbouring tasks, each with a
 //! *relay*. A *combining* relay reads all the rows of its group of producers, and a *spreading*
 //! relay passes rows to its group of consumers. Only the relays then talk to each other.
@@ -13,42 +13,64 @@
 //!     3 ─┘                          └──▶ 3
 //! ```
 //!
-//! An exchange of more rows gets more streams, up to 400 relays on each side. In the largest
-//! system that is one for each machine, whose workers are numbered consecutively, so that a row
-//! still crosses the network only once.
+//! A group is one machine, so that a row crosses the network only once, and two machines have one
+//! connection each way. If even that would leave too few rows for each lane, it is several.
 
+use crate::dispatch::Assignment;
 use crate::planner::Tuning;
+use crate::transport::{Bounds, Machines};
 
 const MAX_RELAYS: usize = 400;
 
-/// How many tasks share a relay on each side of an exchange. With one, that side has no relays.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// The groups that share a relay on each side of an exchange, if that side has relays.
 pub(super) struct Relays {
-    pub producers_each: usize,
-    pub consumers_each: usize,
+    pub producers: Option<Bounds>,
+    pub consumers: Option<Bounds>,
 }
 
 impl Relays {
-    pub fn between(producers: usize, consumers: usize, rows: f64, tuning: &Tuning) -> Relays {
-        let streams = (rows / tuning.rows_per_stream) as usize;
-        let streams = streams.clamp(tuning.min_streams, MAX_RELAYS * MAX_RELAYS);
-        let group_if_too_many = |tasks: usize, others: usize| {
-            if tasks * others > streams { tasks.div_ceil(streams.isqrt()) } else { 1 }
+    /// The tasks of each side are in order of their workers.
+    pub fn between(
+        [producers, consumers]: [&[Assignment]; 2],
+        rows: f64,
+        machines: &Machines,
+        tuning: &Tuning,
+    ) -> Relays {
+        let lanes = (rows / tuning.rows_per_stream) as usize;
+        let most = lanes.clamp(tuning.min_streams, MAX_RELAYS * MAX_RELAYS).isqrt();
+        let grouped = |tasks: &[Assignment], others: usize| {
+            // Beside a single task, relays only add lanes.
+            if tasks.len() <= if others > 1 { most } else { most.max(tuning.max_direct_tasks) } {
+                return None;
+            }
+            let mut size = machines.size.min(tasks.len().isqrt().next_power_of_two());
+            while machines.groups(size, tasks).count() > most {
+                size *= 2;
+            }
+            Some(Bounds::of_sizes(machines.groups(size, tasks).map(<[_]>::len)))
         };
-        let producers_each = group_if_too_many(producers, consumers);
-        let consumers_each = group_if_too_many(consumers, producers.div_ceil(producers_each));
-        Relays { producers_each, consumers_each }
+        Relays {
+            producers: grouped(producers, consumers.len()),
+            consumers: grouped(consumers, producers.len()),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use understudy_host::MachineId;
+    use understudy_placement::WorkerId;
+
     use super::*;
 
-    /// The streams between the two sides, or their relays.
+    /// The lanes between the two sides, or their relays, with eight workers on a machine.
     fn crossing(producers: usize, consumers: usize, rows: f64) -> usize {
-        let relays = Relays::between(producers, consumers, rows, &Tuning::default());
-        producers.div_ceil(relays.producers_each) * consumers.div_ceil(relays.consumers_each)
+        let machines = Machines::new(&Vec::from_iter((0..9600).map(|it| MachineId(it / 8))));
+        let tasks = Vec::from_iter((0..9600).map(|it| (WorkerId(it), Vec::new())));
+        let sides = [&tasks[..producers], &tasks[..consumers]];
+        let relays = Relays::between(sides, rows, &machines, &Tuning::default());
+        relays.producers.map_or(producers, |it| it.groups())
+            * relays.consumers.map_or(consumers, |it| it.groups())
     }
 
     #[test]
@@ -56,11 +78,12 @@ mod tests {
         let sizes = [1, 2, 16, 32, 33, 64, 400, 3192, 3200, 9600];
         for (producers, consumers) in sizes.iter().flat_map(|&p| sizes.map(|c| (p, c))) {
             assert!(crossing(producers, consumers, 0.0) <= 1024);
-            assert!(crossing(producers, consumers, 1e7) <= 10_000);
+            assert!(crossing(producers, consumers, 1e7) <= 1024);
             assert!(crossing(producers, consumers, 1e12) <= 160_000);
         }
         assert_eq!(crossing(32, 32, 0.0), 32 * 32);
-        assert_eq!(crossing(400, 400, 1e9), 400 * 400);
-        assert_eq!(crossing(3200, 3200, 1e9), 400 * 400);
+        assert_eq!(crossing(128, 128, 1e8), 16 * 16);
+        assert_eq!(crossing(400, 400, 1e9), 50 * 50);
+        assert_eq!(crossing(3200, 3200, 4e9), 400 * 400);
     }
 }

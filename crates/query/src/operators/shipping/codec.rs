@@ -8,13 +8,10 @@ use datafusion::common::{
     DataFusionError, Result, ScalarValue, internal_datafusion_err, not_impl_err,
 };
 use datafusion::execution::TaskContext;
-use datafusion_distributed::DistributedCodec;
 use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_proto_converter, physical_plan_to_bytes_with_proto_converter,
 };
-use datafusion_proto::physical_plan::{
-    ComposedPhysicalExtensionCodec, PhysicalExtensionCodec, PhysicalProtoConverterExtension,
-};
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use datafusion_proto::protobuf;
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -25,8 +22,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::nesting::Nester;
 use super::template::Placeholder;
 use crate::operators::{
-    CollectKeys, Concat, FromRelay, GatewayBroadcast, IntermediateGather, Materialize,
-    MaterializedScan, Operation, PerPart, Plan, RuntimeFilter, Scan, Sink, Spilling, StageHead,
+    CollectKeys, Concat, GatewayBroadcast, IntermediateGather, Materialize, MaterializedScan,
+    Operation, PerPart, Plan, Receive, RuntimeFilter, Scan, Sink, Spilling,
 };
 
 /// About how much more than its bytes a plan takes while it is being decoded.
@@ -44,7 +41,6 @@ pub(crate) enum Codec {
 pub(crate) enum Shipped {
     Concat,
     IntermediateGather(IntermediateGather),
-    FromRelay,
     Materialize,
     MaterializedScan(MaterializedScan),
     CollectKeys(CollectKeys),
@@ -55,14 +51,13 @@ pub(crate) enum Shipped {
     Sink(Sink),
     ToFiles(crate::operators::ToFiles),
     Spilling,
-    StageHead(StageHead),
+    Receive(Receive),
 }
 
 impl Shipped {
     pub fn of(plan: &Plan) -> Option<Shipped> {
         (Concat::of(plan).map(|_| Shipped::Concat))
             .or_else(|| IntermediateGather::of(plan).cloned().map(Shipped::IntermediateGather))
-            .or_else(|| FromRelay::of(plan).map(|_| Shipped::FromRelay))
             .or_else(|| Materialize::of(plan).map(|_| Shipped::Materialize))
             .or_else(|| MaterializedScan::of(plan).cloned().map(Shipped::MaterializedScan))
             .or_else(|| CollectKeys::of(plan).cloned().map(Shipped::CollectKeys))
@@ -73,7 +68,7 @@ impl Shipped {
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
             .or_else(|| crate::operators::ToFiles::of(plan).cloned().map(Shipped::ToFiles))
             .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
-            .or_else(|| StageHead::of(plan).cloned().map(Shipped::StageHead))
+            .or_else(|| Receive::of(plan).cloned().map(Shipped::Receive))
     }
 
     /// Whether a template leaves it out. A `Concat` is the same in every run, and may be compiled.
@@ -92,7 +87,6 @@ impl Shipped {
         match self {
             Shipped::Concat => Concat.in_place_of(placeholder, inputs),
             Shipped::IntermediateGather(operation) => operation.in_place_of(placeholder, inputs),
-            Shipped::FromRelay => FromRelay.in_place_of(placeholder, inputs),
             Shipped::Materialize => Materialize.in_place_of(placeholder, inputs),
             Shipped::MaterializedScan(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::CollectKeys(operation) => operation.in_place_of(placeholder, inputs),
@@ -103,7 +97,7 @@ impl Shipped {
             Shipped::Sink(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::ToFiles(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Spilling => Spilling.in_place_of(placeholder, inputs),
-            Shipped::StageHead(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Receive(operation) => operation.in_place_of(placeholder, inputs),
         }
     }
 }
@@ -116,17 +110,6 @@ impl Codec {
     pub fn read(&self, encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
         understudy_values::reserve(DECODED_GROWTH * encoded.len())?;
         physical_plan_from_bytes_with_proto_converter(encoded, functions, self, &Nester::default())
-    }
-
-    /// For a plan that also has the boundaries of `datafusion-distributed`.
-    pub fn write_stage(plan: &Plan) -> Result<Bytes> {
-        physical_plan_to_bytes_with_proto_converter(plan.clone(), &for_stages(), &Nester::default())
-    }
-
-    pub fn read_stage(encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
-        understudy_values::reserve(DECODED_GROWTH * encoded.len())?;
-        let (codec, nester) = (for_stages(), Nester::default());
-        physical_plan_from_bytes_with_proto_converter(encoded, functions, &codec, &nester)
     }
 
     /// Equal only for plans that do the same to the same tables.
@@ -164,10 +147,6 @@ impl Outline {
     pub fn fingerprint(self, scan: &Scan) -> u128 {
         xxh3_128(&codec::encode(&(self.0, scan)))
     }
-}
-
-fn for_stages() -> ComposedPhysicalExtensionCodec {
-    ComposedPhysicalExtensionCodec::new(vec![Arc::new(DistributedCodec), Arc::new(Codec::Whole)])
 }
 
 pub(crate) fn garbled(error: impl std::error::Error) -> DataFusionError {

@@ -21,9 +21,9 @@ pub(crate) fn check_template(plan: &Plan, functions: &TaskContext) -> Result<()>
     check(plan, &Codec::Template.write(plan)?, |encoded| Codec::Template.read(encoded, functions))
 }
 
-/// For a plan that is sent as `encoded`, from [`Codec::write_stage`].
+/// For a plan that is sent whole, as `encoded`.
 pub(crate) fn check_stage(plan: &Plan, encoded: &[u8], functions: &TaskContext) -> Result<()> {
-    check(plan, encoded, |encoded| Codec::read_stage(encoded, functions))
+    check(plan, encoded, |encoded| Codec::Whole.read(encoded, functions))
 }
 
 fn check(plan: &Plan, encoded: &[u8], decode: impl Fn(&[u8]) -> Result<Plan>) -> Result<()> {

@@ -1,0 +1,51 @@
+# Exchanges between machines
+
+**Problem.** Among 128 workers, a shuffle of 10 million rows had 8,192 streams, each on a connection
+of its own, and every waiting reader probed its producer five times a second. One such query set off
+the collapse of a whole day. [Relays](one-exchange.md) existed, but each decoded, repartitioned and
+encoded every row, so they were used only where streams had under 1,000 rows.
+
+## Options
+
+| | | |
+| --- | --- | --- |
+| more rows for each of the library's streams | one constant | every row is partitioned twice, and encoded and decoded three times |
+| a grid: one hop within the machine, and one across | one relay, not two | 3,200 × 407 connections |
+| relays that forward Arrow streams unread | no decoding | a header of hundreds of bytes for each pair of workers, which among 3,200 has one row |
+| **relays that forward parcels of bare columns** | a parcel costs three bytes or so, and two for each column | an encoding of our own |
+
+Only the last was built. A producer sorts each batch once, by the storage hash, and only the
+consumer decodes it. A relay has no plan: it copies parcels into the lanes that their addresses
+name. Integers and decimals travel in the fewest bytes that hold their batch's values.
+
+**`datafusion-distributed` had to go.** Its boundaries carry record batches, so nothing could pass
+through them undecoded, and it hands the gateway a plan for each task. We already supplied its
+planner, its transport and its registry of tasks, and added a column of tokens to defeat its hash.
+What replaces the rest is [`exchange`](../crates/query/src/exchange/mod.rs). A task of a stage is
+now one future, which is demoted between pools as any other is.
+
+**Flow control** keeps the rule of DataFusion's repartitioning: a producer may stop only if none of
+its readers is waiting, since that reader may need the end of its rows before the others can go on.
+
+**Health.** Any reader that loses a pipelined task ends the attempt for all. So the readers of one
+task take turns to probe it, and each waits up to 1.4 s longer than it would alone.
+
+## Measured
+
+Workers of 512 MiB in loopback machines of eight, on five cores of a machine that was busy with
+builds, so only processor time is given. Cells are the workers' and then the gateway's milliseconds,
+as the median of three runs. All answers were equal before and after.
+
+| | 16 workers, before | after | 128 workers, before | after | 128 against 16 |
+| --- | --- | --- | --- | --- | --- |
+| join, 10 million rows shuffled | 2,875 + 18 | 2,093 + 8 | 11,920 + 165 | 3,321 + 42 | 4.1, now 1.6 |
+| the same, with a text | 7,303 + 28 | 5,443 + 16 | 20,311 + 274 | 7,859 + 93 | 2.8, now 1.4 |
+| 5 million groups of those rows | 3,214 + 16 | 2,378 + 10 | 20,840 + 269 | 4,674 + 57 | 6.5, now 2.0 |
+| join, 200,000 rows shuffled | 135 + 10 | 78 + 5 | 840 + 48 | 345 + 16 | 6.2, now 4.4 |
+
+Loading the table by `INSERT .. SELECT` among 128 workers took 95 s and left 29,500 connections. It
+now takes 10.5 s and leaves 3,600, of all kinds. The encoding, the relays, the tree and the turns
+were not measured apart, but the figures for 16 workers have neither relays nor a tree.
+
+The aim was 1.5 times. Part of what is left is not the exchange: among 16 workers each one's keys
+are dense enough for the join to index an array, and among 128 it hashes them.
