@@ -17,6 +17,7 @@ mod peers;
 mod recovery;
 mod store;
 mod suspicions;
+mod thrift;
 
 use std::convert::Infallible;
 use std::error::Error;
@@ -79,6 +80,8 @@ pub fn serve_with_history(host: &Host, config: Config, retention: Duration) {
 fn raft_config() -> openraft::Config {
     openraft::Config {
         heartbeat_interval: 75,
+        // Entries serve as heartbeats too.
+        heartbeat_min_interval: Some(40),
         election_timeout_min: 350,
         election_timeout_max: 550,
         // A member that alone cannot hear the leader must not depose it.
@@ -177,7 +180,7 @@ async fn run(
     let raft = Raft::new(
         id.0,
         config,
-        Peers(context.sender()),
+        Peers::new(context.sender(), members),
         context.store.clone(),
         context.machine.clone(),
     )

@@ -2,19 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use understudy_formats::Encoded;
 use understudy_host::codec::{decode, encode};
 use understudy_host::{Host, Service, SystemId};
@@ -22,6 +27,7 @@ use understudy_placement::{CouncilId, NodeId};
 
 use super::MemberContext;
 use super::store::Store;
+use super::thrift::{Acknowledged, REST};
 use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
 /// Long enough for a disk that is slow but alive. Nothing waits this long for a dead peer.
@@ -170,20 +176,32 @@ pub(super) async fn answer(
     })
 }
 
-pub(super) struct Peers(pub Sender);
+pub(super) struct Peers {
+    sender: Sender,
+    by_all: Arc<Mutex<Acknowledged>>,
+}
+
+impl Peers {
+    pub fn new(sender: Sender, members: u32) -> Peers {
+        Peers { sender, by_all: Arc::new(Mutex::new(Acknowledged::among(members))) }
+    }
+}
 
 pub(super) struct Peer {
     sender: Sender,
     id: CouncilId,
     /// Where the entries ended that the member has just acknowledged, and under which vote.
     acknowledged: Option<(Vote, Option<LogId>)>,
+    by_all: Arc<Mutex<Acknowledged>>,
+    may_rest: Arc<AtomicBool>,
 }
 
 impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
-        Peer { sender: self.0.clone(), id: CouncilId(target), acknowledged: None }
+        let (sender, by_all) = (self.sender.clone(), self.by_all.clone());
+        Peer { sender, id: CouncilId(target), acknowledged: None, by_all, may_rest: Arc::default() }
     }
 }
 
@@ -200,8 +218,29 @@ impl Peer {
     }
 }
 
+type Reached<T> = Result<T, RPCError<Types>>;
+
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Encoded;
+
+    /// The rest comes before the next request is made, so that it has all the entries by then.
+    fn stream_append<'s, Requests>(
+        &'s mut self,
+        requests: Requests,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Reached<BoxStream<'s, Reached<AppendResult<Types>>>>>
+    where
+        Requests: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let state = (requests, self.may_rest.clone());
+        let paced = futures::stream::unfold(state, |(mut requests, may_rest)| async move {
+            if may_rest.swap(false, Relaxed) {
+                sleep(REST).await;
+            }
+            Some((requests.next().await?, (requests, may_rest)))
+        });
+        stream_append_sequential(self, paced.boxed(), option)
+    }
 
     async fn append_entries(
         &mut self,
@@ -224,6 +263,9 @@ impl RaftNetworkV2<Types> for Peer {
             }
             Appended::Matching(last) => {
                 self.acknowledged = has_entries.then_some((vote, last));
+                let is_spare = has_entries && self.by_all.lock().is_spare(self.id, last);
+                // A leader with a slow disk commits without it, and so needs one follower more.
+                self.may_rest.store(is_spare && !self.sender.store.is_behind(), Relaxed);
                 Ok(last)
             }
             appended => appended.into(),
@@ -272,7 +314,6 @@ impl RaftNetworkV2<Types> for Peer {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
     use understudy_host::simulated;
     use understudy_placement::Layout;
 

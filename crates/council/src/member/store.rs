@@ -63,6 +63,11 @@ impl Store {
         self.image.lock()
     }
 
+    /// Whether a write is queued behind one that the disk has yet to finish.
+    pub fn is_behind(&self) -> bool {
+        self.writes.capacity() < MAX_QUEUED_WRITES
+    }
+
     /// Changes the image, and returns once the whole of it is durable.
     pub async fn rewrite(&self, change: impl FnOnce(&mut Image)) -> io::Result<()> {
         let (done, durable) = oneshot::channel();

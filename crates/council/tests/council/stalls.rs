@@ -116,3 +116,30 @@ fn an_election_ends_even_if_a_sync_outlasts_its_timeout() {
         });
     }
 }
+
+#[test]
+fn a_follower_that_no_majority_needs_takes_its_entries_in_batches() {
+    for slow in [0, 1, 2] {
+        simulate(1, 3, |system| async move {
+            let ((gateway, _), ranks) = (system.gateway(0).await, system.ranks::<3>().await);
+            let disk = |rank: usize| system.world.disk(ranks[rank]);
+            let take = |rank, ms| {
+                disk(rank).set_faults(DiskFaults { sync_ms: ms..=ms, ..DiskFaults::default() });
+            };
+            let write_entries = async || {
+                let (before, began) = (disk(1).syncs() + disk(2).syncs(), Instant::now());
+                for _ in 0..200 {
+                    gateway.allocate_ids(1).await.unwrap();
+                }
+                (disk(1).syncs() + disk(2).syncs() - before, began.elapsed())
+            };
+            system.world.set_latency_ms(0..=0);
+            (0..3).for_each(|rank| take(rank, 1));
+            let (syncs, usual) = write_entries().await;
+            assert!(syncs < 300, "{syncs}");
+            take(slow, 80);
+            let (_, without_one) = write_entries().await;
+            assert!(without_one < usual * 3 / 2, "{without_one:?} against {usual:?}");
+        });
+    }
+}
