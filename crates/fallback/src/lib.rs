@@ -69,6 +69,7 @@ mod scrub;
 mod service;
 mod settings;
 mod stored_entries;
+mod sync_group;
 mod third_copy;
 mod third_worker;
 
@@ -88,3 +89,4 @@ pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
 pub use service::Fallback;
 pub use service::status::{Progress, Status};
 pub use settings::Settings;
+pub use sync_group::{SyncGroup, SyncGroups};

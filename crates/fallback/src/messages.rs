@@ -10,6 +10,7 @@ use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId}
 
 use crate::entry::Entry;
 use crate::machine::FilePath;
+use crate::sync_group::SyncGroup;
 
 /// A request to the `Ping` service. The answer is a [`HeartbeatReply`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +62,8 @@ pub struct Append {
     pub replicated: Position,
     /// Whether the ack stands for durability, or only for memory.
     pub sync: bool,
+    /// The sync may wait until one of these is complete, unless there are none.
+    pub groups: Vec<SyncGroup>,
 }
 
 /// Entries for the third worker, which the evicted copy is missing.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_council::{GatewayProcess, Outcomes, Positions, Resource};
+use understudy_fallback::SyncGroup;
 use understudy_host::Service;
 use understudy_placement::{
     Epoch, Incarnation, Member, Outcome, Position, SliceId, Statement, Timestamp, TransactionId,
@@ -60,7 +61,7 @@ pub struct Envelope<R> {
     /// A process that restarted has forgotten what was merely received, and so must not get old
     /// requests.
     pub to: Member,
-    pub requests: Vec<(SliceId, Epoch, R)>,
+    pub requests: Vec<(SliceId, Epoch, SyncGroup, R)>,
 }
 
 /// Identifies a request, so that a slice can recognize a duplicate or a gap.
@@ -147,6 +148,11 @@ impl Request {
     /// Whether the slice has the transaction prepared once it has acknowledged this.
     pub fn prepares(&self) -> bool {
         matches!(self, Self::Write(WriteRequest { prepare: Some(_), .. }) | Self::Operate(_))
+    }
+
+    /// Whether it logs one entry, which is synced with those of the same call on other slices.
+    pub fn joins_sync_group(&self) -> bool {
+        matches!(self, Self::Write(_) | Self::Operate(_))
     }
 
     pub fn service(&self) -> Service {

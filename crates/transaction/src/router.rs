@@ -18,6 +18,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
+use understudy_fallback::SyncGroups;
 use understudy_host::{
     DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry,
     TAKEOVER_TIMEOUT, WaitTimer, codec, probe,
@@ -90,7 +91,8 @@ impl Router {
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
         let map = self.council.map();
         let route = Route::direct(map.roles(slice).acting);
-        let message = self.first_message(&map, route, vec![(slice, request)], Duration::ZERO);
+        let (requests, groups) = (vec![(slice, request)], SyncGroups::default());
+        let message = self.first_message(&map, route, requests, &groups, Duration::ZERO);
         match message.await.remove(0) {
             Progress::Answered((_, answer)) => answer,
             Progress::Retrying(retrying) => retrying.await.1,
@@ -108,8 +110,11 @@ impl Router {
             by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
         }
         let extra_delay = PAUSE_PER_REQUEST * requests.len() as u32;
+        let synced = requests.iter().filter(|(_, request)| request.joins_sync_group());
+        let groups =
+            SyncGroups::of(self.host.random() as u32, synced.map(|(&slice, _)| map.roles(slice)));
         let send = |(member, requests)| {
-            self.first_message(&map, Route::direct(member), requests, extra_delay)
+            self.first_message(&map, Route::direct(member), requests, &groups, extra_delay)
         };
         let mut messages = FuturesUnordered::from_iter(by_worker.into_iter().map(send));
         let (mut replied, mut retries) = (Vec::new().into_iter(), FuturesUnordered::new());
@@ -155,9 +160,12 @@ impl Router {
         map: &Map,
         route: Route,
         requests: &[(SliceId, &Request)],
+        groups: &SyncGroups,
     ) -> impl Future<Output = Vec<Result<Answer>>> + Send + Unpin + use<> {
-        let addressed =
-            requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));
+        let addressed = requests.iter().map(|&(slice, request)| {
+            let roles = map.roles(slice);
+            (slice, roles.epoch, groups.of_slice(roles), request)
+        });
         let envelope = Envelope { to: route.to, requests: addressed.collect() };
         let reply = self.host.network.call(
             route.through.into(),
@@ -183,9 +191,10 @@ impl Router {
         map: &Map,
         route: Route,
         requests: Vec<(SliceId, &'r Request)>,
+        groups: &SyncGroups,
         extra_delay: Duration,
     ) -> impl Future<Output = Vec<Progress<'r>>> + Send + use<'r> {
-        let (mut reply, started) = (self.send(map, route, &requests), Instant::now());
+        let (mut reply, started) = (self.send(map, route, &requests, groups), Instant::now());
         // A read has another copy to go to. A slice with one copy may lie behind a partition.
         let is_degraded = requests.iter().any(|&(slice, _)| map.roles(slice).standby.is_none());
         let pause = if requests[0].1.is_read() || is_degraded { SHORT_PAUSE } else { LONG_PAUSE };
@@ -252,7 +261,7 @@ impl Router {
                 request.is_read() && (!request.is_large_read() || has_failed || is_overdue);
             for route in self.routes(&map, slice, hedges) {
                 if under_way.insert(route) {
-                    let reply = self.send(&map, route, &[(slice, request)]);
+                    let reply = self.send(&map, route, &[(slice, request)], &SyncGroups::default());
                     attempts.push(reply.map(move |mut answers| (route, answers.pop())).boxed());
                 }
             }

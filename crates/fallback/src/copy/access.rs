@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use parking_lot::MutexGuard;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use understudy_formats::Encoded;
 use understudy_host::Bug;
 use understudy_placement::{Epoch, Position, WorkerId};
@@ -16,6 +16,7 @@ use crate::entry::Body;
 use crate::error::{DiskFull, NotCurrent, NotPrimary};
 use crate::machine::{Machine, Role};
 use crate::messages::Request;
+use crate::sync_group::SyncGroup;
 
 /// Identifies an appended entry, so that a caller can wait for it and for all earlier entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -263,6 +264,15 @@ impl<M: Machine> Primary<'_, M> {
         ticket
     }
 
+    /// Like [`append`](Self::append), but each copy's worker syncs the entry together with the rest
+    /// of its group.
+    pub fn append_in_group(&mut self, entry: M::Entry, group: SyncGroup) -> Ticket {
+        self.log_and_apply(entry).request_sync(group);
+        self.copy.node.sync_with_groups(self.state.last_record(), [(group.call, group.on_primary)]);
+        self.copy.propagate(&mut self.state);
+        self.ticket()
+    }
+
     /// Like [`append`](Self::append), but the entry waits some milliseconds for another's sync
     /// before it causes one of its own.
     pub fn append_lazily(&mut self, entry: M::Entry) -> Ticket {
@@ -274,12 +284,17 @@ impl<M: Machine> Primary<'_, M> {
     /// Like [`append_lazily`](Self::append_lazily), and the entry also waits to share another's
     /// message to the standby.
     pub fn append_quietly(&mut self, entry: M::Entry) -> Ticket {
-        let body = self.body_of(&entry);
-        self.copy.append(&mut self.state, body);
-        self.state.machine.apply(entry);
+        self.log_and_apply(entry).lazy_since.get_or_insert_with(Instant::now);
         self.copy.propagate(&mut self.state);
         self.copy.node.appended_lazily.notify_one();
         self.ticket()
+    }
+
+    fn log_and_apply(&mut self, entry: M::Entry) -> &mut PrimaryState {
+        let body = self.body_of(&entry);
+        self.copy.append(&mut self.state, body);
+        self.state.machine.apply(entry);
+        self.state.primary.as_mut().expect("the acting primary has its state")
     }
 
     /// Appends an entry that this crate acts on and the machine never sees.

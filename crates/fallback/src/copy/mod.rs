@@ -47,6 +47,7 @@ use crate::machine::{FilePath, Machine, Role};
 use crate::messages::Session;
 use crate::missed_changes::{FileAges, MissedChanges};
 use crate::node::Node;
+use crate::sync_group::SyncGroup;
 
 /// This worker's copy of one slice. Requests reach its machine through [`current`](Self::current)
 /// or [`primary`](Self::primary), which check its role under the lock.
@@ -309,7 +310,7 @@ impl<M: Machine> SliceCopy<M> {
     pub(crate) fn request_sync(&self, state: &mut State<M>) {
         self.node.log.request_sync(state.last_record());
         if let Some(primary) = &mut state.primary {
-            primary.sync_upto = state.last.index;
+            primary.request_sync(SyncGroup::ALONE);
         }
     }
 

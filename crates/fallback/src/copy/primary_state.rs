@@ -18,12 +18,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use understudy_placement::{Epoch, Member, Position, Roles, SliceId, WorkerId};
 
 use crate::copy::peer_progress::PeerProgress;
 use crate::copy::stream::{SentMessage, Stream};
 use crate::entry::Entry;
 use crate::messages::{Ack, Append, Missed, Refusal, Session};
+use crate::sync_group::SyncGroup;
 
 const MESSAGE_BYTES: u64 = 1 << 20;
 /// New writes wait while the entries that some copy still needs come to more than this.
@@ -134,6 +136,10 @@ pub struct PrimaryState {
     announcement_due: bool,
     /// The entries up to here are to be synced without delay.
     pub sync_upto: u64,
+    /// The groups of the entries that the standby has yet to be asked to sync.
+    unsent_groups: Vec<SyncGroup>,
+    /// When the first entry after `sync_upto` was appended.
+    pub lazy_since: Option<Instant>,
     /// The entries up to here are to be sent without delay. Later ones wait to share a message.
     pub send_upto: u64,
     /// The last entry that names new files.
@@ -177,6 +183,8 @@ impl PrimaryState {
             announced: 0,
             announcement_due: false,
             sync_upto: last.index + 1,
+            unsent_groups: Vec::new(),
+            lazy_since: None,
             send_upto: 0,
             files_named_at: 0,
             last,
@@ -230,6 +238,14 @@ impl PrimaryState {
         self.last = entry.position;
         self.tail_bytes += entry.bytes();
         self.tail.push_back(entry);
+    }
+
+    /// Has the other workers sync every entry so far. The standby waits for the rest of `group`.
+    pub fn request_sync(&mut self, group: SyncGroup) {
+        if self.standby().is_some() && self.sync_upto < self.last.index {
+            self.unsent_groups.push(group);
+        }
+        (self.sync_upto, self.lazy_since) = (self.last.index, None);
     }
 
     /// True once the no-op is replicated. Until then this primary commits nothing.
@@ -364,8 +380,8 @@ impl PrimaryState {
         let Follower { member, joining, stream } = self.follower.as_mut()?;
         let (session, sync) =
             (joining.map(|(session, _)| session), stream.sync_requested < self.sync_upto);
-        let append =
-            Append { slice, roles, session, entries, upto, replicated: self.replicated, sync };
+        let (replicated, groups) = (self.replicated, std::mem::take(&mut self.unsent_groups));
+        let append = Append { slice, roles, session, entries, upto, replicated, sync, groups };
         Some((*member, append, stream.record_sent(upto.index, sync)))
     }
 

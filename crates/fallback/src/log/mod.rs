@@ -121,6 +121,11 @@ impl Log {
     /// result is awaited.
     pub fn sync(&self, record: u64) -> impl Future<Output = ()> + Send + use<> {
         self.request_sync(record);
+        self.until_durable(record)
+    }
+
+    /// Like [`sync`](Self::sync), but it is for somebody else to request it.
+    pub fn until_durable(&self, record: u64) -> impl Future<Output = ()> + Send + use<> {
         let mut durable = self.durable.subscribe();
         async move {
             if durable.wait_for(|durable| *durable >= record).await.is_err() {
@@ -154,6 +159,9 @@ impl Log {
     pub async fn write_batches(&self, synced: impl Fn(SliceId, u64)) {
         loop {
             self.sync_requested.notified().await;
+            // The sync may block this thread. So the other tasks first send these entries on, for
+            // both copies to sync at the same time, and log whatever else has arrived.
+            tokio::task::yield_now().await;
             let Some(batch) = self.take_batch() else { continue };
             assert_eq!(
                 batch.first.number,

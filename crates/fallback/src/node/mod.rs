@@ -34,6 +34,7 @@ use crate::node::stall_detector::StallDetector;
 use crate::node::takeovers::Takeovers;
 use crate::node::timers::AlignedTimers;
 use crate::settings::Settings;
+use crate::sync_group::IncompleteGroups;
 use crate::third_copy::ThirdCopies;
 
 /// The state of a worker that belongs to no single copy. Locks are taken in this order: a copy, its
@@ -58,6 +59,7 @@ pub struct Node {
     pub outbox: Mutex<BTreeSet<SliceId>>,
     pub outbox_filled: Notify,
     pub appended_lazily: Notify,
+    pub sync_groups: Mutex<IncompleteGroups>,
     /// Some slice's roles may need to change.
     pub review_roles: Notify,
     pub disk_space: DiskMeasurements,
@@ -82,6 +84,18 @@ impl Node {
             reply = self.fetch_reply(worker, slice, request) => {
                 decode(&reply?).map_err(|_| NetworkError::Garbled(worker.into()))
             }
+        }
+    }
+
+    /// Counts entries that have been logged, each with its call and the size of its
+    /// [group](crate::sync_group) on this worker. If that completes any group, the log is synced up
+    /// to `record`. Otherwise that is left for later.
+    pub fn sync_with_groups(&self, record: u64, entries: impl IntoIterator<Item = (u32, u32)>) {
+        let groups = &mut *self.sync_groups.lock();
+        groups.last_held = groups.last_held.max(record);
+        match entries.into_iter().filter(|&(call, size)| groups.count(call, size)).count() {
+            0 => self.appended_lazily.notify_one(),
+            _ => self.log.request_sync(groups.last_held),
         }
     }
 

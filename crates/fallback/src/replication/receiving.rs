@@ -12,6 +12,7 @@ use crate::entry::{Body, Entry};
 use crate::files::{compare, transfer};
 use crate::machine::{FilePath, Machine, Role};
 use crate::messages::{Ack, Append, Item, Refusal, ReplicationRequest};
+use crate::sync_group::SyncGroup;
 use crate::third_worker;
 
 /// Replay releases the lock, and yields the thread, after this many entries or bytes. A slow worker
@@ -31,15 +32,28 @@ struct Taken {
 pub(crate) fn serve_replication<M: Machine>(local: &LocalCopies<M>) {
     let (host, local) = (&local.node.host, local.clone());
     host.serve(Service::Replication, move |_, request: ReplicationRequest| {
+        let groups = Vec::from_iter(request.iter().flat_map(sync_groups).copied());
         let taken: Vec<_> = request.into_iter().map(|item| take_item(&local, item)).collect();
-        let last_record = taken.iter().flatten().map(|taken| taken.record).max();
-        let synced = local.node.log.sync(last_record.unwrap_or(0));
+        let last_record = taken.iter().flatten().map(|taken| taken.record).max().unwrap_or(0);
+        if !groups.is_empty() {
+            let groups = groups.iter().map(|group| (group.call, group.on_standby));
+            local.node.sync_with_groups(last_record, groups);
+        }
+        let synced = local.node.log.until_durable(last_record);
         let local = local.clone();
         async move {
             synced.await;
             taken.into_iter().map(|taken| acknowledge(&local, taken?)).collect::<Vec<Ack>>()
         }
     });
+}
+
+/// There is at least one if the item is to be synced.
+fn sync_groups(item: &Item) -> &[SyncGroup] {
+    match item {
+        Item::Append(append) if !append.sync || !append.groups.is_empty() => &append.groups,
+        Item::Append(_) | Item::Missed(_) => &[SyncGroup::ALONE],
+    }
 }
 
 fn take_item<M: Machine>(local: &LocalCopies<M>, item: Item) -> Result<Taken, Refusal> {

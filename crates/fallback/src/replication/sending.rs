@@ -20,8 +20,10 @@ use crate::machine::Machine;
 use crate::messages::{Ack, Item, Refusal, ReplicationRequest};
 
 const RESEND_DELAY: Duration = Duration::from_millis(20);
-/// The longest that a lazy entry waits for somebody else's sync.
-const LAZY_DELAY: Duration = Duration::from_millis(20);
+/// How often the entries that have waited in vain for somebody else's sync are given their own.
+const LAZY_PERIOD: Duration = Duration::from_millis(20);
+/// Younger ones are left for the next time.
+const MIN_LAZY_WAIT: Duration = Duration::from_millis(10);
 
 type Sent = (SliceId, SentMessage);
 
@@ -104,10 +106,14 @@ fn take_acks<M: Machine>(local: &LocalCopies<M>, acks: Vec<(Sent, Ack)>) {
 pub(crate) async fn sync_lazy_entries<M: Machine>(local: LocalCopies<M>) {
     loop {
         local.node.appended_lazily.notified().await;
-        sleep(LAZY_DELAY).await;
+        sleep(LAZY_PERIOD).await;
+        local.node.log.request_sync(local.node.sync_groups.lock().last_held);
         for copy in local.copies() {
             let state = &mut *copy.state.lock();
-            if state.primary.as_ref().is_some_and(|primary| primary.sync_upto < state.last.index) {
+            let Some(since) = state.primary.as_ref().and_then(|it| it.lazy_since) else { continue };
+            if since.elapsed() < MIN_LAZY_WAIT {
+                local.node.appended_lazily.notify_one();
+            } else {
                 copy.request_sync(state);
                 copy.propagate(state);
             }

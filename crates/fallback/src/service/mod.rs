@@ -90,6 +90,7 @@ impl<M: Machine> Fallback<M> {
             outbox: Default::default(),
             outbox_filled: Default::default(),
             appended_lazily: Default::default(),
+            sync_groups: Default::default(),
             review_roles: Default::default(),
             disk_space: Default::default(),
             leaving: Default::default(),

@@ -211,11 +211,6 @@ impl File for OpenFile {
             *average = (*average * (SYNCS_AVERAGED - 1) + began.elapsed()) / SYNCS_AVERAGED;
             Ok(())
         };
-        if !is_fast {
-            return waiting(&self.calls, sync).await;
-        }
-        // The other tasks first send these entries on, so that both copies sync at the same time.
-        tokio::task::yield_now().await;
-        self.calls.timed(sync)
+        if is_fast { self.calls.timed(sync) } else { waiting(&self.calls, sync).await }
     }
 }

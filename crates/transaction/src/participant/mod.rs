@@ -30,7 +30,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use understudy_council::Client;
-use understudy_fallback::Fallback;
+use understudy_fallback::{Fallback, SyncGroup};
 use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, Service, probe};
 use understudy_placement::{Epoch, GatewayId, Member, SliceId, TransactionId};
 use understudy_rows::{Filter, TableShape};
@@ -179,7 +179,7 @@ impl Participant {
         if roles.acting != self.0.member {
             return Err(TransactionError::TryOtherCopy { slice, worker: self.0.member.worker });
         }
-        self.answer(slice, roles.epoch, Request::Bulk(request)).await
+        self.answer(slice, roles.epoch, SyncGroup::ALONE, Request::Bulk(request)).await
     }
 
     pub(crate) fn router(&self) -> &Router {
@@ -227,7 +227,8 @@ impl Participant {
         let try_other_copy = TransactionError::TryOtherCopy { slice, worker: self.0.member.worker };
         let copy = self.0.fallback.copy(slice).ok_or(try_other_copy)?;
         copy.wait_for_epoch(epoch).await;
-        Ok(SliceRequest { participant: self, copy, slice, epoch, later_wait: None })
+        let group = SyncGroup::ALONE;
+        Ok(SliceRequest { participant: self, copy, slice, epoch, group, later_wait: None })
     }
 
     /// Answers the requests in their order. No answers at all means that they should be sent again.
@@ -245,16 +246,16 @@ impl Participant {
             return Vec::new();
         }
         if envelope.requests.len() == 1
-            && let Some((slice, epoch, request)) = envelope.requests.pop()
+            && let Some((slice, epoch, group, request)) = envelope.requests.pop()
         {
-            return vec![self.answer(slice, epoch, request).await];
+            return vec![self.answer(slice, epoch, group, request).await];
         }
         let mut answers = vec![Ok(Answer::Waiting(Vec::new())); envelope.requests.len()];
         // A read that is refused for its size has taken nothing, and needs the other answers.
-        let may_give_way = envelope.requests.iter().any(|(_, _, request)| !request.is_read());
+        let may_give_way = envelope.requests.iter().any(|(.., request)| !request.is_read());
         let participant = &self;
-        let answer = |(nth, (slice, epoch, request))| async move {
-            (nth, participant.answer(slice, epoch, request).await)
+        let answer = |(nth, (slice, epoch, group, request))| async move {
+            (nth, participant.answer(slice, epoch, group, request).await)
         };
         let mut answering: FuturesUnordered<_> =
             envelope.requests.into_iter().enumerate().map(answer).collect();
@@ -269,7 +270,13 @@ impl Participant {
         answers
     }
 
-    async fn answer(&self, slice: SliceId, epoch: Epoch, request: Request) -> Result<Answer> {
+    async fn answer(
+        &self,
+        slice: SliceId,
+        epoch: Epoch,
+        group: SyncGroup,
+        request: Request,
+    ) -> Result<Answer> {
         let (bytes, max_bytes) = (bytes_if_large(&request), self.0.budgets.write_bytes as usize);
         let admit = |bytes| self.0.large_writes.admit(&request, bytes, max_bytes);
         let turn = match bytes.map_or(Ok(None), admit) {
@@ -281,6 +288,7 @@ impl Participant {
             }
         };
         let mut slice_request = self.slice_request(slice, epoch).await?;
+        slice_request.group = group;
         slice_request.later_wait = bytes.map(|_| Mutex::default());
         if matches!(
             request,

@@ -92,7 +92,7 @@ impl SliceRequest<'_> {
             };
             let number = caller.number;
             let step = Step::Operate { number, prepare, change, applied, table, absent, queued_as };
-            state.append(step.of(transaction));
+            state.append_in_group(step.of(transaction), self.group);
         }
         let applied = state.transactions.open[&transaction].applied.unwrap_or_default();
         let meets_read_sets = !state.transactions.read_sets.is_empty();

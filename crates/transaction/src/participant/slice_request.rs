@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use understudy_fallback::{DiskFull, Locked, NotPrimary, Primary, SliceCopy, Ticket};
+use understudy_fallback::{DiskFull, Locked, NotPrimary, Primary, SliceCopy, SyncGroup, Ticket};
 use understudy_host::{Bug, HUNG_AFTER, Host, Service};
 use understudy_placement::{Epoch, Position, SliceId, TransactionId};
 use understudy_storage::StorageError;
@@ -34,6 +34,7 @@ pub struct SliceRequest<'p> {
     pub slice: SliceId,
     /// The epoch that the caller knows of. An earlier one cannot serve it.
     pub epoch: Epoch,
+    pub group: SyncGroup,
     /// Only a large request has this: the wait that it leaves until it has let go of everything.
     pub later_wait: Option<Mutex<Option<(Blocked, Instant)>>>,
 }

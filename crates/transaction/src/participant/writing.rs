@@ -135,7 +135,7 @@ impl SliceRequest<'_> {
         let read_set = read_set.as_ref().map(coarsen);
         let step =
             Step::Write { number: caller.number, changes, without_key_locks, prepare, read_set };
-        let ticket = state.append(step.of(caller.transaction));
+        let ticket = state.append_in_group(step.of(caller.transaction), self.group);
         Ok(StepResult::Done((ticket, !state.transactions.read_sets.is_empty())))
     }
 

@@ -17,5 +17,6 @@ mod regressions;
 mod safety_rules;
 mod sick_disks;
 mod stalls;
+mod sync_groups;
 mod system;
 mod takeover;
