@@ -4,6 +4,7 @@
 //! machine and in the seeded simulator. No protocol here depends on a clock for safety. The time of
 //! day serves only to find the timestamp that a user means.
 
+mod coarse_time;
 pub mod codec;
 mod disk;
 mod inquiries;
@@ -29,6 +30,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
+pub use coarse_time::coarsely;
 pub use disk::{Disk, File};
 pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::time::{Instant, timeout};
-use understudy_host::{DISK_STALL, NetworkError, PingReply, Service, codec};
+use tokio::time::{Instant, timeout, timeout_at};
+use understudy_host::{DISK_STALL, NetworkError, PingReply, Service, coarsely, codec};
 use understudy_placement::{Member, WorkerId};
 
 use crate::messages::{DiskSpace, Heartbeat, HeartbeatReply};
@@ -120,6 +120,7 @@ impl Node {
             match answer {
                 Ok(reply) => {
                     failures = 0;
+                    self.heartbeat_answered.notify_waiters();
                     self.take_heartbeat_reply(worker, reply);
                     continue;
                 }
@@ -224,6 +225,19 @@ impl Node {
         PingReply { incarnation, taking_over, stranded, has_stalled_disk: disk_wait >= DISK_STALL }
     }
 
+    /// Once nearly half of the wait is over, any other heartbeat's answer ends it too. So all those
+    /// of a cluster fall into step, even from opposite phases, and each worker wakes once for them.
+    async fn linger(&self, limit: Duration) {
+        let began = Instant::now();
+        let deadline = coarsely(began + limit);
+        while timeout_at(deadline, self.heartbeat_answered.notified()).await.is_ok() {
+            if began.elapsed() >= limit * 2 / 5 {
+                return;
+            }
+        }
+        self.heartbeat_answered.notify_waiters();
+    }
+
     pub fn serve_heartbeats(self: &Arc<Node>) {
         let node = self.clone();
         let handler = move |_, request: Bytes| {
@@ -242,10 +256,7 @@ impl Node {
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);
                 if !linger.is_zero() {
-                    // The timer is aligned, so that all the peers are answered in one wake-up.
-                    node.timers
-                        .sleep_aligned(linger.min(node.settings.heartbeat_timeout), Duration::ZERO)
-                        .await;
+                    node.linger(linger.min(node.settings.heartbeat_timeout)).await;
                 }
                 let (disk_wait, disk_space) =
                     (node.host.disk.longest_wait(), node.disk_space_to_report());

@@ -54,6 +54,8 @@ pub struct Node {
     /// The slices that have no standby, and for which no third worker is to be had.
     pub stranded: Mutex<BTreeSet<SliceId>>,
     pub timers: AlignedTimers,
+    /// A heartbeat that had lingered has been answered, by this worker or to it.
+    pub heartbeat_answered: Notify,
     pub long_replies: LongReplies,
     /// The slices that have something to send.
     pub outbox: Mutex<BTreeSet<SliceId>>,

@@ -37,7 +37,10 @@ impl StallDetector {
     pub fn tick(&self) {
         let (now, ticks) = (Instant::now(), &mut *self.ticks.lock());
         ticks.late.retain(|(_, came)| now - *came < DELAY_MEMORY);
-        ticks.late.push(((now - ticks.last).saturating_sub(self.period), now));
+        let late_by = (now - ticks.last).saturating_sub(self.period);
+        // An earlier delay that was no longer can never again be the longest.
+        ticks.late.retain(|(by, _)| *by > late_by);
+        ticks.late.push((late_by, now));
         (ticks.last, ticks.seen_working) = (now, now);
     }
 

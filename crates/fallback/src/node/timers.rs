@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep_until};
+use understudy_host::coarsely;
 
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 
@@ -22,12 +23,12 @@ impl AlignedTimers {
         AlignedTimers { origin: Instant::now(), log: Mutex::new((0, Instant::now())) }
     }
 
-    /// Ends on the first multiple of `period` that is more than `min_wait` away.
+    /// Ends about on the first multiple of `period` that is more than `min_wait` away.
     pub fn sleep_aligned(&self, period: Duration, min_wait: Duration) -> Sleep {
         let earliest = Instant::now() + min_wait;
         let past =
             Duration::from_nanos(((earliest - self.origin).as_nanos() % period.as_nanos()) as u64);
-        sleep_until(earliest + period - past)
+        sleep_until(coarsely(earliest + period - past))
     }
 
     pub fn is_idle(&self, next_record: u64) -> bool {

@@ -86,6 +86,7 @@ impl<M: Machine> Fallback<M> {
             settings,
             council,
             health: Default::default(),
+            heartbeat_answered: Default::default(),
             long_replies: Default::default(),
             outbox: Default::default(),
             outbox_filled: Default::default(),

@@ -5,8 +5,10 @@
 use std::io;
 
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::Instant;
 
 use super::{Priority, core_leases};
+use crate::coarse_time::count_slots_from;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadKind {
@@ -98,8 +100,14 @@ impl ThreadKind {
             Events::SocketsOften => builder.enable_all().global_queue_interval(7).event_interval(7),
             Events::Work => builder.enable_time().global_queue_interval(1).event_interval(4),
         };
+        let origin = Instant::now();
+        if workers == 0 && priority == Priority::Protocol {
+            // The calling thread is the one that drives it.
+            count_slots_from(origin);
+        }
         builder.thread_name(name).thread_stack_size(stack_bytes).on_thread_start(move || {
             priority.adopt();
+            count_slots_from(origin);
             prepare();
         });
         builder.on_thread_park(core_leases::before_sleep);
