@@ -70,8 +70,9 @@ pub async fn open(
     open_divided(node, directory, address, peers, Handle::current()).await
 }
 
-/// Like [`open`], but queries and bulk rows come and go on another runtime. If that is not the
-/// caller's, the caller's serves only commits, and so may wait for the log's syncs itself.
+/// Like [`open`], but queries come and go on another runtime. If that is not the caller's, large
+/// messages get a thread too. The caller's then serves only commits, and so may wait for the log's
+/// syncs itself.
 pub async fn open_divided(
     node: NodeId,
     directory: &Path,
@@ -80,7 +81,8 @@ pub async fn open_divided(
     streams: Handle,
 ) -> Result<Host, OpenError> {
     let mut disk = Directory::claim(directory)?;
-    disk.may_sync_in_place = streams.id() != Handle::current().id();
+    let is_divided = streams.id() != Handle::current().id();
+    disk.may_sync_in_place = is_divided;
     let socket = TcpListener::bind(address).await.and_then(TcpListener::into_std);
     let cannot_listen = |source| OpenError::Listen { node, address: address.to_owned(), source };
     let socket = socket.map_err(cannot_listen)?;
@@ -88,7 +90,7 @@ pub async fn open_divided(
     // to be cut off.
     listen(&socket, Backlog::MAXALLOWABLE).map_err(|error| cannot_listen(error.into()))?;
     let book: AddressBook = peers.into();
-    let threads = Threads::start(node, book.peers().nodes_beside(node))?;
+    let threads = Threads::start(node, book.peers().nodes_beside(node), is_divided)?;
     let network = TcpNetwork::new(node, book, threads.runtimes(streams));
     // The first ping to a worker often comes just when it is busy. The others have too many callers
     // for one thread.
@@ -108,7 +110,7 @@ pub async fn open_divided(
 /// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
 pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
-    let threads = Threads::start(node, 1)?;
+    let threads = Threads::start(node, 1, false)?;
     let network = TcpNetwork::new(node, peers.into(), threads.runtimes(Handle::current()));
     Ok(Host::new(node, disk, network, Arc::new(threads), rand::random()))
 }

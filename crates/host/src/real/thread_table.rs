@@ -20,8 +20,10 @@ pub enum ThreadKind {
     CrowdedProtocol,
     /// The same on a gateway, with its sessions and planning.
     GatewayProtocol,
-    /// A worker's messages for queries and bulk rows, and the start of its briefest tasks.
+    /// A worker's messages for queries, and the start of its briefest tasks.
     Streams,
+    /// Its messages of megabytes: segment files, catch-up and bulk rows.
+    Transfers,
     /// The priority pools of queries.
     QuickPool,
     SteadyPool,
@@ -65,6 +67,7 @@ impl ThreadKind {
             CrowdedProtocol => ("protocol", Priority::Protocol, USUAL_STACK, SocketsOften),
             GatewayProtocol => ("protocol", Priority::Protocol, STATEMENT_STACK, Sockets),
             Streams => ("streams", Priority::Quick, PLAN_STACK, Sockets),
+            Transfers => ("transfers", Priority::Quick, PLAN_STACK, Sockets),
             QuickPool => ("quick-pool", Priority::Quick, PLAN_STACK, Work),
             SteadyPool => ("steady-pool", Priority::Long, PLAN_STACK, Work),
             HeavyPool => ("heavy-pool", Priority::Long, PLAN_STACK, Work),

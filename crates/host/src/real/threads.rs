@@ -30,6 +30,7 @@ pub struct Threads {
     bulk: Option<Runtime>,
     bulk_cpus: Arc<BulkCpuSet>,
     heartbeats: Option<Runtime>,
+    transfers: Option<Runtime>,
 }
 
 /// Where connections are served. The same runtime may stand for several.
@@ -37,22 +38,27 @@ pub struct RuntimeHandles {
     protocol: Handle,
     heartbeats: Handle,
     streams: Handle,
+    transfers: Handle,
 }
 
 impl RuntimeHandles {
     pub fn of(&self, channel: Channel) -> &Handle {
         match channel {
             Channel::Heartbeats => &self.heartbeats,
-            // These carry megabytes, which a commit must not wait for, and queries, which must not
-            // wait for commits.
-            Channel::Queries | Channel::Bulk => &self.streams,
+            // Queries must not wait for commits, and neither must wait for megabytes.
+            Channel::Queries => &self.streams,
+            Channel::Bulk => &self.transfers,
             Channel::Council | Channel::Commits => &self.protocol,
         }
     }
 }
 
 impl Threads {
-    pub fn start(node: NodeId, nodes_on_machine: usize) -> Result<Threads, OpenError> {
+    pub fn start(
+        node: NodeId,
+        nodes_on_machine: usize,
+        is_divided: bool,
+    ) -> Result<Threads, OpenError> {
         let cores = std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2));
         let sharers = if matches!(node, NodeId::Worker(_)) { nodes_on_machine.max(1) } else { 1 };
         let threads = (COMPUTE_THREADS_ON_A_MACHINE / sharers).clamp(1, cores);
@@ -64,7 +70,9 @@ impl Threads {
         let apart = || ThreadKind::Heartbeats.runtime(1, None, || ());
         let heartbeats =
             (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
-        Ok(Threads { protocol: Handle::current(), compute, bulk, bulk_cpus, heartbeats })
+        let transfers = is_divided.then(|| ThreadKind::Transfers.runtime(1, None, || ()));
+        let transfers = transfers.transpose().map_err(OpenError::Threads)?;
+        Ok(Threads { protocol: Handle::current(), compute, bulk, bulk_cpus, heartbeats, transfers })
     }
 
     fn run_in(&self, kind: ThreadKind, work: impl FnOnce() + Send + 'static) {
@@ -80,6 +88,7 @@ impl Threads {
         RuntimeHandles {
             protocol: self.protocol.clone(),
             heartbeats: self.heartbeats().clone(),
+            transfers: self.transfers.as_ref().map_or(&streams, Runtime::handle).clone(),
             streams,
         }
     }
@@ -140,7 +149,8 @@ pub fn halt() -> ! {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        let runtimes = [&mut self.compute, &mut self.bulk, &mut self.heartbeats];
+        let runtimes =
+            [&mut self.compute, &mut self.bulk, &mut self.heartbeats, &mut self.transfers];
         runtimes.into_iter().filter_map(Option::take).for_each(Runtime::shutdown_background);
     }
 }

@@ -51,7 +51,7 @@ async fn every_thread_has_its_share_without_privileges() {
     assert!(has("quick-pool") && (has("steady-pool") || has("heavy-pool")));
 
     let niceness = |name: &str| match name {
-        "quick-pool" | "streams" => 3,
+        "quick-pool" | "streams" | "transfers" => 3,
         "locking-pool" | "bulk-pool" | "bulk" | "compute" => 7,
         "steady-pool" | "heavy-pool" => 14,
         _ => 0,
