@@ -17,7 +17,7 @@ use understudy_host::MachineId;
 use understudy_host::simulated::{self, DiskFaults, World};
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, Site, WorkerId};
 use understudy_rows::{Column, ColumnId, ColumnType, Filter, Key, TableId, TableShape, Value};
-use understudy_transaction::{AddedColumn, Operation, Operations, ReadBack};
+use understudy_transaction::{AddedColumn, Operation, Operations, StatementHistory};
 use understudy_transaction::{Coordinator, Result, Transaction};
 use understudy_worker::{Settings, Worker};
 
@@ -133,7 +133,9 @@ async fn count(
     let columns = (!are_new).then_some(AddedColumn { position: 2, bounds: 0..=i128::MAX });
     let (columns, rows) = (columns.into_iter().collect(), keys.iter().map(operation).collect());
     let operations = Arc::new(Operations { table: table.clone(), columns, rows });
-    if !locks && transaction.try_operations(&operations, &ReadBack::default()).await?.is_some() {
+    if !locks
+        && transaction.try_operations(&operations, &StatementHistory::default()).await?.is_some()
+    {
         return transaction.confirm_snapshot().await;
     }
     for (key, found) in keys.iter().zip(transaction.lock(&table, keys).await?) {

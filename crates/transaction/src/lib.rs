@@ -51,7 +51,7 @@ mod sizes;
 pub use bulk::{BulkGrant, BulkWriter, MAX_LISTED_VALUES};
 pub use coordinator::{
     Audience, Catalog, Coordinator, Listing, LockPolicy, OpenTransaction, PreparedTransaction,
-    ReadBack, ReadPoint, ReadsFor, Savepoint, Transaction,
+    ReadPoint, ReadsFor, Savepoint, StatementHistory, Transaction,
 };
 pub use error::{Result, TransactionError};
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};

@@ -9,8 +9,8 @@ use understudy_placement::{Timestamp, WorkerId};
 use understudy_rows::{Key, Row, TableId, TableShape, Value};
 use understudy_transaction::{
     AddedColumn, BulkAction, Catalog, CatalogEntry, Coordinator, LockMode, LockPolicy,
-    MAX_RESTARTS, Operation, Operations, ReadBack, ReadsFor, Result, Savepoint, Transaction,
-    TransactionError,
+    MAX_RESTARTS, Operation, Operations, ReadsFor, Result, Savepoint, StatementHistory,
+    Transaction, TransactionError,
 };
 
 use crate::dice::Dice;
@@ -236,7 +236,8 @@ impl Session {
         self.transaction.start_provisionally();
         let applied = loop {
             self.transaction.next_statement().await?;
-            let applied = self.transaction.try_operations(&operations, &ReadBack::default()).await;
+            let applied =
+                self.transaction.try_operations(&operations, &StatementHistory::default()).await;
             if !self.must_restart().await {
                 break applied?;
             }

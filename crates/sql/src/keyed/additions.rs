@@ -11,7 +11,7 @@ use std::sync::Arc;
 use understudy_binder::assign_value;
 use understudy_parser::ast::{BinaryOperator, Expr};
 use understudy_rows::{Row, Value};
-use understudy_transaction::{AddedColumn, Applied, Operations, ReadBack, Transaction};
+use understudy_transaction::{AddedColumn, Applied, Operations, StatementHistory, Transaction};
 use understudy_values::{Result, SqlType};
 
 use crate::catalog::Table;
@@ -24,7 +24,7 @@ use crate::targets;
 #[derive(Debug, Default)]
 pub struct Additions {
     columns: Vec<Added>,
-    read_back: ReadBack,
+    read_back: StatementHistory,
 }
 
 #[derive(Debug)]
@@ -74,7 +74,7 @@ impl Additions {
         for condition in conditions {
             note_bounds(compiler, tables, condition, true, &mut columns)?;
         }
-        Some(Additions { columns, read_back: ReadBack::default() })
+        Some(Additions { columns, read_back: StatementHistory::default() })
     }
 
     /// The columns with their bounds, and the amounts for each row of the other tables. `None` if a

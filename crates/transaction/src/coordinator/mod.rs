@@ -43,7 +43,7 @@ pub use listings::Listing;
 pub use registry::OpenTransaction;
 pub use sources::ReadsFor;
 pub use transaction::Transaction;
-pub use writing::{ReadBack, ReadPoint, Savepoint};
+pub use writing::{ReadPoint, Savepoint, StatementHistory};
 
 use crate::Result;
 use crate::protocol::{GatewayRequest, LockOrder};

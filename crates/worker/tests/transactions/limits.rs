@@ -10,7 +10,7 @@ use understudy_placement::{GatewayId, WorkerId};
 use understudy_rows::{ColumnId, ColumnType, Condition, Filter, TableId, TableShape, Test, Value};
 use understudy_transaction::{
     AddedColumn, BulkAction, Catalog, CatalogEntry, LockMode, LockPolicy, Operation, Operations,
-    ReadBack, Transaction,
+    StatementHistory, Transaction,
 };
 
 use crate::bulk::{load, lock_all, many};
@@ -133,7 +133,7 @@ fn a_fill_whose_snapshot_was_given_up_is_told_so() {
         let rows = vec![Operation::InsertOrAdd(account(id, 1), vec![1])];
         let columns = vec![AddedColumn { position: 2, bounds: 0..=100 }];
         let insert = Arc::new(Operations { table, columns, rows });
-        let inserted = filler.try_operations(&insert, &ReadBack::default()).await;
+        let inserted = filler.try_operations(&insert, &StatementHistory::default()).await;
         assert_eq!(sqlstate(inserted), "72000");
     });
 }

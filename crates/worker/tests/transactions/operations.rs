@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use understudy_rows::Filter;
 use understudy_transaction::{
-    AddedColumn, LockMode, Operation, Operations, ReadBack, Result, Transaction,
+    AddedColumn, LockMode, Operation, Operations, Result, StatementHistory, Transaction,
 };
 
 use crate::system::*;
@@ -19,7 +19,7 @@ pub async fn operate(transaction: &mut Transaction, rows: Vec<Operation>) -> Res
         Vec::from_iter(adds.then_some(AddedColumn { position: 2, bounds: 0..=i128::MAX }));
     let operations = Arc::new(Operations { table: accounts(), columns, rows });
     transaction.next_statement().await?;
-    let applied = transaction.try_operations(&operations, &ReadBack::default()).await?;
+    let applied = transaction.try_operations(&operations, &StatementHistory::default()).await?;
     Ok(applied.map(|applied| applied.existing))
 }
 
@@ -207,8 +207,10 @@ fn a_statement_whose_row_was_read_back_takes_locks_for_a_while() {
         system.open(0..10).await;
         let columns = vec![AddedColumn { position: 2, bounds: 0..=i128::MAX }];
         let rows = vec![Operation::Add(key(1), vec![1])];
-        let (operations, read_back) =
-            (Arc::new(Operations { table: accounts(), columns, rows }), ReadBack::default());
+        let (operations, read_back) = (
+            Arc::new(Operations { table: accounts(), columns, rows }),
+            StatementHistory::default(),
+        );
         let mut sent = Vec::new();
         for run in 0..36 {
             let mut transaction = system.begin(0).await;

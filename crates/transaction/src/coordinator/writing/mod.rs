@@ -19,8 +19,8 @@ use understudy_rows::{Key, Row, TableId, TableShape};
 
 use self::buffer::Buffer;
 pub use self::findings::Findings;
-pub use self::operations::ReadBack;
 use self::operations::Sent;
+pub use self::operations::StatementHistory;
 use self::read_points::LastChanges;
 pub use self::read_points::ReadPoint;
 use super::Transaction;

@@ -55,9 +55,9 @@ const RUNS_AFTER_READ_BACK: u32 = 32;
 /// Remembers, from one transaction to the next, that a statement's rows are read back afterwards.
 /// They then have to be locked after all, which is cheaper to do at once. Clones share the memory.
 #[derive(Clone, Debug, Default)]
-pub struct ReadBack(Arc<AtomicU32>);
+pub struct StatementHistory(Arc<AtomicU32>);
 
-impl ReadBack {
+impl StatementHistory {
     fn is_expected(&self) -> bool {
         let count_down = |runs: u32| runs.checked_sub(1);
         self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, count_down).is_ok()
@@ -70,7 +70,7 @@ pub(crate) struct Sent {
     statements: usize,
     rows: usize,
     /// Few transactions come back to these rows, so they are indexed only when one may.
-    unindexed: Vec<(Arc<Operations>, ReadBack)>,
+    unindexed: Vec<(Arc<Operations>, StatementHistory)>,
     by_key: BTreeMap<TableId, BTreeMap<Key, SentRow>>,
     /// The keys among them that it has asked to lock, in calls that were cut short.
     pub unfinished_locks: Vec<(Arc<TableShape>, Vec<Key>)>,
@@ -79,7 +79,7 @@ pub(crate) struct Sent {
 /// A row that has been sent as an operation, or beside one.
 #[derive(Default)]
 struct SentRow {
-    read_back: Option<ReadBack>,
+    read_back: Option<StatementHistory>,
     /// Others may be adding to it too.
     is_shared: bool,
 }
@@ -118,7 +118,7 @@ impl Transaction {
     pub async fn try_operations(
         &mut self,
         operations: &Arc<Operations>,
-        read_back: &ReadBack,
+        read_back: &StatementHistory,
     ) -> Result<Option<Applied>> {
         self.require_snapshot()?;
         if !self.may_send(operations) || read_back.is_expected() {
