@@ -95,10 +95,14 @@ pub enum Bug {
     /// A read of the past allows for backdated commits before it has ended its table's
     /// reservations.
     CorrectBeforeDeclaring,
+    /// Operations whose sync was deferred count as prepared.
+    CommitDeferredSync,
+    /// Their positions are recorded for a read, although they may not be durable.
+    RecordDeferredSync,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 46] = [
+    pub const ALL: [Bug; 48] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -145,6 +149,8 @@ impl Bug {
         Bug::ExcuseByLaterMap,
         Bug::AnswerOpenTime,
         Bug::CorrectBeforeDeclaring,
+        Bug::CommitDeferredSync,
+        Bug::RecordDeferredSync,
     ];
 }
 

@@ -90,6 +90,21 @@ impl Design {
         Some(())
     }
 
+    /// The answer lets the client go on, and changes nothing here unless the gateway relies on it.
+    pub(crate) fn answer_from_memory(
+        &self,
+        state: &mut State,
+        writer: Writer,
+        side: Side,
+    ) -> Taken {
+        let log = acting(state, side)?.log;
+        require(!self.keeps(Rule::SyncWhatWasDeferred) && state[writer].phase == Phase::Preparing)?;
+        require(log.holds(Prepared(writer)) && !log.has_resolved(writer))?;
+        require(state[side.peer()].log == log)?;
+        state[writer].acknowledged.get_or_insert(log);
+        Some(())
+    }
+
     pub(crate) fn take_timestamp(&self, state: &mut State, writer: Writer) -> Taken {
         require(self.is_prepared(state, writer))?;
         require(self.bounds.second == Second::Rival || !self.keeps(Rule::StampInTheLog))?;

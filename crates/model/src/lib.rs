@@ -62,6 +62,8 @@ pub struct Design {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Prepare(Writer, Side),
+    /// A statement that defers its sync is answered.
+    AnswerFromMemory(Writer, Side),
     TakeTimestamp(Writer),
     /// A snapshot read, or the check of a read at commit: they ask the same question.
     Read(Writer, Side),
@@ -116,6 +118,7 @@ impl Design {
     fn take(&self, state: &mut State, step: Step) -> Taken {
         match step {
             Step::Prepare(writer, side) => self.prepare(state, writer, side),
+            Step::AnswerFromMemory(writer, side) => self.answer_from_memory(state, writer, side),
             Step::TakeTimestamp(writer) => self.take_timestamp(state, writer),
             Step::Read(writer, side) => self.read(state, writer, side),
             Step::RefreshList(reader) => self.refresh_list(state, reader),
@@ -156,7 +159,7 @@ impl Model for Design {
         use Step::*;
         for side in Side::BOTH {
             for writer in Writer::BOTH {
-                steps.extend([Prepare, Read].map(|step| step(writer, side)));
+                steps.extend([Prepare, AnswerFromMemory, Read].map(|step| step(writer, side)));
             }
             steps.extend(
                 [Resolve, Ship, CollectAcknowledgement, TellThirdWorkerEarly, Count]

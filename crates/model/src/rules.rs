@@ -11,6 +11,8 @@ pub enum Rule {
     RemovalComesFirst,
     /// A transaction is stamped only after the prepare is durable on both copies.
     PrepareBeforeTimestamp,
+    /// Operations that were answered from both copies' memory are no prepare until they are synced.
+    SyncWhatWasDeferred,
     /// Reads are checked at the commit timestamp.
     CheckReads,
     /// A read or a check is served only by a copy that has heard of the timestamp's epoch.

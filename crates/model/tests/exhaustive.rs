@@ -72,6 +72,7 @@ fn every_rule_is_needed() {
         (RejectOldEpochs, REJOIN, Serializable),
         (RemovalComesFirst, REJOIN, Durable),
         (PrepareBeforeTimestamp, REJOIN, Serializable),
+        (SyncWhatWasDeferred, REJOIN, Durable),
         (CheckReads, RIVALS, Serializable),
         (ReadInTheStampsEpoch, RIVALS, Serializable),
         (StampInTheLog, REJOIN, Serializable),

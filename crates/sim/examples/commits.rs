@@ -133,9 +133,9 @@ async fn count(
     let columns = (!are_new).then_some(AddedColumn { position: 2, bounds: 0..=i128::MAX });
     let (columns, rows) = (columns.into_iter().collect(), keys.iter().map(operation).collect());
     let operations = Arc::new(Operations { table: table.clone(), columns, rows });
-    if !locks
-        && transaction.try_operations(&operations, &StatementHistory::default()).await?.is_some()
-    {
+    // A sale's new lines come before its stock.
+    let history = are_new.then(StatementHistory::always_followed).unwrap_or_default();
+    if !locks && transaction.try_operations(&operations, &history).await?.is_some() {
         return transaction.confirm_snapshot().await;
     }
     for (key, found) in keys.iter().zip(transaction.lock(&table, keys).await?) {

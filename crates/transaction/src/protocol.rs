@@ -147,12 +147,12 @@ impl Request {
 
     /// Whether the slice has the transaction prepared once it has acknowledged this.
     pub fn prepares(&self) -> bool {
-        matches!(self, Self::Write(WriteRequest { prepare: Some(_), .. }) | Self::Operate(_))
+        self.joins_sync_group() && !matches!(self, Self::Write(WriteRequest { prepare: None, .. }))
     }
 
     /// Whether it logs one entry, which is synced with those of the same call on other slices.
     pub fn joins_sync_group(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Operate(_))
+        matches!(self, Self::Write(_) | Self::Operate(OperationsRequest { defers_sync: false, .. }))
     }
 
     pub fn service(&self) -> Service {
@@ -239,6 +239,8 @@ pub struct OperationsRequest {
     pub prepare: Prepared,
     /// The lock call with which it has waited for its turn, and which it now gives back.
     pub queued_as: Option<RequestNumber>,
+    /// It is answered once the standby has it in memory, and is durable only with a later request.
+    pub defers_sync: bool,
 }
 
 /// What a transaction read of one slice without locks.

@@ -233,11 +233,14 @@ impl Session {
         };
         let rows = statement.items.iter().map(operation).collect();
         let operations = Arc::new(Operations { table: shape(table), columns, rows });
+        let history = match self.dice.percent(50) {
+            true => StatementHistory::always_followed(),
+            false => StatementHistory::default(),
+        };
         self.transaction.start_provisionally();
         let applied = loop {
             self.transaction.next_statement().await?;
-            let applied =
-                self.transaction.try_operations(&operations, &StatementHistory::default()).await;
+            let applied = self.transaction.try_operations(&operations, &history).await;
             if !self.must_restart().await {
                 break applied?;
             }

@@ -24,7 +24,7 @@ use crate::targets;
 #[derive(Debug, Default)]
 pub struct Additions {
     columns: Vec<Added>,
-    read_back: StatementHistory,
+    history: StatementHistory,
 }
 
 #[derive(Debug)]
@@ -74,7 +74,7 @@ impl Additions {
         for condition in conditions {
             note_bounds(compiler, tables, condition, true, &mut columns)?;
         }
-        Some(Additions { columns, read_back: StatementHistory::default() })
+        Some(Additions { columns, history: StatementHistory::default() })
     }
 
     /// The columns with their bounds, and the amounts for each row of the other tables. `None` if a
@@ -99,7 +99,7 @@ impl Additions {
         transaction: &mut Transaction,
         operations: Operations,
     ) -> Result<Option<Applied>> {
-        transaction.try_operations(&Arc::new(operations), &self.read_back).await.map_err(failed)
+        transaction.try_operations(&Arc::new(operations), &self.history).await.map_err(failed)
     }
 }
 

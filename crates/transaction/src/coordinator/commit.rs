@@ -4,8 +4,8 @@
 //! durable there, and the slice confirms that it still has its locks. The council then decides the
 //! commit, and the client is answered. The second phase, in `settling`, tells the slices.
 //!
-//! A slice whose last request was a statement's `operations` is prepared already, and is not asked
-//! again. A transaction of such statements alone goes straight to the council.
+//! A slice whose last request was a statement's `operations` is prepared already, unless those
+//! deferred their sync. A transaction of such statements alone goes straight to the council.
 //!
 //! How the timestamp is chosen depends on whether the transaction has *plain reads*, which are
 //! reads made without a lock. These must still hold at its commit timestamp.
@@ -186,8 +186,10 @@ impl Transaction {
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
         let must_validate = self.is_noticeable() && !self.reads.is_empty();
-        let unprepared =
-            self.participants.such_that(|it| it.written_upto.is_some() && !it.is_prepared);
+        self.writes.sent.conclude_latest(false);
+        let unprepared = self
+            .participants
+            .such_that(|it| it.written_upto.is_some() && !it.is_prepared && !it.has_deferred_sync);
         let is_costly = changes_catalog || !unprepared.is_empty();
         let place = match self.must_check_listings() {
             true => Box::pin(self.place_by_listings()).await?,

@@ -11,10 +11,11 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 use understudy_council::Positions;
+use understudy_host::Bug;
 use understudy_placement::{SliceId, Statement, TransactionId};
 
 use super::{Coordinator, Transaction};
-use crate::protocol::{Advice, Answer, Caller, LockOrder, Request, RequestNumber};
+use crate::protocol::{Advice, Answer, Caller, LockOrder, Request, RequestNumber, WriteRequest};
 use crate::{Result, TransactionError};
 
 /// A request that is kept waiting reports back, which starts a search for deadlock. It does so less
@@ -43,6 +44,8 @@ pub(super) struct SliceProgress {
     pub written_upto: Option<Statement>,
     /// The last thing that it was sent was a prepare, and it has acknowledged that.
     pub is_prepared: bool,
+    /// It may have operations that are not durable.
+    pub has_deferred_sync: bool,
 }
 
 impl Participants {
@@ -69,6 +72,10 @@ impl Participants {
         progress.is_prepared = false;
     }
 
+    pub fn note_deferred_sync(&mut self, slice: SliceId) {
+        self.slices.entry(slice).or_default().has_deferred_sync = true;
+    }
+
     pub fn note_batches(&mut self, positions: &Positions) {
         self.has_unrecorded_batches |= !positions.is_empty();
         self.unrecorded.merge(positions);
@@ -88,6 +95,13 @@ impl Transaction {
     /// Has the council record the positions of the writes so far, so that no copy which lacks one
     /// can serve the transaction. That also brings a map in which no such copy is current.
     pub(super) async fn record_writes(&mut self) -> Result<()> {
+        self.writes.sent.conclude_latest(false);
+        let deferred = self.participants.such_that(|it| it.has_deferred_sync);
+        let prepare = Some(self.early_prepare());
+        let sync = |caller| WriteRequest { caller, edits: Vec::new(), prepare, read_set: None };
+        if !self.planted(Bug::RecordDeferredSync) {
+            self.tell_each(&deferred, |caller| Request::Write(sync(caller))).await?;
+        }
         let Participants { unrecorded, recorded, has_unrecorded_batches, .. } =
             &mut self.participants;
         if !unrecorded.is_empty() {
@@ -212,10 +226,14 @@ impl Transaction {
 
     pub(super) fn acknowledge(&mut self, slice: SliceId, request: Option<Request>) {
         let mut logged = request.filter(|request| !request.only_waits());
-        let is_prepared = logged.as_ref().is_some_and(Request::prepares);
+        let is_prepared = logged.as_ref().is_some_and(Request::prepares)
+            || (self.planted(Bug::CommitDeferredSync)
+                && matches!(logged, Some(Request::Operate(_))));
+        let is_durable = logged.as_ref().is_some_and(Request::joins_sync_group);
         if let Some(caller) = logged.as_mut().and_then(Request::caller) {
             let progress = self.participants.slices.entry(slice).or_default();
             (progress.acknowledged, progress.is_prepared) = (caller.number, is_prepared);
+            progress.has_deferred_sync &= !is_durable;
         }
     }
 }

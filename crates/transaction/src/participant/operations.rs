@@ -45,7 +45,10 @@ impl SliceRequest<'_> {
             }
         };
         drop(lookup);
-        let position = self.committed(ticket).await?;
+        let position = match request.defers_sync {
+            true => self.received(ticket).await.map(|()| ticket.position())?,
+            false => self.committed(ticket).await?,
+        };
         self.participant.charge(self, caller.transaction)?;
         if meets_read_sets {
             Box::pin(self.abort_invalidated_readers(caller)).await?;
@@ -59,7 +62,8 @@ impl SliceRequest<'_> {
         request: &OperationsRequest,
         lookup: &mut Lookup,
     ) -> Result<Attempt<Result<Logged, Answer>>> {
-        let OperationsRequest { caller, snapshot, ref operations, prepare, queued_as } = *request;
+        let OperationsRequest { caller, snapshot, ref operations, prepare, queued_as, .. } =
+            *request;
         let (transaction, table) = (caller.transaction, operations.table.id);
         let mut state = self.primary()?;
         if self.is_new(&state.transactions, &caller)? {
@@ -92,7 +96,10 @@ impl SliceRequest<'_> {
             };
             let number = caller.number;
             let step = Step::Operate { number, prepare, change, applied, table, absent, queued_as };
-            state.append_in_group(step.of(transaction), self.group);
+            match request.defers_sync {
+                true => state.append_lazily(step.of(transaction)),
+                false => state.append_in_group(step.of(transaction), self.group),
+            };
         }
         let applied = state.transactions.open[&transaction].applied.unwrap_or_default();
         let meets_read_sets = !state.transactions.read_sets.is_empty();

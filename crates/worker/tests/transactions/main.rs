@@ -4,6 +4,7 @@
 mod backdating;
 mod bulk;
 mod catalog;
+mod deferred_syncs;
 mod evicted_copies;
 mod failures;
 mod isolation;

@@ -7,6 +7,7 @@
 
 mod buffer;
 mod findings;
+mod history;
 mod operations;
 mod read_points;
 
@@ -19,8 +20,8 @@ use understudy_rows::{Key, Row, TableId, TableShape};
 
 use self::buffer::Buffer;
 pub use self::findings::Findings;
+pub use self::history::StatementHistory;
 use self::operations::Sent;
-pub use self::operations::StatementHistory;
 use self::read_points::LastChanges;
 pub use self::read_points::ReadPoint;
 use super::Transaction;

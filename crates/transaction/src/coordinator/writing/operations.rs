@@ -5,6 +5,10 @@
 //! is durable. The entry is also a prepare, so a transaction that does nothing else on a slice
 //! commits without going there again.
 //!
+//! A statement that is likely to be followed by another *defers its sync*. It is answered once the
+//! standby has received its entry, as a lock is, and so outlives either copy but not both. Its
+//! slices are prepared beside the last statement, or else by the commit.
+//!
 //! Additions share their row, which is what lets a hot row keep up. This is the escrow method: a
 //! slice admits an addition only if the row stays within its bounds whichever of the pending ones
 //! commit, and so the statement's success depends on none of them.
@@ -23,23 +27,24 @@
 //!    addition that will commit before its own.
 //! 3. Such a lock does not wait for those other adders that are queued behind it, or any two of
 //!    them would deadlock. So a transaction that has asked for one does not commit without it.
+//! 4. Operations whose sync was deferred are durable before the council hears of their positions.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use understudy_host::{Bug, probe};
 use understudy_placement::SliceId;
 use understudy_rows::{Filter, Key, TableId, TableShape};
 use understudy_storage::{Applied, Operation, Operations};
 
+use super::StatementHistory;
 use crate::coordinator::Transaction;
 use crate::coordinator::reading::{KeysBySlice, Reads};
 use crate::protocol::{Answer, OperationsRequest, Prepared, Request, WriteRequest};
 use crate::router::unexpected;
 use crate::{Result, TransactionError, sizes};
 
-/// Each statement that is sent as operations waits for a sync, so a transaction of many does better
+/// A statement that is sent as operations may wait for a sync, so a transaction of many does better
 /// to lock its rows and prepare them all at once. Additions go on for longer than inserts, because
 /// their locks would hold up other transactions.
 const MAX_STATEMENTS_BEFORE_INSERT: usize = 8;
@@ -49,26 +54,13 @@ const MAX_STATEMENTS_BEFORE_ADDITION: usize = 64;
 /// small.
 const MAX_ROWS: usize = 20_000;
 
-/// How many runs of a statement take locks from the start, after one whose rows were read back.
-const RUNS_AFTER_READ_BACK: u32 = 32;
-
-/// Remembers, from one transaction to the next, that a statement's rows are read back afterwards.
-/// They then have to be locked after all, which is cheaper to do at once. Clones share the memory.
-#[derive(Clone, Debug, Default)]
-pub struct StatementHistory(Arc<AtomicU32>);
-
-impl StatementHistory {
-    fn is_expected(&self) -> bool {
-        let count_down = |runs: u32| runs.checked_sub(1);
-        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, count_down).is_ok()
-    }
-}
-
 /// The operations that a transaction's slices have admitted.
 #[derive(Default)]
 pub(crate) struct Sent {
     statements: usize,
     rows: usize,
+    /// That of the latest statement, until it is known whether another follows.
+    latest: Option<StatementHistory>,
     /// Few transactions come back to these rows, so they are indexed only when one may.
     unindexed: Vec<(Arc<Operations>, StatementHistory)>,
     by_key: BTreeMap<TableId, BTreeMap<Key, SentRow>>,
@@ -79,24 +71,29 @@ pub(crate) struct Sent {
 /// A row that has been sent as an operation, or beside one.
 #[derive(Default)]
 struct SentRow {
-    read_back: Option<StatementHistory>,
+    history: Option<StatementHistory>,
     /// Others may be adding to it too.
     is_shared: bool,
 }
 
 impl SentRow {
     fn note_read_back(&self) {
-        self.read_back.iter().for_each(|it| it.0.store(RUNS_AFTER_READ_BACK, Ordering::Relaxed));
+        self.history.iter().for_each(StatementHistory::note_read_back);
     }
 }
 
 impl Sent {
+    /// Tells the latest statement whether its sync could have waited for another's.
+    pub fn conclude_latest(&mut self, is_followed: bool) {
+        self.latest.take().inspect(|it| it.note_followed(self.statements - 1, is_followed));
+    }
+
     fn rows_of(&mut self, table: TableId) -> Option<&mut BTreeMap<Key, SentRow>> {
-        for (sent, read_back) in self.unindexed.extract_if(.., |(it, _)| it.table.id == table) {
+        for (sent, history) in self.unindexed.extract_if(.., |(it, _)| it.table.id == table) {
             let rows = self.by_key.entry(table).or_default();
             for operation in &sent.rows {
                 let row = rows.entry(operation.key(&sent.table)).or_default();
-                row.read_back = Some(read_back.clone());
+                row.history = Some(history.clone());
                 row.is_shared |= !sent.columns.is_empty();
             }
         }
@@ -118,10 +115,10 @@ impl Transaction {
     pub async fn try_operations(
         &mut self,
         operations: &Arc<Operations>,
-        read_back: &StatementHistory,
+        history: &StatementHistory,
     ) -> Result<Option<Applied>> {
         self.require_snapshot()?;
-        if !self.may_send(operations) || read_back.is_expected() {
+        if !self.may_send(operations) || history.expects_read_back() {
             return Ok(None);
         }
         let table = &operations.table;
@@ -130,14 +127,18 @@ impl Transaction {
             true => self.declare_inserts(table.id).await?,
             false => self.declare_reads(&[table.id]).await?,
         }
-        let mut answer = self.send_operations(operations).await?;
+        let defers_sync = history.was_followed(self.writes.sent.statements)
+            && self.writes.buffer.first_statement().is_none();
+        let mut answer = self.send_operations(operations, defers_sync).await?;
         if matches!(answer, Err(Answer::Obstructed)) && !operations.columns.is_empty() {
-            answer = Box::pin(self.send_in_turn(operations)).await?;
+            answer = Box::pin(self.send_in_turn(operations, defers_sync)).await?;
         }
         let Ok(applied) = answer else { return Ok(None) };
+        self.writes.sent.conclude_latest(true);
+        self.writes.sent.latest = Some(history.clone());
         self.writes.sent.statements += 1;
         self.writes.sent.rows += operations.rows.len();
-        self.writes.sent.unindexed.push((operations.clone(), read_back.clone()));
+        self.writes.sent.unindexed.push((operations.clone(), history.clone()));
         if let Some(newest) = applied.changed_by
             && !self.planted(Bug::KeepSnapshotOnAdding)
             && let Err(error) = Box::pin(self.move_snapshot_past(newest)).await
@@ -188,7 +189,7 @@ impl Transaction {
     }
 
     /// A prepare that will do for the commit, unless that has reads to validate.
-    fn early_prepare(&self) -> Prepared {
+    pub(crate) fn early_prepare(&self) -> Prepared {
         Prepared { takes_early_stamp: false, statement: self.writes.statement }
     }
 
@@ -218,6 +219,7 @@ impl Transaction {
     async fn send_operations(
         &mut self,
         operations: &Operations,
+        defers_sync: bool,
     ) -> Result<Result<Applied, Answer>> {
         let (table, layout) = (&operations.table, &self.council().map().layout);
         let mut shares = BTreeMap::<SliceId, Vec<Operation>>::new();
@@ -232,7 +234,7 @@ impl Transaction {
             self.writes.sent.by_key.entry(table).or_default().entry(key.clone()).or_default();
         }
         for slice in self.participants.such_that(|it| !it.is_prepared) {
-            if !shares.contains_key(&slice) {
+            if !defers_sync && !shares.contains_key(&slice) {
                 edits.entry(slice).or_default();
             }
         }
@@ -242,6 +244,10 @@ impl Transaction {
         }
         let (statement, prepare) = (self.writes.advance_statement(), self.early_prepare());
         shares.keys().for_each(|&slice| self.participants.note_rows_sent(slice, statement));
+        if defers_sync {
+            probe!("transaction: a statement defers its sync");
+            shares.keys().for_each(|&slice| self.participants.note_deferred_sync(slice));
+        }
         self.writes.doubtful_from = self.writes.buffer.first_statement().or(Some(statement));
         let (snapshot, queued_as) =
             (self.snapshot(), self.locks.open_call.as_ref().map(|(call, _)| *call));
@@ -251,7 +257,14 @@ impl Transaction {
         requests.append(&mut self.make_requests(shares, |caller, rows| {
             let (table, columns) = (table.clone(), operations.columns.clone());
             let operations = Operations { table, columns, rows };
-            Request::Operate(OperationsRequest { caller, snapshot, operations, prepare, queued_as })
+            Request::Operate(OperationsRequest {
+                caller,
+                snapshot,
+                operations,
+                prepare,
+                queued_as,
+                defers_sync,
+            })
         }));
         let (call, mut total) = (self.participants.last_request(), Applied::default());
         let answers = match self.send_until_granted(requests).await {
@@ -276,12 +289,16 @@ impl Transaction {
     }
 
     /// Waits in the keys' queues, and then sends the operations again.
-    async fn send_in_turn(&mut self, operations: &Operations) -> Result<Result<Applied, Answer>> {
+    async fn send_in_turn(
+        &mut self,
+        operations: &Operations,
+        defers_sync: bool,
+    ) -> Result<Result<Applied, Answer>> {
         probe!("transaction: additions wait for their turn");
         let (table, layout) = (&operations.table, &self.council().map().layout);
         let keys = Vec::from_iter(operations.rows.iter().map(|operation| operation.key(table)));
         match self.queue_for(table, &KeysBySlice::new(layout, table, &keys), true, None).await {
-            Ok(_) => self.send_operations(operations).await,
+            Ok(_) => self.send_operations(operations, defers_sync).await,
             Err(TransactionError::LockBudget(_)) => {
                 self.release_open_call().await.map(|()| Err(Answer::Refused))
             }
