@@ -18,6 +18,7 @@ mod fair_shares;
 mod faults;
 mod files;
 mod fills;
+mod fleet;
 mod guide;
 mod history;
 mod hung_disks;

@@ -1,100 +1,12 @@
-//! Racks, and edits of a topology. Each loopback address stands in for a machine.
+//! Racks, and edits of a topology.
 
 use std::fs;
-use std::process::Command;
 
-use tempfile::{NamedTempFile, TempDir};
-
-use crate::support::{System, fail, free_port, succeed, understudy};
+use crate::fleet::{Entry, Fleet, entries, in_racks_of};
+use crate::support::{fail, succeed, understudy};
 
 const SALES: &str = "CREATE TABLE sale AS SELECT generate_series(1, 1000) AS n";
 const CHANGE_ALL: &str = "UPDATE sale SET n = n + 1; SELECT count(*) FROM sale";
-
-/// One machine's entry in a topology. The first host has the gateway.
-#[derive(Clone, Copy)]
-struct Entry {
-    host: usize,
-    disk: usize,
-    councils: u32,
-    workers: u32,
-    rack: Option<usize>,
-}
-
-struct Fleet {
-    disks: Vec<System>,
-    file: NamedTempFile,
-    cluster_size: usize,
-}
-
-fn entries(councils: &[u32]) -> Vec<Entry> {
-    let entry = |(host, &councils)| Entry { host, disk: host, councils, workers: 1, rack: None };
-    councils.iter().enumerate().map(entry).collect()
-}
-
-fn in_racks_of(size: usize, entries: &[Entry]) -> Vec<Entry> {
-    (0..).zip(entries).map(|(place, it)| Entry { rack: Some(place / size), ..*it }).collect()
-}
-
-impl Fleet {
-    fn new(cluster_size: usize) -> Fleet {
-        let port = free_port();
-        let disks = (0..8).map(|_| System { directory: TempDir::new().unwrap(), port }).collect();
-        Fleet { disks, file: NamedTempFile::new().unwrap(), cluster_size }
-    }
-
-    fn write(&self, entries: &[Entry]) {
-        let (port, mut text) =
-            (self.disks[0].port, format!("cluster_size = {}\n", self.cluster_size));
-        text += "name = \"shop\"\n[settings]\nworker_memory = \"256MiB\"\n";
-        for Entry { host, disk, councils, workers, rack } in entries {
-            text += &format!(
-                "[[machine]]\nhost = \"127.0.0.{}\"\ndirectory = {:?}\ncouncils = {councils}\n\
-                 workers = {workers}\ngateways = {}\nsql_port = {port}\nconsole_port = {}\n\
-                 node_port = {}\n",
-                host + 1,
-                self.disks[*disk].directory.path(),
-                u8::from(*host == 0),
-                port + 1,
-                port + 2,
-            );
-            text.extend(rack.map(|rack| format!("rack = \"r{rack}\"\n")));
-        }
-        fs::write(&self.file, text).unwrap();
-    }
-
-    fn up(&self, host: usize) -> Command {
-        let mut command = understudy();
-        command.args(["up", "--detach", "--machine", &format!("127.0.0.{}", host + 1)]);
-        command.arg("--topology").arg(self.file.path());
-        command
-    }
-
-    fn start(&self, entries: &[Entry]) {
-        self.write(entries);
-        let starting = Vec::from_iter(entries.iter().map(|it| self.up(it.host).spawn().unwrap()));
-        starting.into_iter().for_each(|mut command| assert!(command.wait().unwrap().success()));
-    }
-
-    fn stop(&self, disks: impl IntoIterator<Item = usize>) {
-        disks.into_iter().for_each(|disk| drop(succeed(&mut self.disks[disk].command("down"))));
-    }
-
-    fn replace(&self, entries: &[Entry]) -> Command {
-        self.write(entries);
-        let mut command = self.disks[0].command("replace");
-        command.arg("--topology").arg(self.file.path());
-        command
-    }
-
-    fn psql(&self, sql: &str) -> String {
-        succeed(Command::new("psql").args([&self.disks[0].url(), "-qAtc", sql]))
-    }
-
-    /// Each worker's cluster, as the machine with this disk has it.
-    fn clusters(&self, disk: usize) -> Vec<u64> {
-        self.disks[disk].nodes().iter().filter_map(|node| node["cluster"].as_u64()).collect()
-    }
-}
 
 #[test]
 fn a_whole_rack_may_stop() {
