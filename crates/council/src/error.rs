@@ -96,6 +96,9 @@ pub enum CouncilError {
         /// The earliest time at which it can be read, in microseconds since 1970.
         earliest: Option<i64>,
     },
+    /// The process was started at a seat that its node does not have.
+    #[error("the council has seated {0} elsewhere, so this process must not run")]
+    Reseated(NodeId),
 }
 
 fn describe(down: &[CouncilId]) -> String {

@@ -19,6 +19,7 @@
 //! - the positions by which an old disk is refused, in `state/positions.rs`;
 //! - the marks by which a foreign directory or an old council is refused, in `state/lineage.rs`;
 //! - Raft's recovery from an untrusted disk, in `member/recovery.rs`;
+//! - the seats, in `seats.rs`, and the healing of a silent machine, in `member/healing`;
 //! - the failure detector, in `member/detector.rs`.
 //!
 //! `docs/design/council.md` gives an overview.
@@ -30,6 +31,7 @@ mod catalog;
 mod client;
 mod error;
 mod fair_cuts;
+mod fleet;
 mod indirect;
 mod limits;
 mod member;
@@ -37,18 +39,24 @@ mod old_formats;
 mod protocol;
 mod quarantine;
 mod raft;
+mod seats;
 mod state;
 
 pub use catalog::{
     Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, check_catalog_changes,
 };
-pub use client::{Client, Hold};
+pub use client::{Client, Hold, system_of_worker};
 pub use error::CouncilError;
 pub use fair_cuts::{HistoryAccount, fair_cuts};
+pub use fleet::{Attendance, Findings, Fleet, Instructions, Room};
 pub use indirect::Hearsay;
-pub use member::{Config, fuzzing, serve, serve_with_history};
+pub use member::{
+    Config, Seating, fuzzing, seats_of_member, serve, serve_seated, serve_with_history,
+    system_of_member,
+};
 pub use protocol::ClockReading;
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
+pub use seats::{FormerSeat, Move, Seat, Seats};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,
     PastTable, Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable, When,

@@ -12,6 +12,7 @@ use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use crate::member::image::{Frame, Image, Record};
+use crate::seats::Seats;
 use crate::state::{Backdated, Mark, Scale, State};
 
 understudy_formats::stored_types! {
@@ -20,6 +21,7 @@ understudy_formats::stored_types! {
     "record" => Record,
     "state" => State,
     "mark" => Mark,
+    "seats" => Seats,
 }
 
 pub fn scale<'de, D: Deserializer<'de>>(from: D) -> Result<Scale, D::Error> {

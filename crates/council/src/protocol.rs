@@ -18,13 +18,16 @@ use understudy_rows::TableId;
 use crate::raft::Vote;
 use crate::state::updates::{Cursor, Subscription, Update};
 use crate::state::{Change, Command, GatewayProcess, Mark, Witness};
-use crate::{CatalogVersion, CouncilError};
+use crate::{Attendance, CatalogVersion, CouncilError};
 
 /// How long the leader keeps a [`Question::Watch`] for which it has no update.
 pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(1_500);
 
 /// Thousands of idle workers are kept for longer, so that together they cost the council little.
 pub(crate) const HOLD_PER_WATCHER: Duration = Duration::from_millis(1);
+
+/// How long the leader keeps a [`Question::Attend`] while the seats stay as they are.
+pub(crate) const ATTENDANCE_HOLD: Duration = Duration::from_secs(1);
 
 /// How fast even a busy council takes a large proposal into its log.
 const LOGGED_BYTES_PER_SECOND: f64 = 8e6;
@@ -47,8 +50,9 @@ pub(crate) enum Request {
         wanted: TimestampRequest,
         witness: Witness,
     },
-    /// Is confirmed if the member has voted for nobody later.
-    ConfirmLeader(Vote),
+    /// Is confirmed if the member has voted for nobody later, and has this version of the seats. So
+    /// a member that has been moved makes no majority with one that knows it.
+    ConfirmLeader(Vote, u64),
     Status,
     StartWithFewer,
 }
@@ -110,6 +114,10 @@ pub(crate) enum Question {
     CommitsToGiveUp(SliceId, Position),
     /// Gives a `BTreeMap<TransactionId, Positions>`, of those commits that are unsettled.
     WritesOf(Vec<TransactionId>),
+    /// Gives [`Instructions`](crate::Instructions).
+    Attend(Attendance),
+    /// Gives the [`Seats`](crate::Seats) and the [`Findings`](crate::Findings).
+    Healing,
 }
 
 /// The council's clock, in microseconds since 1970.
@@ -147,6 +155,7 @@ impl Question {
     pub fn delay(&self) -> Duration {
         match self {
             Question::Watch { hold, .. } => *hold,
+            Question::Attend(_) => ATTENDANCE_HOLD,
             Question::Reconfigure { suspicion: Some(_), .. } => PING_TIMEOUT,
             // Asking another member meanwhile would put it in the log twice, and so slow it more.
             Question::ProposeAndUpdate { command, .. } => {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio::sync::watch;
 use understudy_placement::Site;
 
 /// One worker's limits for replication. Workers need not agree on them.
@@ -24,9 +25,13 @@ pub struct Settings {
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrub over all the files, or over the log.
     pub scrub_rest: Duration,
-    /// Where each worker runs, so that a third worker can be sought on a third machine and in a
+    /// Where each worker began, so that a third worker can be sought on a third machine and in a
     /// third rack. Empty if all share one machine.
     pub sites: Vec<Site>,
+    /// Where each runs now, if workers may be moved.
+    pub present_sites: Option<watch::Receiver<Vec<Site>>>,
+    /// How fast a worker that has been moved fetches its files, from all its peers together.
+    pub rebuild_bytes_per_second: u64,
 }
 
 impl Default for Settings {
@@ -40,6 +45,8 @@ impl Default for Settings {
             scrub_bytes_per_second: 4 << 20,
             scrub_rest: Duration::from_secs(600),
             sites: Vec::new(),
+            present_sites: None,
+            rebuild_bytes_per_second: u64::MAX,
         }
     }
 }

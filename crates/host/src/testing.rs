@@ -88,6 +88,14 @@ pub enum Bug {
     AcknowledgeAcrossEpochs,
     /// The council's members go on hearing one that was absent from another's recovery.
     HearAbsentMembers,
+    /// The council's members go on hearing one that has been made again on another machine.
+    HearFormerMember,
+    /// A worker may register from a seat that it has left.
+    RegisterAtAnySeat,
+    /// A moved worker's former directory is deleted before its slices have two copies.
+    ReleaseFormerSeatEarly,
+    /// A moved worker becomes current for one of the two slices that it shares with a peer.
+    PromoteHalfOfAPair,
     /// A commit does not wait for a copy that was evicted before its gateway heard of the decision.
     ExcuseByLaterMap,
     /// The council answers for a time of day although a commit may yet be dated before it.
@@ -102,7 +110,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 48] = [
+    pub const ALL: [Bug; 52] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -146,6 +154,10 @@ impl Bug {
         Bug::SkipFence,
         Bug::AcknowledgeAcrossEpochs,
         Bug::HearAbsentMembers,
+        Bug::HearFormerMember,
+        Bug::RegisterAtAnySeat,
+        Bug::ReleaseFormerSeatEarly,
+        Bug::PromoteHalfOfAPair,
         Bug::ExcuseByLaterMap,
         Bug::AnswerOpenTime,
         Bug::CorrectBeforeDeclaring,

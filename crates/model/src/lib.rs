@@ -15,7 +15,8 @@
 //!
 //! Left out: locks, the horizon, files and compaction, and the council's own replication.
 //! The simulator has them. Locks, a second slice and the catalog have a model of their own, in
-//! [`isolation`], and so have additions that share a row, in [`escrow`].
+//! [`isolation`], and so have additions that share a row, in [`escrow`], and a worker that is
+//! moved to another machine, in [`seats`].
 
 mod commit;
 pub mod escrow;
@@ -26,6 +27,7 @@ mod promises;
 mod rejoin;
 mod replication;
 mod rules;
+pub mod seats;
 mod state;
 
 use stateright::{Model, Property};

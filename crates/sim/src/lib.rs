@@ -34,8 +34,8 @@ use understudy_host::simulated;
 pub use check::Violation;
 pub use observer::print_logs;
 pub use plan::{
-    FIRST_DAMAGE_SEED, FIRST_LOSSY_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_WEAK_THIRD_COPY_SEED,
-    FIRST_WRONG_EVICTION_SEED,
+    FIRST_DAMAGE_SEED, FIRST_HEALING_SEED, FIRST_INTERRUPTED_HEALING_SEED, FIRST_LOSSY_SEED,
+    FIRST_SMALL_BUDGET_SEED, FIRST_WEAK_THIRD_COPY_SEED, FIRST_WRONG_EVICTION_SEED,
 };
 pub use specimens::{Specimens, specimens};
 pub use sweep::{Totals, sweep};
@@ -72,6 +72,7 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Report {
             let lived = tokio::select! {
                 biased;
                 lived = live(&system) => lived,
+                never = system.supervise() => match never {},
                 never = system.watch_outages() => match never {},
             };
             simulated = start.elapsed();

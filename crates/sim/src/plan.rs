@@ -4,9 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use understudy_council::Fleet;
 use understudy_host::MachineId;
 use understudy_host::simulated::Scheduling;
-use understudy_placement::{Layout, NodeId, Site};
+use understudy_placement::{CouncilId, Layout, NodeId, Site};
 
 use crate::dice::Dice;
 
@@ -28,6 +29,10 @@ pub enum Regime {
     /// The third copy is undermined, and the survivor's machine is then destroyed. Nothing may be
     /// lost or refused.
     WeakThirdCopy,
+    /// A machine is destroyed or cut off, and is healed. Nothing may be lost or refused.
+    Healing,
+    /// More goes wrong while a machine is healed. No row may be lost.
+    InterruptedHealing,
 }
 
 /// A family of transactions that is good at exposing one kind of anomaly.
@@ -86,6 +91,12 @@ pub const FIRST_SMALL_BUDGET_SEED: u64 = 25_000_000_000;
 pub const FIRST_DAMAGE_SEED: u64 = 40_000_000_000;
 /// From this one up, the third copy is undermined before it is needed.
 pub const FIRST_WEAK_THIRD_COPY_SEED: u64 = 50_000_000_000;
+/// From this one up, the council heals silent machines.
+pub const FIRST_HEALING_SEED: u64 = 60_000_000_000;
+/// From this one up, it does so amid other faults.
+pub const FIRST_INTERRUPTED_HEALING_SEED: u64 = 65_000_000_000;
+
+const SPARE_MACHINES: u32 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -106,6 +117,7 @@ pub struct Plan {
     /// The clocks of the council's members are set back and forth.
     pub has_wrong_clocks: bool,
     pub scrub_rest: Duration,
+    pub rebuild_bytes_per_second: u64,
 }
 
 impl Plan {
@@ -119,6 +131,21 @@ impl Plan {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
             return Plan { machines, ..plan };
+        }
+        if seed >= FIRST_HEALING_SEED {
+            let (workers, cluster_size, machines, council_members) =
+                dice.pick(&[(3, 3, 3, 3), (4, 4, 4, 3), (6, 3, 3, 3), (6, 3, 6, 5), (4, 2, 4, 3)]);
+            let is_interrupted = seed >= FIRST_INTERRUPTED_HEALING_SEED;
+            return Plan {
+                regime: if is_interrupted { Regime::InterruptedHealing } else { Regime::Healing },
+                workers,
+                cluster_size,
+                machines,
+                council_members,
+                undo_budget: Plan::AMPLE_BYTES,
+                rebuild_bytes_per_second: dice.pick(&[8 << 10, 32 << 10, 1 << 20]),
+                ..plan
+            };
         }
         if seed >= FIRST_WEAK_THIRD_COPY_SEED {
             // No two workers of a cluster share a machine. With three workers in all, a third
@@ -188,6 +215,21 @@ impl Plan {
         MachineId(u64::from(number % self.machines))
     }
 
+    /// It has no machines unless the run heals. Gateways are left out, as if they had their own.
+    pub fn fleet(&self) -> Fleet {
+        if !matches!(self.regime, Regime::Healing | Regime::InterruptedHealing) {
+            return Fleet::default();
+        }
+        let machine = |it| (it, (format!("machine-{it}"), Site::on_machine(it)));
+        let members = (0..self.council_members).map(|it| NodeId::from(CouncilId(it)));
+        let nodes = members.chain(self.council().layout.workers().map(NodeId::from));
+        Fleet {
+            machines: (0..self.machines + SPARE_MACHINES).map(machine).collect(),
+            homes: nodes.map(|node| (node, self.machine_of(node).0 as u32)).collect(),
+            heal_after: Duration::from_secs(4),
+        }
+    }
+
     fn draw(dice: &Dice) -> Plan {
         let regime = dice.pick(&[Regime::Tolerated, Regime::Wild, Regime::Wild]);
         let mut workloads = dice.shuffled(Workload::ALL);
@@ -217,6 +259,7 @@ impl Plan {
             history_retention: Duration::ZERO,
             has_wrong_clocks: false,
             scrub_rest: Duration::from_millis(dice.pick(&[200, 2_000, 600_000])),
+            rebuild_bytes_per_second: u64::MAX,
         }
     }
 
@@ -233,6 +276,7 @@ impl Plan {
         settings.fallback.missed_change_budget = self.missed_change_budget;
         settings.fallback.disk_reserve = 2 << 10;
         settings.fallback.scrub_rest = self.scrub_rest;
+        settings.fallback.rebuild_bytes_per_second = self.rebuild_bytes_per_second;
         settings.fallback.sites = (0..self.workers as u32)
             .map(|worker| Site::on_machine(worker % self.machines))
             .collect();

@@ -1,8 +1,9 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
 use understudy_sim::{
-    Bug, FIRST_DAMAGE_SEED, FIRST_LOSSY_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_WEAK_THIRD_COPY_SEED,
-    FIRST_WRONG_EVICTION_SEED, Violation, simulate, specimens, sweep,
+    Bug, FIRST_DAMAGE_SEED, FIRST_HEALING_SEED, FIRST_INTERRUPTED_HEALING_SEED, FIRST_LOSSY_SEED,
+    FIRST_SMALL_BUDGET_SEED, FIRST_WEAK_THIRD_COPY_SEED, FIRST_WRONG_EVICTION_SEED, Violation,
+    simulate, specimens, sweep,
 };
 
 const SEEDS: u64 = 400;
@@ -332,4 +333,47 @@ fn catches_a_third_worker_on_the_survivors_machine() {
 #[test]
 fn catches_trusting_a_record_that_was_found_on_the_disk() {
     catches_as(FIRST_WEAK_THIRD_COPY_SEED, Bug::TrustStoredRecord, never_comes_back);
+}
+
+#[test]
+fn a_silent_machine_is_healed_and_costs_no_row_and_no_request() {
+    let totals = sweep(FIRST_HEALING_SEED..FIRST_HEALING_SEED + 16, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for path in [
+        "faults: a machine is cut off",
+        "faults: a machine is destroyed",
+        "probes: council: a former seat is released",
+        "probes: council: a message from or for another seat is ignored",
+    ] {
+        assert!(totals.counts.contains_key(path), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn no_row_is_lost_whatever_fails_while_a_machine_is_healed() {
+    let seeds = FIRST_INTERRUPTED_HEALING_SEED..FIRST_INTERRUPTED_HEALING_SEED + 24;
+    let totals = sweep(seeds, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for path in [
+        "faults: a source of a rebuild is destroyed",
+        "faults: a storm while a machine is healed",
+        "healing: a node goes back to a former directory",
+        "probes: a rebuilt copy waits for the other of its pair",
+    ] {
+        assert!(totals.counts.contains_key(path), "no seed reached {path}");
+    }
+}
+
+fn is_never_served_again(violation: &Violation) -> bool {
+    matches!(violation, Violation::NoConvergence(why) if why.contains("with one down"))
+}
+
+#[test]
+fn catches_deleting_a_former_directory_before_the_rebuild_has_ended() {
+    catches_as(FIRST_INTERRUPTED_HEALING_SEED, Bug::ReleaseFormerSeatEarly, is_never_served_again);
+}
+
+#[test]
+fn catches_promoting_one_rebuilt_copy_of_a_pair() {
+    catches_as(FIRST_INTERRUPTED_HEALING_SEED, Bug::PromoteHalfOfAPair, is_never_served_again);
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use understudy_council::Seats;
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
 use understudy_jobs::backup::Progress;
@@ -37,6 +38,8 @@ pub enum Request {
     IsDeparting,
     Adopt(Vec<Machine>),
     Layout,
+    /// Asks any node for the latest that it has heard of.
+    Seats,
 
     CompareCopies,
     CurrentCopies,
@@ -76,6 +79,7 @@ pub enum Reply {
         layout: Layout,
         is_known: bool,
     },
+    Seats(Arc<Seats>),
 
     Worker(understudy_worker::Status),
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
@@ -143,6 +147,7 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                 Request::SaveChanges(changes) => Reply::Done(
                     blocking(move || reconfiguration::save(&lifecycle.system, &changes)).await,
                 ),
+                Request::Seats => Reply::Seats(lifecycle.seating.seats.borrow().clone()),
                 Request::Version => Reply::Version(program::VERSION.clone()),
                 Request::CheckInstalled => Reply::Done(blocking(program::check_installed).await),
                 Request::Usage => blocking(move || Ok(Usage::measure(&*disk)))

@@ -16,7 +16,7 @@ use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::jobs::Job;
 use crate::system::System;
-use crate::{logging, node, program, releases, supervisor};
+use crate::{joining, logging, node, program, releases, supervisor};
 
 /// A shared-nothing SQL warehouse that is serializable, never blocks readers, and outlives its
 /// workers.
@@ -166,7 +166,9 @@ impl Cli {
         match self.command {
             Command::Demo(options) => block_on(demo::run(options)),
             Command::Up(options) => block_on(up::run(options)),
-            Command::Status { directory, json } => block_on(status::run(&directory.open()?, json)),
+            Command::Status { directory, json } => {
+                block_on(async { status::run(&open_latest(&directory).await?, json).await })
+            }
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
             Command::Drain { directory, worker } => {
                 call_nodes(&directory, async |it| restart::drain(it, worker).await)
@@ -230,7 +232,13 @@ fn call_nodes(
     directory: &Directory,
     command: impl AsyncFnOnce(&System) -> Result<()>,
 ) -> Result<()> {
-    block_on(releases::explaining(&directory.open()?, command))
+    block_on(async { releases::explaining(&open_latest(directory).await?, command).await })
+}
+
+/// The machine's own copy of the seats is kept up to date only while its supervisor runs.
+async fn open_latest(directory: &Directory) -> Result<System> {
+    let system = directory.open()?;
+    Ok(joining::with_latest_seats(&system, &system.operator()?).await)
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {

@@ -26,7 +26,8 @@ pub enum Error {
     Unfit { directory: PathBuf, conflict: Conflict },
     #[error(
         "{} holds {found}, but the topology gives this machine {missing}, which would start \
-         empty. Put the machines back in their order, or else move {found} out of that directory",
+         empty. Put the machines back in their order, or else move {found} out of that directory. \
+         If the council has seated {found} here, start the other machines first",
         directory.display()
     )]
     OtherNodes { directory: PathBuf, found: NodeId, missing: NodeId },
@@ -64,8 +65,13 @@ pub enum Error {
     Silent(NodeId),
     #[error("{node} stays: {reason}")]
     Stays { node: NodeId, reason: String },
-    #[error("a restart begins only when every node is serving, and these are not: {0}")]
+    #[error("no cluster can spare a worker while these are not serving: {0}")]
     NotWhole(String),
+    #[error(
+        "the others were restarted, but not {left}, which cannot be spared while these are not \
+         serving: {absent}"
+    )]
+    PartlyRestarted { left: String, absent: String },
     #[error("this topology cannot be taken while the system runs: {0}")]
     NotAReplacement(String),
     #[error(

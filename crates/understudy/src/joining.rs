@@ -1,4 +1,5 @@
-//! How a machine with an empty directory learns the system's layout.
+//! How a machine with an empty directory learns the system's layout, and one that has been away
+//! learns the seats.
 //!
 //! The layout is chosen once. The topology cannot give it again later, since racks may have been
 //! named or changed meanwhile, and so may the rule for choosing. Nor can a machine tell from its
@@ -11,6 +12,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use understudy_host::Host;
 use understudy_placement::{CouncilId, Layout, NodeId};
@@ -21,6 +23,30 @@ use crate::system::System;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// The seats are asked of so many nodes besides the members, all of which may have moved.
+const OTHERS_ASKED: usize = 8;
+const SEATS_LIMIT: Duration = Duration::from_millis(500);
+
+/// The system with the latest seats that some of its nodes have. It needs no council.
+pub async fn with_latest_seats(system: &System, host: &Host) -> System {
+    if system.topology.machines.len() == 1 {
+        return system.clone();
+    }
+    let nodes = system.locations().into_iter().map(|location| location.node);
+    let (mut asked, others): (Vec<_>, Vec<_>) =
+        nodes.partition(|it| matches!(it, NodeId::Council(_)));
+    asked.extend(others.iter().step_by(others.len().div_ceil(OTHERS_ASKED)));
+    let ask = |node| admin::ask(host, node, Request::Seats, SEATS_LIMIT);
+    let mut latest = system.seats.clone();
+    for reply in join_all(asked.into_iter().map(ask)).await {
+        if let Some(Reply::Seats(seats)) = reply
+            && seats.supersedes(&latest)
+        {
+            latest = seats;
+        }
+    }
+    system.with_seats(latest)
+}
 
 /// Returns once the directory of `system` has the layout.
 pub async fn learn_layout(system: &System, host: &Host) -> Result<()> {

@@ -1,15 +1,17 @@
 //! What an operator may ask of any node's process: to stop, to start again, or to take note of a
-//! new machine.
+//! new machine. The process also follows the seats, and ends if it has lost its own.
 
 use std::os::unix::process::CommandExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
+use understudy_council::{Client, Fleet, Seating};
 use understudy_host::real::AddressBook;
-use understudy_placement::NodeId;
+use understudy_placement::{NodeId, Site};
 
 use crate::error::{Context, Result};
 use crate::system::System;
@@ -30,7 +32,11 @@ pub struct Lifecycle {
     /// As it was when this process started.
     pub system: System,
     node: NodeId,
+    /// With the latest machines and seats, from which the next three follow.
+    latest: Mutex<System>,
     pub addresses: AddressBook,
+    pub seating: Seating,
+    pub worker_sites: watch::Sender<Vec<Site>>,
     departing: AtomicBool,
     farewell: Notify,
 }
@@ -41,7 +47,13 @@ impl Lifecycle {
         Ok(Arc::new(Lifecycle {
             system: system.clone(),
             node,
+            latest: Mutex::new(system.clone()),
             addresses,
+            seating: Seating {
+                seats: watch::Sender::new(system.seats.clone()),
+                fleet: watch::Sender::new(fleet_for(node, system)),
+            },
+            worker_sites: watch::Sender::new(system.worker_sites()),
             departing,
             farewell: Notify::new(),
         }))
@@ -73,13 +85,61 @@ impl Lifecycle {
     }
 
     pub fn adopt(&self, machines: Vec<Machine>) -> Result<()> {
-        let mut system = self.system.with_machines(machines)?;
+        let mut latest = self.latest.lock();
+        let mut system = latest.with_machines(machines)?;
         // Settings that were saved since this process started must not be undone.
         system.topology.settings = System::open(&system.directory)?.topology.settings;
-        let peers = system.peers()?;
         system.save()?;
-        self.addresses.replace(peers);
+        self.publish(&system)?;
+        *latest = system;
         tracing::info!("took the machines' addresses from a new topology");
         Ok(())
     }
+
+    /// For a worker or a gateway. A member of the council keeps the seats up to date itself.
+    pub fn take_seats_from(&self, council: &Client) {
+        let (mut heard, known) = (council.watch_seats(), self.seating.seats.clone());
+        heard.mark_changed();
+        tokio::spawn(async move {
+            while heard.changed().await.is_ok() {
+                heard.borrow_and_update().clone().publish(&known);
+            }
+        });
+    }
+
+    pub async fn follow_seats(self: Arc<Self>) {
+        let mut changes = self.seating.seats.subscribe();
+        let mut version = self.system.seats.version;
+        while let Ok(seats) =
+            changes.wait_for(|it| it.version != version).await.map(|it| it.clone())
+        {
+            if seats.generation(self.node) != self.system.seats.generation(self.node) {
+                tracing::info!("leaving, since the council has seated this node elsewhere");
+                std::process::exit(0);
+            }
+            version = seats.version;
+            let lifecycle = self.clone();
+            let take = move || {
+                let mut latest = lifecycle.latest.lock();
+                *latest = latest.with_seats(seats);
+                lifecycle.publish(&latest)
+            };
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(take).await {
+                tracing::error!(%error, "cannot take the nodes' new addresses");
+                std::process::exit(1);
+            }
+        }
+    }
+
+    fn publish(&self, system: &System) -> Result<()> {
+        self.addresses.replace(system.peers()?);
+        self.worker_sites.send_replace(system.worker_sites());
+        self.seating.fleet.send_replace(fleet_for(self.node, system));
+        Ok(())
+    }
+}
+
+/// Only a member has a use for it.
+fn fleet_for(node: NodeId, system: &System) -> Arc<Fleet> {
+    Arc::new(if matches!(node, NodeId::Council(_)) { system.fleet() } else { Fleet::default() })
 }

@@ -69,22 +69,24 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         let host = outwait(open).await?;
         tracing::info!(%node, address, version = *program::VERSION, "starting");
         admin::serve_starting(&host, lifecycle.clone());
+        tokio::spawn(lifecycle.clone().follow_seats());
         crashes::serve(system, &host);
         joining::learn_layout(system, &host).await?;
         system.copy_layout_to(&location)?;
         match node {
-            NodeId::Council(_) => understudy_council::serve_with_history(
+            NodeId::Council(_) => understudy_council::serve_seated(
                 &host,
                 system.council_config()?,
                 system.topology.settings.history_retention(),
+                lifecycle.seating.clone(),
             ),
-            NodeId::Gateway(_) => admin::serve_gateway(
-                &host,
-                lifecycle,
-                start_gateway(system, &location, &host).await?,
-            ),
+            NodeId::Gateway(_) => {
+                let database = start_gateway(&lifecycle, &location, &host).await?;
+                admin::serve_gateway(&host, lifecycle, database)
+            }
             NodeId::Worker(_) => {
-                admin::serve_worker(&host, lifecycle, start_worker(system, &location, &host).await?)
+                let worker = start_worker(&lifecycle, &location, &host).await?;
+                admin::serve_worker(&host, lifecycle, worker)
             }
             NodeId::Operator => return Err(Error::UnknownNode(node)),
         }
@@ -92,9 +94,14 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     })
 }
 
-async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host) -> Result<Worker> {
-    let chosen = &system.topology.settings;
-    let memory_bytes = chosen.worker_memory_bytes(system.machine.workers);
+async fn start_worker(
+    lifecycle: &Lifecycle,
+    location: &NodeLocation<'_>,
+    host: &Host,
+) -> Result<Worker> {
+    let system = &lifecycle.system;
+    let (chosen, sharers) = (&system.topology.settings, system.sharing_workers());
+    let memory_bytes = chosen.worker_memory_bytes(sharers);
     let mut settings = understudy_worker::Settings::new(system.council_config()?);
     settings.undo_budget = chosen.undo_budget_bytes();
     settings.temporary_quota = chosen.temporary_quota_bytes();
@@ -102,6 +109,9 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
     settings.fallback.missed_change_budget = chosen.missed_change_budget_bytes();
     settings.fallback.disk_reserve = chosen.disk_reserve_bytes();
     settings.fallback.sites = system.topology.sites(|machine| machine.workers);
+    settings.fallback.present_sites = Some(lifecycle.worker_sites.subscribe());
+    settings.fallback.rebuild_bytes_per_second = chosen.rebuild_bytes_per_second();
+    settings.generation = system.seats.generation(location.node);
     let copies = match location.node {
         NodeId::Worker(id) => settings.council.layout.slices_on(id).count(),
         _ => 0,
@@ -118,14 +128,12 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
         spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: chosen.disk_reserve_bytes(),
         temporary_quota: chosen.temporary_quota_bytes(),
-        threads: (2 * cores())
-            .div_ceil(system.machine.workers as usize)
-            .min(cores())
-            .min(affordable_threads),
+        threads: (2 * cores()).div_ceil(sharers as usize).min(cores()).min(affordable_threads),
     };
-    limit_statements(location.node, "worker_memory", memory_bytes, system.machine.workers);
+    limit_statements(location.node, "worker_memory", memory_bytes, sharers);
     crashes::name_culprits(system, location.node);
     let worker = Worker::start(host.clone(), settings).await?;
+    lifecycle.take_seats_from(worker.council());
     let (threads, serving) = (queries.threads, understudy_query::serve(worker.clone(), queries));
     understudy_jobs::backup::serve(worker.clone());
     understudy_sql::serve_loads(worker.clone(), serving, memory_bytes as usize, threads);
@@ -133,10 +141,11 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
 }
 
 async fn start_gateway(
-    system: &System,
+    lifecycle: &Lifecycle,
     location: &NodeLocation<'_>,
     host: &Host,
 ) -> Result<Database> {
+    let system = &lifecycle.system;
     let (sql_address, console_address) =
         location.client_addresses().ok_or(Error::UnknownNode(location.node))?;
     let access = match system.credentials()? {
@@ -148,7 +157,7 @@ async fn start_gateway(
         None => None,
     };
     // The console comes first, because it is most wanted when the council is not answering.
-    let monitor = Monitor::new(system, host)?;
+    let monitor = Monitor::new(system, host, lifecycle.seating.seats.subscribe())?;
     let (chosen, throttle) = (&system.topology.settings, Arc::<Throttle>::default());
     let console = Arc::new(Console {
         monitor: monitor.clone(),
@@ -187,6 +196,7 @@ async fn start_gateway(
         file_locations: chosen.file_locations(),
     };
     let council = understudy_council::Client::new(host, system.council_config()?);
+    lifecycle.take_seats_from(&council);
     let database = loop {
         match Database::start(host, council.clone(), settings.clone()).await {
             Ok(database) => break database,

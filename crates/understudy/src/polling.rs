@@ -14,8 +14,9 @@ use understudy_placement::{Map, NodeId, WorkerId};
 
 use crate::admin::{self, Reply, Request};
 use crate::error::{Error, Result};
+use crate::healing::Healing;
 use crate::system::System;
-use crate::topology::{NodeLocation, racks};
+use crate::topology::NodeLocation;
 
 /// A node that is silent for this long is shown as down.
 pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
@@ -34,6 +35,7 @@ pub struct NodeStatuses {
     pub nodes: Vec<Node>,
     /// The ways in which the loss of one rack would refuse rows.
     pub rack_warnings: Vec<String>,
+    pub healing: Healing,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -113,6 +115,17 @@ pub fn not_serving(nodes: &[Node]) -> Option<String> {
     (!names.is_empty()).then(|| names.join(", "))
 }
 
+/// Tells when the nodes that are awaited have long stayed just as they were.
+#[derive(Default)]
+pub struct StallTimer(Option<(Vec<Node>, Instant)>);
+
+impl StallTimer {
+    pub fn has_run_out(&mut self, waiting: Vec<Node>) -> bool {
+        self.0.take_if(|(last, _)| *last != waiting);
+        self.0.get_or_insert((waiting, Instant::now())).1.elapsed() > STALL_LIMIT
+    }
+}
+
 pub struct StatusPoller {
     system: System,
     host: Host,
@@ -134,8 +147,8 @@ impl StatusPoller {
     }
 
     pub async fn everything(&self) -> NodeStatuses {
-        let locations = self.system.topology.locations();
-        let nodes = self.nodes(&locations).await;
+        let locations = self.system.locations();
+        let (nodes, healing) = tokio::join!(self.nodes(&locations), self.healing(&self.system));
         let gateways = locations
             .iter()
             .zip(&nodes)
@@ -150,7 +163,19 @@ impl StatusPoller {
             sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(),
             console,
             nodes,
-            rack_warnings: racks::warnings(&self.system.topology, &self.map().layout),
+            rack_warnings: self.system.rack_warnings(&self.map().layout),
+            healing,
+        }
+    }
+
+    /// Without the council, only the rebuilds that `system` knows of.
+    pub async fn healing(&self, system: &System) -> Healing {
+        if system.topology.machines.len() == 1 {
+            return Healing::default();
+        }
+        match timeout(ANSWER_LIMIT, self.council.healing()).await {
+            Ok(Ok((seats, findings))) => Healing::of(&system.with_seats(Arc::new(seats)), findings),
+            _ => Healing::of(system, Default::default()),
         }
     }
 
@@ -221,18 +246,14 @@ impl StatusPoller {
         locations.iter().zip(replies.into_values()).map(node).collect()
     }
 
-    /// Gives up if nothing has changed for a long time.
-    pub async fn wait_until_serving(&self, locations: &[NodeLocation<'_>]) -> Result<()> {
-        self.wait_for_some(locations, |_| Ok(true)).await.map(drop)
-    }
-
-    /// The same for those of `locations` that `is_awaited` still names, and gives the state of all.
+    /// Waits until those of `locations` that `is_awaited` still names are serving, and gives the
+    /// state of all. Gives up if nothing has changed for a long time.
     pub async fn wait_for_some(
         &self,
         locations: &[NodeLocation<'_>],
         mut is_awaited: impl FnMut(NodeId) -> Result<bool>,
     ) -> Result<Vec<Node>> {
-        let (mut last, mut changed) = (Vec::new(), Instant::now());
+        let mut stall = StallTimer::default();
         loop {
             let (nodes, mut waiting) = (self.nodes(locations).await, Vec::new());
             for (location, node) in locations.iter().zip(&nodes) {
@@ -241,9 +262,7 @@ impl StatusPoller {
                 }
             }
             let Some(names) = not_serving(&waiting) else { return Ok(nodes) };
-            if waiting != last {
-                (last, changed) = (waiting, Instant::now());
-            } else if changed.elapsed() > STALL_LIMIT {
+            if stall.has_run_out(waiting) {
                 let logs = self.system.directory.join("logs");
                 return Err(Error::TimedOut(format!("{names}; see {}", logs.display())));
             }

@@ -49,7 +49,7 @@ impl Programs {
                 else => None,
             }
         };
-        let nodes = Vec::from_iter(system.topology.locations().iter().map(|it| it.node));
+        let nodes = Vec::from_iter(system.locations().iter().map(|it| it.node));
         let answers = stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE);
         for (node, answer) in answers.collect::<Vec<_>>().await.into_iter().flatten() {
             match answer {
@@ -103,7 +103,7 @@ pub async fn refuse_to_upgrade_alone(system: &System, directory: &Path) -> Resul
     if !real::awaits_upgrade(directory) {
         return Ok(());
     }
-    let (peers, locations) = (system.peers()?, system.topology.locations());
+    let (peers, locations) = (system.peers()?, system.locations());
     let (council, others): (Vec<_>, Vec<_>) =
         locations.iter().partition(|it| matches!(it.node, NodeId::Council(_)));
     let neighbours = others.into_iter().filter(|it| system.is_local(it));

@@ -30,12 +30,12 @@ pub fn cores() -> usize {
 /// worker that is being written to spends 0.3% of a core on them, and an idle one half as much.
 pub fn is_crowded(system: &System) -> bool {
     const CROWDED_WORKERS_PER_CORE: usize = 16;
-    system.machine.workers as usize > CROWDED_WORKERS_PER_CORE * cores()
+    system.sharing_workers() as usize > CROWDED_WORKERS_PER_CORE * cores()
 }
 
 impl NodeRuntimes {
     pub fn start(system: &System, node: NodeId) -> io::Result<NodeRuntimes> {
-        let workers = system.machine.workers as usize;
+        let workers = system.sharing_workers() as usize;
         let has_room = workers <= WORKERS_PER_CORE * cores();
         if !has_room {
             Priority::level_queries();

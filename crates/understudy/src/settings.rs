@@ -17,12 +17,18 @@ const DEFAULT_TEMPORARY_QUOTA: ByteSize = ByteSize::gib(2);
 const DEFAULT_MISSED_CHANGE_BUDGET: ByteSize = ByteSize::gib(1);
 const DEFAULT_DISK_RESERVE: ByteSize = ByteSize::mib(64);
 const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(24 * 3600);
+const DEFAULT_HEAL_AFTER: Duration = Duration::from_secs(20 * 60);
+/// When a machine's eight workers are rebuilt from three others, each of those sends 7 Gbit/s.
+const DEFAULT_REBUILD_RATE: ByteSize = ByteSize::mib(320);
+const MIN_REBUILD_RATE: ByteSize = ByteSize::kib(64);
 const DEFAULT_MAX_CONNECTIONS: usize = 10_000;
 /// Longer than a login waits for a council that is down, so that the client is told of that.
 const DEFAULT_LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The rest is left to the page cache, the gateways and the operating system.
 const WORKERS_SHARE_OF_MEMORY: f64 = 0.5;
+/// The same, on a machine that has taken in a silent one's workers.
+const MAX_WORKERS_SHARE_OF_MEMORY: f64 = 0.75;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SettingError {
@@ -31,7 +37,7 @@ pub enum SettingError {
     #[error(
         "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, \
          temporary_quota, disk_reserve, worker_memory, gateway_memory, max_connections, \
-         login_timeout, file_locations, history_retention, \
+         login_timeout, file_locations, history_retention, heal_after, rebuild_rate, \
          statement_timeout, lock_timeout and idle_in_transaction_session_timeout"
     )]
     Unknown(String),
@@ -56,6 +62,7 @@ pub struct Settings {
     disk_reserve: Option<Size>,
     worker_memory: Option<Size>,
     gateway_memory: Option<Size>,
+    rebuild_rate: Option<Size>,
     max_connections: Option<NonZeroU32>,
     /// Prefixes, with commas between them, under which `COPY` may use files. All workers then read
     /// or write at once, where a client sends one stream, though that gain was not measured by
@@ -64,6 +71,8 @@ pub struct Settings {
     file_locations: Option<String>,
     // Times are written as in SQL's `SET`.
     history_retention: Option<String>,
+    #[serde(default, deserialize_with = "time_or_zero")]
+    heal_after: Option<String>,
     login_timeout: Option<String>,
     // These three free what a runaway statement or a forgotten transaction holds. That gain was not
     // measured. They are off, as in PostgreSQL, because any one limit would fail somebody's batch.
@@ -106,12 +115,14 @@ impl Settings {
             "disk_reserve" => self.disk_reserve = size()?,
             "worker_memory" => self.worker_memory = size()?,
             "gateway_memory" => self.gateway_memory = size()?,
+            "rebuild_rate" => self.rebuild_rate = size()?,
             "max_connections" => {
                 self.max_connections =
                     Some(value.parse().map_err(|_| SettingError::NotPositive("max_connections"))?);
             }
             "file_locations" => self.file_locations = Some(value.to_owned()),
             "history_retention" => self.history_retention = time(),
+            "heal_after" => self.heal_after = time(),
             "login_timeout" => self.login_timeout = time(),
             "statement_timeout" => self.statement_timeout = time(),
             "lock_timeout" => self.lock_timeout = time(),
@@ -154,7 +165,8 @@ impl Settings {
 
     /// Whether a gateway must be restarted to take a new value of this setting.
     pub fn concerns_gateways(name: &str) -> bool {
-        !["undo_budget", "missed_change_budget", "history_retention"].contains(&name)
+        !["undo_budget", "missed_change_budget", "history_retention", "heal_after", "rebuild_rate"]
+            .contains(&name)
     }
 
     pub fn validate(&self) -> Result<(), SettingError> {
@@ -165,6 +177,7 @@ impl Settings {
             ("disk_reserve", self.disk_reserve, MIN_BUDGET),
             ("worker_memory", self.worker_memory, MIN_WORKER_MEMORY),
             ("gateway_memory", self.gateway_memory, MIN_WORKER_MEMORY),
+            ("rebuild_rate", self.rebuild_rate, MIN_REBUILD_RATE),
         ] {
             if size.is_some_and(|size| size.0 < least) {
                 return Err(SettingError::TooSmall { name, least });
@@ -172,8 +185,12 @@ impl Settings {
         }
         Locations::parse(self.file_locations.as_deref().unwrap_or_default())
             .map_err(|error| SettingError::NotALocation(error.message))?;
-        if let Some(value) = self.history_retention.clone().filter(|it| long_time(it).is_none()) {
-            return Err(SettingError::NotATime { name: "history_retention".to_owned(), value });
+        for (name, time) in
+            [("history_retention", &self.history_retention), ("heal_after", &self.heal_after)]
+        {
+            if let Some(value) = time.clone().filter(|it| long_time(it).is_none()) {
+                return Err(SettingError::NotATime { name: name.to_owned(), value });
+            }
         }
         let login_timeout =
             self.login_timeout.clone().map(|value| ("login_timeout".to_owned(), value));
@@ -211,6 +228,23 @@ impl Settings {
     /// How far back `FOR SYSTEM_TIME AS OF` reaches.
     pub fn history_retention(&self) -> Duration {
         self.history_retention.as_deref().and_then(long_time).unwrap_or(DEFAULT_HISTORY_RETENTION)
+    }
+
+    /// How long a machine may be silent before its nodes are moved. Zero is for ever.
+    pub fn heal_after(&self) -> Duration {
+        self.heal_after.as_deref().and_then(long_time).unwrap_or(DEFAULT_HEAL_AFTER)
+    }
+
+    /// For each worker that is being moved.
+    pub fn rebuild_bytes_per_second(&self) -> u64 {
+        self.rebuild_rate.map_or(DEFAULT_REBUILD_RATE, |size| size.0).as_u64()
+    }
+
+    /// For how many workers this machine has memory, if it was meant for `planned`.
+    pub fn max_workers(&self, planned: u32) -> u32 {
+        let bytes = (machine_memory_bytes() as f64 * MAX_WORKERS_SHARE_OF_MEMORY) as u64;
+        // By default a worker that arrives takes a smaller share, the more there are.
+        self.worker_memory.map_or(2 * planned, |each| planned.max((bytes / each.0.as_u64()) as u32))
     }
 
     /// Where `COPY` may read and write files.
@@ -263,6 +297,15 @@ impl Settings {
         };
         self.worker_memory
             .map_or_else(|| fair_share().max(64 * bytesize::MIB), |size| size.0.as_u64())
+    }
+}
+
+/// Zero needs no unit, and so is often written without quotes.
+fn time_or_zero<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    match toml::Value::deserialize(from)? {
+        toml::Value::String(time) => Ok(Some(time)),
+        toml::Value::Integer(0) => Ok(Some("0".to_owned())),
+        _ => Err(serde::de::Error::custom("expected a time such as \"20min\", or 0")),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Launches a machine's nodes, and launches again those that die.
+//! Launches the nodes that are seated on a machine, and launches again those that die.
 //!
 //! Nodes do not depend on it: they carry on if it is killed. `start` goes through it when it is
 //! alive so that all nodes stay in one session, because Linux compares thread priorities only
@@ -7,9 +7,12 @@
 use std::process::Child;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::{SIGKILL, kill};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use understudy_placement::NodeId;
 
+use crate::attendance::Attendant;
 use crate::crashes;
 use crate::error::{Context, Error, Result};
 use crate::system::{SUPERVISOR, System};
@@ -24,6 +27,8 @@ const NODES_LIMIT: Duration = Duration::from_secs(60);
 
 struct Supervised {
     node: NodeId,
+    /// That of its seat.
+    generation: u64,
     child: Option<Child>,
     launched: Instant,
     /// Doubles while the node keeps dying young, so that a broken one does not spin.
@@ -57,16 +62,18 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     let (mut asked, mut child_died) =
         (listen(SignalKind::user_defined1())?, listen(SignalKind::child())?);
     let _claim = system.claim(SUPERVISOR)?;
-    let now = Instant::now();
-    let supervised =
-        |node| Supervised { node, child: None, launched: now, delay: FIRST_DELAY, due: Some(now) };
-    let mut children: Vec<Supervised> =
-        system.local_seats().iter().map(|location| supervised(location.node)).collect();
-    let mut memory_kills = crashes::MemoryKills::take_over(system);
+    let (publisher, mut latest) = watch::channel(system.clone());
+    if system.topology.machines.len() > 1 {
+        tokio::spawn(Attendant::new(publisher.clone())?.run());
+    }
+    let (mut system, mut children) = (system.clone(), Vec::new());
+    follow_seats(&system, &mut children).await;
+    let mut memory_kills = crashes::MemoryKills::take_over(&system);
     loop {
         let was_memory_short = memory_kills.is_recent();
-        children.iter_mut().for_each(|child| child.tend(system, restart, was_memory_short));
-        if !restart && children.iter().all(|supervised| supervised.child.is_none()) {
+        children.iter_mut().for_each(|child| child.tend(&system, restart, was_memory_short));
+        // A machine with no nodes may yet be given some.
+        if !restart && !children.is_empty() && children.iter().all(|it| it.child.is_none()) {
             return Ok(());
         }
         let is_any_due = children.iter().any(|supervised| supervised.due.is_some());
@@ -75,6 +82,10 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
             _ = terminate.recv() => break,
             _ = asked.recv() => {}
             _ = child_died.recv() => {}
+            _ = latest.changed() => {
+                system = latest.borrow_and_update().clone();
+                follow_seats(&system, &mut children).await;
+            }
             () = tokio::time::sleep(if is_any_due { ROUND } else { IDLE_ROUND }) => {}
         }
     }
@@ -84,14 +95,40 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     for child in children.iter_mut().filter_map(|supervised| supervised.child.as_mut()) {
         drop(child.wait());
     }
-    stop_nodes(system).await
+    stop_nodes(&system).await
+}
+
+/// Ends the nodes that have lost their seats here, and takes on those that have gained one.
+async fn follow_seats(system: &System, children: &mut Vec<Supervised>) {
+    let seated = system.local_nodes();
+    let has_left = |it: &mut Supervised| {
+        !seated.contains(&it.node) || it.generation != system.seats.generation(it.node)
+    };
+    for Supervised { node, child, .. } in Vec::from_iter(children.extract_if(.., has_left)) {
+        tracing::info!("{node} has lost its seat here");
+        if let Some(mut child) = child {
+            drop(child.kill());
+            // A process whose disk hangs may take long to die.
+            std::thread::spawn(move || child.wait());
+        }
+        let is_gone = || system.pid_of(node).inspect(|&pid| _ = kill(pid, SIGKILL)).is_none();
+        within(IDLE_ROUND, is_gone).await;
+        _ = std::fs::remove_file(failure_mark(system, node));
+    }
+    for node in seated {
+        if children.iter().all(|it| it.node != node) {
+            let (generation, launched) = (system.seats.generation(node), Instant::now());
+            let (child, delay, due) = (None, FIRST_DELAY, Some(launched));
+            children.push(Supervised { node, generation, child, launched, delay, due });
+        }
+    }
 }
 
 /// Kills this machine's nodes, and waits until they are gone.
 pub async fn stop_nodes(system: &System) -> Result<()> {
     let all_gone = || {
         let running = system.running_nodes();
-        running.iter().for_each(|&pid| _ = nix::sys::signal::kill(pid, nix::sys::signal::SIGKILL));
+        running.iter().for_each(|&pid| _ = kill(pid, SIGKILL));
         running.is_empty()
     };
     if within(NODES_LIMIT, all_gone).await {

@@ -60,7 +60,7 @@ impl Worker {
         let NodeId::Worker(id) = host.node else { return Err(StartError::NotAWorker(host.node)) };
         let (layout, disk_reserve) =
             (settings.council.layout.clone(), settings.fallback.disk_reserve);
-        let council = Client::new(&host, settings.council);
+        let council = Client::new(&host, settings.council).at_seat(settings.generation);
         let incarnation = loop {
             match council.register().await {
                 Err(error @ CouncilError::Unavailable { .. }) => {

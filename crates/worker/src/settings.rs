@@ -3,6 +3,8 @@
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub council: understudy_council::Config,
+    /// That of the seat at which the worker is started.
+    pub generation: u64,
     /// The bytes of undo journal and retained before-images that one worker may keep.
     pub undo_budget: u64,
     /// The bytes that one user's temporary tables may take on one worker.
@@ -22,6 +24,7 @@ impl Settings {
     pub fn new(council: understudy_council::Config) -> Settings {
         Settings {
             council,
+            generation: 0,
             undo_budget: 16 << 30,
             temporary_quota: 2 << 30,
             lock_budget: 1 << 30,

@@ -12,6 +12,7 @@ use super::reservations::Reservations;
 use super::watched::WatchedTables;
 use crate::catalog::Catalog;
 use crate::quarantine::Quarantine;
+use crate::seats::Seats;
 use crate::state::Unsettled;
 use crate::state::updates::{Cursor, GatewayStatus, Subscription, Update};
 
@@ -20,6 +21,7 @@ pub(super) struct StateCache {
     /// For each slice, the last epoch that had a standby or a new acting worker, or that followed
     /// one whose roles this client missed.
     pub maybe_regained: Mutex<BTreeMap<SliceId, Epoch>>,
+    pub seats: watch::Sender<Arc<Seats>>,
     pub catalog: RwLock<Catalog>,
     pub unsettled: RwLock<Unsettled>,
     pub reservations: Mutex<Reservations>,
@@ -62,6 +64,7 @@ impl StateCache {
         StateCache {
             map: watch::Sender::new(Arc::new(Map::initial(layout))),
             maybe_regained: Mutex::default(),
+            seats: watch::Sender::default(),
             catalog: RwLock::default(),
             unsettled: RwLock::default(),
             reservations: Mutex::default(),
@@ -91,12 +94,16 @@ impl StateCache {
             replacements: rest.replacements,
             cuts: rest.cut_count,
             quarantine,
+            seats: self.seats.borrow().version,
             unsettled,
         }
     }
 
     pub fn learn(&self, subscription: Subscription, update: Update) {
         let Update { cursor, horizon, roles, catalog, reservations, gateways, .. } = update;
+        if let Some(seats) = update.seats {
+            seats.publish(&self.seats);
+        }
         let whole_map = !matches!(subscription, Subscription::Worker(_));
         self.learn_roles(&roles, whole_map.then_some(cursor.map));
         let mut known = self.catalog.write();

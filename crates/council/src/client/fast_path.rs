@@ -54,6 +54,7 @@ impl FastPath {
         wanted: TimestampRequest,
         seen: &Seen,
     ) -> Option<TimestampReply> {
+        let seats = wanted.known.seats;
         let (vote, rotation) = {
             let state = self.state.lock();
             (state.vote.filter(|_| Instant::now() >= state.disabled_until)?, state.rotation)
@@ -62,8 +63,8 @@ impl FastPath {
         let follower = |nth| (leader + 1 + (rotation + nth) % (self.members - 1)) % self.members;
         let witness = seen.witness();
         let stamps = self.ask(leader, &Request::Timestamps { under: vote, wanted, witness });
-        let confirms =
-            (0..self.members / 2).map(|nth| self.ask(follower(nth), &Request::ConfirmLeader(vote)));
+        let confirms = (0..self.members / 2)
+            .map(|nth| self.ask(follower(nth), &Request::ConfirmLeader(vote, seats)));
         let asking = futures::future::try_join(stamps, try_join_all(confirms));
         if let Ok(Ok((Reply::Answer { answer, mark, .. }, _))) = timeout(TIMEOUT, asking).await
             && seen.accept(witness, mark)

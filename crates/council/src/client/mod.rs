@@ -10,6 +10,7 @@ mod history;
 mod holds;
 mod link;
 mod reservations;
+mod seating;
 mod seen;
 mod watched;
 
@@ -24,7 +25,7 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use understudy_host::{Host, PingReply, SystemId, codec};
+use understudy_host::{Bug, Host, PingReply, SystemId, codec};
 use understudy_placement::{
     CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId,
     Timestamp, TransactionId, WorkerId,
@@ -37,6 +38,7 @@ use self::fast_path::FastPath;
 pub use self::holds::Hold;
 use self::holds::Holds;
 use self::link::Link;
+pub use self::seen::system_of_worker;
 use crate::batcher::Batcher;
 use crate::protocol::{
     HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, TimestampReply, TimestampRequest,
@@ -60,6 +62,8 @@ pub struct Client {
     holds: Holds,
     /// Tells this process's registration from another's, however often it is sent.
     process: u64,
+    /// That of the seat at which this process was started.
+    generation: u64,
     /// Set once a gateway has registered.
     gateway: Arc<OnceLock<GatewayProcess>>,
     stamps: Arc<Batcher<(), IssuedTimestamp>>,
@@ -91,6 +95,7 @@ impl Client {
             cache,
             holds: Holds::default(),
             process: host.random(),
+            generation: 0,
             gateway,
             stamps: Arc::new(stamps),
             commits,
@@ -106,11 +111,12 @@ impl Client {
     pub async fn register(&self) -> Result<Incarnation, CouncilError> {
         let (host, layout) = (&self.link.host, fingerprint(&self.map().layout));
         self.join().await?;
-        let mut previous = Incarnation::default();
+        let (mut previous, mut generation) = (Incarnation::default(), self.generation);
         let incarnation = loop {
             match self
-                .propose(Command::Register {
+                .propose(Command::RegisterAtSeat {
                     node: host.node,
+                    generation,
                     process: self.process,
                     previous,
                     layout,
@@ -120,6 +126,8 @@ impl Client {
                 Registration::Granted(incarnation) => break incarnation,
                 Registration::After(newest) => previous = newest,
                 Registration::WrongTopology => return Err(CouncilError::WrongTopology(host.node)),
+                Registration::WrongSeat if host.planted(Bug::RegisterAtAnySeat) => generation += 1,
+                Registration::WrongSeat => return Err(CouncilError::Reseated(host.node)),
             }
         };
         self.refresh(self.subscription()).await?;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use understudy_formats::{seal, unseal};
-use understudy_host::{File, Host};
+use understudy_host::{Disk, File, Host, SystemId};
 use understudy_placement::NodeId;
 
 use crate::state::{Mark, Witness};
@@ -141,6 +141,12 @@ impl Seen {
             _ = marks.changed().await;
         }
     }
+}
+
+/// The system to which a worker's directory belongs, if it says.
+pub fn system_of_worker(disk: &dyn Disk) -> Option<SystemId> {
+    let bytes = disk.read(FILE).ok()??;
+    bytes.chunks(SLOT_BYTES).find_map(decode_slot).map(|mark| mark.system)
 }
 
 fn encode_slot(mark: Mark) -> Vec<u8> {

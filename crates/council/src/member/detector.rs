@@ -47,8 +47,6 @@ pub(super) struct Detector {
     host: Host,
     machine: StateMachine,
     proposals: Arc<Batcher<Command, Bytes>>,
-    /// The machine of each worker, in order.
-    machines: Vec<MachineId>,
     /// Gives whether this member has a steady link to the rest. All who are waiting share one
     /// check.
     self_checks: Batcher<(), bool>,
@@ -86,17 +84,9 @@ impl Detector {
                 }
             }
         });
-        let suspicions = Mutex::new(Suspicions::new(machines.clone()));
+        let suspicions = Mutex::new(Suspicions::new(machines));
         let (host, under_test) = (host.clone(), Mutex::default());
-        Arc::new(Detector {
-            host,
-            machine,
-            proposals,
-            machines,
-            self_checks,
-            suspicions,
-            under_test,
-        })
+        Arc::new(Detector { host, machine, proposals, self_checks, suspicions, under_test })
     }
 
     /// Whether to evict a running incarnation of the suspect on the word of `from`.
@@ -109,6 +99,9 @@ impl Detector {
         let (reporter, suspect) = (from.worker, suspicion.suspect);
         if self.is_only_one_quarantined(suspect, reporter) {
             return true;
+        }
+        for worker in [reporter, suspect] {
+            self.suspicions.lock().place(worker, self.host.network.machine_of(worker.into()));
         }
         self.suspicions.lock().note(from, suspicion, Instant::now());
         let Some(evidence) = self.gather(reporter, suspect).await else { return true };
@@ -187,7 +180,7 @@ impl Detector {
 
     /// Quarantines all the workers of `worker`'s machine, if the link to it is lossy.
     async fn test_for_packet_loss(self: Arc<Self>, worker: WorkerId) {
-        let Some(&machine) = self.machines.get(worker.0 as usize) else { return };
+        let machine = self.host.network.machine_of(worker.into());
         let is_worth_testing = self.host.is_remote(worker.into()) && !self.is_quarantined(worker);
         if !is_worth_testing || !self.under_test.lock().insert(machine) {
             return;
@@ -198,10 +191,9 @@ impl Detector {
         let tested = &nodes[..nodes.len().min(MAX_LINKS_TESTED)];
         if self.host.has_any_lossy_link(tested).await && self.has_sound_network().await {
             probe!("council: a lossy machine is quarantined");
-            let workers =
-                (0..).map(WorkerId).zip(&self.machines).filter(|(_, other)| **other == machine);
+            let workers = self.machine.state().slices.layout().workers();
             self.quarantine(
-                workers.map(|(worker, _)| worker).collect(),
+                workers.filter(|&worker| nodes.contains(&worker.into())).collect(),
                 "the machine loses packets",
             )
             .await;

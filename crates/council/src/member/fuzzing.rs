@@ -5,6 +5,8 @@ use understudy_host::codec::{decode, exercise};
 
 use super::image::{Image, Record};
 use super::peers::Message;
+use super::seating::Generations;
+use crate::Seats;
 use crate::protocol::{Question, Reply, Request};
 use crate::state::State;
 use crate::state::updates::Update;
@@ -14,7 +16,7 @@ pub fn messages(bytes: &[u8]) {
     exercise::<Request>(bytes);
     exercise::<Reply>(bytes);
     exercise::<Update>(bytes);
-    exercise::<(Option<SystemId>, Message)>(bytes);
+    exercise::<(Option<SystemId>, Generations, Message)>(bytes);
 }
 
 /// A member's file, and then what lies behind each of its checksums.
@@ -23,9 +25,15 @@ pub fn file(bytes: &[u8]) {
     exercise::<Image>(bytes);
     exercise::<Record>(bytes);
     exercise::<State>(bytes);
+    exercise::<Seats>(bytes);
 }
 
 /// Whether the message is a proposal whose answer brings no news of anything else.
 pub fn is_bare_proposal(bytes: &[u8]) -> bool {
     matches!(decode(bytes), Ok(Request::Ask(Question::Propose(_), _)))
+}
+
+/// Whether the message is a leader's request that another member confirm it.
+pub fn is_confirmation(bytes: &[u8]) -> bool {
+    matches!(decode::<(Option<SystemId>, Generations, _)>(bytes), Ok((.., Message::Confirm(_))))
 }

@@ -76,7 +76,7 @@ impl Image {
     /// The state that this would give if all of its entries were committed.
     pub fn replay(&self, layout: Arc<Layout>) -> Result<State, DecodeError> {
         let mut state = match &self.snapshot {
-            Some((_, snapshot)) => snapshot.decode()?,
+            Some((_, snapshot)) => State::from_snapshot(snapshot)?,
             None => State::initial(layout),
         };
         for (_, entry) in self.entries.range(self.last_in_snapshot().map_or(0, |it| it.index + 1)..)

@@ -37,6 +37,7 @@ use understudy_placement::{Member, NodeId, Timestamp, WorkerId};
 use super::detector::Detector;
 use super::gateways::Gateways;
 use super::handover::hand_over_if_unfit;
+use super::healing::Healer;
 use super::machine::Raft;
 use super::peers::Message;
 use super::{Leader, MemberContext, RETRY_PAUSE};
@@ -80,6 +81,7 @@ pub(super) struct LeaderState {
     /// replicated in time.
     large_turn: tokio::sync::Mutex<()>,
     detector: Arc<Detector>,
+    healer: Healer,
     gateways: Mutex<Gateways>,
 }
 
@@ -114,8 +116,8 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
         }
     };
     let handover = hand_over_if_unfit(context.sender(), &raft, context.remote_members().collect());
-    futures::future::join4(review, renew, leader_state.detector.review_quarantine(), handover)
-        .await;
+    let (quarantine, heal) = (leader_state.detector.review_quarantine(), leader_state.healer.run());
+    futures::future::join5(review, renew, quarantine, handover, heal).await;
 }
 
 impl LeaderState {
@@ -155,6 +157,7 @@ impl LeaderState {
             running_low: Notify::new(),
             noted_at,
             confirmations,
+            healer: Healer::new(context.clone(), proposals.clone()),
             proposals,
             large_turn: tokio::sync::Mutex::default(),
             detector,
@@ -299,6 +302,15 @@ impl LeaderState {
                 self.gateways.lock().report(gateway, incarnation, oldest);
                 Some(encode(&()))
             }
+            Question::Attend(ref attendance) => {
+                let instructions = self.healer.attend(attendance).await;
+                // Directories are deleted on the strength of these.
+                if instructions.seats.is_some() {
+                    self.confirmations.call(()).await?;
+                }
+                Some(encode(&instructions))
+            }
+            Question::Healing => Some(encode(&self.healer.report())),
             Question::MakeRoom => {
                 self.gateways.lock().make_room();
                 Some(encode(&()))

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use understudy_formats::Encoded;
 use understudy_host::probe;
 
+use super::seating::KnownSeats;
 use super::store::Store;
 use crate::raft::{Commands, Entry, LogId, Snapshot, SnapshotMeta, Types};
 use crate::state::State;
@@ -26,6 +27,7 @@ pub(super) struct StateMachine {
     applied: Arc<RwLock<Applied>>,
     cursor: watch::Sender<Cursor>,
     store: Store,
+    seats: Arc<KnownSeats>,
 }
 
 struct Applied {
@@ -34,9 +36,9 @@ struct Applied {
 }
 
 impl StateMachine {
-    pub fn new(state: State, store: Store) -> StateMachine {
+    pub fn new(state: State, store: Store, seats: Arc<KnownSeats>) -> StateMachine {
         let applied = Arc::new(RwLock::new(Applied { state, meta: SnapshotMeta::default() }));
-        StateMachine { applied, cursor: watch::Sender::default(), store }
+        StateMachine { applied, cursor: watch::Sender::default(), store, seats }
     }
 
     pub fn state(&self) -> MappedRwLockReadGuard<'_, State> {
@@ -87,6 +89,8 @@ impl RaftStateMachine<Types> for StateMachine {
         }
         let mark = self.state().lineage.now;
         self.store.note_committed(mark).await?;
+        let seats = self.state().seats.clone();
+        self.seats.learn(seats).await;
         // Every commit changes the list of unsettled transactions, which nobody watches.
         let cursor = Cursor { unsettled: 0, ..self.state().cursor() };
         self.cursor.send_if_modified(|published| std::mem::replace(published, cursor) != cursor);
@@ -99,9 +103,10 @@ impl RaftStateMachine<Types> for StateMachine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Encoded) -> io::Result<()> {
         probe!("council: a snapshot was installed");
-        let state: State = snapshot.decode().map_err(io::Error::other)?;
+        let state = State::from_snapshot(&snapshot).map_err(io::Error::other)?;
         self.store.note_committed(state.lineage.now).await?;
         self.store.save_snapshot(meta.clone(), snapshot).await?;
+        self.seats.learn(state.seats.clone()).await;
         *self.applied.write() = Applied { state, meta: meta.clone() };
         Ok(())
     }
@@ -117,7 +122,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (meta, mark, snapshot) = {
             let applied = self.applied.read();
-            (applied.meta.clone(), applied.state.lineage.now, Encoded::of(&applied.state))
+            (applied.meta.clone(), applied.state.lineage.now, applied.state.to_snapshot())
         };
         self.store.note_committed(mark).await?;
         self.store.save_snapshot(meta.clone(), snapshot.clone()).await?;

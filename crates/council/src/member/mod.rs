@@ -10,11 +10,13 @@ mod detector;
 pub mod fuzzing;
 mod gateways;
 mod handover;
+mod healing;
 pub(crate) mod image;
 mod leader_state;
 mod machine;
 mod peers;
 mod recovery;
+mod seating;
 mod store;
 mod suspicions;
 mod thrift;
@@ -30,7 +32,7 @@ use openraft::{ServerState, SnapshotPolicy};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 use understudy_host::codec::DecodeError;
-use understudy_host::{DOWN_AFTER, Host, Service, SystemId, probe};
+use understudy_host::{DOWN_AFTER, Disk, Host, Service, SystemId, probe};
 use understudy_placement::{CouncilId, Layout, NodeId};
 
 use self::clock::Clock;
@@ -39,11 +41,13 @@ use self::leader_state::LeaderState;
 use self::machine::{Raft, StateMachine};
 use self::peers::{Peers, Sender};
 use self::recovery::Fences;
+use self::seating::KnownSeats;
+pub use self::seating::{Seating, seats_of_member};
 use self::store::Store;
 use crate::protocol::{Question, Reply, Request};
 use crate::raft::{Vote, on_host};
 use crate::state::{State, Witness, fingerprint};
-use crate::{CouncilError, MemberState, MemberStatus};
+use crate::{CouncilError, Fleet, MemberState, MemberStatus};
 
 /// How long a member keeps a question for which it can find no leader.
 const LEADER_WAIT: Duration = Duration::from_secs(3);
@@ -68,11 +72,21 @@ pub fn serve(host: &Host, config: Config) {
 
 /// Like [`serve`]. While this member leads, the system keeps its history for `retention`.
 pub fn serve_with_history(host: &Host, config: Config, retention: Duration) {
+    serve_seated(host, config, retention, Seating::default());
+}
+
+/// Like [`serve_with_history`]. While this member leads, it also heals silent machines.
+pub fn serve_seated(host: &Host, config: Config, retention: Duration, seating: Seating) {
     let member = host.clone();
     host.spawn(on_host(host, async move {
-        let Err(failure) = run(&member, config, retention).await;
+        let Err(failure) = run(&member, config, retention, seating).await;
         member.halt(failure).await
     }));
+}
+
+/// The system to which a member's directory belongs, if it says.
+pub fn system_of_member(disk: &dyn Disk) -> Option<SystemId> {
+    Image::parse(&disk.read(store::FILE).ok()??).ok()?.0.system
 }
 
 /// A follower campaigns after the leader's lease (the maximum) and a random timeout: 0.9 to 1.1
@@ -116,6 +130,8 @@ struct MemberContext {
     store: Store,
     machine: StateMachine,
     fences: Fences,
+    seats: Arc<KnownSeats>,
+    fleet: watch::Sender<Arc<Fleet>>,
     /// An operator has said that a bare majority may start.
     vouched_for: AtomicBool,
     /// Its log had lost records that were once durable.
@@ -130,6 +146,7 @@ async fn run(
     host: &Host,
     Config { members, layout }: Config,
     retention: Duration,
+    Seating { seats, fleet }: Seating,
 ) -> Result<Infallible, Failure> {
     let NodeId::Council(id) = host.node else {
         return Err("only a council node can be a member".into());
@@ -152,14 +169,17 @@ async fn run(
         tracing::warn!(member = %id, "its log is damaged; the other members will make it good");
     }
     let store = Store::new(host, image);
+    let seats = Arc::new(KnownSeats::load(host, seats).await);
     let context = Arc::new(MemberContext {
         host: host.clone(),
         id,
         members,
         retention,
         clock: Clock::new(),
-        machine: StateMachine::new(State::initial(layout.clone()), store.clone()),
+        machine: StateMachine::new(State::initial(layout.clone()), store.clone(), seats.clone()),
         store,
+        seats,
+        fleet,
         fences: Fences::default(),
         vouched_for: AtomicBool::new(false),
         was_damaged: is_damaged,
@@ -214,11 +234,11 @@ async fn shorten_log(store: Store, raft: Raft) {
 impl MemberContext {
     fn listen(self: &Arc<MemberContext>) {
         let context = self.clone();
-        self.host.serve(Service::Raft, move |from, (system, message)| {
+        self.host.serve(Service::Raft, move |from, (system, generations, message)| {
             let context = context.clone();
             on_host(&context.host.clone(), async move {
                 let NodeId::Council(from) = from else { return None };
-                peers::answer(context, from, system, message).await
+                peers::answer(context, from, system, generations, message).await
             })
         });
         let context = self.clone();
@@ -277,12 +297,13 @@ impl MemberContext {
             Request::Timestamps { under, wanted, witness } => {
                 if let Leader::This(leader_state) = &*self.leader.borrow()
                     && leader_state.vote == under
+                    && self.seats.has_version(wanted.known.seats)
                     && let Some(reply) = leader_state.reply_unconfirmed(&wanted, witness)
                 {
                     return reply;
                 }
             }
-            Request::ConfirmLeader(vote) => {
+            Request::ConfirmLeader(vote, seats) if self.seats.has_version(seats) => {
                 let leader = CouncilId(vote.leader_id.node_id);
                 if self.confirms(leader, vote).await == Some(true) {
                     return Reply::Confirmed;
@@ -342,7 +363,7 @@ impl MemberContext {
     }
 
     fn sender(&self) -> Sender {
-        Sender { host: self.host.clone(), store: self.store.clone() }
+        Sender { host: self.host.clone(), store: self.store.clone(), seats: self.seats.clone() }
     }
 
     /// Whether a member that gives this identity is known to be of another system.

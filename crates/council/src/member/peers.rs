@@ -26,8 +26,10 @@ use understudy_host::{Host, Service, SystemId};
 use understudy_placement::{CouncilId, NodeId};
 
 use super::MemberContext;
+use super::seating::{Generations, KnownSeats};
 use super::store::Store;
 use super::thrift::{Acknowledged, REST};
+use crate::Seats;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
 /// Long enough for a disk that is slow but alive. Nothing waits this long for a dead peer.
@@ -50,6 +52,7 @@ pub(super) enum Message {
     /// Gives a `Summary`, and from then on fences the absent members.
     Inspect {
         absent: BTreeSet<CouncilId>,
+        seats: Arc<Seats>,
     },
     /// Gives the member's `Image`.
     Fetch,
@@ -99,6 +102,7 @@ impl From<Appended> for AppendResult<Types> {
 pub(super) struct Sender {
     pub host: Host,
     pub store: Store,
+    pub seats: Arc<KnownSeats>,
 }
 
 impl Sender {
@@ -109,7 +113,7 @@ impl Sender {
         message: &Message,
         max_wait: Duration,
     ) -> impl Future<Output = Option<Answer>> + use<Answer> {
-        let request = (self.store.image().system, message);
+        let request = (self.store.image().system, self.seats.for_message_to(to), message);
         let reply = self.host.network.call(to.into(), Service::Raft, encode(&request));
         async move {
             let reply: Option<Bytes> = decode(&timeout(max_wait, reply).await.ok()?.ok()?).ok()?;
@@ -122,18 +126,28 @@ pub(super) async fn answer(
     context: Arc<MemberContext>,
     from: CouncilId,
     system: Option<SystemId>,
+    generations: Generations,
     message: Message,
 ) -> Option<Bytes> {
+    let only_inform = || {
+        let is_inspecting = matches!(message, Message::Inspect { .. });
+        is_inspecting.then(|| encode(&context.fences.summarize(&context, &BTreeSet::new())))
+    };
     if context.is_foreign(system) {
         // It may learn whose council this is, and nothing that it says has any effect.
-        let is_inspecting = matches!(message, Message::Inspect { .. });
-        return is_inspecting
-            .then(|| encode(&context.fences.summarize(&context, &BTreeSet::new())));
+        return only_inform();
+    }
+    if let Message::Inspect { seats, .. } = &message {
+        context.seats.learn(seats.clone()).await;
+    }
+    if !context.seats.admits(from, generations) {
+        // It may learn of the seats in the same way.
+        return only_inform();
     }
     let admits =
         async |vote: &Vote| context.fences.admit(&context, from, vote.leader_id.term).await;
     Some(match message {
-        Message::Inspect { absent } => encode(&context.fences.summarize(&context, &absent)),
+        Message::Inspect { absent, .. } => encode(&context.fences.summarize(&context, &absent)),
         Message::TimeOfDay => encode(&context.host.time_of_day()),
         Message::Fetch => encode(&*context.store.image()),
         Message::HasSteadyLink => {
@@ -335,7 +349,7 @@ mod tests {
             let forged = Vote::new(status.term + 1, leader);
             world.boot(CouncilId((leader + 1) % 3)).serve(
                 Service::Raft,
-                move |_, (_, message): (Option<SystemId>, Message)| async move {
+                move |_, (_, _, message): (Option<SystemId>, Generations, Message)| async move {
                     matches!(message, Message::Append(request) if request.vote < forged)
                         .then(|| encode(&Appended::HigherVote(forged)))
                 },

@@ -31,7 +31,8 @@
 //!
 //! This survives one bad disk at a time. If a majority of the disks are empty, damaged or foreign,
 //! the rest may lack commits, so it waits for an operator. Old disks it cannot recognize, and
-//! leaves to [`lineage`](crate::state::Mark). It does not handle changes of membership.
+//! leaves to [`lineage`](crate::state::Mark). A member that is made again on another machine
+//! recovers in the same way, once `seating` has silenced its predecessor.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,6 +49,7 @@ use understudy_placement::CouncilId;
 use super::image::Image;
 use super::peers::{Message, TRANSFER_TIMEOUT};
 use super::{Failure, MemberContext};
+use crate::Seats;
 use crate::raft::{LogId, Vote};
 use crate::state::Mark;
 
@@ -72,6 +74,7 @@ pub(super) struct Summary {
     /// It has found its log damaged, and has yet to recover.
     is_damaged: bool,
     has_recovered: bool,
+    seats: Arc<Seats>,
 }
 
 impl Summary {
@@ -108,6 +111,7 @@ impl Fences {
             committed: image.committed,
             is_damaged: context.was_damaged && !context.has_recovered(),
             has_recovered: context.has_recovered(),
+            seats: context.seats.get(),
         }
     }
 
@@ -126,7 +130,7 @@ impl Fences {
                 Some(&unknown) => unknown,
             };
             probe!("council: a member absent from a recovery was fenced");
-            let inspect = Message::Inspect { absent: BTreeSet::new() };
+            let inspect = Message::Inspect { absent: BTreeSet::new(), seats: context.seats.get() };
             let summary: Summary = context.sender().send(member, &inspect, INSPECT_TIMEOUT).await?;
             if context.is_foreign(summary.system) {
                 return None;
@@ -164,7 +168,8 @@ pub(super) async fn recover(context: &MemberContext) -> Result<(), Failure> {
     let (mut absent, mut last_doubt, mut outnumbered_at) = (BTreeSet::new(), None, None);
     let mut has_diverged = false;
     loop {
-        let inspect = Message::Inspect { absent: absent.clone() };
+        let seats = context.seats.get();
+        let inspect = Message::Inspect { absent: absent.clone(), seats: seats.clone() };
         let answers = context.others().map(|member| {
             let summary = context.sender().send::<Summary>(member, &inspect, INSPECT_TIMEOUT);
             async move { Some((member, summary.await?)) }
@@ -176,6 +181,14 @@ pub(super) async fn recover(context: &MemberContext) -> Result<(), Failure> {
         let all = Vec::from_iter(summaries.values().chain([&own]));
         let is_vouched_for = context.vouched_for.load(Ordering::Relaxed);
         let verdict = judge(context.members, own.system, &all, is_vouched_for);
+        let system = if let Verdict::Recover(system) = verdict { system } else { own.system };
+        for summary in summaries.values().filter(|it| it.seats.system == system) {
+            context.seats.learn(summary.seats.clone()).await;
+        }
+        if context.seats.get().version != seats.version {
+            // One of the answers may have come from a member's predecessor.
+            continue;
+        }
         // An operator's word cannot make a damaged log whole.
         let needed = answers_needed(context.members, is_vouched_for && !own.is_damaged);
         match verdict {
@@ -253,7 +266,7 @@ fn judge(members: u32, own: Option<SystemId>, all: &[&Summary], is_vouched_for: 
     Verdict::Recover(system)
 }
 
-fn answers_needed(members: u32, vouched_for: bool) -> usize {
+pub(super) fn answers_needed(members: u32, vouched_for: bool) -> usize {
     let (others, majority) = (members as usize - 1, members as usize / 2 + 1);
     if vouched_for { majority - 1 } else { others.min(members as usize - majority + 1) }
 }

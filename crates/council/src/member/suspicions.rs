@@ -109,6 +109,11 @@ impl Suspicions {
         }
     }
 
+    /// The worker may have been moved since the leader began.
+    pub fn place(&mut self, worker: WorkerId, machine: MachineId) {
+        self.machines.get_mut(worker.0 as usize).into_iter().for_each(|known| *known = machine);
+    }
+
     /// Notes a suspicion, and gives for how long it has been repeated. Gives `None` for a late
     /// message about an outage that has ended.
     pub fn note(&mut self, from: Member, suspicion: Suspicion, now: Instant) -> Option<Duration> {

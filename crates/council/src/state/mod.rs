@@ -15,6 +15,7 @@ mod nodes;
 mod past_tables;
 mod positions;
 mod proposals;
+mod seating;
 mod slices;
 mod timestamps;
 mod unsettled;
@@ -66,13 +67,14 @@ use self::usage::Usage;
 pub(crate) use self::usage::{MAX_RESOURCES, Reservation, forget_older_half};
 use crate::catalog::{Catalog, CatalogChange, Replacement};
 use crate::quarantine::Quarantine;
+use crate::seats::{Move, Seats};
 use crate::{CouncilError, HistoryAccount};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Opens a range of timestamps above all that have been issued.
     NewTimestampRange,
-    /// Gives a [`Registration`].
+    /// Gives a [`Registration`], to a node that has never been moved.
     Register {
         node: NodeId,
         process: u64,
@@ -138,6 +140,21 @@ pub(crate) enum Command {
     DateEntry(EntryTime),
     /// Makes the answer for a time of day final, if this entry is later than that time.
     FixTime(i64),
+    /// Like `Register`, for a process at the seat of this generation.
+    RegisterAtSeat {
+        node: NodeId,
+        generation: u64,
+        process: u64,
+        previous: Incarnation,
+        layout: u64,
+    },
+    /// Gives whether the node was moved.
+    Reseat(Move),
+    /// The node has been whole at the seat of this generation.
+    ReleaseFormerSeats {
+        node: NodeId,
+        generation: u64,
+    },
 }
 
 impl Command {
@@ -166,6 +183,9 @@ pub(crate) struct State {
     counters: Counters,
     dropped: Dropped,
     pub lineage: Lineage,
+    /// See [`State::to_snapshot`].
+    #[serde(skip)]
+    pub seats: Arc<Seats>,
 }
 
 impl State {
@@ -187,6 +207,7 @@ impl State {
             counters: Counters::default(),
             dropped: Dropped::default(),
             lineage: Lineage::default(),
+            seats: Arc::default(),
         }
     }
 
@@ -220,7 +241,14 @@ impl State {
             }
             Command::Hear(witness) => return encode(&self.hear(witness)),
             Command::Register { node, process, previous, layout } => {
-                return encode(&self.register(node, process, previous, layout));
+                return encode(&self.register(node, 0, process, previous, layout));
+            }
+            Command::RegisterAtSeat { node, generation, process, previous, layout } => {
+                return encode(&self.register(node, generation, process, previous, layout));
+            }
+            Command::Reseat(wanted) => return encode(&self.reseat(wanted)),
+            Command::ReleaseFormerSeats { node, generation } => {
+                self.release_former_seats(node, generation)
             }
             Command::AllocateIds { count } => return encode(&self.allocate_ids(count)),
             Command::Lease { key, count } => {
@@ -230,7 +258,9 @@ impl State {
                 if changes.iter().filter_map(|change| change.claim).any(|claim| claim.is_salvage) {
                     self.changes.note_salvage(self.timestamps.stamp());
                 }
-                return encode(&self.slices.reconfigure(&self.nodes, from, &changes));
+                let results = self.slices.reconfigure(&self.nodes, from, &changes);
+                changes.iter().for_each(|change| self.note_rebuilt(change.slice));
+                return encode(&results);
             }
             Command::Record(positions) => {
                 let recorded = self.slices.positions.record(&positions);
@@ -344,6 +374,7 @@ impl State {
             replacements: self.history.replacements,
             quarantine: self.quarantine.version,
             unsettled: self.unsettled.version(),
+            seats: self.seats.version,
         }
     }
 
@@ -369,6 +400,7 @@ impl State {
             gateways: self.nodes.gateways_changed_since(known.gateways),
             dropped: worker.and_then(|_| self.dropped.since(known.dropped)),
             cuts: worker.map_or(Vec::new(), |_| self.history.cuts_since(known.cuts)),
+            seats: (self.seats.version > known.seats).then(|| self.seats.clone()),
             quarantine: (self.quarantine.version > known.quarantine)
                 .then(|| self.quarantine.clone()),
             unsettled: wants_catalog
@@ -386,12 +418,15 @@ impl State {
     fn register(
         &mut self,
         node: NodeId,
+        generation: u64,
         process: u64,
         previous: Incarnation,
         layout: u64,
     ) -> Registration {
         if layout != fingerprint(self.slices.layout()) {
             return Registration::WrongTopology;
+        } else if generation != self.seats.generation(node) {
+            return Registration::WrongSeat;
         }
         let registration = self.nodes.register(node, process, previous);
         if let (NodeId::Gateway(gateway), Registration::Granted(incarnation)) =

@@ -18,6 +18,7 @@ pub(crate) enum Registration {
     /// Ask again, naming this as the previous incarnation.
     After(Incarnation),
     WrongTopology,
+    WrongSeat,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +50,12 @@ impl Nodes {
             self.set_status(gateway, incarnation, false);
         }
         Registration::Granted(incarnation)
+    }
+
+    /// Fences the node's newest process, though no other has taken its place yet.
+    pub fn end_incarnation(&mut self, node: NodeId) {
+        let newest = self.newest.entry(node).or_default();
+        newest.incarnation = newest.incarnation.next();
     }
 
     pub fn has_registered(&self, node: NodeId) -> bool {

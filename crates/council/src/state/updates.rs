@@ -5,6 +5,7 @@
 //! version, so updates may arrive in any order.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use understudy_rows::TableId;
 use crate::CatalogVersion;
 use crate::catalog::CatalogDelta;
 use crate::quarantine::Quarantine;
+use crate::seats::Seats;
 use crate::state::{ListUpdate, Reservation};
 
 /// Which parts of the state a client wants to hear of.
@@ -45,6 +47,8 @@ pub(crate) struct Cursor {
     pub quarantine: u64,
     /// Counts the changes to the list of unsettled transactions.
     pub unsettled: u64,
+    /// The version of the [`Seats`].
+    pub seats: u64,
 }
 
 /// What the council knows of a gateway's newest incarnation.
@@ -83,6 +87,7 @@ pub(crate) struct Update {
     pub cuts: Vec<(TableId, Timestamp)>,
     pub quarantine: Option<Quarantine>,
     pub unsettled: Option<ListUpdate>,
+    pub seats: Option<Arc<Seats>>,
 }
 
 impl Update {
@@ -95,5 +100,6 @@ impl Update {
             && self.dropped.is_none()
             && self.former.is_empty()
             && self.quarantine.is_none()
+            && self.seats.is_none()
     }
 }

@@ -9,6 +9,7 @@ mod lossy;
 mod map;
 mod recovery;
 mod scale;
+mod seats;
 mod stalls;
 
 use std::sync::Arc;

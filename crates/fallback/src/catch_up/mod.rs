@@ -128,7 +128,10 @@ async fn catch_up<M: Machine>(
     let mut health = node.health.subscribe();
     let has_stalled = |health: &Health| health.fault(roles.acting) == Some(Fault::SlowDisk);
     let joining = async {
-        fetch_files_ahead(copy).await?;
+        node.rebuild.copying.lock().insert(copy.slice.id);
+        let fetched = fetch_files_ahead(copy).await;
+        node.rebuild.copying.lock().remove(&copy.slice.id);
+        fetched?;
         Ok::<_, CatchUpError>(node.ask(copy.peer, copy.slice.id, join).await?)
     };
     let admission: Option<Admission> = tokio::select! {
@@ -140,6 +143,7 @@ async fn catch_up<M: Machine>(
         admission.ok_or(CatchUpError::NotAdmitted)?;
     assert!(claimed_in < Some(roles.epoch), "admitted while its takeover may yet be granted");
     copy.adopt_roles(roles);
+    node.rebuild.complete.lock().remove(&copy.slice.id);
     fetch_uncommitted_files(copy, joined_at).await?;
     match backlog {
         _ if node.host.planted(Bug::SkipBacklog) => copy.state.lock().last = joined_at,
@@ -287,6 +291,9 @@ async fn become_ready<M: Machine>(
             .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
             .try_collect::<()>()
             .await?;
+    }
+    while !copy.node.may_become_current(&copy.slice) {
+        sleep(transfer::RETRY_DELAY).await;
     }
     send_report(copy, session, true).await
 }

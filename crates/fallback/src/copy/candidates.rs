@@ -9,6 +9,7 @@
 //! only its own workers, and is likely to fail altogether. So it is not enough that the survivor
 //! cannot reach the other candidates: the council must be unable to as well.
 
+use parking_lot::Mutex;
 use understudy_placement::{Layout, Member, Site, Slice, WorkerId};
 
 use crate::node::health::{Fault, Health};
@@ -22,14 +23,14 @@ const MIN_OUTSIDE: usize = 16;
 const NO_THIRD_WORKER: u8 = 5;
 
 /// The workers that may be one slice's third worker, in order of preference.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Candidates {
     pub in_cluster: Vec<WorkerId>,
     pub outside_cluster: Vec<WorkerId>,
     /// Those that would be lost together with this worker, and so make a poor third worker for it.
-    on_own_machine: Vec<WorkerId>,
+    on_own_machine: Mutex<Vec<WorkerId>>,
     /// The same, if its whole rack is lost.
-    in_own_rack: Vec<WorkerId>,
+    in_own_rack: Mutex<Vec<WorkerId>>,
 }
 
 impl Candidates {
@@ -74,15 +75,23 @@ impl Candidates {
         outside_cluster.sort_by_key(|it| {
             (!apart(it), machine(it) == machine(&me), shares_my_rack(it), crowding(it).in_rack > 0)
         });
+        let (on_own_machine, in_own_rack) = Default::default();
+        let candidates = Candidates { in_cluster, outside_cluster, on_own_machine, in_own_rack };
+        candidates.locate(me, sites);
+        candidates
+    }
+
+    /// Notes where the workers now are. The candidates stay the same, so that a record which was
+    /// stored before a move can still be found.
+    pub fn locate(&self, me: WorkerId, sites: &[Site]) {
+        let site = |worker: &WorkerId| sites.get(worker.0 as usize).copied().unwrap_or_default();
         // If every candidate is as near as that, none is worse than another.
         let those = |is_near: &dyn Fn(&WorkerId) -> bool| {
-            let all = || in_cluster.iter().chain(&outside_cluster).copied();
-            let has_choice = all().any(|worker| !is_near(&worker));
-            Vec::from_iter(all().filter(|worker| has_choice && is_near(worker)))
+            let has_choice = self.all().any(|worker| !is_near(&worker));
+            Vec::from_iter(self.all().filter(|worker| has_choice && is_near(worker)))
         };
-        let on_own_machine = those(&|worker| machine(worker) == machine(&me));
-        let in_own_rack = those(&shares_my_rack);
-        Candidates { in_cluster, outside_cluster, on_own_machine, in_own_rack }
+        *self.on_own_machine.lock() = those(&|worker| site(worker).machine == site(&me).machine);
+        *self.in_own_rack.lock() = those(&|worker| site(worker).shares_rack(site(&me)));
     }
 
     pub fn all(&self) -> impl Iterator<Item = WorkerId> {
@@ -92,7 +101,7 @@ impl Candidates {
     /// The candidates outside the cluster that must be watched for a good third worker to be known.
     pub fn outside_to_watch(&self, health: &Health) -> &[WorkerId] {
         let preferred = &self.outside_cluster[..self.outside_cluster.len().min(PREFERRED_OUTSIDE)];
-        let is_near = |it| self.shares_own_machine(it) || self.in_own_rack.contains(&it);
+        let is_near = |it| self.shares_own_machine(it) || self.in_own_rack.lock().contains(&it);
         if self.in_cluster.iter().any(|&it| health.is_promising(it) && !is_near(it)) {
             &[]
         } else if preferred.iter().any(|&it| health.is_promising(it)) {
@@ -110,7 +119,7 @@ impl Candidates {
     }
 
     fn shares_own_machine(&self, worker: WorkerId) -> bool {
-        self.on_own_machine.contains(&worker)
+        self.on_own_machine.lock().contains(&worker)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -132,14 +141,14 @@ impl Candidates {
     /// worker on this machine, and no better one is in sight.
     pub fn unheard_elsewhere(&self, health: &Health) -> Vec<WorkerId> {
         let is_good = |it| health.is_heard(it) && health.is_promising(it);
-        if self.on_own_machine.is_empty() || self.on_other_machines().any(is_good) {
+        if self.on_own_machine.lock().is_empty() || self.on_other_machines().any(is_good) {
             return Vec::new();
         }
         self.on_other_machines().filter(|it| !health.is_heard(*it)).collect()
     }
 
     pub fn has_some_on_own_machine(&self) -> bool {
-        !self.on_own_machine.is_empty()
+        !self.on_own_machine.lock().is_empty()
     }
 
     /// Why the slice should do without its other copy. One that is merely a poor choice is kept
@@ -177,7 +186,7 @@ impl Candidates {
             Some(member) if health.is_short_of_room(member.worker) => 4,
             Some(member) if health.fault(member) == Some(Fault::Quarantined) => 3,
             Some(member) if self.shares_own_machine(member.worker) => 2,
-            Some(member) => u8::from(self.in_own_rack.contains(&member.worker)),
+            Some(member) => u8::from(self.in_own_rack.lock().contains(&member.worker)),
         }
     }
 }

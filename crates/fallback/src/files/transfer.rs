@@ -428,6 +428,7 @@ pub(crate) async fn download(
             host.compute(move || target.write_at(offset, &bytes)).await.map_err(failed)?;
         }
         progress(length);
+        node.keep_to_rebuild_rate(slice, length).await;
     }
     Ok(())
 }

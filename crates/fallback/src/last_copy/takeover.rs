@@ -41,6 +41,9 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
     let own = prepare_claim(copy, roles, fault, recorded).await;
     node.takeovers.end_attempt(copy.slice.id, &node.health.borrow());
     let claim = Claim { last: own?.last, is_salvage: false };
+    if !node.may_become_current(&copy.slice) {
+        return None;
+    }
 
     probe!("an evicted copy takes over");
     // The third worker may share this worker's bad network, so the council must see for itself.

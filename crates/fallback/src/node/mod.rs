@@ -5,6 +5,7 @@ pub mod disk_space;
 pub mod health;
 pub mod heartbeats;
 pub mod long_replies;
+pub mod rebuild;
 pub mod stall_detector;
 pub mod takeovers;
 pub mod timers;
@@ -30,6 +31,7 @@ use crate::missed_changes::Budget;
 use crate::node::disk_space::DiskMeasurements;
 use crate::node::health::Health;
 use crate::node::long_replies::LongReplies;
+use crate::node::rebuild::Rebuild;
 use crate::node::stall_detector::StallDetector;
 use crate::node::takeovers::Takeovers;
 use crate::node::timers::AlignedTimers;
@@ -51,6 +53,7 @@ pub struct Node {
     pub started: Instant,
     pub stall_detector: StallDetector,
     pub takeovers: Takeovers,
+    pub rebuild: Rebuild,
     /// The slices that have no standby, and for which no third worker is to be had.
     pub stranded: Mutex<BTreeSet<SliceId>>,
     pub timers: AlignedTimers,

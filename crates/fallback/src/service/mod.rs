@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, Sleep};
 use understudy_council::Client;
 use understudy_host::Host;
-use understudy_placement::{Incarnation, Layout, Member, NodeId, SliceId};
+use understudy_placement::{Incarnation, Layout, Member, NodeId, Site, SliceId};
 
 use crate::copy::SliceCopy;
 use crate::copy::candidates::Candidates;
@@ -80,6 +81,7 @@ impl<M: Machine> Fallback<M> {
             stall_detector: StallDetector::of_ticks_every(settings.tick()),
             takeovers: Default::default(),
             stranded: Default::default(),
+            rebuild: Default::default(),
             timers: AlignedTimers::starting_now(),
             host,
             me,
@@ -110,6 +112,10 @@ impl<M: Machine> Fallback<M> {
         let peers =
             layout.members(layout.cluster_of(worker)).iter().filter(|member| **member != worker);
         peers.for_each(|peer| node.watch(*peer));
+        if let Some(mut sites) = node.settings.present_sites.clone() {
+            locate_candidates(&local, &sites.borrow_and_update());
+            node.host.spawn(follow_sites(local.clone(), sites));
+        }
         start_replication(&local, is_damaged);
         Ok(Fallback { local })
     }
@@ -147,6 +153,18 @@ impl<M: Machine> Fallback<M> {
     pub async fn drain(&self) -> Result<(), DrainError> {
         drain::drain(&self.local).await
     }
+}
+
+/// A worker that is moved onto this one's machine must no longer be chosen as its third worker.
+async fn follow_sites<M: Machine>(local: LocalCopies<M>, mut sites: watch::Receiver<Vec<Site>>) {
+    while sites.changed().await.is_ok() {
+        locate_candidates(&local, &sites.borrow_and_update());
+    }
+}
+
+fn locate_candidates<M: Machine>(local: &LocalCopies<M>, sites: &[Site]) {
+    local.copies().for_each(|copy| copy.candidates.locate(local.node.me.worker, sites));
+    local.node.review_roles.notify_one();
 }
 
 fn start_log<M: Machine>(local: &LocalCopies<M>) {

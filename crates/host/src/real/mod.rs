@@ -108,7 +108,7 @@ pub async fn open_divided(
 }
 
 /// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
-pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
+pub fn operator(directory: &Path, peers: impl Into<AddressBook>) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
     let threads = Threads::start(node, 1, false)?;
     let network = TcpNetwork::new(node, peers.into(), threads.runtimes(Handle::current()));

@@ -5,6 +5,7 @@
 //! the same run.
 
 mod disk;
+mod left_behind;
 mod network;
 mod process;
 mod tcp;
@@ -24,6 +25,7 @@ use tokio::sync::{mpsc, watch};
 use understudy_placement::NodeId;
 
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+pub use left_behind::LeftBehind;
 pub use process::{Scheduling, current_node};
 
 use crate::{Bug, Host, MachineId, Service};
@@ -59,6 +61,8 @@ pub fn run<Scenario: Future>(
     // Handlers hold their hosts and hosts hold the world, so a world whose nodes live is never
     // freed.
     world.running().into_iter().for_each(|node| world.kill(node));
+    let left_behind = std::mem::take(&mut world.state.lock().left_behind);
+    left_behind.iter().for_each(|process| process.kill());
     output.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
@@ -76,6 +80,7 @@ pub struct World {
 struct State {
     disks: BTreeMap<NodeId, SimulatedDisk>,
     processes: BTreeMap<NodeId, Arc<Process>>,
+    left_behind: Vec<Arc<Process>>,
     latency_ms: RangeInclusive<u64>,
     loss_percent: u64,
     reply_bytes_per_second: Option<u64>,
@@ -127,6 +132,7 @@ impl World {
         let state = State {
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
+            left_behind: Vec::new(),
             latency_ms: 0..=2,
             loss_percent: 0,
             reply_bytes_per_second: None,

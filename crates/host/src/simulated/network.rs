@@ -175,8 +175,9 @@ async fn carry(
             drop(caller.send(Err(NetworkError::Refused(to))));
             continue;
         };
-        listener.unpaused().await;
-        if service.channel_to(to).is_foreign(identity, listener.identity.get().copied()) {
+        if !listener.unpaused().await
+            || service.channel_to(to).is_foreign(identity, listener.identity.get().copied())
+        {
             continue;
         }
         match listener.handler(service) {

@@ -80,6 +80,8 @@ struct State {
     /// Only the heartbeats' tasks run.
     held: bool,
     clock_error_micros: i64,
+    /// Its node has another address now.
+    is_left_behind: bool,
     frozen: Vec<Waker>,
     tasks: Vec<AbortHandle>,
     handlers: BTreeMap<Service, Handler>,
@@ -137,12 +139,20 @@ impl Process {
         state.frozen.drain(..).for_each(Waker::wake);
     }
 
-    pub async fn unpaused(&self) {
+    pub fn leave_behind(&self) {
+        let mut state = self.state.lock();
+        (state.paused, state.is_left_behind) = (true, true);
+        state.frozen.iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// Gives false if the process is left behind first, which breaks the connections to it.
+    pub async fn unpaused(&self) -> bool {
         poll_fn(|context| match self.freezes(Thread::Heartbeats, context.waker()) {
+            _ if self.state.lock().is_left_behind => Poll::Ready(false),
             true => Poll::Pending,
-            false => Poll::Ready(()),
+            false => Poll::Ready(true),
         })
-        .await;
+        .await
     }
 
     fn lateness(&self) -> Option<Duration> {

@@ -98,8 +98,10 @@ impl<'a> Case<'a> {
 
     /// The other regimes promise to hide their faults, so nothing is an excuse in them.
     fn was_out(&self, outage: Outage) -> bool {
-        matches!(self.plan.regime, Regime::Wild | Regime::UntimelyDamage)
-            && self.outages.contains(&outage)
+        matches!(
+            self.plan.regime,
+            Regime::Wild | Regime::UntimelyDamage | Regime::InterruptedHealing
+        ) && self.outages.contains(&outage)
     }
 
     /// Whether another transaction was under way at the same time. A commit in doubt may be decided

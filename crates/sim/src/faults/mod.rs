@@ -3,10 +3,11 @@
 //! A run has a few rounds. Each starts with a whole system and ends by undoing what it did and
 //! waiting for the system to be whole again. A disk is destroyed only while the council names
 //! another current copy of all that is on it, and only one in a cluster or a minority of the
-//! council's in each round. The exceptions are `wrong_eviction` and `weak_third_copy`, which
-//! destroy a last copy and rely on the third worker.
+//! council's in each round. The exceptions are `wrong_eviction`, `weak_third_copy` and `healing`,
+//! which destroy a last copy and rely on the third worker.
 
 mod damage;
+mod healing;
 mod lossy;
 mod races;
 mod storm;
@@ -57,6 +58,8 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
             Regime::LossyMachine => faults.lossy_machine().await,
             Regime::WrongEviction => faults.wrong_eviction().await,
             Regime::WeakThirdCopy => faults.weak_third_copy().await?,
+            Regime::Healing => faults.machine_is_healed().await?,
+            Regime::InterruptedHealing => faults.healing_is_interrupted().await?,
             Regime::UntimelyDamage => faults.untimely_damage().await?,
         }
         faults.end_round(began).await?;

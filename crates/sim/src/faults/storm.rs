@@ -44,7 +44,7 @@ impl Faults {
         Some(())
     }
 
-    async fn blow(&self) {
+    pub(super) async fn blow(&self) {
         let everyone = self.system.nodes();
         let node = self.dice.pick(&[&everyone[..], &self.system.worker_nodes()].concat());
         match self.dice.roll(0..=23) {

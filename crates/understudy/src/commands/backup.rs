@@ -71,7 +71,7 @@ fn amount(progress: Progress) -> String {
 
 /// One on this machine if possible, since the path was typed here.
 async fn a_gateway(system: &System, host: &Host) -> Result<NodeId> {
-    let mut locations = system.topology.locations();
+    let mut locations = system.locations();
     locations.retain(|location| matches!(location.node, NodeId::Gateway(_)));
     locations.sort_by_key(|location| !system.is_local(location));
     for location in locations {

@@ -14,7 +14,7 @@ use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Error, Result};
 use crate::polling::{State, StatusPoller};
 use crate::system::System;
-use crate::topology::{Machine, Topology, changes, racks};
+use crate::topology::{Machine, Topology, changes};
 
 pub async fn run(old: &System, topology: &Path) -> Result<()> {
     let machines = Topology::read(topology)?.machines;
@@ -24,7 +24,7 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
     let (host, machines) = (new.operator()?, &new.topology.machines);
     let is_new = |machine: &Machine| !old.topology.machines.iter().any(|it| it.runs_as(machine));
     require_successors(old, machines).await?;
-    let mut locations = new.topology.locations();
+    let mut locations = new.locations();
     locations.retain(|location| !is_new(location.machine));
     let tell = |node| admin::ask(&host, node, Request::Adopt(machines.clone()), SILENCE_LIMIT);
     let replies = join_all(locations.iter().map(|location| tell(location.node))).await;
@@ -45,7 +45,7 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
             topology.display()
         );
     }
-    for warning in racks::warnings(&new.topology, &new.layout()?) {
+    for warning in new.rack_warnings(&new.layout()?) {
         eprintln!("warning: {warning}");
     }
     if failures > 0 { Err(Error::NotTold(failures)) } else { Ok(()) }
@@ -54,7 +54,7 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
 /// A machine that is replaced is ignored from then on. So if it still runs, the machines that stay
 /// must be able to serve without it. One that is dead already has nothing more to take away.
 async fn require_successors(old: &System, machines: &[Machine]) -> Result<()> {
-    let locations = old.topology.locations();
+    let locations = old.locations();
     let nodes = StatusPoller::new(old, old.operator()?)?.nodes(&locations).await;
     let (mut leaving, mut staying) = (BTreeMap::new(), Vec::new());
     for (location, node) in locations.iter().zip(nodes) {

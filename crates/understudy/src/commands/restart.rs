@@ -1,21 +1,25 @@
 //! `understudy drain` and `understudy restart`: stopping nodes on purpose, without a failed
 //! request.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use understudy_host::Host;
-use understudy_placement::NodeId;
+use understudy_placement::{Layout, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Error, Result};
 use crate::lifecycle::Departure;
-use crate::polling::{ASKED_AT_ONCE, StatusPoller, not_serving};
+use crate::observer::{Nodes, Observer, can_be_spared};
+use crate::polling::{ASKED_AT_ONCE, StallTimer, State, not_serving};
 use crate::settings::{Changes, Settings};
 use crate::system::System;
+use crate::topology::racks::first_few;
 
 const DEPARTURE_LIMIT: Duration = Duration::from_secs(60);
+const HEALING_POLL_PERIOD: Duration = Duration::from_secs(1);
 
 pub async fn drain(system: &System, worker: NodeId) -> Result<()> {
     if !matches!(worker, NodeId::Worker(_)) {
@@ -29,47 +33,84 @@ pub async fn drain(system: &System, worker: NodeId) -> Result<()> {
     Ok(())
 }
 
+/// Restarts every node that is running. One that is down holds up only those that stand in for it.
 pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
-    let (host, locations, layout) =
-        (system.operator()?, system.topology.locations(), system.layout()?);
-    let poller = StatusPoller::new(system, host.clone())?;
-    let nodes = poller.nodes(&locations).await;
-    if let Some(names) = not_serving(&nodes) {
-        return Err(Error::NotWhole(names));
+    let (mut observer, layout) = (Observer::new(system)?, system.layout()?);
+    let host = observer.host.clone();
+    let mut nodes = observer.poll().await?;
+    let mut pending = Vec::from_iter(nodes.keys().copied());
+    pending.retain(|node| nodes[node].state != State::Down);
+    let absent = |nodes: &Nodes| not_serving(&Vec::from_iter(nodes.values().cloned()));
+    let can_begin = layout.workers().any(|it| can_be_spared(it.into(), &nodes, &layout));
+    if !can_begin && !observer.is_healing_at_hand().await {
+        return Err(Error::NotWhole(absent(&nodes).unwrap_or_default()));
     }
-    let everybody = Vec::from_iter(locations.iter().map(|it| it.node));
-    for (node, reply) in ask_all(&host, &everybody, || Request::CheckInstalled).await {
+    for (node, reply) in ask_all(&host, &pending, || Request::CheckInstalled).await {
         let Some(Reply::Done(checked)) = reply else { return Err(Error::Silent(node)) };
         checked.map_err(|reason| Error::NotRestartable { node, reason })?;
     }
-    save_changed_settings(&host, &everybody, gateways_too).await?;
-    let mut rounds: Vec<Vec<NodeId>> = Vec::new();
-    for worker in layout.workers() {
-        let turn = layout
-            .members(layout.cluster_of(worker))
-            .iter()
-            .take_while(|peer| **peer != worker)
-            .count();
-        rounds.resize(rounds.len().max(turn + 1), Vec::new());
-        rounds[turn].push(worker.into());
-    }
+    save_changed_settings(&host, &pending, gateways_too).await?;
+    pending.retain(|node| gateways_too || !matches!(node, NodeId::Gateway(_)));
     // The leader goes after the other members, so that there is only one election.
-    let mut others: Vec<_> =
-        locations.iter().zip(&nodes).filter(|(_, node)| node.worker.is_none()).collect();
-    others.retain(|(location, _)| gateways_too || !matches!(location.node, NodeId::Gateway(_)));
-    others.sort_by_key(|(_, node)| (node.leader.is_none(), node.leader));
-    rounds.extend(others.iter().map(|(location, _)| vec![location.node]));
+    pending.sort_by_key(|it| {
+        (nodes[it].worker.is_none(), nodes[it].leader.is_none(), nodes[it].leader)
+    });
 
-    for round in rounds {
+    while !pending.is_empty() {
+        let round = next_round(&pending, &nodes, &layout);
         match &round[..] {
+            [] => {
+                println!("Waiting for {}", absent(&nodes).unwrap_or_default());
+                let can_go_on = |nodes: &Nodes| !next_round(&pending, nodes, &layout).is_empty();
+                nodes = wait_for_healing(&mut observer, can_go_on).await?;
+                if !can_go_on(&nodes) {
+                    let (left, absent) = (first_few(pending), absent(&nodes).unwrap_or_default());
+                    return Err(Error::PartlyRestarted { left, absent });
+                }
+                continue;
+            }
             [node] => println!("Restarting {node}"),
             _ => println!("Restarting {} workers, one in a cluster", round.len()),
         }
         try_join_all(round.iter().map(|&node| send_off(&host, node, Departure::Restart))).await?;
-        poller.wait_until_serving(&locations).await?;
+        pending.retain(|node| !round.contains(node));
+        nodes = observer.wait_for(|node| nodes[&node].state == State::Serving).await?;
     }
-    println!("Every node is serving.");
+    match absent(&nodes) {
+        None => println!("Every node is serving."),
+        Some(absent) => println!(
+            "Every node is serving but {absent}. Give their machines the same program and settings \
+             before you start them."
+        ),
+    }
     Ok(())
+}
+
+/// One worker of each cluster that can spare one, or else a single other node.
+fn next_round(pending: &[NodeId], nodes: &Nodes, layout: &Layout) -> Vec<NodeId> {
+    let mut ready = pending.iter().copied().filter(|&node| can_be_spared(node, nodes, layout));
+    let mut clusters = BTreeSet::new();
+    let is_first =
+        |node: &NodeId| nodes[node].worker.as_ref().is_some_and(|it| clusters.insert(it.cluster));
+    let workers = Vec::from_iter(ready.clone().filter(is_first));
+    if workers.is_empty() { Vec::from_iter(ready.next()) } else { workers }
+}
+
+/// Polls until `can_go_on`, or until the council has nothing at hand that could bring that about.
+async fn wait_for_healing(
+    observer: &mut Observer,
+    can_go_on: impl Fn(&Nodes) -> bool,
+) -> Result<Nodes> {
+    let mut stall = StallTimer::default();
+    loop {
+        let has_hope = observer.is_healing_at_hand().await;
+        let nodes = observer.poll().await?;
+        let waiting = nodes.values().filter(|node| node.state != State::Serving);
+        if can_go_on(&nodes) || !has_hope || stall.has_run_out(waiting.cloned().collect()) {
+            return Ok(nodes);
+        }
+        tokio::time::sleep(HEALING_POLL_PERIOD).await;
+    }
 }
 
 /// Gives every machine the settings that have been changed on any of them, or says why this restart

@@ -15,7 +15,7 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     let poller = StatusPoller::new(system, host.clone())?;
     let (mut statuses, programs) = tokio::join!(poller.everything(), Programs::of(system, &host));
     let programs = programs?;
-    for (node, location) in statuses.nodes.iter_mut().zip(system.topology.locations()) {
+    for (node, location) in statuses.nodes.iter_mut().zip(system.locations()) {
         node.version = programs.versions.get(&location.node).cloned();
     }
     if json {
@@ -47,6 +47,7 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     programs.lines().iter().for_each(|line| println!("{line}"));
     statuses.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
     statuses.rack_warnings.iter().for_each(|warning| println!("Warning:  {warning}"));
+    statuses.healing.lines().iter().for_each(|line| println!("{line}"));
     let outages = outage::find(&host, &statuses.nodes, &poller.map()).await;
     outages.iter().for_each(|outage| println!("Refused:  {outage}"));
     if outages.is_empty() { Ok(()) } else { Err(Error::RowsRefused) }

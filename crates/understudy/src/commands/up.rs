@@ -11,9 +11,9 @@ use super::Directory;
 use crate::error::{Context, Error, Result};
 use crate::polling::{State, StatusPoller, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
-use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology, changes, racks};
+use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology, changes};
 use crate::waiting::within;
-use crate::{predecessor, reconfiguration, supervisor};
+use crate::{joining, predecessor, reconfiguration, supervisor};
 
 const LOOPBACK: &str = "127.0.0.1";
 
@@ -69,7 +69,7 @@ pub async fn run(options: Options) -> Result<()> {
                 Demo::load(&system.directory).await?.description()
             );
         }
-        for warning in racks::warnings(&system.topology, &system.layout()?) {
+        for warning in system.rack_warnings(&system.layout()?) {
             eprintln!("warning: {warning}");
         }
         print_addresses(&system);
@@ -100,7 +100,7 @@ pub async fn run(options: Options) -> Result<()> {
 
 pub fn print_addresses(system: &System) {
     if let Some((sql, console)) =
-        system.topology.locations().iter().find_map(|location| location.client_addresses())
+        system.locations().iter().find_map(|location| location.client_addresses())
     {
         println!("Connect with:  psql {}", sql_url(&sql));
         println!("Console:       {}", system.console_url(&console));
@@ -143,6 +143,8 @@ pub async fn prepare(options: &Options) -> Result<System> {
     if let Some(existing) = &existing {
         require_same_layout(existing, &system)?;
     }
+    // The nodes may have been moved while this machine was away.
+    let system = joining::with_latest_seats(&system, &system.operator()?).await;
     system.require_own_directories()?;
     for location in system.local_seats() {
         // In a system that exists, a port that is taken is the failure of one node, which reports
@@ -160,6 +162,9 @@ pub async fn prepare(options: &Options) -> Result<System> {
     let layout = if has_council { Some(system.layout()?) } else { system.known_layout()? };
     system.save_layout(layout.as_ref())?;
     system.save()?;
+    if system.seats.version > 0 {
+        system.save_seats()?;
+    }
     system.close_to_others();
     if let Some(file) = &options.topology {
         reconfiguration::record_source(&system, file)?;
@@ -281,6 +286,16 @@ async fn wait_until_serving(
     system: &System,
     mut is_supervised: impl FnMut() -> bool,
 ) -> Result<()> {
+    let mut system = system.clone();
+    loop {
+        system = tokio::select! {
+            served = wait_at_seats(&system, &mut is_supervised) => return served,
+            reseated = system.until_reseated() => reseated,
+        };
+    }
+}
+
+async fn wait_at_seats(system: &System, mut is_supervised: impl FnMut() -> bool) -> Result<()> {
     let (locations, mut failed) = (system.local_seats(), BTreeSet::new());
     let mut is_awaited = |node| {
         let has_failed = || supervisor::failure_mark(system, node).exists();

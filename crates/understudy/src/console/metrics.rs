@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use understudy_placement::NodeId;
 use understudy_sql::{Report, SessionReport};
 
+use crate::healing::Healing;
 use crate::monitor::{Redundancy, SystemStatus};
 use crate::polling::{State, WorkerFacts};
 use crate::usage::Usage;
@@ -40,6 +41,10 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
     ];
     let mut clusters = named.into_iter().map(|(name, cover)| (name.to_owned(), count(cover)));
     gauge("clusters", "Clusters, by the state of their worst slice", "cover", &mut clusters);
+    let Healing { silent, rebuilds, alerts } = &status.healing;
+    let counts = [("silent", silent.len()), ("rebuilds", rebuilds.len()), ("alerts", alerts.len())];
+    let mut counts = counts.into_iter().map(|(kind, count)| (kind.to_owned(), count as u64));
+    gauge("healing", "Silent machines, rebuilds, and needs for an operator", "kind", &mut counts);
 
     let mut of_workers = |name, help, value: fn(&WorkerFacts) -> u64| {
         let alive = status.workers().filter(|(node, _)| node.state != State::Down);

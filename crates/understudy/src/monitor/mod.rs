@@ -14,6 +14,8 @@ use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 use tokio::sync::OnceCell;
+use tokio::sync::watch;
+use understudy_council::Seats;
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
 use understudy_placement::{Map, NodeId, SliceId, WorkerId};
@@ -22,6 +24,7 @@ use understudy_values::{SqlError, SqlState};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::Result;
+use crate::healing::Healing;
 use crate::outage::{self, Outage};
 use crate::polling::{ANSWER_LIMIT, ASKED_AT_ONCE, Node, State, StatusPoller, WorkerFacts};
 use crate::settings::Settings;
@@ -35,6 +38,7 @@ pub struct Monitor {
     host: Host,
     gateways: Vec<NodeId>,
     poller: StatusPoller,
+    seats: watch::Receiver<Arc<Seats>>,
     last: tokio::sync::Mutex<Option<Arc<SystemStatus>>>,
 }
 
@@ -42,6 +46,7 @@ pub struct SystemStatus {
     /// Workers are in the order of their numbers.
     pub nodes: Vec<Node>,
     pub map: Arc<Map>,
+    pub healing: Healing,
     /// As last saved. Workers may have been restarted with other values than this gateway had.
     pub settings: Settings,
     /// These two take further requests, so they are found only when somebody wants them.
@@ -61,12 +66,17 @@ pub enum Redundancy {
 }
 
 impl Monitor {
-    pub fn new(system: &System, host: &Host) -> Result<Arc<Monitor>> {
-        let nodes = system.topology.locations().into_iter().map(|location| location.node);
+    pub fn new(
+        system: &System,
+        host: &Host,
+        seats: watch::Receiver<Arc<Seats>>,
+    ) -> Result<Arc<Monitor>> {
+        let nodes = system.locations().into_iter().map(|location| location.node);
         Ok(Arc::new(Monitor {
             gateways: nodes.filter(|node| matches!(node, NodeId::Gateway(_))).collect(),
             poller: StatusPoller::new(system, host.clone())?,
             system: system.clone(),
+            seats,
             database: OnceLock::new(),
             host: host.clone(),
             last: Default::default(),
@@ -84,13 +94,16 @@ impl Monitor {
         let began = Instant::now();
         // A machine may have been replaced since this process started.
         let latest = System::open(&self.system.directory);
-        let topology = &latest.as_ref().unwrap_or(&self.system).topology;
-        let nodes = self.poller.nodes(&topology.locations()).await;
+        let latest =
+            latest.as_ref().unwrap_or(&self.system).with_seats(self.seats.borrow().clone());
+        let locations = latest.locations();
+        let (nodes, healing) =
+            tokio::join!(self.poller.nodes(&locations), self.poller.healing(&latest));
         let workers = (0..nodes.len()).filter(|&index| nodes[index].worker.is_some()).collect();
-        let (map, settings) = (self.poller.map(), topology.settings.clone());
+        let (map, settings) = (self.poller.map(), latest.topology.settings.clone());
         let (outages, usage) = Default::default();
-        last.insert(Arc::new(SystemStatus { nodes, map, settings, outages, usage, workers, began }))
-            .clone()
+        let status = SystemStatus { nodes, map, healing, settings, outages, usage, workers, began };
+        last.insert(Arc::new(status)).clone()
     }
 
     /// Every reason why rows were refused at the time of `status`.

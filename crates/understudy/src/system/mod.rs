@@ -4,6 +4,7 @@
 //! topology.toml   the whole system
 //! topology-source.toml   where `up --topology` took that from
 //! clusters.json   the layout, or null until the machine has learned it
+//! seats.json      the nodes that the council has moved, as last heard
 //! machine         which of its machines this is
 //! NODE/           all of one node's durable state
 //! logs/NAME.log
@@ -12,6 +13,8 @@
 //!
 //! Whether a process lives is asked of its lock and never of a recorded pid, which could have been
 //! reused.
+
+mod seats;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -24,6 +27,7 @@ use std::sync::Arc;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::unistd::Pid;
+use understudy_council::Seats;
 use understudy_host::Host;
 use understudy_host::real::privacy;
 use understudy_host::real::{self, Peers};
@@ -41,6 +45,7 @@ pub struct System {
     pub directory: PathBuf,
     pub topology: Topology,
     pub machine: Machine,
+    pub seats: Arc<Seats>,
 }
 
 /// Proof that this process holds a name. It lasts until dropped.
@@ -64,7 +69,8 @@ impl System {
         topology.validate()?;
         let directory =
             std::path::absolute(directory).doing(format!("find {}", directory.display()))?;
-        Ok(System { directory, machine: topology.machine(host)?.clone(), topology })
+        let seats = Arc::new(seats::saved_in(&directory).unwrap_or_default());
+        Ok(System { directory, machine: topology.machine(host)?.clone(), topology, seats })
     }
 
     /// The same nodes, some of the other machines' at new addresses.
@@ -81,11 +87,9 @@ impl System {
                 self.machine.host
             )));
         }
-        System::new(
-            &self.directory,
-            Topology { machines, ..self.topology.clone() },
-            &self.machine.host,
-        )
+        let topology = Topology { machines, ..self.topology.clone() };
+        let system = System::new(&self.directory, topology, &self.machine.host)?;
+        Ok(system.with_seats(self.seats.clone()))
     }
 
     /// Where this machine is in the topology's list.
@@ -96,9 +100,10 @@ impl System {
     /// Fails if a worker or a member would start empty beside the directory of another of its kind.
     /// The nodes have then been numbered anew, or the disk is another machine's.
     pub fn require_own_directories(&self) -> Result<()> {
-        let own = Vec::from_iter(self.local_seats().iter().map(|location| location.node));
-        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
-        let found = Vec::from_iter(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()));
+        let [own, found] = [self.local_nodes(), self.node_directories()].map(|mut nodes| {
+            nodes.retain(|node| !self.seats.moved.contains_key(node));
+            nodes
+        });
         for &missing in own.iter().filter(|node| !found.contains(*node)) {
             let is_alike = |node: &NodeId| match (node, missing) {
                 (NodeId::Worker(_), NodeId::Worker(_))
@@ -114,6 +119,11 @@ impl System {
             }
         }
         Ok(())
+    }
+
+    /// The nodes that have a directory here, whether or not they run here.
+    pub fn node_directories(&self) -> Vec<NodeId> {
+        nodes_named_in(&self.directory)
     }
 
     /// Keeps other users out of whatever an earlier release, or an operator, has left open. The
@@ -157,7 +167,11 @@ impl System {
     }
 
     pub fn local_seats(&self) -> Vec<NodeLocation<'_>> {
-        self.topology.locations().into_iter().filter(|location| self.is_local(location)).collect()
+        self.locations().into_iter().filter(|location| self.is_local(location)).collect()
+    }
+
+    pub fn local_nodes(&self) -> Vec<NodeId> {
+        self.local_seats().iter().map(|location| location.node).collect()
     }
 
     pub fn local_seat(&self, node: NodeId) -> Result<NodeLocation<'_>> {
@@ -192,7 +206,7 @@ impl System {
     pub fn peers(&self) -> Result<Peers> {
         let system = xxhash_rust::xxh3::xxh3_64(self.topology.name.as_bytes());
         let tls = self.credentials()?.map(|credentials| credentials.between_nodes()).transpose()?;
-        Ok(Peers { system, addresses: Arc::new(self.topology.addresses()), tls })
+        Ok(Peers { system, addresses: Arc::new(self.addresses()), tls })
     }
 
     pub fn council_config(&self) -> Result<understudy_council::Config> {
@@ -230,8 +244,10 @@ impl System {
             .then(|| Pid::from_raw(lock.l_pid))
     }
 
+    /// These include any that has been seated elsewhere since it started.
     pub fn running_nodes(&self) -> Vec<Pid> {
-        self.local_seats().iter().filter_map(|location| self.pid_of(location.node)).collect()
+        let nodes = nodes_named_in(&self.directory.join("run")).into_iter();
+        nodes.filter_map(|node| self.pid_of(node)).collect()
     }
 
     /// This program again, for this system, with its output going to the log called `name`.
@@ -288,6 +304,13 @@ impl System {
             .to_owned();
         Error::Stillborn { name, last_words, log }
     }
+}
+
+fn nodes_named_in(directory: &Path) -> Vec<NodeId> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let mut nodes = Vec::from_iter(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()));
+    nodes.sort();
+    nodes
 }
 
 fn append_to(path: &Path) -> io::Result<File> {

@@ -1,4 +1,4 @@
-//! The topology file: which machines there are, and which nodes each runs.
+//! The topology file: which machines there are, and which nodes each begins with.
 //!
 //! Nodes are numbered in the order of their machines, so a machine can change its address, and keep
 //! its nodes, by keeping its place in the file. A system on one machine has a topology too, which
@@ -113,20 +113,21 @@ mod defaults {
 pub struct NodeLocation<'t> {
     pub node: NodeId,
     pub machine: &'t Machine,
-    /// Its place among all of its machine's nodes.
-    place: u16,
+    /// The machine's place in the topology.
+    pub place: u32,
+    pub port: u16,
 }
 
 impl NodeLocation<'_> {
     pub fn address(&self) -> String {
-        self.machine.node_address(self.machine.node_port + self.place)
+        self.machine.node_address(self.port)
     }
 
     /// For a gateway, where it listens for SQL clients and for browsers.
     pub fn client_addresses(&self) -> Option<(String, String)> {
         let machine = self.machine;
         let nth = matches!(self.node, NodeId::Gateway(_))
-            .then(|| self.place - machine.councils as u16)?;
+            .then(|| self.port - machine.node_port - machine.councils as u16)?;
         Some((machine.address(machine.sql_port + nth), machine.address(machine.console_port + nth)))
     }
 }
@@ -166,6 +167,16 @@ impl Machine {
 
     pub fn node_address(&self, port: u16) -> String {
         join(self.node_host.as_ref().unwrap_or(&self.host), port)
+    }
+
+    /// The ports for nodes that are moved here. They follow those of its own nodes.
+    pub fn spare_ports(&self) -> impl Iterator<Item = u16> {
+        let is_for_clients = |port: u16| {
+            let nth = [self.sql_port, self.console_port].map(|first| port.wrapping_sub(first));
+            nth.into_iter().any(|nth| u32::from(nth) < self.gateways)
+        };
+        let ports = (self.node_port..=u16::MAX).skip(self.node_count() as usize);
+        ports.filter(move |port| !is_for_clients(*port))
     }
 
     pub fn is_loopback(&self) -> bool {
@@ -250,29 +261,26 @@ impl Topology {
         found.ok_or_else(|| TopologyError::UnknownMachine(host.to_owned()))
     }
 
-    /// Every node: council members, then gateways, then workers, each in order.
-    pub fn locations(&self) -> Vec<NodeLocation<'_>> {
+    /// Where every node begins: council members, then gateways, then workers, each in order.
+    pub fn homes(&self) -> Vec<NodeLocation<'_>> {
         let (mut councils, mut gateways, mut workers) = (0.., 0.., 0..);
         let mut locations = Vec::new();
-        for machine in &self.machines {
+        for (place, machine) in (0..).zip(&self.machines) {
             let nodes = (councils
                 .by_ref()
                 .take(machine.councils as usize)
                 .map(|n| NodeId::from(CouncilId(n))))
             .chain(gateways.by_ref().take(machine.gateways as usize).map(|n| GatewayId(n).into()))
             .chain(workers.by_ref().take(machine.workers as usize).map(|n| WorkerId(n).into()));
-            locations.extend(nodes.zip(0..).map(|(node, place)| NodeLocation {
+            locations.extend(nodes.zip(0..).map(|(node, nth)| NodeLocation {
                 node,
                 machine,
                 place,
+                port: machine.node_port + nth,
             }));
         }
         locations.sort_by_key(|location| location.node);
         locations
-    }
-
-    pub fn addresses(&self) -> HashMap<NodeId, String> {
-        self.locations().iter().map(|location| (location.node, location.address())).collect()
     }
 
     /// The site of each node of one kind, of which a machine has `count`. A machine's number is its

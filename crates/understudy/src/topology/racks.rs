@@ -2,19 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use understudy_placement::Layout;
 use understudy_placement::sites::{rack_with_majority, slices_in_one_rack};
+use understudy_placement::{Layout, Site};
 
 use super::Topology;
 
 /// So that a warning stays one line among hundreds of machines.
 const MAX_NAMED: usize = 4;
 
-/// A sentence for each way in which one rack's loss would refuse rows.
+/// A sentence for each way in which one rack's loss would refuse rows, in a new system.
 pub fn warnings(topology: &Topology, layout: &Layout) -> Vec<String> {
+    let (workers, members) = (topology.sites(|it| it.workers), topology.sites(|it| it.councils));
+    warnings_at(topology, layout, &workers, &members)
+}
+
+/// The same for one whose nodes are at these sites.
+pub fn warnings_at(
+    topology: &Topology,
+    layout: &Layout,
+    workers: &[Site],
+    members: &[Site],
+) -> Vec<String> {
     let name = |rack: u32| topology.machines[rack as usize].rack.as_deref().unwrap_or_default();
-    let (sites, mut clusters_by_rack) = (topology.sites(|it| it.workers), BTreeMap::new());
-    for (slice, rack) in slices_in_one_rack(layout, &sites) {
+    let mut clusters_by_rack = BTreeMap::new();
+    for (slice, rack) in slices_in_one_rack(layout, workers) {
         clusters_by_rack.entry(rack).or_insert_with(BTreeSet::new).insert(slice.cluster.0);
     }
     let two_copies = |(rack, clusters): (u32, BTreeSet<u32>)| {
@@ -22,7 +33,7 @@ pub fn warnings(topology: &Topology, layout: &Layout) -> Vec<String> {
         let (rack, clusters) = (name(rack), first_few(clusters));
         format!("rack {rack} holds both copies of some rows, in cluster{plural} {clusters}")
     };
-    let council = rack_with_majority(&topology.sites(|it| it.councils))
+    let council = rack_with_majority(members)
         .map(|rack| format!("rack {} holds a majority of the council", name(rack)));
     clusters_by_rack.into_iter().map(two_copies).chain(council).collect()
 }

@@ -21,6 +21,8 @@ pub struct Fleet {
     pub disks: Vec<System>,
     pub file: NamedTempFile,
     pub cluster_size: usize,
+    /// Lines for the topology's `[settings]`.
+    pub settings: &'static str,
 }
 
 pub fn entries(councils: &[u32]) -> Vec<Entry> {
@@ -36,13 +38,14 @@ impl Fleet {
     pub fn new(cluster_size: usize) -> Fleet {
         let port = free_port();
         let disks = (0..8).map(|_| System { directory: TempDir::new().unwrap(), port }).collect();
-        Fleet { disks, file: NamedTempFile::new().unwrap(), cluster_size }
+        Fleet { disks, file: NamedTempFile::new().unwrap(), cluster_size, settings: "" }
     }
 
     pub fn write(&self, entries: &[Entry]) {
         let (port, mut text) =
             (self.disks[0].port, format!("cluster_size = {}\n", self.cluster_size));
         text += "name = \"shop\"\n[settings]\nworker_memory = \"256MiB\"\n";
+        text += self.settings;
         for Entry { host, disk, councils, workers, rack } in entries {
             text += &format!(
                 "[[machine]]\nhost = \"127.0.0.{}\"\ndirectory = {:?}\ncouncils = {councils}\n\
@@ -85,6 +88,24 @@ impl Fleet {
 
     pub fn psql(&self, sql: &str) -> String {
         succeed(Command::new("psql").args([&self.disks[0].url(), "-qAtc", sql]))
+    }
+
+    /// Kills the machine's processes, and empties its disk.
+    pub fn destroy(&self, disk: usize) {
+        self.stop([disk]);
+        let directory = self.disks[disk].directory.path();
+        fs::remove_dir_all(directory).and_then(|()| fs::create_dir(directory)).unwrap();
+    }
+
+    /// The names of the nodes that are seated on the host.
+    pub fn nodes_on(&self, host: usize) -> Vec<String> {
+        let nodes = self.disks[0].nodes().into_iter();
+        let here = nodes.filter(|node| node["machine"] == format!("127.0.0.{}", host + 1));
+        here.map(|node| node["name"].as_str().unwrap().to_owned()).collect()
+    }
+
+    pub fn has_directory(&self, disk: usize, node: &str) -> bool {
+        self.disks[disk].directory.path().join(node).exists()
     }
 
     /// Each worker's cluster, as the machine with this disk has it.

@@ -20,6 +20,7 @@ mod files;
 mod fills;
 mod fleet;
 mod guide;
+mod healing;
 mod history;
 mod hung_disks;
 mod identity;

@@ -12,7 +12,7 @@ const ACCOUNTS: &str = "CREATE TABLE account (id int PRIMARY KEY, balance int, c
     INSERT INTO account SELECT n, 100, 0 FROM generate_series(1, 1000) n";
 
 /// Does the work while clients transfer and add up. None of their requests may fail, or be lost.
-fn under_load(system: &System, work: impl FnOnce()) {
+pub fn under_load(system: &System, work: impl FnOnce()) {
     let (runtime, done) = (tokio::runtime::Runtime::new().unwrap(), AtomicBool::new(false));
     let [writer, reader] = [(); 2].map(|()| runtime.block_on(system.connect()));
     runtime.block_on(rows(&writer, ACCOUNTS));

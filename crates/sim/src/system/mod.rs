@@ -2,6 +2,8 @@
 //!
 //! A gateway here is a coordinator with clients inside its process, so they pause and die with it.
 
+mod machines;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,8 +20,9 @@ use understudy_placement::{
     CouncilId, Epoch, GatewayId, Layout, Map, NodeId, Roles, SliceId, WorkerId,
 };
 use understudy_transaction::Coordinator;
-use understudy_worker::Worker;
+use understudy_worker::{Settings, Worker};
 
+use self::machines::Machines;
 use crate::check::{PastAnswer, Stalls, Unchanged, Violation};
 use crate::dice::Dice;
 use crate::history::{History, PastRead};
@@ -39,6 +42,7 @@ pub struct System {
     pub dice: Dice,
     pub plan: Plan,
     pub layout: Arc<Layout>,
+    pub machines: Machines,
     pub history: History,
     pub tempo: Tempo,
     pub stalls: Mutex<Stalls>,
@@ -60,6 +64,7 @@ impl System {
         let system = Arc::new(System {
             dice: Dice::new(&world),
             layout: plan.council().layout,
+            machines: Machines::new(&plan),
             history: History::default(),
             tempo: Tempo::default(),
             stalls: Mutex::default(),
@@ -138,11 +143,13 @@ impl System {
         match node {
             NodeId::Council(_) => {
                 let retention = self.plan.history_retention;
-                understudy_council::serve_with_history(&host, self.plan.council(), retention)
+                let seating = self.machines.seating_of(node);
+                understudy_council::serve_seated(&host, self.plan.council(), retention, seating)
             }
             NodeId::Worker(id) => {
                 self.workers.lock().remove(&id);
-                host.spawn(self.clone().run_worker(host.clone()));
+                let generation = self.machines.seats().generation(node);
+                host.spawn(self.clone().run_worker(host.clone(), generation));
             }
             NodeId::Gateway(id) => {
                 self.gateways.lock().remove(&id);
@@ -153,13 +160,18 @@ impl System {
         self.note_outages();
     }
 
-    async fn run_worker(self: Arc<System>, host: Host) {
-        let worker = match Worker::start(host.clone(), self.plan.worker_settings()).await {
+    async fn run_worker(self: Arc<System>, host: Host, generation: u64) {
+        let mut settings = Settings { generation, ..self.plan.worker_settings() };
+        let may_move = !self.machines.fleet.machines.is_empty();
+        settings.fallback.present_sites = may_move.then(|| self.machines.worker_sites.subscribe());
+        let worker = match Worker::start(host.clone(), settings).await {
             Ok(worker) => worker,
             Err(error) => host.halt(error).await,
         };
         query::serve(&worker);
-        self.workers.lock().insert(worker.id(), worker.clone());
+        if generation == self.machines.seats().generation(host.node) {
+            self.workers.lock().insert(worker.id(), worker.clone());
+        }
         self.follow_roles(worker.council()).await;
     }
 

@@ -1,0 +1,190 @@
+//! Healing: the leader finds silent machines, and has their nodes made again on others.
+//!
+//! A machine is *silent* while none of its nodes answers a ping. Each machine's supervisor
+//! *attends*, which is a long poll for the seats, and says what room the machine has. This module
+//! gathers both into a [`Survey`], and `policy` decides what follows from it.
+//!
+//! Only the seats are in the log, so a new leader counts every silence from its own start.
+
+mod policy;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use understudy_host::codec::decode;
+use understudy_host::{Bug, NetworkError, PING_TIMEOUT, Service, probe};
+use understudy_placement::NodeId;
+
+use self::policy::{Plan, Survey};
+use super::MemberContext;
+use crate::batcher::Batcher;
+use crate::protocol::ATTENDANCE_HOLD;
+use crate::state::Command;
+use crate::{Attendance, Findings, Fleet, Instructions, Move, Room, Seats};
+
+/// A supervisor that has not attended for this long is taken to be gone.
+const ABSENT_AFTER: Duration = ATTENDANCE_HOLD.saturating_mul(3);
+const SURVEYS_BEFORE_HEALING: u32 = 20;
+const MIN_PERIOD: Duration = Duration::from_millis(250);
+const MAX_PERIOD: Duration = Duration::from_secs(5);
+
+pub(super) struct Healer {
+    context: Arc<MemberContext>,
+    proposals: Arc<Batcher<Command, Bytes>>,
+    /// When each machine's supervisor last attended, and what it said.
+    attendance: Mutex<BTreeMap<u32, (Instant, Option<Room>)>>,
+    findings: Mutex<Findings>,
+}
+
+#[derive(PartialEq)]
+enum Answer {
+    None,
+    Starting,
+    Ready,
+}
+
+impl Healer {
+    pub fn new(context: Arc<MemberContext>, proposals: Arc<Batcher<Command, Bytes>>) -> Healer {
+        Healer { context, proposals, attendance: Mutex::default(), findings: Mutex::default() }
+    }
+
+    pub fn report(&self) -> (Seats, Findings) {
+        (self.seats(), self.findings.lock().clone())
+    }
+
+    fn seats(&self) -> Seats {
+        let state = self.context.machine.state();
+        Seats { system: state.lineage.system(), ..Seats::clone(&state.seats) }
+    }
+
+    pub async fn attend(&self, Attendance { host, known, room }: &Attendance) -> Instructions {
+        let MemberContext { fleet, machine, .. } = &*self.context;
+        let place = fleet.borrow().machines.iter().find(|it| it.1.0 == *host).map(|it| *it.0);
+        self.attendance.lock().extend(place.map(|it| (it, (Instant::now(), room.clone()))));
+        let is_known = || Some(machine.state().seats.version) == *known;
+        let mut cursor = machine.watch_cursor();
+        _ = timeout(ATTENDANCE_HOLD, async {
+            while is_known() && cursor.changed().await.is_ok() {}
+        })
+        .await;
+        let is_rebuilding = machine.state().seats.rebuilding().next().is_some();
+        let wants_room = is_rebuilding || !self.findings.lock().silent.is_empty();
+        Instructions { seats: (!is_known()).then(|| self.seats()), wants_room }
+    }
+
+    /// Runs for as long as this member leads.
+    pub async fn run(&self) {
+        let fleet = || self.context.fleet.borrow().clone();
+        let mut silent_since = BTreeMap::new();
+        let mut fleets = self.context.fleet.subscribe();
+        while fleets.wait_for(|fleet| fleet.machines.len() > 1).await.is_ok() {
+            sleep(match fleet().heal_after {
+                Duration::ZERO => MAX_PERIOD,
+                after => (after / SURVEYS_BEFORE_HEALING).clamp(MIN_PERIOD, MAX_PERIOD),
+            })
+            .await;
+            let (fleet, seats) = (fleet(), self.context.machine.state().seats.clone());
+            let survey = self.survey(&fleet, &seats, &mut silent_since).await;
+            let Plan { moves, mut whole, alerts } = {
+                let state = self.context.machine.state();
+                if state.seats.version != seats.version {
+                    continue;
+                }
+                policy::plan(&fleet, &state, &survey)
+            };
+            if self.context.host.planted(Bug::ReleaseFormerSeatEarly) {
+                whole.extend(seats.rebuilding().map(|(node, _)| node));
+            }
+            self.publish(Findings { silent: survey.silent, alerts });
+            join_all(moves.into_iter().map(|it| self.reseat(&fleet, it))).await;
+            join_all(whole.into_iter().map(|it| self.release(it, seats.generation(it)))).await;
+        }
+    }
+
+    async fn survey(
+        &self,
+        fleet: &Fleet,
+        seats: &Seats,
+        silent_since: &mut BTreeMap<u32, Instant>,
+    ) -> Survey {
+        let mut nodes = BTreeMap::<u32, Vec<NodeId>>::new();
+        for (&node, &home) in &fleet.homes {
+            nodes.entry(seats.machine(node, home)).or_default().push(node);
+        }
+        let answers = join_all(nodes.values().map(|nodes| self.does_any_answer(nodes))).await;
+        let (mut survey, now) = (Survey::default(), Instant::now());
+        for ((&machine, nodes), answers) in nodes.iter().zip(answers) {
+            survey.answers.insert(machine, answers);
+            if !answers && nodes.iter().any(|it| !matches!(it, NodeId::Gateway(_))) {
+                survey.silent.insert(machine, now - *silent_since.entry(machine).or_insert(now));
+            }
+        }
+        silent_since.retain(|machine, _| survey.silent.contains_key(machine));
+
+        let troubled = survey.silent.keys().flat_map(|machine| nodes[machine].iter().copied());
+        let mut concerned = BTreeSet::new();
+        for node in troubled.chain(seats.rebuilding().map(|(node, _)| node)) {
+            concerned.extend(policy::group_of(fleet, &self.context.machine.state(), node));
+        }
+        let if_ready = async |node| (self.ping(node).await == Answer::Ready).then_some(node);
+        let ready = join_all(concerned.into_iter().map(if_ready)).await;
+        survey.ready = ready.into_iter().flatten().collect();
+
+        let mut attendance = self.attendance.lock();
+        attendance.retain(|_, (at, _)| at.elapsed() < ABSENT_AFTER);
+        survey.attending = attendance.iter().map(|(&it, (_, room))| (it, room.clone())).collect();
+        survey
+    }
+
+    /// A machine that is well costs one ping.
+    async fn does_any_answer(&self, nodes: &[NodeId]) -> bool {
+        let Some((&first, rest)) = nodes.split_first() else { return false };
+        self.ping(first).await != Answer::None
+            || (join_all(rest.iter().map(|&it| self.ping(it))).await.iter())
+                .any(|answer| *answer != Answer::None)
+    }
+
+    async fn ping(&self, node: NodeId) -> Answer {
+        let host = &self.context.host;
+        if node == host.node {
+            return Answer::Ready;
+        }
+        match timeout(PING_TIMEOUT, host.network.call(node, Service::Ping, Bytes::new())).await {
+            Ok(Ok(_)) => Answer::Ready,
+            Ok(Err(NetworkError::Starting(_))) => Answer::Starting,
+            _ => Answer::None,
+        }
+    }
+
+    fn publish(&self, findings: Findings) {
+        let mut published = self.findings.lock();
+        for alert in findings.alerts.iter().filter(|it| !published.alerts.contains(it)) {
+            probe!("council: healing needs an operator");
+            tracing::warn!("healing needs an operator: {alert}");
+        }
+        *published = findings;
+    }
+
+    async fn reseat(&self, fleet: &Fleet, wanted: Move) {
+        let answer = self.proposals.call(Command::Reseat(wanted)).await;
+        if answer.is_some_and(|answer| decode(&answer).unwrap_or(false)) {
+            probe!("council: a node is reseated");
+            let [from, to] = [wanted.from, wanted.to].map(|it| policy::host_of(fleet, it));
+            tracing::warn!("moved {} from {from} to {to}", wanted.node);
+        }
+    }
+
+    async fn release(&self, node: NodeId, generation: u64) {
+        if self.proposals.call(Command::ReleaseFormerSeats { node, generation }).await.is_some() {
+            probe!("council: a former seat is released");
+            tracing::info!("{node} is whole at its new seat");
+        }
+    }
+}

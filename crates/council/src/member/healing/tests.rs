@@ -1,0 +1,142 @@
+//! The policy, on fleets of which each machine begins with two workers or none.
+
+use understudy_placement::{CouncilId, Epoch, Incarnation, Layout, Member, Roles, Site, WorkerId};
+
+use super::*;
+use crate::Change;
+use crate::state::State;
+
+const HEAL_AFTER: Duration = Duration::from_secs(60);
+
+struct Scene {
+    fleet: Fleet,
+    state: State,
+    survey: Survey,
+}
+
+/// Two clusters of three and the council are on the first three machines.
+fn scene(racks: &[u32]) -> Scene {
+    let layout = Arc::new(Layout::even(6, 3).unwrap());
+    let machine =
+        |(machine, &rack)| (machine, (format!("m{machine}"), Site { machine, rack: Some(rack) }));
+    let workers = layout.workers().map(|it| (it.into(), it.0 % 3));
+    let homes = BTreeMap::from_iter(workers.chain((0..3).map(|it| (CouncilId(it).into(), it))));
+    let room = |machine| Room {
+        free_bytes: 1_000,
+        max_workers: 4,
+        ports: vec![1, 2, 3],
+        stored_bytes: [(WorkerId(machine), 100), (WorkerId(machine + 3), 100)].into(),
+        ..Room::default()
+    };
+    let survey = Survey {
+        answers: (0..3).map(|it| (it, true)).collect(),
+        ready: homes.keys().copied().collect(),
+        attending: (0..racks.len() as u32).map(|it| (it, Some(room(it)))).collect(),
+        ..Survey::default()
+    };
+    let machines = (0..).zip(racks).map(machine).collect();
+    let fleet = Fleet { machines, homes, heal_after: HEAL_AFTER };
+    Scene { fleet, state: State::initial(layout), survey }
+}
+
+impl Scene {
+    fn without(mut self, machine: u32) -> Scene {
+        self.survey.attending.remove(&machine);
+        if machine < 3 {
+            self.survey.answers.insert(machine, false);
+            self.survey.silent.insert(machine, HEAL_AFTER);
+            self.survey.ready.retain(|node| self.fleet.homes[node] != machine);
+        }
+        self
+    }
+
+    fn room(&mut self, machine: u32) -> &mut Room {
+        self.survey.attending.get_mut(&machine).unwrap().as_mut().unwrap()
+    }
+
+    fn plan(&self) -> Plan {
+        policy::plan(&self.fleet, &self.state, &self.survey)
+    }
+
+    fn moves(&self) -> String {
+        let describe = |it: &Move| format!("{} m{}:{}", it.node, it.to, it.port);
+        Vec::from_iter(self.plan().moves.iter().map(describe)).join(", ")
+    }
+
+    fn alerts(&self) -> String {
+        self.plan().alerts.join("; ")
+    }
+}
+
+#[test]
+fn nodes_are_spread_over_the_emptiest_machines_once_the_time_is_up() {
+    let mut scene = scene(&[0, 1, 2, 3, 4]).without(0);
+    assert_eq!(scene.moves(), "council-0 m3:1, worker-0 m3:2, worker-3 m4:1");
+    for heal_after in [2 * HEAL_AFTER, Duration::ZERO] {
+        scene.fleet.heal_after = heal_after;
+        assert_eq!(scene.moves() + &scene.alerts(), "");
+    }
+}
+
+#[test]
+fn a_peers_rack_is_used_only_if_there_is_no_other_and_a_peers_machine_never() {
+    let mut roomy = scene(&[0, 1, 2, 1, 0]).without(0);
+    assert_eq!(roomy.moves(), "council-0 m4:1, worker-0 m4:2, worker-3 m4:3");
+    roomy.room(4).free_bytes = 0;
+    assert_eq!(roomy.moves(), "");
+    assert!(scene(&[0, 1, 2, 1]).without(0).moves().contains("worker-0 m3"));
+    let tight = scene(&[0, 1, 2]).without(0);
+    assert!(tight.moves().is_empty() && tight.alerts().contains("has one of its peers"));
+}
+
+#[test]
+fn a_machine_is_given_no_more_than_its_disk_and_its_memory_hold() {
+    let limits: [fn(&mut Room); 2] = [|it| it.free_bytes = 200, |it| it.max_workers = 1];
+    for limit in limits {
+        let mut scene = scene(&[0, 1, 2, 3]).without(0);
+        scene.room(3).stored_bytes.clear();
+        limit(scene.room(3));
+        assert_eq!(scene.moves(), "council-0 m3:1, worker-0 m3:2");
+        // The first worker has yet to fill the room that it was given.
+        scene.state.apply_all(scene.plan().moves.into_iter().map(Command::Reseat).collect());
+        assert_eq!(scene.moves(), "");
+        assert!(scene.alerts().starts_with("worker-3 cannot be moved from m0: no machine"));
+    }
+}
+
+#[test]
+fn nothing_moves_while_a_rack_or_many_machines_are_silent() {
+    let rack = scene(&[0, 1, 2, 0, 4]).without(0).without(3);
+    assert!(rack.moves().is_empty() && rack.alerts().contains("the whole rack of m0"));
+    let many = scene(&[0, 1, 2, 3, 4]).without(0).without(1);
+    assert!(many.moves().is_empty() && many.alerts().contains("2 machines are silent"));
+}
+
+#[test]
+fn a_node_stays_if_the_others_could_not_rebuild_it() {
+    let scene = scene(&[0, 1, 2, 3, 4, 5, 6, 7]).without(0).without(1);
+    assert_eq!(scene.moves(), "");
+    assert!(scene.alerts().contains("too few") && scene.alerts().contains("no current copy"));
+}
+
+#[test]
+fn the_log_refuses_a_move_that_is_repeated_or_would_take_a_last_copy() {
+    let Scene { mut state, .. } = scene(&[0, 1, 2, 3]);
+    let slice = state.slices.layout().slices()[0];
+    let from = Member { worker: slice.primary, incarnation: Incarnation::default() };
+    let roles = Roles { standby: None, ..Roles::initial(&slice) };
+    let changes = vec![Change { slice: slice.id, from_epoch: Epoch(0), roles, claim: None }];
+    state.apply_all(vec![Command::Reconfigure { from, changes }]);
+    let nodes: [NodeId; 5] = [
+        slice.primary.into(),
+        slice.fallback.into(),
+        slice.fallback.into(),
+        CouncilId(0).into(),
+        CouncilId(1).into(),
+    ];
+    let reseat = |node| Command::Reseat(Move { node, generation: 0, from: 0, to: 3, port: 1 });
+    let answers = state.apply_all(nodes.map(reseat).into());
+    let moved = Vec::from_iter(answers.iter().map(|it| decode::<bool>(it).unwrap()));
+    assert_eq!(moved, [false, true, false, true, false]);
+    assert_eq!(State::from_snapshot(&state.to_snapshot()).unwrap().seats, state.seats);
+}

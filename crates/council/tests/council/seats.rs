@@ -1,0 +1,86 @@
+//! Nodes that have been made again on other machines, and what is left of them on the old ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::sleep;
+use understudy_council::fuzzing::is_confirmation;
+use understudy_council::{Client, CouncilError, MemberState, Move, Seating, serve_seated};
+use understudy_host::{Bug, Service};
+use understudy_placement::{NodeId, WorkerId};
+
+use crate::{System, seconds, simulate};
+
+async fn reseat(system: &System, node: NodeId) {
+    let wanted = Move { node, generation: 0, from: 0, to: 1, port: 1 };
+    system.operator.reseat(wanted).await.unwrap();
+    assert_eq!(system.operator.healing().await.unwrap().0.generation(node), 1);
+}
+
+#[test]
+fn a_worker_registers_only_at_its_present_seat() {
+    let node = NodeId::from(WorkerId(0));
+    let at_old_seat = |bug: Option<Bug>| {
+        simulate(1, 3, |system| async move {
+            bug.inspect(|&bug| system.world.plant(bug));
+            reseat(&system, node).await;
+            let client = || Client::new(&system.world.boot(node), system.config.clone());
+            client().at_seat(1).register().await.unwrap();
+            client().register().await
+        })
+    };
+    assert_eq!(at_old_seat(None), Err(CouncilError::Reseated(node)));
+    assert!(at_old_seat(Some(Bug::RegisterAtAnySeat)).is_ok());
+}
+
+/// Its successor could be voting with the third member at the same time.
+#[test]
+fn a_member_that_has_been_moved_makes_no_majority() {
+    let gets_timestamp = |bug: Option<Bug>| {
+        simulate(1, 3, |system| async move {
+            bug.inspect(|&bug| system.world.plant(bug));
+            system.members().for_each(|member| system.start(member));
+            let [_, other, moved] = system.ranks().await;
+            system.operator.timestamp().await.unwrap();
+            system.world.isolate(moved);
+            reseat(&system, moved.into()).await;
+            // Until the messages that tell it of the move have been given up.
+            sleep(seconds(10)).await;
+            system.world.kill(other);
+            system.world.heal();
+            system
+                .world
+                .filter_calls(|_, _, service, it| service != Service::Raft || is_confirmation(it));
+            system.operator.timestamp().await.is_ok()
+        })
+    };
+    assert_eq!([None, Some(Bug::HearFormerMember)].map(gets_timestamp), [false, true]);
+}
+
+#[test]
+fn a_member_that_missed_a_move_votes_with_the_new_member_and_not_the_old() {
+    for seed in 0..20 {
+        simulate(seed, 5, |system| async move {
+            let [moved, absent, first, second, _] = system.ranks().await;
+            let before = system.operator.allocate_ids(1).await.unwrap();
+            system.world.pause(absent);
+            let former = system.world.leave_behind(moved.into());
+            reseat(&system, moved.into()).await;
+            let seats = watch::Sender::new(Arc::new(system.operator.healing().await.unwrap().0));
+            let (host, seating) =
+                (system.world.boot(moved), Seating { seats, ..Seating::default() });
+            serve_seated(&host, system.config.clone(), Duration::ZERO, seating);
+            sleep(seconds(5)).await;
+            assert_eq!(system.states().await[moved.0 as usize], Some(MemberState::Following));
+            let between = system.operator.allocate_ids(1).await.unwrap();
+
+            former.resume();
+            system.world.resume(absent);
+            sleep(seconds(3)).await;
+            [first, second].into_iter().for_each(|member| system.world.kill(member));
+            let after = system.operator.allocate_ids(1).await.unwrap();
+            assert!(before.end <= between.start && between.end <= after.start);
+        });
+    }
+}

@@ -1,0 +1,44 @@
+//! What stays on a machine when one of its nodes is made again on another.
+
+use std::sync::Arc;
+
+use understudy_placement::NodeId;
+
+use super::process::Process;
+use super::{SimulatedDisk, World};
+
+/// A node's former disk, and the process that ran on it. Nobody can call that process any more, but
+/// it still makes calls in the node's name.
+pub struct LeftBehind {
+    disk: SimulatedDisk,
+    process: Option<Arc<Process>>,
+}
+
+impl LeftBehind {
+    pub fn resume(&self) {
+        self.process.iter().for_each(|process| process.resume());
+    }
+
+    pub fn kill(&self) {
+        self.process.iter().for_each(|process| process.kill());
+    }
+}
+
+impl World {
+    /// Pauses the node's process, and leaves the node with none, and with an empty disk.
+    pub fn leave_behind(&self, node: NodeId) -> LeftBehind {
+        self.process(node).inspect(|process| process.leave_behind());
+        let left = LeftBehind { disk: self.disk(node), process: self.process(node) };
+        let mut state = self.state.lock();
+        state.disks.remove(&node);
+        state.processes.remove(&node);
+        state.left_behind.extend(left.process.clone());
+        left
+    }
+
+    /// Gives a former disk back to a node that has no process.
+    pub fn take_back(&self, node: NodeId, left: LeftBehind) {
+        left.kill();
+        self.state.lock().disks.insert(node, left.disk);
+    }
+}

@@ -1,0 +1,160 @@
+//! The machines of a run that heals, and their supervisors.
+//!
+//! These are more careless than real ones. A process whose node has been moved runs on until the
+//! round ends, and no address keeps it out. A node starts with the seats under which it was seated,
+//! however much has changed since.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use understudy_council::{Attendance, Fleet, Room, Seating, Seats};
+use understudy_host::MachineId;
+use understudy_host::simulated::LeftBehind;
+use understudy_placement::{NodeId, Site};
+
+use crate::observer;
+use crate::plan::Plan;
+use crate::system::System;
+
+const IDLE_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Machines {
+    pub fleet: Arc<Fleet>,
+    pub worker_sites: watch::Sender<Vec<Site>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The latest that any supervisor has heard of.
+    seats: Arc<Seats>,
+    seated_under: BTreeMap<NodeId, Arc<Seats>>,
+    /// The machines whose supervisors do not attend.
+    away: BTreeSet<u32>,
+    /// By machine and node.
+    former: BTreeMap<(u32, NodeId), LeftBehind>,
+    /// Those whose directories count as deleted.
+    given_up: Vec<LeftBehind>,
+}
+
+impl Machines {
+    pub fn new(plan: &Plan) -> Machines {
+        let worker_sites = watch::Sender::new(plan.worker_settings().fallback.sites);
+        Machines { fleet: Arc::new(plan.fleet()), worker_sites, state: Mutex::default() }
+    }
+
+    pub fn seats(&self) -> Arc<Seats> {
+        self.state.lock().seats.clone()
+    }
+
+    pub fn seating_of(&self, member: NodeId) -> Seating {
+        let seats = self.state.lock().seated_under.get(&member).cloned().unwrap_or_default();
+        Seating { seats: watch::Sender::new(seats), fleet: watch::Sender::new(self.fleet.clone()) }
+    }
+
+    pub fn machine_of(&self, node: NodeId) -> u32 {
+        self.seats().machine(node, self.fleet.homes[&node])
+    }
+
+    pub fn nodes_on(&self, machine: u32) -> Vec<NodeId> {
+        self.fleet.homes.keys().copied().filter(|&it| self.machine_of(it) == machine).collect()
+    }
+
+    pub fn take_away(&self, machine: u32) {
+        self.state.lock().away.insert(machine);
+    }
+
+    /// Its supervisor attends again, and the processes that were left on it wake up.
+    pub fn bring_back(&self, machine: u32) {
+        let mut state = self.state.lock();
+        state.away.remove(&machine);
+        state.former.iter().filter(|(key, _)| key.0 == machine).for_each(|(_, it)| it.resume());
+    }
+
+    pub fn end_former_processes(&self) {
+        let state = self.state.lock();
+        state.former.values().chain(&state.given_up).for_each(LeftBehind::kill);
+    }
+
+    fn is_away(&self, machine: u32) -> bool {
+        self.state.lock().away.contains(&machine)
+    }
+
+    /// Deletes what the machine's nodes have given up, and describes it.
+    fn tidy(&self, machine: u32) -> Room {
+        let State { seats, former, given_up, .. } = &mut *self.state.lock();
+        let is_given_up =
+            |&(on, node): &_, _: &mut _| on == machine && seats.has_given_up(node, on);
+        given_up.extend(former.extract_if(.., is_given_up).map(|(_, left)| left));
+        Room {
+            free_bytes: u64::MAX,
+            max_workers: u32::MAX,
+            ports: (0..16).collect(),
+            directories: former.keys().filter(|it| it.0 == machine).map(|it| it.1).collect(),
+            ..Room::default()
+        }
+    }
+}
+
+impl System {
+    /// Runs every machine's supervisor, for ever.
+    pub async fn supervise(self: &Arc<System>) -> Infallible {
+        let machines = self.machines.fleet.machines.iter();
+        join_all(machines.map(|(&machine, (host, _))| self.supervise_one(machine, host))).await;
+        std::future::pending().await
+    }
+
+    async fn supervise_one(self: &Arc<System>, machine: u32, host: &str) {
+        let mut known = None;
+        loop {
+            sleep(IDLE_PAUSE).await;
+            if self.machines.is_away(machine) {
+                continue;
+            }
+            let room = Some(self.machines.tidy(machine));
+            let answer = self.operator.attend(Attendance { host: host.into(), known, room }).await;
+            if let Some(seats) = answer.ok().and_then(|it| it.seats) {
+                known = Some(seats.version);
+                self.follow(Arc::new(seats));
+            }
+        }
+    }
+
+    fn follow(self: &Arc<System>, seats: Arc<Seats>) {
+        let (machines, before) = (&self.machines, self.machines.seats());
+        if !seats.supersedes(&before) {
+            return;
+        }
+        machines.state.lock().seats = seats.clone();
+        let site = |worker| Site::on_machine(machines.machine_of(worker));
+        machines.worker_sites.send_replace(self.worker_nodes().into_iter().map(site).collect());
+        for (&node, &home) in &machines.fleet.homes {
+            if seats.generation(node) == before.generation(node) {
+                continue;
+            }
+            let (from, to) = (before.machine(node, home), seats.machine(node, home));
+            // Its former process may halt when it finds out.
+            observer::excuse(node);
+            let left = self.world.leave_behind(node);
+            if !machines.is_away(from) {
+                left.resume();
+            }
+            let mut state = machines.state.lock();
+            state.former.insert((from, node), left);
+            state.seated_under.insert(node, seats.clone());
+            if let Some(former) = state.former.remove(&(to, node)) {
+                observer::count("healing: a node goes back to a former directory");
+                self.world.take_back(node, former);
+            }
+            drop(state);
+            self.world.place(node, MachineId(to.into()));
+            self.boot(node);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Where each node runs now: at the home that the topology gives it, unless the council has seated
+//! it elsewhere.
+//!
+//! A machine keeps the last seats that it heard of, so that it can start while the council is down.
+//! They may be out of date. That is harmless, since a node at an old seat can neither register nor
+//! vote.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use understudy_council::{Fleet, Seat, Seats, seats_of_member};
+use understudy_host::{SystemId, real};
+use understudy_placement::{Layout, NodeId, Site};
+
+use super::{System, nodes_named_in};
+use crate::error::Result;
+use crate::topology::{NodeLocation, racks};
+
+const FILE: &str = "seats.json";
+const REREAD_PERIOD: Duration = Duration::from_millis(200);
+
+/// [`Seats`], with the nodes' names as keys.
+#[derive(Serialize, Deserialize)]
+struct SavedSeats {
+    system: Option<SystemId>,
+    version: u64,
+    moved: BTreeMap<String, Seat>,
+}
+
+/// A damaged file counts as a missing one, since the council has the seats too.
+pub fn saved_in(directory: &Path) -> Option<Seats> {
+    let of_member = |node: NodeId| seats_of_member(&*real::disk(&directory.join(node.to_string())));
+    in_file(directory).or_else(|| {
+        let nodes = nodes_named_in(directory).into_iter();
+        nodes.filter(|node| matches!(node, NodeId::Council(_))).find_map(of_member)
+    })
+}
+
+fn in_file(directory: &Path) -> Option<Seats> {
+    let SavedSeats { system, version, moved } =
+        serde_json::from_slice(&std::fs::read(directory.join(FILE)).ok()?).ok()?;
+    let moved = moved.into_iter().map(|(name, seat)| Some((name.parse().ok()?, seat)));
+    Some(Seats { system, version, moved: moved.collect::<Option<_>>()? })
+}
+
+impl System {
+    pub fn with_seats(&self, seats: Arc<Seats>) -> System {
+        System { seats, ..self.clone() }
+    }
+
+    pub fn save_seats(&self) -> Result<()> {
+        let Seats { system, version, ref moved } = *self.seats;
+        let moved = moved.iter().map(|(node, seat)| (node.to_string(), seat.clone())).collect();
+        let saved = serde_json::json!(SavedSeats { system, version, moved });
+        self.write_file(FILE, &format!("{saved}\n"))
+    }
+
+    /// Resolves once the supervisor has saved other seats than these.
+    pub async fn until_reseated(&self) -> System {
+        loop {
+            tokio::time::sleep(REREAD_PERIOD).await;
+            match saved_in(&self.directory) {
+                Some(saved) if saved.version != self.seats.version => {
+                    return self.with_seats(Arc::new(saved));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Every node: council members, then gateways, then workers, each in order.
+    pub fn locations(&self) -> Vec<NodeLocation<'_>> {
+        let mut locations = self.topology.homes();
+        for home in &mut locations {
+            if let Some(seat) = self.seats.moved.get(&home.node)
+                && let Some(machine) = self.topology.machines.get(seat.machine as usize)
+                && seat.machine != home.place
+            {
+                (home.machine, home.place, home.port) = (machine, seat.machine, seat.port);
+            }
+        }
+        locations
+    }
+
+    pub fn addresses(&self) -> HashMap<NodeId, String> {
+        self.locations().iter().map(|location| (location.node, location.address())).collect()
+    }
+
+    pub fn worker_sites(&self) -> Vec<Site> {
+        self.sites_of(|node| matches!(node, NodeId::Worker(_)))
+    }
+
+    pub fn member_sites(&self) -> Vec<Site> {
+        self.sites_of(|node| matches!(node, NodeId::Council(_)))
+    }
+
+    fn sites_of(&self, is_wanted: impl Fn(NodeId) -> bool) -> Vec<Site> {
+        let (machines, locations) = (self.topology.sites(|_| 1), self.locations().into_iter());
+        locations.filter(|it| is_wanted(it.node)).map(|it| machines[it.place as usize]).collect()
+    }
+
+    /// A sentence for each way in which one rack's loss would refuse rows.
+    pub fn rack_warnings(&self, layout: &Layout) -> Vec<String> {
+        let (workers, members) = (self.worker_sites(), self.member_sites());
+        racks::warnings_at(&self.topology, layout, &workers, &members)
+    }
+
+    pub fn fleet(&self) -> Fleet {
+        let hosts = self.topology.machines.iter().map(|machine| machine.host.clone());
+        Fleet {
+            machines: (0..).zip(hosts.zip(self.topology.sites(|_| 1))).collect(),
+            homes: self.topology.homes().iter().map(|home| (home.node, home.place)).collect(),
+            heal_after: self.topology.settings.heal_after(),
+        }
+    }
+
+    /// For how many workers this machine is meant. A spare, which has no nodes at all, is meant to
+    /// stand in for any other.
+    pub fn planned_workers(&self) -> u32 {
+        let most = || self.topology.machines.iter().map(|it| it.workers).max().unwrap_or(0);
+        if self.machine.node_count() == 0 { most() } else { self.machine.workers }
+    }
+
+    /// Among how many workers this machine's memory and cores are divided.
+    pub fn sharing_workers(&self) -> u32 {
+        let local = self.local_seats().into_iter();
+        let seated = local.filter(|it| matches!(it.node, NodeId::Worker(_))).count();
+        self.planned_workers().max(seated as u32)
+    }
+}
