@@ -46,7 +46,12 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(value: Numeric) -> i32 { value.to_integer::<i32>("integer")? }
         "cast"(value: Numeric) -> i64 { value.to_integer::<i64>("bigint")? }
         "cast"(value: Numeric) -> f32 { parse_float::<f32>(&value.to_string(), SqlType::Float4)? }
-        "cast"(value: Numeric) -> f64 { parse_float::<f64>(&value.to_string(), SqlType::Float8)? }
+        "cast"(value: Numeric) -> f64 {
+            match value {
+                Numeric::Short(_) => value.to_f64(),
+                _ => parse_float::<f64>(&value.to_string(), SqlType::Float8)?,
+            }
+        }
 
         "cast"(date: Date) -> Timestamp { date.midnight()? }
         "cast"(date: Date, zone: TimeZone) -> Instant { zone.instant(date.midnight()?) }
@@ -158,11 +163,12 @@ fn text_of(call: &Call) -> Result<ArrayRef> {
     let (values, zone) = (&call.arguments[0], call.argument::<TimeZone>(2)?(0));
     let encoder = ColumnEncoder::new(&values.array, named_type(call)?, Format::Text, zone)?;
     let (mut text, padding) = (BytesMut::new(), named_type(call)?.max_padding());
-    call.rows(|row| {
+    call.texts(|row, out| {
         understudy_values::reserve(padding)?;
         text.clear();
         encoder.write(values.index(row), &mut text);
-        String::from_utf8(text.to_vec()).map(Some).map_err(SqlError::internal)
+        out.push_str(str::from_utf8(&text).map_err(SqlError::internal)?);
+        Ok(true)
     })
 }
 

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewBuilder, BooleanBuilder, NullBufferBuilder, PrimitiveArray,
-    StringViewBuilder,
+    Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, BooleanBuilder,
+    NullBufferBuilder, PrimitiveArray, StringViewBuilder,
 };
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
@@ -13,7 +13,7 @@ use arrow::datatypes::{
 };
 use understudy_values::calendar::{Date, Instant, Time, Timestamp};
 use understudy_values::interval::Interval;
-use understudy_values::{Numeric, Result, SqlState, SqlType, TimeZone, reserve};
+use understudy_values::{Numeric, NumericColumn, Result, SqlState, SqlType, TimeZone, reserve};
 
 pub trait Input<'a>: Sized {
     const TYPE: SqlType;
@@ -103,6 +103,16 @@ pub fn check_batch(bytes: usize) -> Result<()> {
     if bytes <= MAX_BATCH_BYTES { Ok(()) } else { Err(too_much()) }
 }
 
+/// For a batch that has grown by `more`, to so many `bytes`.
+#[inline(always)]
+pub fn check_growth(bytes: usize, more: usize) -> Result<()> {
+    if more > MAX_UNCHECKED_BYTES || bytes > MAX_BATCH_BYTES {
+        check_batch(bytes)?;
+        reserve(more)?;
+    }
+    Ok(())
+}
+
 macro_rules! built {
     ($($rust:ty: $sql:expr, $builder:ty, $write:expr, $bytes:expr;)*) => {$(
         impl Output for $rust {
@@ -117,10 +127,7 @@ macro_rules! built {
                     let value = compute(row)?.map($write);
                     let more = value.as_ref().map_or(0, $bytes);
                     bytes += more;
-                    check_batch(bytes)?;
-                    if more > MAX_UNCHECKED_BYTES {
-                        reserve(more)?;
-                    }
+                    check_growth(bytes, more)?;
                     builder.append_option(value);
                 }
                 Ok(Arc::new(builder.finish()))
@@ -134,7 +141,23 @@ built! {
     &str: SqlType::Text, StringViewBuilder, std::convert::identity, |text| text.len();
     String: SqlType::Text, StringViewBuilder, std::convert::identity, String::len;
     Vec<u8>: SqlType::Bytea, BinaryViewBuilder, std::convert::identity, Vec::len;
-    Numeric: SqlType::Numeric, BinaryViewBuilder, |number| number.to_bytes(), |bytes| bytes.len();
+}
+
+impl Output for Numeric {
+    const TYPE: SqlType = SqlType::Numeric;
+    fn collect(
+        length: usize,
+        _: &DataType,
+        mut compute: impl FnMut(usize) -> Result<Option<Self>>,
+    ) -> Result<ArrayRef> {
+        let mut column = NumericColumn::with_capacity(length);
+        for row in 0..length {
+            let earlier = column.bytes();
+            column.push(compute(row)?.as_ref());
+            check_growth(column.bytes(), column.bytes() - earlier)?;
+        }
+        Ok(Arc::new(column.finish()))
+    }
 }
 
 impl<'a> Input<'a> for bool {
@@ -166,15 +189,32 @@ impl<'a> Input<'a> for &'a [u8] {
 impl<'a> Input<'a> for Numeric {
     const TYPE: SqlType = SqlType::Numeric;
     fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
-        Ok(move |index| match *array.data_type() {
-            DataType::Int16 => Numeric::new(array.as_primitive::<Int16Type>().value(index), 0),
-            DataType::Int32 => Numeric::new(array.as_primitive::<Int32Type>().value(index), 0),
-            DataType::Int64 => Numeric::new(array.as_primitive::<Int64Type>().value(index), 0),
+        enum Source<'a> {
+            Int2(&'a [i16]),
+            Int4(&'a [i32]),
+            Int8(&'a [i64]),
+            Decimal(&'a [i128], u32),
+            Held(&'a BinaryViewArray),
+        }
+        let source = match *array.data_type() {
+            DataType::Int16 => Source::Int2(array.as_primitive::<Int16Type>().values()),
+            DataType::Int32 => Source::Int4(array.as_primitive::<Int32Type>().values()),
+            DataType::Int64 => Source::Int8(array.as_primitive::<Int64Type>().values()),
             DataType::Decimal128(_, scale) => {
-                Numeric::new(array.as_primitive::<Decimal128Type>().value(index), scale as u32)
+                Source::Decimal(array.as_primitive::<Decimal128Type>().values(), scale as u32)
             }
-            _ => Numeric::from_bytes(array.as_binary_view().value(index)),
-        })
+            _ => Source::Held(array.as_binary_view()),
+        };
+        Ok(
+            #[inline(always)]
+            move |index: usize| match source {
+                Source::Int2(values) => Numeric::new(values[index], 0),
+                Source::Int4(values) => Numeric::new(values[index], 0),
+                Source::Int8(values) => Numeric::new(values[index], 0),
+                Source::Decimal(values, scale) => Numeric::new(values[index], scale),
+                Source::Held(values) => Numeric::from_bytes(values.value(index)),
+            },
+        )
     }
 }
 

@@ -5,9 +5,9 @@
 
 use std::hash::{Hash, Hasher};
 
-use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, StringViewBuilder, new_null_array};
 use arrow::buffer::NullBuffer;
-use arrow::compute::concat;
+use arrow::compute::{concat, take};
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
 use datafusion_common::{Result as EngineResult, ScalarValue};
 use datafusion_expr::simplify::{ExprSimplifyResult, SimplifyContext};
@@ -19,6 +19,8 @@ use understudy_values::decimal::Shape;
 use understudy_values::error::checkpoint_or_unwind;
 use understudy_values::{Result, SqlError, SqlType, checkpoint, held_bytes, reserve};
 
+use super::columns::{check_batch, check_growth};
+use super::repeats::{Repeats, is_costly};
 use super::{Declared, Effects, Failure, Input, Output};
 
 /// A function may go through, or copy, a constant array for each row. It is given no more rows at a
@@ -49,6 +51,7 @@ pub struct Kernel {
     effects: Effects,
     strict: bool,
     expands_arrays: bool,
+    is_costly: bool,
     run: fn(&Call) -> Result<ArrayRef>,
     simplify: fn(&[Expr]) -> Option<Expr>,
 }
@@ -60,6 +63,7 @@ impl Kernel {
             Volatility::Immutable,
         );
         Kernel {
+            is_costly: is_costly(&name),
             name,
             returns,
             signature,
@@ -140,6 +144,9 @@ impl Kernel {
         checkpoint()?;
         let arguments = values.into_iter().map(argument).collect::<Result<_>>()?;
         let call = Call { arguments, length, result };
+        if let Some(results) = self.run_on_distinct(&call)? {
+            return Ok(results);
+        }
         let rows = (MAX_EXPANDED_BYTES / call.bytes_per_row()).max(1);
         if length <= rows || !self.expands_arrays {
             return self.run_checked(&call);
@@ -147,6 +154,31 @@ impl Kernel {
         let part = |start: usize| self.run_checked(&call.slice(start, rows.min(length - start)));
         let parts = (0..length).step_by(rows).map(part).collect::<Result<Vec<_>>>()?;
         Ok(concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?)
+    }
+
+    /// Runs once for each distinct value, if only one argument varies and that is quicker.
+    fn run_on_distinct(&self, call: &Call) -> Result<Option<ArrayRef>> {
+        let has_arrays = || {
+            call.result.is_nested()
+                || call.arguments.iter().any(|it| it.array.data_type().is_nested())
+        };
+        if !self.is_costly || self.signature.volatility != Volatility::Immutable || has_arrays() {
+            return Ok(None);
+        }
+        let mut varying = call.arguments.iter().filter(|argument| argument.mask != 0);
+        let (Some(only), None) = (varying.next(), varying.next()) else { return Ok(None) };
+        let Some(Repeats { first_rows, codes }) = Repeats::of(&only.array) else { return Ok(None) };
+        let distinct = take(&only.array, &first_rows, None)?;
+        let narrowed = |Argument { array, mask }: &Argument| Argument {
+            array: if *mask == 0 { array.clone() } else { distinct.clone() },
+            mask: *mask,
+        };
+        let arguments = call.arguments.iter().map(narrowed).collect();
+        let results = self.run_checked(&Call { arguments, length: distinct.len(), ..*call })?;
+        let results = take(&results, &codes, None)?;
+        // The rows share their texts, but whatever keeps them makes a copy for each.
+        check_batch(held_bytes(&results))?;
+        Ok(Some(results))
     }
 
     fn run_checked(&self, call: &Call) -> Result<ArrayRef> {
@@ -325,7 +357,10 @@ impl Call<'_> {
     pub fn argument<'c, T: Input<'c>>(&'c self, position: usize) -> Result<impl Fn(usize) -> T> {
         let Argument { array, mask } = &self.arguments[position];
         let (read, mask) = (T::reader(array)?, *mask);
-        Ok(move |row: usize| read(row & mask))
+        Ok(
+            #[inline(always)]
+            move |row: usize| read(row & mask),
+        )
     }
 
     /// The argument at `position` with a value for each row.
@@ -363,6 +398,11 @@ impl Call<'_> {
                 !texts.data_buffers().is_empty()
                     && texts.lengths().max() > Some(MAX_SHORT_TEXT_BYTES)
             }
+            DataType::BinaryView => {
+                let values = array.as_binary_view();
+                !values.data_buffers().is_empty()
+                    && values.lengths().max() > Some(MAX_SHORT_TEXT_BYTES)
+            }
             other => !other.is_primitive() && *other != DataType::Boolean,
         })
     }
@@ -372,22 +412,49 @@ impl Call<'_> {
         &self,
         mut compute: impl FnMut(usize) -> Result<Option<T>>,
     ) -> Result<ArrayRef> {
-        let checks_each_row = self.may_be_slow();
-        let mut compute = |row| {
+        let (checks_each_row, nulls) = (self.may_be_slow(), self.nulls());
+        if nulls.as_ref().is_some_and(|nulls| nulls.null_count() == self.length) {
+            return Ok(new_null_array(self.result, self.length));
+        }
+        // With one call of `compute`, it is inlined, and its result stays in registers.
+        T::collect(
+            self.length,
+            self.result,
+            #[inline(always)]
+            move |row| {
+                if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+                    return Ok(None);
+                } else if checks_each_row {
+                    checkpoint()?;
+                }
+                compute(row)
+            },
+        )
+    }
+
+    /// Like [`rows`](Self::rows), with no allocation for each. `write` appends a row's text to an
+    /// empty string, or gives false for a null.
+    pub fn texts(
+        &self,
+        mut write: impl FnMut(usize, &mut String) -> Result<bool>,
+    ) -> Result<ArrayRef> {
+        let (checks_each_row, nulls) = (self.may_be_slow(), self.nulls());
+        let mut column = StringViewBuilder::with_capacity(self.length);
+        let (mut text, mut bytes) = (String::new(), 0);
+        for row in 0..self.length {
             if checks_each_row {
                 checkpoint()?;
             }
-            compute(row)
-        };
-        match self.nulls() {
-            None => T::collect(self.length, self.result, compute),
-            Some(nulls) if nulls.null_count() == self.length => {
-                Ok(new_null_array(self.result, self.length))
+            text.clear();
+            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) && write(row, &mut text)? {
+                bytes += text.len();
+                check_growth(bytes, text.len())?;
+                column.append_value(&text);
+            } else {
+                column.append_null();
             }
-            Some(nulls) => T::collect(self.length, self.result, |row| {
-                if nulls.is_null(row) { Ok(None) } else { compute(row) }
-            }),
         }
+        Ok(std::sync::Arc::new(column.finish()))
     }
 
     /// Combines the first two arguments in a loop without branches. `combine` also says whether its

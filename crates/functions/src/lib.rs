@@ -28,6 +28,28 @@ macro_rules! functions {
     )*};
 }
 
+/// Likewise for functions whose bodies append their text to the empty string `$out`.
+macro_rules! text_functions {
+    ($library:ident, $out:ident; $($name:literal ($($argument:ident: $type:ty),*)
+        $body:block)*) => {$(
+        $library.overload_failing(
+            stringify!($body).contains('?'),
+            &[$name],
+            &[$(<$type as $crate::Input>::TYPE),*],
+            understudy_values::SqlType::Text,
+            |call| {
+                let mut positions = 0..;
+                $(let $argument = call.argument::<$type>(positions.next().unwrap_or(0))?;)*
+                call.texts(|row, $out| {
+                    $(let $argument = $argument(row);)*
+                    $body;
+                    Ok(true)
+                })
+            },
+        );
+    )*};
+}
+
 mod any_array;
 mod array_parts;
 mod arrays;
@@ -47,6 +69,7 @@ mod numbers;
 mod order_statistics;
 mod packing;
 mod patterns;
+mod repeats;
 mod row_format;
 mod series;
 mod templates;

@@ -1,10 +1,13 @@
 //! Arithmetic and mathematics. Overflow and division by zero are errors for every type.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{Int16Type, Int32Type, Int64Type};
 use understudy_values::numeric::Rounding;
-use understudy_values::{Numeric, Result, SqlError, SqlState, SqlType};
+use understudy_values::{Numeric, NumericColumn, Result, SqlError, SqlState, SqlType, held_bytes};
 
+use super::columns::check_growth;
 use super::{Call, Kernel, Library, Returns};
 
 macro_rules! integer_operators {
@@ -230,8 +233,10 @@ fn declare_numerics(library: &mut Library) {
         }
     }
     let key = |call: &Call| {
-        let bytes = call.argument::<&[u8]>(0)?;
-        call.rows(|row| Ok(Some(Numeric::key_bytes(bytes(row)))))
+        let values = call.column(0)?;
+        let bytes = held_bytes(&values);
+        check_growth(bytes, bytes)?;
+        Ok(Arc::new(NumericColumn::keys(values.as_binary_view())) as ArrayRef)
     };
     library.add(Kernel::new("key_numeric".to_owned(), Returns::LikeFirst, key).strict());
 }

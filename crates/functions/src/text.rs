@@ -1,5 +1,7 @@
 //! Functions of strings and bytes. Positions and lengths count characters, from one.
 
+use std::fmt::Write;
+
 use arrow::array::ArrayRef;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -10,23 +12,36 @@ use understudy_values::{Result, SqlError, SqlState, SqlType, checkpoint, reserve
 use super::{Call, Library, Returns};
 
 const MAX_LENGTH: usize = 1 << 28;
+/// Work on a text of up to this length needs neither a checkpoint nor a prepared search.
+const MAX_SHORT_BYTES: usize = 128;
 const BASE64_LINE_BYTES: usize = 57;
 
 pub(super) fn declare(library: &mut Library) {
+    text_functions! { library, out;
+        "lower"(text: &str) { change_case(text, false, out) }
+        "upper"(text: &str) { change_case(text, true, out) }
+        "initcap"(text: &str) { map_letters(text, |previous| !previous.is_alphanumeric(), out) }
+        "concatenate"(left: &str, right: &str) {
+            bounded(left.len() + right.len())?;
+            out.reserve(left.len() + right.len());
+            out.extend([left, right]);
+        }
+        "lpad"(text: &str, width: i32) { pad(text, width, " ", true, out)? }
+        "rpad"(text: &str, width: i32) { pad(text, width, " ", false, out)? }
+        "lpad"(text: &str, width: i32, fill: &str) { pad(text, width, fill, true, out)? }
+        "rpad"(text: &str, width: i32, fill: &str) { pad(text, width, fill, false, out)? }
+        "replace"(text: &str, old: &str, new: &str) { replace(text, old, new, out)? }
+        "translate"(text: &str, old: &str, new: &str) { translate(text, old, new, out)? }
+        "reverse"(text: &str) { out.extend(text.chars().rev()) }
+        "md5"(text: &str) { md5_digits(text.as_bytes(), out) }
+        "md5"(bytes: &[u8]) { md5_digits(bytes, out) }
+    }
     functions! { library;
         "length" | "char_length" | "character_length"(text: &str) -> i32 { length(text) as i32 }
         "length" | "octet_length"(bytes: &[u8]) -> i32 { bytes.len() as i32 }
         "octet_length"(text: &str) -> i32 { text.len() as i32 }
         "bit_length"(text: &str) -> i32 {
             super::numbers::narrow::<i32>(text.len() as i128 * 8, SqlType::Int4)?
-        }
-        "lower"(text: &str) -> String { map_letters(text, |_| false) }
-        "upper"(text: &str) -> String { map_letters(text, |_| true) }
-        "initcap"(text: &str) -> String {
-            map_letters(text, |previous| !previous.is_alphanumeric())
-        }
-        "concatenate"(left: &str, right: &str) -> String {
-            bounded(left.len() + right.len()).map(|()| [left, right].concat())?
         }
         "concatenate"(left: &[u8], right: &[u8]) -> Vec<u8> {
             bounded(left.len() + right.len()).map(|()| [left, right].concat())?
@@ -51,7 +66,7 @@ pub(super) fn declare(library: &mut Library) {
             overlay(text, new, start, count.into())?
         }
         "strpos" | "position"(text: &str, sought: &str) -> i32 {
-            text.find(sought).map_or(0, |at| length(&text[..at]) as i32 + 1)
+            find(text, sought).map_or(0, |at| length(&text[..at]) as i32 + 1)
         }
         "starts_with"(text: &str, prefix: &str) -> bool { text.starts_with(prefix) }
         "btrim"(text: &str) -> &str { text.trim_matches(' ') }
@@ -60,20 +75,10 @@ pub(super) fn declare(library: &mut Library) {
         "btrim"(text: &str, set: &str) -> &str { trim_end(trim_start(text, set)?, set)? }
         "ltrim"(text: &str, set: &str) -> &str { trim_start(text, set)? }
         "rtrim"(text: &str, set: &str) -> &str { trim_end(text, set)? }
-        "lpad"(text: &str, width: i32) -> String { pad(text, width, " ", true)? }
-        "rpad"(text: &str, width: i32) -> String { pad(text, width, " ", false)? }
-        "lpad"(text: &str, width: i32, fill: &str) -> String { pad(text, width, fill, true)? }
-        "rpad"(text: &str, width: i32, fill: &str) -> String { pad(text, width, fill, false)? }
         "repeat"(text: &str, times: i32) -> String {
             bounded(text.len() * times.max(0) as usize)
                 .map(|()| text.repeat(times.max(0) as usize))?
         }
-        "replace"(text: &str, old: &str, new: &str) -> String {
-            bounded(text.matches(old).count() * new.len())?;
-            if old.is_empty() { text.to_owned() } else { text.replace(old, new) }
-        }
-        "translate"(text: &str, old: &str, new: &str) -> String { translate(text, old, new)? }
-        "reverse"(text: &str) -> String { text.chars().rev().collect::<String>() }
         "split_part"(text: &str, delimiter: &str, field: i32) -> &str {
             split_part(text, delimiter, field)?
         }
@@ -90,8 +95,6 @@ pub(super) fn declare(library: &mut Library) {
         "to_hex"(value: i64) -> String { format!("{value:x}") }
         "quote_ident"(text: &str) -> String { quote_identifier(text) }
         "quote_literal"(text: &str) -> String { quote_literal(text) }
-        "md5"(text: &str) -> String { hex(&<md5::Md5 as md5::Digest>::digest(text)) }
-        "md5"(bytes: &[u8]) -> String { hex(&<md5::Md5 as md5::Digest>::digest(bytes)) }
         "sha256"(bytes: &[u8]) -> Vec<u8> { <sha2::Sha256 as sha2::Digest>::digest(bytes).to_vec() }
         "sha512"(bytes: &[u8]) -> Vec<u8> { <sha2::Sha512 as sha2::Digest>::digest(bytes).to_vec() }
         "encode"(bytes: &[u8], encoding: &str) -> String {
@@ -175,8 +178,11 @@ pub(super) fn joined(parts: Vec<&str>, separator: &str) -> Result<String> {
 }
 
 /// Whether a text of this length may be made.
+#[inline]
 pub(super) fn bounded(bytes: usize) -> Result<()> {
-    if bytes <= MAX_LENGTH {
+    if bytes <= MAX_SHORT_BYTES {
+        Ok(())
+    } else if bytes <= MAX_LENGTH {
         reserve(bytes)
     } else {
         Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("requested length too large"))
@@ -201,8 +207,68 @@ fn from_start(text: &str, count: i64) -> i64 {
     if count < 0 { length(text) + count } else { count }
 }
 
+/// As `str::find`, which takes longer to prepare than a short text does to search.
+#[inline]
+fn find(text: &str, sought: &str) -> Option<usize> {
+    let bytes = text.as_bytes();
+    match sought.as_bytes() {
+        [only] => memchr::memchr(*only, bytes),
+        [first, rest @ ..] if bytes.len() <= MAX_SHORT_BYTES => {
+            memchr::memchr_iter(*first, bytes).find(|at| bytes[at + 1..].starts_with(rest))
+        }
+        _ => text.find(sought),
+    }
+}
+
+/// As `str::split`, for a delimiter that is not empty.
+fn split<'t>(text: &'t str, delimiter: &str) -> impl Iterator<Item = &'t str> {
+    let mut rest = Some(text);
+    std::iter::from_fn(move || {
+        let text = rest?;
+        let end = find(text, delimiter);
+        rest = end.map(|end| &text[end + delimiter.len()..]);
+        Some(&text[..end.unwrap_or(text.len())])
+    })
+}
+
+fn replace(text: &str, old: &str, new: &str, out: &mut String) -> Result<()> {
+    if old.is_empty() {
+        out.push_str(text);
+        return Ok(());
+    }
+    if new.len() > old.len() {
+        bounded((split(text, old).count() - 1) * new.len())?;
+    }
+    let mut parts = split(text, old);
+    out.extend(parts.next());
+    parts.for_each(|part| out.extend([new, part]));
+    Ok(())
+}
+
+fn md5_digits(bytes: &[u8], out: &mut String) {
+    let digest = <md5::Md5 as md5::Digest>::digest(bytes);
+    write!(out, "{:032x}", u128::from_be_bytes(digest.into())).expect("a string takes any text");
+}
+
+#[inline]
+fn change_case(text: &str, is_upper: bool, out: &mut String) {
+    if !text.is_ascii() {
+        return map_letters(text, |_| is_upper, out);
+    }
+    out.push_str(text);
+    // With whole vectors to work on, the loop has no remainder to take a byte at a time.
+    out.push_str("                                ");
+    let padded = &mut out[..text.len().next_multiple_of(32)];
+    if is_upper {
+        padded.make_ascii_uppercase()
+    } else {
+        padded.make_ascii_lowercase()
+    }
+    out.truncate(text.len());
+}
+
 /// One character for one, in upper case where `is_upper` of the character before it says so.
-fn map_letters(text: &str, is_upper: impl Fn(char) -> bool) -> String {
+fn map_letters(text: &str, is_upper: impl Fn(char) -> bool, out: &mut String) {
     let mut previous = ' ';
     let mapped = |letter: char| match (
         is_upper(std::mem::replace(&mut previous, letter)),
@@ -214,17 +280,28 @@ fn map_letters(text: &str, is_upper: impl Fn(char) -> bool) -> String {
         (true, false) => letter.to_uppercase().next().unwrap_or(letter),
         (false, false) => letter.to_lowercase().next().unwrap_or(letter),
     };
-    text.chars().map(mapped).collect()
+    out.extend(text.chars().map(mapped));
 }
 
-fn translate(text: &str, old: &str, new: &str) -> Result<String> {
-    let mut translated = String::with_capacity(text.len());
-    for character in text.chars() {
-        checkpoint()?;
-        let position = old.chars().position(|listed| listed == character);
-        translated.extend(position.map_or(Some(character), |position| new.chars().nth(position)));
+fn translate(text: &str, old: &str, new: &str, out: &mut String) -> Result<()> {
+    let mut is_listed = [false; 256];
+    old.bytes().for_each(|byte| is_listed[usize::from(byte)] = true);
+    let mut copied = 0;
+    for (at, byte) in text.bytes().enumerate() {
+        if is_listed[usize::from(byte)]
+            && let Some(character) = text.get(at..).and_then(|rest| rest.chars().next())
+        {
+            if text.len().max(old.len()) > MAX_SHORT_BYTES {
+                checkpoint()?;
+            }
+            out.push_str(&text[copied..at]);
+            let position = old.chars().position(|listed| listed == character);
+            out.extend(position.map_or(Some(character), |position| new.chars().nth(position)));
+            copied = at + character.len_utf8();
+        }
     }
-    Ok(translated)
+    out.push_str(&text[copied..]);
+    Ok(())
 }
 
 fn trim_start<'t>(mut text: &'t str, set: &str) -> Result<&'t str> {
@@ -263,25 +340,28 @@ fn overlay(text: &str, new: &str, start: i32, count: i64) -> Result<String> {
     Ok([&text[..offset(text, kept)], new, &text[offset(text, kept + count)..]].concat())
 }
 
-fn pad(text: &str, width: i32, fill: &str, before: bool) -> Result<String> {
+fn pad(text: &str, width: i32, fill: &str, before: bool, out: &mut String) -> Result<()> {
     let fill_bytes = fill.chars().map(char::len_utf8).max().unwrap_or(1);
     bounded(width.max(0) as usize)?;
-    // The padding, and then the whole.
+    // The text, and then its copy in the column.
     reserve(2 * fill_bytes * width.max(0) as usize)?;
     let kept = &text[..offset(text, width.into())];
-    let padding: String =
-        fill.chars().cycle().take((i64::from(width) - length(kept)).max(0) as usize).collect();
-    Ok(if before { padding + kept } else { [kept, &padding].concat() })
+    let padding = fill.chars().cycle().take((i64::from(width) - length(kept)).max(0) as usize);
+    out.push_str(if before { "" } else { kept });
+    out.extend(padding);
+    out.push_str(if before { kept } else { "" });
+    Ok(())
 }
 
 fn split_part<'t>(text: &'t str, delimiter: &str, field: i32) -> Result<&'t str> {
     let part = match field {
         0 => return Err(SqlError::invalid_parameter("field position must not be zero")),
         _ if delimiter.is_empty() => Some(text).filter(|_| field.unsigned_abs() == 1),
-        1.. => text.split(delimiter).nth(field as usize - 1),
+        1.. => split(text, delimiter).nth(field as usize - 1),
         _ => {
-            let position = text.split(delimiter).count().checked_sub(field.unsigned_abs() as usize);
-            position.and_then(|position| text.split(delimiter).nth(position))
+            let position =
+                split(text, delimiter).count().checked_sub(field.unsigned_abs() as usize);
+            position.and_then(|position| split(text, delimiter).nth(position))
         }
     };
     Ok(part.unwrap_or(""))
@@ -328,7 +408,8 @@ fn format(template: &str, arguments: &[Option<&str>]) -> Result<String> {
                 ));
             }
         };
-        result += &pad(&text, width.parse().unwrap_or(0).max(length(&text) as i32), " ", !is_left)?;
+        let width = width.parse().unwrap_or(0).max(length(&text) as i32);
+        pad(&text, width, " ", !is_left, &mut result)?;
         bounded(result.len())?;
         (rest, next) = (&after[1..], next + 1);
     }

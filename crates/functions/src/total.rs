@@ -211,6 +211,15 @@ impl Fold for Sum<Numeric> {
     fn combine(earlier: &Numeric, later: &Numeric) -> Result<Numeric> {
         earlier.plus(later)
     }
+
+    #[inline(always)]
+    fn add(total: &mut Option<Numeric>, value: Numeric) -> Result<()> {
+        match total {
+            Some(total) => total.add(&value)?,
+            None => *total = Some(value),
+        }
+        Ok(())
+    }
 }
 
 impl Fold for Sum<Interval> {

@@ -27,6 +27,7 @@ impl Shape {
         POWERS_OF_TEN[usize::from(self.precision)]
     }
 
+    #[inline]
     pub fn check(self, unscaled: Option<i128>) -> Result<i128> {
         unscaled
             .filter(|value| value.unsigned_abs() < self.limit() as u128)
@@ -43,6 +44,7 @@ impl Shape {
         ))
     }
 
+    #[inline]
     pub fn fit(self, value: &Numeric) -> Result<i128> {
         if let Numeric::NaN = value {
             return Err(SqlError::unsupported("NaN in a numeric with a precision"));
@@ -51,9 +53,11 @@ impl Shape {
     }
 
     /// Fits a value that has `scale` decimals.
+    #[inline]
     pub fn refit(self, unscaled: i128, scale: i8) -> Result<i128> {
         self.check(match self.scale - scale {
-            shift @ 0.. => unscaled.checked_mul(POWERS_OF_TEN[shift as usize]),
+            0 => Some(unscaled),
+            shift @ 1.. => unscaled.checked_mul(POWERS_OF_TEN[shift as usize]),
             shift => Some(drop_digits(unscaled, -shift as usize)),
         })
     }
@@ -84,7 +88,7 @@ fn drop_digits(unscaled: i128, digits: usize) -> i128 {
 }
 
 /// The usual case: a sign, at most eighteen digits, and perhaps a point.
-fn parse_short(text: &[u8]) -> Option<(i64, i8)> {
+pub(super) fn parse_short(text: &[u8]) -> Option<(i64, i8)> {
     let unsigned = text.strip_prefix(b"-").unwrap_or(text);
     if unsigned.is_empty() || unsigned.len() > 18 || unsigned == b"." {
         return None;
@@ -119,10 +123,8 @@ pub fn write(unscaled: i128, scale: i8, out: &mut BytesMut) {
     }
 }
 
-/// Correctly rounded: when both operands are exact as floats, so is their quotient.
+/// Correctly rounded.
+#[inline]
 pub fn to_f64(unscaled: i128, scale: i8) -> f64 {
-    if unscaled.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && scale <= 18 {
-        return unscaled as i64 as f64 / POWERS_OF_TEN[scale as usize] as i64 as f64;
-    }
     Numeric::new(unscaled, scale as u32).to_f64()
 }

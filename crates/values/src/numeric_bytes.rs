@@ -5,10 +5,12 @@
 //! that last field. With the field zeroed ([`Numeric::key_bytes`]) equal numbers have equal bytes,
 //! and still decode.
 
+use arrow::array::{Array, BinaryViewArray, NullBufferBuilder, make_view};
 use bytes::{BufMut, BytesMut};
 use num_bigint::{BigInt, BigUint, Sign};
 
 use super::numeric::{MAX_SCALE, Numeric, Rounding, power_of_ten};
+use super::numeric_short::{Short, shifted};
 use crate::{Result, SqlState};
 
 const BASE: u16 = 10_000;
@@ -29,11 +31,174 @@ fn words(bytes: &[u8]) -> impl ExactSizeIterator<Item = u16> + Clone {
     bytes.chunks_exact(2).map(|pair| u16::from_be_bytes([pair[0], pair[1]]))
 }
 
+/// The four groups of a number below 10^16, with 16 bits for each.
+#[inline(always)]
+fn four_groups(number: u64) -> u64 {
+    let two = |half: u32| u64::from((half / 10_000) << 16 | (half % 10_000));
+    two((number / 100_000_000) as u32) << 32 | two((number % 100_000_000) as u32)
+}
+
+impl Short {
+    /// The weight, the number of groups, and the groups from the highest bits down, if there are at
+    /// most eight.
+    #[inline(always)]
+    fn groups(self) -> Option<(i32, usize, u128)> {
+        const UNIT: u64 = 10_u64.pow(16);
+        let fraction_groups = self.scale.div_ceil(4);
+        let padded = shifted(self.magnitude(), fraction_groups * 4 - self.scale)?;
+        let groups = if padded == 0 {
+            return Some((0, 0, 0));
+        } else if padded < UNIT.into() {
+            four_groups(padded as u64).into()
+        } else {
+            // The unit is a multiple of 2^16, which brings a usual quotient within 64 bits.
+            let high = match u64::try_from(padded >> 16) {
+                Ok(narrow) => narrow / (UNIT >> 16),
+                Err(_) => u64::try_from(padded / u128::from(UNIT)).ok().filter(|&it| it < UNIT)?,
+            };
+            let low = (padded as u64).wrapping_sub(high.wrapping_mul(UNIT));
+            u128::from(four_groups(high)) << 64 | u128::from(four_groups(low))
+        };
+        let (before, after) = (groups.leading_zeros() / 16, groups.trailing_zeros() / 16);
+        let weight = 7 - before as i32 - fraction_groups as i32;
+        Some((weight, (8 - before - after) as usize, groups << (16 * before)))
+    }
+
+    #[inline(always)]
+    fn from_bytes(bytes: &[u8]) -> Option<Short> {
+        let (&class, rest) = bytes.split_first()?;
+        let [weight, groups @ .., last, _, scale] = rest.as_chunks::<2>().0 else {
+            let scale = u16::from_be_bytes(*rest.first_chunk()?);
+            return Short::new(0, scale.into()).filter(|_| class == ZERO);
+        };
+        if groups.len() > 8 {
+            return None;
+        }
+        let flip = if class == NEGATIVE { u16::MAX } else { 0 };
+        let group = |word: &[u8; 2]| u32::from(u16::from_be_bytes(*word) ^ flip) - 1;
+        let weight = (u16::from_be_bytes(*weight) ^ flip ^ 0x8000) as i16;
+        let (last, scale) = (group(last), u16::from_be_bytes(*scale));
+        let head = groups.iter().fold(0, |sum, word| sum * 10_000 + u128::from(group(word)));
+        let magnitude = match i32::from(scale) - (groups.len() as i32 - i32::from(weight)) * 4 {
+            zeros @ 0.. => shifted(head * 10_000 + u128::from(last), zeros as u32)?,
+            // The scale ends within the last group. That of a key, which is zero, never does.
+            excess @ -3..0 => {
+                let kept: u32 = [10, 100, 1000][(excess + 3) as usize];
+                head * u128::from(kept) + u128::from(last * kept / 10_000)
+            }
+            _ => return None,
+        };
+        Short::signed(class == NEGATIVE, magnitude, scale.into())
+    }
+}
+
+/// Arrow keeps a value of up to so many bytes in its view, after 32 bits of length.
+const MAX_INLINE_BYTES: usize = 12;
+
+/// Builds a column of the held form, with no allocation for a short value. The caller keeps
+/// [`bytes`](Self::bytes) within 32 bits.
+pub struct NumericColumn {
+    views: Vec<u128>,
+    data: Vec<u8>,
+    nulls: NullBufferBuilder,
+}
+
+impl NumericColumn {
+    pub fn with_capacity(rows: usize) -> NumericColumn {
+        let nulls = NullBufferBuilder::new(rows);
+        NumericColumn { views: Vec::with_capacity(rows), data: Vec::new(), nulls }
+    }
+
+    /// Of the values that are too long for their views.
+    pub fn bytes(&self) -> usize {
+        self.data.len()
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, value: Option<&Numeric>) {
+        let view = match value {
+            Some(Numeric::Short(short)) if let Some(view) = self.short_view(*short) => view,
+            Some(other) => self.view(&other.to_bytes()),
+            None => 0,
+        };
+        self.views.push(view);
+        self.nulls.append(value.is_some());
+    }
+
+    fn view(&mut self, bytes: &[u8]) -> u128 {
+        let start = self.data.len();
+        if bytes.len() > MAX_INLINE_BYTES {
+            self.data.extend_from_slice(bytes);
+        }
+        make_view(bytes, 0, start as u32)
+    }
+
+    /// Puts together in registers what [`Numeric::to_bytes`] gives, with its first byte lowest.
+    #[inline(always)]
+    fn short_view(&mut self, short: Short) -> Option<u128> {
+        const ONES: u128 = u128::MAX / 0xFFFF;
+        let (weight, count, groups) = short.groups()?;
+        let scale = u32::from((short.scale as u16).swap_bytes());
+        if count == 0 {
+            return Some(3 | u128::from(u32::from(ZERO) | scale << 8) << 32);
+        }
+        let (class, flip) = if short.unscaled < 0 { (NEGATIVE, u128::MAX) } else { (POSITIVE, 0) };
+        let weight = (weight as u16 ^ 0x8000 ^ flip as u16).swap_bytes();
+        let groups = ((groups + ONES) ^ flip).swap_bytes();
+        let head = u64::from(class) | u64::from(weight) << 8 | (groups as u64) << 24;
+        let (tail, tail_at) = (u32::from(flip as u16) | scale << 16, 3 + 2 * count);
+        let length = tail_at + 4;
+        if length <= MAX_INLINE_BYTES {
+            let head = u128::from(head & ((1 << (8 * tail_at)) - 1));
+            return Some(length as u128 | (head | u128::from(tail) << (8 * tail_at)) << 32);
+        }
+        let start = self.data.len();
+        self.data.extend_from_slice(&[0; 24]);
+        let bytes = &mut self.data[start..start + 24];
+        bytes[..8].copy_from_slice(&head.to_le_bytes());
+        bytes[3..19].copy_from_slice(&groups.to_le_bytes());
+        bytes[tail_at..length].copy_from_slice(&tail.to_le_bytes());
+        self.data.truncate(start + length);
+        Some(length as u128 | u128::from(head as u32) << 32 | (start as u128) << 96)
+    }
+
+    pub fn finish(mut self) -> BinaryViewArray {
+        self.data.shrink_to_fit();
+        let buffers = Vec::from_iter((!self.data.is_empty()).then(|| self.data.into()));
+        BinaryViewArray::new(self.views.into(), buffers, self.nulls.finish())
+    }
+
+    /// The [`Numeric::key_bytes`] of each value.
+    pub fn keys(values: &BinaryViewArray) -> BinaryViewArray {
+        let mut keys = NumericColumn::with_capacity(values.len());
+        for (row, &view) in values.views().iter().enumerate() {
+            let key = match view as u32 as usize {
+                _ if values.is_null(row) => 0,
+                length @ ..=MAX_INLINE_BYTES => view & ((1 << (16 + 8 * length)) - 1),
+                _ => {
+                    let key = keys.view(values.value(row));
+                    let end = keys.data.len();
+                    keys.data[end - 2..].fill(0);
+                    key
+                }
+            };
+            keys.views.push(key);
+        }
+        values.nulls().inspect(|nulls| keys.nulls.append_buffer(nulls));
+        keys.finish()
+    }
+}
+
 impl Numeric {
     /// The power of 10,000 that the first group stands for, and the groups without zeros at either
     /// end.
     fn groups(&self) -> (i32, Vec<u16>) {
-        let Numeric::Finite { unscaled, scale } = self else { return (0, Vec::new()) };
+        if let Numeric::Short(short) = self
+            && let Some((weight, count, groups)) = short.groups()
+        {
+            return (weight, words(&groups.to_be_bytes()).take(count).collect());
+        }
+        let (Some(unscaled), scale) = (self.to_big(), self.scale()) else { return (0, Vec::new()) };
         let fraction_groups = scale.div_ceil(4);
         let digits =
             (unscaled.magnitude() * 10u32.pow(fraction_groups * 4 - scale)).to_radix_be(100);
@@ -47,7 +212,11 @@ impl Numeric {
         (if groups.is_empty() { 0 } else { weight }, groups)
     }
 
+    #[inline(always)]
     pub(super) fn leading_group(&self) -> (i32, u16) {
+        if let Numeric::Short(short) = self {
+            return short.leading_group();
+        }
         let (weight, groups) = self.groups();
         (weight, groups.first().copied().unwrap_or(0))
     }
@@ -68,12 +237,12 @@ impl Numeric {
         let unscaled =
             BigInt::from_biguint(if negative { Sign::Minus } else { Sign::Plus }, magnitude);
         if held_scale <= scale as i32 {
-            return Numeric::new(
+            return Numeric::from_big(
                 unscaled * power_of_ten((scale as i32 - held_scale) as u32),
                 scale,
             );
         }
-        let trimmed = Numeric::new(unscaled, held_scale as u32).trim_scale();
+        let trimmed = Numeric::from_big(unscaled, held_scale as u32).trim_scale();
         if trimmed.scale() < scale { trimmed.round(scale as i32) } else { trimmed }
     }
 
@@ -100,7 +269,15 @@ impl Numeric {
     }
 
     /// Panics on bytes that neither [`Numeric::to_bytes`] nor [`Numeric::key_bytes`] made.
+    #[inline(always)]
     pub fn from_bytes(bytes: &[u8]) -> Numeric {
+        match Short::from_bytes(bytes) {
+            Some(short) => Numeric::Short(short),
+            None => Numeric::from_any_bytes(bytes),
+        }
+    }
+
+    fn from_any_bytes(bytes: &[u8]) -> Numeric {
         let word = |at: usize| u16::from_be_bytes([bytes[at], bytes[at + 1]]);
         let scale = word(bytes.len() - 2).into();
         match bytes[0] {

@@ -21,10 +21,7 @@ fn scale_for(weight: i32, operands: &[&Numeric]) -> u32 {
 
 impl Numeric {
     fn fixed(&self, scale: u32) -> BigInt {
-        match self.round(scale as i32) {
-            Numeric::Finite { unscaled, .. } => unscaled,
-            _ => BigInt::ZERO,
-        }
+        self.round(scale as i32).to_big().unwrap_or_default()
     }
 
     pub fn sqrt(&self) -> Result<Numeric> {
@@ -40,7 +37,7 @@ impl Numeric {
             return self.clone();
         }
         let working = scale + GUARD_DIGITS;
-        Numeric::new(self.fixed(2 * working).sqrt(), working).round(scale as i32)
+        Numeric::from_big(self.fixed(2 * working).sqrt(), working).round(scale as i32)
     }
 
     /// The natural logarithm as a float, for values beyond a float's range too.
@@ -86,7 +83,7 @@ impl Numeric {
             power = power * &square / &one;
             odd += 2;
         }
-        Ok(Numeric::new(sum << (roots + 1), working).round(scale as i32))
+        Ok(Numeric::from_big(sum << (roots + 1), working).round(scale as i32))
     }
 
     pub fn ln(&self) -> Result<Numeric> {
@@ -122,7 +119,7 @@ impl Numeric {
             index += 1;
         }
         let result = (0..halvings).fold(sum, |root, _| &root * &root / &one);
-        Ok(Numeric::new(result, working).round(scale as i32))
+        Ok(Numeric::from_big(result, working).round(scale as i32))
     }
 
     pub fn exp(&self) -> Result<Numeric> {

@@ -7,24 +7,33 @@ mod moments;
 mod numbers;
 mod reading;
 
+use arrow::array::ArrayRef;
 use understudy_values::calendar::{Date, Instant, Timestamp};
 use understudy_values::interval::Interval;
-use understudy_values::{Numeric, Result, SqlError, TimeZone};
+use understudy_values::{Numeric, Result, SqlError, SqlType, TimeZone};
 
-use super::Library;
-use moments::{show_interval, show_moment};
+use super::{Call, Library};
+use moments::{Piece, pieces, show_interval, show_moment};
 use numbers::{Number, read_number, show_number};
 use reading::read_moment;
 
 pub(super) fn declare(library: &mut Library) {
+    use SqlType::{Text, Unknown};
+    library.overload(&["to_char"], &[SqlType::Timestamp, Text], Text, |call| {
+        let local = call.argument::<Timestamp>(0)?;
+        by_template(call, |row, pieces, out| show_moment(local(row), None, pieces, out))
+    });
+    library.overload(&["to_char"], &[SqlType::TimestampTz, Text, Unknown], Text, |call| {
+        let (instant, zone) = (call.argument::<Instant>(0)?, call.argument::<TimeZone>(2)?(0));
+        by_template(call, |row, pieces, out| {
+            show_moment(zone.local(instant(row)), Some((instant(row), zone)), pieces, out)
+        })
+    });
+    library.overload(&["to_char"], &[SqlType::Interval, Text], Text, |call| {
+        let span = call.argument::<Interval>(0)?;
+        by_template(call, |row, pieces, out| show_interval(span(row), pieces, out))
+    });
     functions! { library;
-        "to_char"(local: Timestamp, template: &str) -> String {
-            show_moment(local, None, template)?
-        }
-        "to_char"(instant: Instant, template: &str, zone: TimeZone) -> String {
-            show_moment(zone.local(instant), Some((instant, zone)), template)?
-        }
-        "to_char"(span: Interval, template: &str) -> String { show_interval(span, template)? }
         "to_char"(value: Numeric, template: &str) -> String {
             show_number(Number::Exact(value), template)?
         }
@@ -48,9 +57,24 @@ pub(super) fn declare(library: &mut Library) {
     }
 }
 
+/// The second argument is a template of dates and times, which is taken apart only when it changes.
+fn by_template(
+    call: &Call,
+    show: impl Fn(usize, &[Piece], &mut String) -> Result<bool>,
+) -> Result<ArrayRef> {
+    let (template, mut latest, mut parsed) = (call.argument::<&str>(1)?, "", Vec::new());
+    call.texts(|row, out| {
+        let template = template(row);
+        if !std::ptr::eq(template, latest) && template != latest {
+            (latest, parsed) = (template, pieces(template)?);
+        }
+        Ok(!template.is_empty() && show(row, &parsed, out)?)
+    })
+}
+
 const MAX_TEMPLATE_BYTES: usize = 64 << 10;
 
-/// A template is taken apart for each row, into pieces that are far larger than its characters.
+/// A template is taken apart into pieces that are far larger than its characters.
 fn check_length(template: &str) -> Result<()> {
     understudy_values::checkpoint()?;
     match template.len() <= MAX_TEMPLATE_BYTES {

@@ -84,9 +84,12 @@ enum Shown {
     Text(String),
 }
 
-fn show(template: &str, field: impl Fn(&Pattern) -> Result<Shown>) -> Result<Option<String>> {
-    let mut result = String::new();
-    for piece in pieces(template)? {
+fn show(
+    pieces: &[Piece],
+    result: &mut String,
+    field: impl Fn(&Pattern) -> Result<Shown>,
+) -> Result<bool> {
+    for &piece in pieces {
         let pattern = match piece {
             Piece::Pattern(pattern) if pattern.name == "FX" => continue,
             Piece::Pattern(pattern) => pattern,
@@ -97,6 +100,12 @@ fn show(template: &str, field: impl Fn(&Pattern) -> Result<Shown>) -> Result<Opt
         };
         let width = |width| if pattern.is_unpadded { 0 } else { width };
         let (text, is_number) = match field(&pattern)? {
+            Shown::Number(value @ 0..10_000, digits @ ..=4) if pattern.ordinal.is_none() => {
+                let count = width(digits).max(value.checked_ilog10().unwrap_or(0) as usize + 1);
+                let all = [value / 1000, value / 100 % 10, value / 10 % 10, value % 10];
+                all[4 - count..].iter().for_each(|&digit| result.push((b'0' + digit as u8).into()));
+                continue;
+            }
             Shown::Number(value, digits) => {
                 (format!("{value:00$}", width(digits + usize::from(value < 0))), true)
             }
@@ -114,10 +123,10 @@ fn show(template: &str, field: impl Fn(&Pattern) -> Result<Shown>) -> Result<Opt
             }
             Shown::Text(text) => (text, false),
         };
-        result += &text;
+        result.push_str(&text);
         result.extend(pattern.ordinal.filter(|_| is_number).map(|written| ordinal(&text, written)));
     }
-    Ok(Some(result).filter(|_| !template.is_empty()))
+    Ok(true)
 }
 
 fn time_field(name: &str, microseconds: i64) -> Option<Shown> {
@@ -152,13 +161,15 @@ fn year_field(name: &str, year: i64) -> Shown {
     }
 }
 
+/// Gives false for a null.
 pub fn show_moment(
     local: Timestamp,
     zoned: Option<(Instant, TimeZone)>,
-    template: &str,
-) -> Result<Option<String>> {
+    pieces: &[Piece],
+    out: &mut String,
+) -> Result<bool> {
     if !local.is_finite() {
-        return Ok(None);
+        return Ok(false);
     }
     let date = local.date();
     let (year, month, day) = date.civil();
@@ -169,7 +180,7 @@ pub fn show_moment(
         format!("{}{:02$}", if offset() < 0 { '-' } else { '+' }, offset().abs() / HOUR, width)
     };
     let offset_minutes = || format!("{:02}", offset().abs() % HOUR / MINUTE);
-    show(template, |&Pattern { name, written, is_unpadded, .. }| {
+    show(pieces, out, |&Pattern { name, written, is_unpadded, .. }| {
         Ok(match name {
             "Y,YYY" | "YYYY" | "YYY" | "YY" | "Y" => year_field(name, of_era(year)),
             "IYYY" | "IYY" | "IY" | "I" => year_field(name, of_era(date.iso_week().0)),
@@ -216,13 +227,13 @@ pub fn show_moment(
     })
 }
 
-pub fn show_interval(span: Interval, template: &str) -> Result<Option<String>> {
+pub fn show_interval(span: Interval, pieces: &[Piece], out: &mut String) -> Result<bool> {
     let (years, months, days) =
         (i64::from(span.months / 12), i64::from(span.months % 12), i64::from(span.days));
     let all_days = i64::from(span.months) * 30 + days;
     // These count a sign as part of their width.
     let tight = |value: i64, width: usize| Shown::Number(value, width - usize::from(value < 0));
-    show(template, |&Pattern { name, written, .. }| {
+    show(pieces, out, |&Pattern { name, written, .. }| {
         Ok(match name {
             "Y,YYY" | "YYYY" | "YYY" | "YY" | "Y" => year_field(name, years),
             "CC" => Shown::Number(years / 100, 2),
