@@ -3,17 +3,9 @@
 use bytes::{BufMut, BytesMut};
 
 use super::numeric::{Numeric, Rounding};
+pub use super::numeric_short::POWERS_OF_TEN;
+use super::numeric_short::parse_short;
 use crate::{Result, SqlError, SqlState};
-
-pub const POWERS_OF_TEN: [i128; 39] = {
-    let mut powers = [1; 39];
-    let mut exponent = 1;
-    while exponent < powers.len() {
-        powers[exponent] = powers[exponent - 1] * 10;
-        exponent += 1;
-    }
-    powers
-};
 
 #[derive(Clone, Copy)]
 pub struct Shape {
@@ -85,23 +77,6 @@ pub fn within_38_digits(unscaled: Option<i128>) -> Result<i128> {
 fn drop_digits(unscaled: i128, digits: usize) -> i128 {
     let unit = POWERS_OF_TEN[digits];
     (unscaled + unscaled.signum() * (unit / 2)) / unit
-}
-
-/// The usual case: a sign, at most eighteen digits, and perhaps a point.
-pub(super) fn parse_short(text: &[u8]) -> Option<(i64, i8)> {
-    let unsigned = text.strip_prefix(b"-").unwrap_or(text);
-    if unsigned.is_empty() || unsigned.len() > 18 || unsigned == b"." {
-        return None;
-    }
-    let (mut value, mut scale) = (0i64, None);
-    for (index, &byte) in unsigned.iter().enumerate() {
-        match byte {
-            b'0'..=b'9' => value = value * 10 + i64::from(byte - b'0'),
-            b'.' if scale.is_none() => scale = Some(unsigned.len() - index - 1),
-            _ => return None,
-        }
-    }
-    Some((if unsigned.len() < text.len() { -value } else { value }, scale.unwrap_or(0) as i8))
 }
 
 pub fn write(unscaled: i128, scale: i8, out: &mut BytesMut) {

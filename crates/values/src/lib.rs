@@ -13,6 +13,8 @@ pub mod numeric;
 mod numeric_bytes;
 mod numeric_math;
 mod numeric_short;
+#[cfg(test)]
+mod numeric_tests;
 pub mod postgres_names;
 pub mod precision;
 pub mod primitive;

@@ -11,7 +11,8 @@ use std::fmt;
 
 use num_bigint::{BigInt, Sign};
 
-use crate::numeric_short::Short;
+pub use crate::numeric_short::Rounding;
+use crate::numeric_short::{Short, parse_short};
 use crate::{Result, SqlError, SqlState};
 
 #[derive(Clone, Debug)]
@@ -26,27 +27,6 @@ pub enum Numeric {
         negative: bool,
     },
     NaN,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Rounding {
-    HalfAwayFromZero,
-    TowardZero,
-    Floor,
-    Ceiling,
-}
-
-impl Rounding {
-    /// Whether a quotient that leaves a remainder is rounded away from zero.
-    #[inline(always)]
-    pub(super) fn goes_away(self, negative: bool, leaves_half: bool) -> bool {
-        match self {
-            Rounding::HalfAwayFromZero => leaves_half,
-            Rounding::TowardZero => false,
-            Rounding::Floor => negative,
-            Rounding::Ceiling => !negative,
-        }
-    }
 }
 
 pub(super) const SIGNIFICANT_DIGITS: i32 = 16;
@@ -104,7 +84,7 @@ impl Numeric {
     }
 
     pub fn parse(text: &str) -> Result<Numeric> {
-        if let Some((unscaled, scale)) = crate::decimal::parse_short(text.as_bytes()) {
+        if let Some((unscaled, scale)) = parse_short(text.as_bytes()) {
             return Ok(Numeric::new(unscaled, scale as u32));
         }
         let invalid = || SqlError::invalid_text("numeric", text);
