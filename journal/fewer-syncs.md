@@ -29,6 +29,51 @@ little each time, and our reading is that it does that with cold caches.
   both copies. A wrong guess costs the commit one more round to those slices.
 - **Thrifty replication** in the council. Its price is up to 10 ms when the follower in use stalls.
 
+- **Fewer idle wake-ups.** Tokio wakes a thread twice for a distant timer, so distant deadlines are
+  moved to where it wakes once. The heartbeats of a cluster fall into step. No timer fires later.
+- **A thread for large messages,** so that short queries do not queue behind catch-up.
+
+## Measured
+
+These compare `76d2321a` with the changes, alternately or side by side, on four cores and a real
+disk. Builds kept the machine's load average between 100 and 350, so trust the counts most.
+
+| | syncs: before | after | processor ms: before | after |
+| --- | --- | --- | --- | --- |
+| a basket, 4 workers, 305 a second | 11.5 | 5.0 | 4.92, 4.98, 5.00 | 4.40, 4.43, 4.42 |
+| of that, the council (thrifty replication alone) | | | 1.08 | 0.86 |
+| one `UPDATE` of ten rows (nothing is deferred) | 12.9, 11.4 | 6.6, 7.0 | 5.6, 5.9 | 5.0, 5.6 |
+| six `UPDATE`s of one row (little to group) | 17.9, 18.4 | 7.9, 7.6 | 9.1, 8.7 | 7.5, 7.1 |
+| the same from 32 clients | 7.1, 6.7 | 3.3, 3.0 | 2.5, 2.6 | 2.5, 2.6 |
+| pgbench's simple-update, 32 clients | 2.8, 2.5 | 2.1, 2.0 | 1.48, 1.51 | 1.43, 1.29 |
+| a basket, 16 workers, 152 a second | 26, 25 | 19, 18 | 11.3, 12.4 | 10.3, 13.0 |
+| an upload, 16 workers, 15 a second | 95, 104 | 51, 50 | 76, 75 | 73, 75 |
+
+One client made 139 and 152 of the transactions of six statements a second, against 96 and 97.
+Side by side under a mixed feed, a basket's p50 was 6.7 to 7.2 ms against 7.7 to 9.1, and its p99 19
+to 24 against 22 to 32, lower in each of four runs. When queries saturated the cores there was no
+gain, and the dashboards' p99 was worse in all three runs: 23, 85 and 138 ms against 19, 70 and 67.
+With half those queries it was level. Both programs had runs with a basket p99 of 0.2 s or more, and
+the new one had the worst, 1.1 s twice. We suspect the shared disk, and have not shown that. `box`
+was not run.
+
+An idle worker woke 8 times a second against 15, and took 0.127% of a core against 0.162%. On a
+quieter machine the old figure was 0.10%. Two groups of a cluster could then stay in opposite
+phases, which has since been fixed and not measured. Most of the rest is 16 calls a second to send
+and receive heartbeats, and two ticks.
+
+The thread for large messages showed no gain while a worker caught up on 8 million lines: the
+dashboards' p99 was 21, 18 and 16 ms, against 19, 19 and 15. A larger catch-up has not been tried.
+
+**The wrong guess** was that the syncs and their wake-ups were a large part of the processor time.
+Halving them saved a tenth, so the aim of 2 ms for a basket is missed, and the floor of about 0.7 ms
+is six times away. What is left is 2.3 ms on the workers, 1.2 at the gateway and 0.9 in the council,
+spread over 30 sends. Where slices are seldom written, settling them takes a round of its own, which
+is two fifths of an upload's messages on 16 workers by our count from the code.
+
+2,870 new seeds of the simulator passed, 370 of them in the special regimes. Half of its operations
+defer their sync. The model loses an acknowledged commit without the rule `SyncWhatWasDeferred`.
+
 ## Not built
 
 | way | why not |
