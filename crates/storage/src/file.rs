@@ -4,11 +4,11 @@
 //! check a file without knowing anything else about it. Each [`Piece`] also has its own, so that a
 //! read need fetch and check only what it uses.
 
-use std::fmt;
+use std::{fmt, io};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use understudy_formats::Format;
+use understudy_formats::{Format, Stored, seal, unseal};
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -96,6 +96,24 @@ pub(crate) const ALIGNMENT: usize = align_of::<u64>();
 
 pub(crate) fn pad(bytes: &mut Vec<u8>) {
     bytes.resize(bytes.len().next_multiple_of(ALIGNMENT), 0);
+}
+
+/// Ends a file with a value that can be found and checked with no other knowledge of the file.
+pub(crate) fn append_footer(file: &mut Vec<u8>, footer: &impl Stored) {
+    let sealed = seal(footer);
+    file.extend(&sealed);
+    file.extend((sealed.len() as u32).to_le_bytes());
+}
+
+/// `read` takes an offset and a length, which lie within the file's `size`.
+pub(crate) fn read_footer<T: Stored>(
+    size: u64,
+    read: impl Fn(u64, usize) -> io::Result<Bytes>,
+) -> Result<T, Box<dyn std::error::Error>> {
+    let before = |end: u64, length| end.checked_sub(length as u64).ok_or("it has no whole footer");
+    let end = before(size, size_of::<u32>())?;
+    let length = read(end, size_of::<u32>())?.get_u32_le() as usize;
+    Ok(unseal(&read(before(end, length)?, length)?)?)
 }
 
 /// The header holds a magic number, and then a checksum of all that follows the header.

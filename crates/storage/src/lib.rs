@@ -70,6 +70,7 @@
 mod archive;
 mod change;
 mod column;
+mod derived;
 mod encoding;
 mod error;
 mod escrow;

@@ -9,7 +9,7 @@ use understudy_formats::{Format, changed_in};
 
 use crate::escrow::LateAddition;
 use crate::file::FileKind;
-use crate::segment::{Directory, Footer, KeyIndex, ParquetDirectory};
+use crate::segment::{Directory, Footer, KeyIndex, PageList, ParquetDirectory};
 use crate::slice::State;
 use crate::tablet_index::PageTable;
 
@@ -21,6 +21,7 @@ understudy_formats::stored_types! {
     "block-directory" => Directory,
     "key-index" => KeyIndex,
     "segment-footer" => Footer,
+    "secondary-index" => PageList,
 }
 
 /// Format 8 said only whether a file belonged to a tablet index.

@@ -34,6 +34,10 @@ pub struct Settings {
     /// How many segments make a new section of a tablet index, and how many sections are merged at
     /// once. It must be at least two.
     pub index_segments: usize,
+    /// The most rows for which lookups build secondary indexes at once, which takes a few seconds.
+    pub indexed_at_once: u64,
+    /// The free space that the worker keeps on its disk. Secondary indexes stay well clear of it.
+    pub disk_reserve: u64,
 }
 
 impl Default for Settings {
@@ -49,6 +53,8 @@ impl Default for Settings {
             bulk_rows: 2 << 10,
             segment_rows: 256 << 10,
             index_segments: 16,
+            indexed_at_once: 128 << 20,
+            disk_reserve: 0,
         }
     }
 }
@@ -81,6 +87,8 @@ impl Settings {
             bulk_rows: 8,
             segment_rows: 64,
             index_segments: 2,
+            indexed_at_once: 128 << 20,
+            disk_reserve: 0,
         }
     }
 }

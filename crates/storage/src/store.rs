@@ -24,6 +24,7 @@ use understudy_formats::Format;
 use understudy_host::{Disk, File};
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 
+use crate::derived::DerivedFiles;
 use crate::file::{FileId, FileKind, HEADER_BYTES, Piece, header_for, is_intact};
 use crate::{Result, Settings, StorageError};
 
@@ -99,6 +100,7 @@ impl Weighter<CacheKey, Cached> for ByBytes {
 /// The disk and the cache that all the slices of one worker share.
 pub struct Store {
     pub(crate) settings: Settings,
+    pub(crate) derived: DerivedFiles,
     disk: Arc<dyn Disk>,
     worker: WorkerId,
     incarnation: Incarnation,
@@ -142,7 +144,17 @@ impl Store {
             DefaultLifecycle::default(),
         );
         let (files_named, users, dropped) = Default::default();
-        Arc::new(Store { settings, disk, worker, incarnation, files_named, cache, users, dropped })
+        Arc::new(Store {
+            derived: DerivedFiles::new(disk.clone(), &settings),
+            settings,
+            disk,
+            worker,
+            incarnation,
+            files_named,
+            cache,
+            users,
+            dropped,
+        })
     }
 
     /// The files of a slice that some state, snapshot, view, write or job in this process still
@@ -203,6 +215,20 @@ impl Store {
         let mut files = std::mem::take(&mut *self.dropped.lock());
         files.sort_unstable();
         self.cache.retain(|(file, _), _| files.binary_search(file).is_err());
+    }
+
+    /// Whether [`sweep_derived_files`](Self::sweep_derived_files) may have anything to do.
+    pub fn may_have_derived_files(&self) -> bool {
+        self.derived.may_exist()
+    }
+
+    /// Deletes the secondary indexes of segments that are no longer in use, or all of them if the
+    /// disk is short of room. It visits every file, so call it seldom.
+    pub fn sweep_derived_files(&self) {
+        self.derived.sweep(|| {
+            let users = Vec::from_iter(self.users.lock().values().flatten().cloned());
+            users.iter().filter_map(|user| Some(user.upgrade()?.file())).collect()
+        })
     }
 
     /// The capacity that the cache should have beside the rest of the process, if that is far from

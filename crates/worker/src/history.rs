@@ -31,6 +31,7 @@ use understudy_transaction::{Budgets, Entry, SliceState};
 use crate::Worker;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const DERIVED_SWEEP_INTERVAL: Duration = Duration::from_secs(20);
 const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 /// A horizon that nobody holds moves several times in this time.
 const HORIZON_IS_HELD_AFTER: Duration = Duration::from_secs(10);
@@ -79,7 +80,7 @@ impl Worker {
     pub(crate) async fn trim_history(self, store: Arc<Store>, budgets: Budgets, disk_reserve: u64) {
         let Budgets { undo_bytes: undo_budget, journal_memory, .. } = budgets;
         let (mut samples, mut horizon) = (TimestampSamples::default(), Timestamp::default());
-        let (mut short_since, mut last_move) = (None, None);
+        let (mut short_since, mut last_move, mut swept_at) = (None, None, Instant::now());
         let memory_per_copy = store.settings().summary_bytes as u64 / SHARE_OF_SUMMARIES;
         loop {
             self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
@@ -88,6 +89,11 @@ impl Worker {
             if store.has_dropped_files() {
                 let store = store.clone();
                 self.host.compute(move || store.evict_dropped_files()).await;
+            }
+            if swept_at.elapsed() >= DERIVED_SWEEP_INTERVAL && store.may_have_derived_files() {
+                let store = store.clone();
+                self.host.compute(move || store.sweep_derived_files()).await;
+                swept_at = Instant::now();
             }
             if store.due_capacity().is_some() {
                 let store = store.clone();

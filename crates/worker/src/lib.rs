@@ -69,7 +69,8 @@ impl Worker {
                 registered => break registered?,
             }
         };
-        let store = Store::new(host.disk.clone(), id, incarnation, settings.storage);
+        let storage = understudy_storage::Settings { disk_reserve, ..settings.storage };
+        let store = Store::new(host.disk.clone(), id, incarnation, storage);
         let context = Arc::new(store.clone());
         let fallback = Fallback::start(
             host.clone(),

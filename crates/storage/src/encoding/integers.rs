@@ -203,7 +203,7 @@ impl Integers {
     }
 
     /// What it takes beside the piece that it was read from.
-    pub(super) fn heap_bytes(&self) -> usize {
+    pub(crate) fn heap_bytes(&self) -> usize {
         match self {
             Integers::Packed { offsets, .. } => offsets.heap_bytes(),
             Integers::Runs { ends, values } => {

@@ -18,7 +18,7 @@ use super::{CREATED, Directory, Footer, KeyIndex, REPLACED, Segment};
 use crate::Result;
 use crate::column::{decoded_bytes, take};
 use crate::encoding::ColumnWriter;
-use crate::file::{HEADER_BYTES, Piece};
+use crate::file::{HEADER_BYTES, Piece, append_footer};
 use crate::interned::intern;
 use crate::key::{self, Keys};
 use crate::settings::weight;
@@ -188,7 +188,7 @@ impl SegmentBuilder<'_> {
         let directory = Piece::append(&mut bytes, |into| into.extend(directory.bytes()));
         let (rows, block_rows) = (self.sorted.len() as u32, block_rows as u32);
         let footer = Footer { format: Format::CURRENT, columns, rows, block_rows, directory };
-        footer.write(&mut bytes);
+        append_footer(&mut bytes, &footer);
 
         let mut key_range = Keys::default();
         key_range.push(cut_down(self.key_of(self.index[0].0)));

@@ -12,13 +12,13 @@ use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
-use understudy_formats::{Format, seal, unseal};
+use understudy_formats::Format;
 use understudy_rows::Column;
 
 use super::Directory;
 use super::parquet::{COMPRESSION, field_of, intervals_to_bytes};
 use crate::encoding::{Input, StoredColumn};
-use crate::file::Piece;
+use crate::file::{Piece, read_footer};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Footer {
@@ -27,14 +27,6 @@ pub(crate) struct Footer {
     pub rows: u32,
     pub block_rows: u32,
     pub directory: Piece,
-}
-
-impl Footer {
-    pub fn write(&self, file: &mut Vec<u8>) {
-        let sealed = seal(self);
-        file.extend(&sealed);
-        file.extend((sealed.len() as u32).to_le_bytes());
-    }
 }
 
 /// Writes every version in a segment's file as Parquet, and returns how many there are. The file
@@ -46,11 +38,8 @@ pub fn write_as_parquet(
     if file.starts_with(b"PAR1") && file.ends_with(b"PAR1") {
         return Err("it is a Parquet file already".into());
     }
-    let sealed = file.split_last_chunk().and_then(|(rest, length)| {
-        rest.get(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)
-    });
     let Footer { format, columns, rows, block_rows, directory } =
-        unseal(sealed.ok_or("it is not a whole segment")?)?;
+        read_footer(file.len() as u64, |at, length| Ok(file.slice(at as usize..).slice(..length)))?;
     let checked = |piece: &Piece| {
         piece.checked(file.slice_ref(piece.within(file).ok_or("a piece lies outside the file")?))
     };

@@ -45,6 +45,7 @@ pub use export::write_as_parquet;
 pub(crate) use index::{Hit, KeyIndex};
 pub(crate) use parquet::ParquetDirectory;
 pub(crate) use reader::SegmentReader;
+pub(crate) use secondary::PageList;
 
 use crate::encoding::{Input, StoredColumn};
 use crate::file::{FileId, FileKind, Piece};
