@@ -4,6 +4,8 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     AcknowledgeBeforeFallbackSyncs,
+    /// A delete takes whole segments, though some of their rows lie outside its range.
+    DeleteAnySegment,
     /// A stale copy answers reads.
     ServeBeforeCatchUp,
     /// A returning copy follows the log from where it joined, without what it had missed.

@@ -112,6 +112,11 @@ fn catches_backdating_an_insert_past_one_of_its_key_that_was_rolled_back() {
 }
 
 #[test]
+fn catches_deleting_a_segment_that_is_not_wholly_in_range() {
+    catches(Bug::DeleteAnySegment);
+}
+
+#[test]
 fn catches_skipping_one_undo() {
     catches(Bug::SkipOneUndo);
 }

@@ -19,7 +19,7 @@
 //! The journal has no file of its own. It is part of the slice's state, which the log and the
 //! checkpoints make durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roaring::{MultiOps, RoaringBitmap};
@@ -268,6 +268,12 @@ impl UndoJournal {
         }
         entries.by_statement[place].1.add(effect);
         entries.total.add(effect);
+    }
+
+    /// The statements that have written new versions.
+    pub fn creating_statements(&self) -> BTreeSet<Statement> {
+        let effects = self.parts.values().flat_map(|entries| &entries.by_statement);
+        effects.filter(|(_, effect)| !effect.created.is_empty()).map(|it| it.0).collect()
     }
 
     /// Forgets the entries of statement `first` and of all later ones.

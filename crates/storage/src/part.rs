@@ -39,6 +39,10 @@ pub(crate) struct Part {
     /// The positions that the newest committed state does not show.
     pub hidden: Arc<RoaringBitmap>,
     pub history: History,
+    /// Whether a commit [emptied](crate::tablet::Tablet::emptied_by) it. A checkpoint forgets this,
+    /// which at worst makes a worker give up an old snapshot that it could have kept.
+    #[serde(skip)]
+    pub was_emptied: bool,
 }
 
 /// What each commit ahead of the horizon did to one part.
@@ -110,7 +114,7 @@ impl History {
 
 impl Part {
     pub fn new(body: Body) -> Part {
-        Part { body, hidden: Arc::default(), history: History::default() }
+        Part { body, hidden: Arc::default(), history: History::default(), was_emptied: false }
     }
 
     pub fn segment(&self) -> Option<&Arc<Segment>> {

@@ -485,6 +485,14 @@ impl SliceRows {
         })
     }
 
+    /// The part of [`undo_bytes`](Self::undo_bytes) that is in segments which were deleted whole.
+    /// They took that space before, so it is no reason to give up a snapshot.
+    pub fn emptied_bytes(&self) -> u64 {
+        let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.active());
+        let emptied = parts.filter(|(_, part)| part.was_emptied);
+        emptied.map(|(_, part)| part.bytes_of(part.retained_before_images(self.horizon()))).sum()
+    }
+
     /// The part of [`undo_bytes`](Self::undo_bytes) that old snapshots keep in memory.
     pub fn history_memory(&self) -> u64 {
         self.state.tablets.values().map(Tablet::history_memory).sum()
@@ -523,6 +531,12 @@ impl SliceRows {
                     dead_rows = dead_rows.saturating_sub(created);
                 }
                 space.dead_rows += dead_rows;
+            }
+            for journal in tablet.journals.values() {
+                let replaced = |id| journal.parts[&id].total.replaced.len();
+                let emptied = tablet.emptied_by(journal);
+                space.pinned_bytes -=
+                    emptied.map(|id| tablet.parts[&id].bytes_of(replaced(id))).sum::<u64>();
             }
         }
         space

@@ -194,6 +194,9 @@ impl Tablet {
     ) -> Removed {
         self.latest_commit = self.latest_commit.max(at);
         let journal = self.journals.remove(&transaction).unwrap_or_default();
+        for id in Vec::from_iter(self.emptied_by(&journal)) {
+            self.parts.change(id).was_emptied = true;
+        }
         for (&id, Entries { total, .. }) in &journal.parts {
             assert!(
                 common(&total.created, &self.parts[&id].hidden).len() == total.created.len(),
@@ -332,11 +335,27 @@ impl Tablet {
         rows.chain(journal.parts.values().map(Entries::memory_bytes)).sum()
     }
 
-    /// The same, together with the before-images that the journal retains.
+    /// The same, together with the before-images that the journal retains, but for those of the
+    /// segments that it has [emptied](Self::emptied_by).
     pub fn undo_bytes_of(&self, journal: &UndoJournal) -> u64 {
-        let parts = journal.parts.iter();
-        let retained = parts.map(|(id, it)| self.parts[id].bytes_of(it.total.replaced.len()));
-        self.memory_of(journal) + retained.sum::<u64>()
+        let retained = |id| self.parts[&id].bytes_of(journal.parts[&id].total.replaced.len());
+        self.memory_of(journal) + journal.parts.keys().copied().map(retained).sum::<u64>()
+            - self.emptied_by(journal).map(retained).sum::<u64>()
+    }
+
+    /// The segments that a transaction has left without rows, mostly by a statement that wrote no
+    /// new versions. Like a table that is truncated, they take no more disk than they did, and will
+    /// be dropped whole. So they do not count against the undo budget.
+    pub fn emptied_by(&self, journal: &UndoJournal) -> impl Iterator<Item = PartId> {
+        let mut creating = None;
+        journal.parts.iter().filter_map(move |(id, Entries { total, by_statement })| {
+            let part = self.parts.get(id).filter(|it| it.segment().is_some())?;
+            let is_empty = total.replaced.len() == part.live_rows() + total.created.len();
+            let took_most = |(_, it): &&(_, Effect)| 2 * it.replaced.len() > total.replaced.len();
+            let (statement, _) = is_empty.then(|| by_statement.iter().find(took_most))??;
+            let creating = creating.get_or_insert_with(|| journal.creating_statements());
+            (!creating.contains(statement)).then_some(*id)
+        })
     }
 
     /// The memory that the commits ahead of the horizon take.

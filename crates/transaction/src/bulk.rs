@@ -18,6 +18,7 @@ use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -34,7 +35,8 @@ use understudy_rows::{Condition, Filter, TableShape, Test, Value, split_batch, v
 use understudy_storage::{BulkAction, bounds_of};
 
 use crate::protocol::{
-    Advice, Answer, BatchId, BulkRequest, Finding, GatewayRequest, LockOrder, Request, columns_of,
+    Advice, Answer, BatchId, BulkRequest, BulkRows, Finding, GatewayRequest, LockOrder, Request,
+    columns_of,
 };
 use crate::router::{Router, unexpected};
 use crate::{Participant, Result, TransactionError, sizes};
@@ -293,6 +295,28 @@ impl BulkWriter {
         Ok(self.rows_written)
     }
 
+    /// Has each slice delete the segments that lie wholly within `filter`, and gives the number of
+    /// their rows. The transaction must hold an exclusive lock on those rows. Any other rows that
+    /// pass are left for a later statement to delete.
+    pub async fn delete_segments(self, filter: &Filter) -> Result<u64> {
+        let sender = &*self.batch_sender;
+        // The keys would have to be reported, and are never read.
+        if sender.grant.lists_values {
+            return Ok(0);
+        }
+        let slices =
+            sender.router.council.map().layout.slices_for_filter(&sender.grant.table, filter);
+        let snapshot = sender.enlist(slices.iter().map(|&slice| (slice, 0)).collect(), 0).await?;
+        let batch = BatchId { writer: sender.writer, sequence: 0 };
+        let send = |slice| {
+            let rows = BulkRows::SegmentsWithin(filter.clone());
+            sender.send(slice, batch, BulkAction::Delete, snapshot, rows)
+        };
+        let counts = try_join_all(slices.into_iter().map(send)).await?;
+        sender.report(Vec::new()).await?;
+        Ok(counts.into_iter().sum())
+    }
+
     /// Ends once the writer's statement has. A writer learns that when it next sends rows, so this
     /// is for a producer that may work or wait for long without any.
     pub fn until_revoked(&self) -> impl Future<Output = TransactionError> + use<> {
@@ -352,40 +376,31 @@ impl Drop for BulkWriter {
 }
 
 impl BatchSender {
-    async fn deliver(&self, pending: PendingBatches, number: u64) -> Result<u64> {
-        let BulkGrant { transaction, statement, map_version, .. } = self.grant;
-        let slices: BTreeSet<_> = pending
-            .actions
-            .iter()
-            .flat_map(|gathered| gathered.row_indices.keys().copied())
-            .collect();
+    /// Registers slices, each with the number of rows to be inserted there, before so many `rows` in
+    /// all are sent to them. Gives the statement's snapshot.
+    async fn enlist(&self, slices: Vec<(SliceId, u64)>, rows: u64) -> Result<Timestamp> {
+        let BulkGrant { transaction, statement, map_version, ref table, .. } = self.grant;
         if self.router.council.map().version < map_version {
-            let unknown: Vec<_> = slices.difference(&self.located.lock()).copied().collect();
+            let mut unknown = Vec::from_iter(slices.iter().map(|(slice, _)| *slice));
+            unknown.retain(|slice| !self.located.lock().contains(slice));
             if !unknown.is_empty() {
                 self.router.council.refresh_slices(unknown.clone()).await?;
                 self.located.lock().extend(unknown);
             }
         }
-        let rows = pending
-            .actions
-            .iter()
-            .flat_map(|gathered| &gathered.batches)
-            .map(|it| it.num_rows() as u64)
-            .sum();
+        let enlist =
+            GatewayRequest::Enlist { transaction, statement, table: table.id, slices, rows };
+        self.ask_gateway::<Option<Timestamp>>(&enlist).await?.ok_or(TransactionError::Cancelled)
+    }
+
+    async fn deliver(&self, pending: PendingBatches, number: u64) -> Result<u64> {
+        let actions = || pending.actions.iter();
+        let slices = BTreeSet::from_iter(actions().flat_map(|it| it.row_indices.keys().copied()));
+        let rows = actions().flat_map(|it| &it.batches).map(|it| it.num_rows() as u64).sum();
         let [.., inserts] = &pending.actions;
         let with_inserts =
             |slice| (slice, inserts.row_indices.get(&slice).map_or(0, Vec::len) as u64);
-        let enlist = GatewayRequest::Enlist {
-            transaction,
-            statement,
-            table: self.grant.table.id,
-            slices: slices.into_iter().map(with_inserts).collect(),
-            rows,
-        };
-        let snapshot = self
-            .ask_gateway::<Option<Timestamp>>(&enlist)
-            .await?
-            .ok_or(TransactionError::Cancelled)?;
+        let snapshot = self.enlist(slices.into_iter().map(with_inserts).collect(), rows).await?;
 
         let mut written = 0;
         for ((action, gathered), nth) in ACTIONS.into_iter().zip(pending.actions).zip(0..) {
@@ -400,7 +415,7 @@ impl BatchSender {
                         .host
                         .compute_in_bulk(move || encode(&batches, &row_indices))
                         .await?;
-                    self.send(slice, batch, action, snapshot, rows).await
+                    self.send(slice, batch, action, snapshot, BulkRows::Listed(rows)).await
                 }
             };
             let at_once = match self.router.host.node {
@@ -447,7 +462,7 @@ impl BatchSender {
         batch: BatchId,
         action: BulkAction,
         snapshot: Timestamp,
-        rows: Bytes,
+        rows: BulkRows,
     ) -> Result<u64> {
         let BulkGrant { transaction, statement, mut start_order, once_only, ref table, .. } =
             self.grant;

@@ -284,8 +284,15 @@ pub struct BulkRequest {
     pub action: BulkAction,
     pub once_only: bool,
     pub is_restoring: bool,
+    pub rows: BulkRows,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BulkRows {
     /// An Arrow stream.
-    pub rows: Bytes,
+    Listed(Bytes),
+    /// For a delete: those of any segments that lie wholly within the filter.
+    SegmentsWithin(Filter),
 }
 
 /// The positions in the table of a batch's columns.

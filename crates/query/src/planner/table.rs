@@ -64,6 +64,11 @@ impl StoredTable {
         with_any_values(condition.clone()).map(|it| translate(self, &it)).unwrap_or_default()
     }
 
+    /// A filter that passes just the rows that meet all the `conditions`, if there is one.
+    pub fn exact_filter(&self, conditions: &[Expr]) -> Option<Filter> {
+        conditions.iter().all(|it| translate(self, it).exact).then(|| filter_of(self, conditions))
+    }
+
     pub fn column_named(&self, name: &str) -> Option<&Column> {
         self.schema.column_with_name(name).map(|(position, _)| &self.shape.columns[position])
     }

@@ -24,7 +24,7 @@ pub async fn fill_totals(session: &mut Session) -> Result<()> {
         if session.dice.percent(40) {
             session.lock_where(target, &Selection::All, LockMode::Exclusive).await?;
             let old = session.select(target, Selection::All).await?;
-            session.bulk(target, BulkAction::Delete, old).await?;
+            session.delete_where(target, &Selection::All, old).await?;
         }
         // One filler's target may be another's source.
         let source = session.dice.pick(&[ACCOUNTS, ACCOUNTS, ACCOUNTS, TOTALS[0]]);

@@ -82,10 +82,10 @@ async fn statement(session: &mut Session) -> Result<()> {
         }
         _ => {
             session.lock_where(SHIFTS, &selection, LockMode::Exclusive).await?;
-            let found = session.select(SHIFTS, selection).await?;
+            let found = session.select(SHIFTS, selection.clone()).await?;
             let renewed: Vec<_> = found.iter().map(|item| new_item(session, item.key)).collect();
             match session.dice.roll(0..=2) {
-                0 => session.bulk(SHIFTS, BulkAction::Delete, found).await?,
+                0 => session.delete_where(SHIFTS, &selection, found).await?,
                 1 => session.bulk(SHIFTS, BulkAction::Replace, renewed).await?,
                 _ => change_singly(session, found.iter().map(|item| item.key).collect()),
             }

@@ -4,11 +4,11 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::time::{Instant, timeout};
-use understudy_host::Host;
+use understudy_host::{Bug, Host};
 use understudy_placement::{Timestamp, WorkerId};
 use understudy_rows::{Key, Row, TableId, TableShape, Value};
 use understudy_transaction::{
-    AddedColumn, BulkAction, Catalog, CatalogEntry, Coordinator, LockMode, LockPolicy,
+    AddedColumn, BulkAction, BulkWriter, Catalog, CatalogEntry, Coordinator, LockMode, LockPolicy,
     MAX_RESTARTS, Operation, Operations, ReadsFor, Result, Savepoint, StatementHistory,
     Transaction, TransactionError,
 };
@@ -353,6 +353,31 @@ impl Session {
             network_is_lossy: self.system.plan.regime == crate::plan::Regime::LossyMachine,
         };
         scan.run().await
+    }
+
+    /// Deletes `items`, which are all that the locked `selection` has, as SQL does: whole segments
+    /// first, and then the rest by key.
+    pub async fn delete_where(
+        &mut self,
+        table: TableId,
+        selection: &Selection,
+        mut items: Vec<Item>,
+    ) -> Result<()> {
+        self.transaction.next_statement().await?;
+        self.may_be_backdated();
+        let (grant, gateway) = (self.transaction.bulk_grant(&shape(table)).await?, &self.gateway);
+        let writer = BulkWriter::new(gateway.host().clone(), gateway.council().clone(), grant, 0);
+        let deleted = writer.delete_segments(&selection.filter()).await?;
+        let rest = self.scan(shape(table), selection, Copies::Either).await?;
+        items.retain(|item| !rest.iter().any(|other| other.key == item.key));
+        // The planted bug is to be caught by its effect on later reads.
+        let is_right = deleted == items.len() as u64;
+        assert!(
+            is_right || self.gateway.host().planted(Bug::DeleteAnySegment),
+            "a wrong row count"
+        );
+        items.iter().for_each(|item| self.note(Step::Delete { table, key: item.key }));
+        self.bulk(table, BulkAction::Delete, rest).await
     }
 
     /// One bulk statement. If the worker that produces its rows is lost, the gateway runs it again.

@@ -248,7 +248,7 @@ async fn bulk_statement(session: &mut Session) -> Result<()> {
     session.lock_where(SALES, &Selection::Band(band), LockMode::Exclusive).await?;
     let mut items = session.select(SALES, Selection::Band(band)).await?;
     if items.len() > 60 || session.dice.percent(20) {
-        return session.bulk(SALES, BulkAction::Delete, items).await;
+        return session.delete_where(SALES, &Selection::Band(band), items).await;
     }
     let (amount, band) =
         (session.system.unique(), session.dice.pick(&[band, band, (band + 1) % BANDS]));

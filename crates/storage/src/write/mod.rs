@@ -12,6 +12,7 @@ mod operations;
 mod plan;
 mod request;
 mod search;
+mod whole_segments;
 
 pub use lookup::{Current, Lookup};
 pub use operations::{AddedColumn, Admission, Applicant, Applied, Operation, Operations};

@@ -183,7 +183,7 @@ impl WriteBuilder {
         (run, position)
     }
 
-    fn effect(&mut self, part: PartId, statement: Statement) -> &mut Effect {
+    pub fn effect(&mut self, part: PartId, statement: Statement) -> &mut Effect {
         self.entries.entry((part, statement)).or_default()
     }
 

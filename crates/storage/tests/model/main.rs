@@ -119,7 +119,11 @@ impl History {
         let transaction = *self.oracle.open.keys().choose(&mut self.random).unwrap();
         match self.random.random_range(0..100) {
             0..18 => self.edit(transaction),
-            18..28 => self.bulk(transaction),
+            18..26 => self.bulk(transaction),
+            26..28 => {
+                self.delete_segments(transaction);
+                self.bulk(transaction);
+            }
             28..38 => self.resolve(transaction, true),
             38..40 => self.resolve(transaction, false),
             40..43 => self.undo(transaction),

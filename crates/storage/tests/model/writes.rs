@@ -1,16 +1,16 @@
 //! The steps that change rows. Each is made to storage and to the oracle, or refused for a reason
 //! that the oracle agrees with.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
-use understudy_rows::{Key, Row, TableShape, batch_of};
+use understudy_rows::{Filter, Key, Row, TableShape, batch_of};
 use understudy_storage::{BulkAction, Change, Edit, Planned, StorageError, Write};
 
-use crate::oracle::{Cells, cells_of};
+use crate::oracle::{Cells, cells_of, row_of};
 use crate::support::{self, SLICE};
 use crate::{History, random};
 
@@ -114,6 +114,45 @@ impl History {
         {
             assert_eq!(planned.affected, affected as u64);
         }
+    }
+
+    /// Storage may delete any of the rows that pass, so the oracle is told which it took.
+    pub fn delete_segments(&mut self, transaction: TransactionId) {
+        let (shape, snapshot) = (self.shape.clone(), self.snapshot());
+        let (filter, statement) =
+            (random::filter(&mut self.random, &shape), Statement(self.clock as u32));
+        let keys = |history: &History| {
+            let own = Some((transaction, Statement(u32::MAX)));
+            let view = history.copies[0].view(shape.clone(), Timestamp(u64::MAX), own, |_| false);
+            let rows = view.unwrap().rows(&Filter::default()).unwrap();
+            BTreeSet::from_iter(rows.iter().map(|row| shape.key_of(row)))
+        };
+        let planned = self.copies[0].plan_segment_deletes(
+            &shape,
+            &filter,
+            (transaction, statement),
+            snapshot,
+        );
+        let (planned, before) = (planned.unwrap(), keys(self));
+        self.apply(planned.change);
+        let deleted = &before - &keys(self);
+        assert_eq!(planned.affected, deleted.len() as u64);
+        for key in deleted {
+            let row = row_of(&shape, self.oracle.current(&key, transaction).unwrap());
+            assert!(filter.passes(&shape, &row));
+            assert_eq!(self.oracle.other_writer(&key, transaction), None);
+            assert_eq!(
+                self.oracle
+                    .changed_at(&key, snapshot)
+                    .filter(|_| !self.has_written(transaction, &key)),
+                None
+            );
+            self.oracle.edit(transaction, statement, key, None);
+        }
+    }
+
+    fn has_written(&self, transaction: TransactionId, key: &Key) -> bool {
+        self.oracle.open[&transaction].iter().any(|(_, written, _)| written == key)
     }
 
     /// Applies the write, or checks that it was rightly refused.

@@ -51,7 +51,7 @@ impl Participant {
         let mut usage = UndoUsage::default();
         for copy in self.0.fallback.copies() {
             let state = copy.inspect();
-            usage.total_bytes += state.rows.undo_bytes();
+            usage.total_bytes += state.rows.undo_bytes() - state.rows.emptied_bytes();
             for transaction in state.open_transactions() {
                 *usage.by_transaction.entry(transaction).or_default() +=
                     state.rows.undo_bytes_of(transaction);

@@ -13,17 +13,20 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
+use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 use understudy_fallback::{FileError, Ticket};
-use understudy_host::probe;
+use understudy_host::{Bug, probe};
 use understudy_placement::TransactionId;
-use understudy_rows::{Filter, TableShape, value_at};
+use understudy_rows::{Condition, Filter, TableShape, Test, value_at};
 use understudy_storage::{Attempt, BulkAction, StorageError, Write};
 
 use super::SliceState;
 use super::slice_request::{Blocked, SliceRequest, StepResult};
 use super::state::Step;
-use crate::protocol::{Answer, BatchOutcome, Blocker, BulkRequest, RequestNumber, columns_of};
+use crate::protocol::{
+    Answer, BatchOutcome, Blocker, BulkRequest, BulkRows, RequestNumber, columns_of,
+};
 use crate::{Result, TransactionError};
 
 /// Longer than a small request's, because a batch that is asked for again is built again.
@@ -56,9 +59,12 @@ impl SliceRequest<'_> {
             let state = self.primary()?;
             self.already_logged(&state, &request)?.map(|outcome| (state.ticket(), outcome))
         };
-        let (ticket, outcome) = match logged {
-            Some(logged) => logged,
-            None => match self.log_batch(&request).await? {
+        let (ticket, outcome) = match (logged, &request.rows) {
+            (Some(logged), _) => logged,
+            (None, BulkRows::SegmentsWithin(filter)) => {
+                self.delete_segments(&request, filter).await?
+            }
+            (None, BulkRows::Listed(rows)) => match self.log_batch(&request, rows.clone()).await? {
                 Ok(logged) => logged,
                 Err(answer) => return Ok(answer),
             },
@@ -85,21 +91,48 @@ impl SliceRequest<'_> {
         record.outcome_of(request.batch)
     }
 
-    async fn log_batch(&self, request: &BulkRequest) -> Result<Logged> {
+    /// It waits for nobody, since nobody else is in the range that the transaction has locked. It is
+    /// logged even if it deletes nothing, or a late copy of the request might delete something.
+    async fn delete_segments(
+        &self,
+        request: &BulkRequest,
+        filter: &Filter,
+    ) -> Result<(Ticket, BatchOutcome)> {
+        let BulkRequest { transaction, statement, batch, snapshot, ref table, .. } = *request;
+        self.room().await?;
+        let mut state = self.primary()?;
+        if let Some(outcome) = self.already_logged(&state, request)? {
+            return Ok((state.ticket(), outcome));
+        }
+        // A lock is lost if both copies lose power, and others may then have locked those rows.
+        let nothing = Condition { column: table.columns[0].id, test: Test::OneOf(Vec::new()) };
+        let filter = &match state.locks.guards(transaction, table.id, filter) {
+            _ if self.host().planted(Bug::DeleteAnySegment) => Filter::default(),
+            true => filter.clone(),
+            false => Filter { conditions: vec![nothing] },
+        };
+        let planned =
+            state.rows.plan_segment_deletes(table, filter, (transaction, statement), snapshot);
+        let planned = planned.map_err(|error| self.explain(error))?;
+        let outcome = BatchOutcome { affected: planned.affected, is_after_snapshot: false };
+        let step = Step::Bulk { batch, table: table.id, change: planned.change, outcome };
+        Ok((state.append(step.of(transaction)), outcome))
+    }
+
+    async fn log_batch(&self, request: &BulkRequest, rows: Bytes) -> Result<Logged> {
         self.room().await?;
         if request.action != BulkAction::Delete {
             self.participant.check_temporary_quota(request.table.id)?;
             self.check_summary_budget(request.table.id, request.is_restoring)?;
         }
         // A delete writes no file, and is the way to make room.
-        if request.action != BulkAction::Delete && request.rows.len() >= LARGE_BATCH_BYTES {
-            self.room_for(request.rows.len() as u64).await?;
+        if request.action != BulkAction::Delete && rows.len() >= LARGE_BATCH_BYTES {
+            self.room_for(rows.len() as u64).await?;
         }
         if !self.await_flushes(request.table.id, Instant::now() + MAX_BULK_TIMEOUT).await? {
             return Ok(Err(Answer::Waiting(Vec::new())));
         }
-        let (store, table, rows) =
-            (self.participant.0.store.clone(), request.table.clone(), request.rows.clone());
+        let (store, table) = (self.participant.0.store.clone(), request.table.clone());
         let (slice, &BulkRequest { statement, action, .. }) = (self.slice, request);
         let build = move || {
             let batch = decode(rows.into())?;

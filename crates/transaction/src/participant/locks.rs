@@ -204,6 +204,14 @@ impl Locks {
         })
     }
 
+    /// Whether one of the transaction's exclusive ranges includes all that passes `filter`.
+    pub fn guards(&self, transaction: TransactionId, table: TableId, filter: &Filter) -> bool {
+        self.ranges_on(table).any(|(owner, range)| {
+            (owner, range.blocks_all, range.mode) == (transaction, true, LockMode::Exclusive)
+                && range.filter.conditions.iter().all(|it| filter.conditions.contains(it))
+        })
+    }
+
     /// The other transactions' ranges that a transaction which began at `start_order` must keep out
     /// of.
     pub fn blocking_ranges(

@@ -13,12 +13,14 @@ mod key_swaps;
 mod matching;
 mod modifying_with;
 mod scan_conditions;
+mod whole_segments;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use futures::FutureExt;
 use understudy_query::{Output, StoredTable, WriteError, new_row_id};
 use understudy_rows::{Column, ColumnId, ColumnType, Filter, Spread, TableShape, Value};
 use understudy_transaction::{BulkAction, BulkGrant, LockMode, TransactionError};
@@ -27,6 +29,7 @@ use understudy_values::{Result, SqlError, SqlType};
 use key_swaps::refuse_swaps;
 pub use modifying_with::run_modifying_with;
 use scan_conditions::add_scan_conditions;
+use whole_segments::delete_whole_segments;
 
 use crate::bulk::{BulkWrite, Lowered, RepeatedKey, name_at};
 use crate::context::StatementContext;
@@ -89,8 +92,8 @@ pub async fn run_bulk_write(
         });
     }
     let query = lock_target(context, write).await?;
-    let count =
-        write_step(context, write, &write.table().shape, &query, write.lowered.outputs.clone())
+    let count = delete_whole_segments(context, write, &query).boxed().await?
+        + write_step(context, write, &write.table().shape, &query, write.lowered.outputs.clone())
             .await?;
     Ok(Written { count, returned: None, transition: None, references: None, staged: None })
 }
