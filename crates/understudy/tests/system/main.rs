@@ -29,6 +29,7 @@ mod isolation;
 mod layouts;
 mod listings;
 mod logins;
+mod lost_files;
 mod memory;
 mod misspellings;
 mod operating;

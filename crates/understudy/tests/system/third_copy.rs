@@ -11,7 +11,7 @@ use crate::faults::{SUMMARY, all, key_on, load};
 use crate::support::{System, eventually, fail, refusal, rows, succeed};
 
 impl System {
-    fn destroy(&self, name: &str) {
+    pub fn destroy(&self, name: &str) {
         self.kill(name);
         std::fs::remove_dir_all(self.directory_of(name)).unwrap();
     }

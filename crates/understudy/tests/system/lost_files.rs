@@ -1,0 +1,131 @@
+//! Segments that are damaged or lost, on real processes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::faults::{SUMMARY, all, load};
+use crate::support::{System, eventually, fail, rows, succeed, understudy};
+
+fn files_in(folder: PathBuf) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten();
+    let mut files = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+    files.sort();
+    files
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+impl System {
+    fn segments_in(&self, worker: &str, folder: &str) -> Vec<PathBuf> {
+        let mut files = files_in(self.directory_of(worker).join(folder));
+        files.retain(|path| path.extension().is_some_and(|it| it == "segment"));
+        files
+    }
+
+    /// Those of worker-0's own slice.
+    fn first_segments(&self) -> Vec<PathBuf> {
+        let segments = self.segments_in("worker-0", "slice-0");
+        assert!(!segments.is_empty());
+        segments
+    }
+
+    /// Its file and its offset. `crates/fallback/src/log/format.rs` has the layout.
+    fn last_log_batch(&self, worker: &str) -> (PathBuf, usize) {
+        let mut last = None;
+        for path in files_in(self.directory_of(worker).join("log")) {
+            let (_, marker) = path.to_str().unwrap().rsplit_once('-').unwrap();
+            let marker = u64::from_str_radix(marker, 16).unwrap().to_le_bytes();
+            let (bytes, mut offset) = (fs::read(&path).unwrap(), 0);
+            while let Some(batch) = bytes.get(offset..).filter(|it| it.starts_with(&marker)) {
+                last = Some((path.clone(), offset));
+                offset += 32 + u32::from_le_bytes(batch[12..16].try_into().unwrap()) as usize;
+            }
+        }
+        last.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_copy_that_lacks_files_does_not_replace_the_good_one() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v int)").await;
+    rows(&client, "INSERT INTO t SELECT n, 1 FROM generate_series(1, 100000) n").await;
+    let loaded = system.first_segments();
+    rows(&client, "INSERT INTO t SELECT n, 1 FROM generate_series(100001, 200000) n").await;
+    eventually("they are merged and deleted", || !loaded.iter().any(|path| path.exists()));
+    sleep(Duration::from_secs(3));
+
+    // Everything stops. The worker whose log is damaged is the first to be back.
+    let workers = ["worker-0", "worker-1", "worker-2", "worker-3"];
+    workers.iter().for_each(|name| system.signal(name, nix::sys::signal::Signal::SIGKILL));
+    eventually("they have gone", || workers.iter().all(|name| system.node(name)["pid"].is_null()));
+    let (log, offset) = system.last_log_batch("worker-0");
+    flip_bit(&log, offset + 33);
+    system.launch("worker-0");
+    sleep(Duration::from_secs(8));
+    workers[1..].iter().for_each(|name| system.launch(name));
+    system.wait_until_serving();
+    assert_eq!(rows(&client, SUMMARY).await, all(1));
+}
+
+#[tokio::test]
+async fn a_file_that_is_damaged_on_the_survivor_is_taken_from_the_third_worker() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    system.kill("worker-1");
+    load(&client).await;
+    let kept = ["worker-2", "worker-3"].map(|name| system.segments_in(name, "third-copies"));
+    assert!(kept.concat().iter().any(|path| path.to_str().unwrap().contains("/slice-0.")));
+    system.first_segments().iter().for_each(|path| flip_bit(path, 100));
+    system.launch("worker-1");
+    system.wait_until_serving();
+    system.kill("worker-0");
+    assert_eq!(rows(&client, &format!("{SUMMARY} WHERE note = md5(k::text)")).await, all(0));
+}
+
+#[tokio::test]
+async fn truncating_a_table_that_lacks_a_file_lets_the_peer_catch_up() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    load(&client).await;
+    system.destroy("worker-1");
+    system.first_segments().iter().for_each(|path| _ = fs::remove_file(path));
+    system.launch("worker-1");
+    rows(&client, "TRUNCATE t").await;
+    system.wait_until_serving();
+}
+
+#[tokio::test]
+async fn so_it_does_after_a_salvage_and_a_segment_can_be_read_without_its_system() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, folder) = (system.connect().await, tempfile::tempdir().unwrap());
+    load(&client).await;
+    system.kill("worker-0");
+    rows(&client, "INSERT INTO t SELECT -n, 0, '' FROM generate_series(1, 100) n").await;
+    system.destroy("worker-1");
+
+    let (segments, mut convert) = (system.first_segments(), understudy());
+    convert.arg("convert").args(&segments).arg("--to").arg(folder.path());
+    assert_eq!(succeed(&mut convert).matches(".parquet: ").count(), segments.len());
+    assert!(fail(&mut convert).contains("exists"));
+    for parquet in files_in(folder.path().to_owned()) {
+        assert!(fs::read(parquet).unwrap().ends_with(b"PAR1"));
+    }
+
+    segments.iter().for_each(|path| fs::remove_file(path).unwrap());
+    system.launch("worker-0");
+    eventually("it is salvaged", || {
+        let output = system.command("salvage").arg("--yes").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("truncated")
+    });
+    system.launch("worker-1");
+    rows(&client, "TRUNCATE t").await;
+    system.wait_until_serving();
+}
