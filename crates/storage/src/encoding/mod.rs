@@ -14,7 +14,7 @@
 //! # Invariants
 //!
 //! - Every bit of every value that is not null comes back.
-//! - The slot of a null holds the value of another row, so it breaks no run and widens no range.
+//! - A null has the integer or the code of another row, so it breaks no run and widens no range.
 //! - No bytes make a decoder panic, or allocate more than a fixed multiple of them and of the rows.
 //!
 //! `journal/segment-encodings.md` has the formats that were tried.

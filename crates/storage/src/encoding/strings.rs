@@ -33,8 +33,9 @@ const GROUP_ROWS: usize = 16;
 const SYMBOLS: usize = ESCAPE_CODE as usize;
 /// Training takes about a millisecond, which a column with less than this does not repay.
 const MIN_TRAINED_BYTES: usize = 512 << 10;
-/// Each block has its own copy of the symbols, of up to 2 KiB.
-const MIN_FSST_BLOCK_BYTES: usize = 16 << 10;
+/// A smaller block would not repay its copy of the symbols, of up to 2 KiB. A larger one would need
+/// too much memory, since it is expanded into room for eight times its codes.
+const FSST_BLOCK_BYTES: Range<usize> = 16 << 10..2 << 20;
 /// LZ4 cannot expand its input more than so many times.
 const MAX_LZ4_RATIO: usize = 256;
 
@@ -51,33 +52,31 @@ impl StringWriter {
     }
 
     pub fn write(&mut self, array: &BinaryViewArray, into: &mut Vec<u8>) {
-        let values = || without_nulls(array.bytes_iter().collect(), array.nulls());
+        let (most, rows) = (array.len() / 2, || (0..array.len()).filter(|&it| array.is_valid(it)));
         // A short value lies within its view, which is quicker to hash.
         if array.lengths().all(|length| length <= MAX_INLINE_VIEW_LEN) {
-            let views = without_nulls(array.views().to_vec(), array.nulls());
-            if let Some((codes, views)) = dictionary_of(views.into_iter(), array.len() / 2) {
+            if let Some((codes, views)) = dictionary_of(rows().map(|it| array.views()[it]), most) {
                 let views = Vec::from_iter(views.into_iter().map(u128::to_le_bytes));
                 let distinct = views.iter().map(|view| &view[size_of::<u32>()..][..view[0].into()]);
-                return write_dictionary(&codes, &Vec::from_iter(distinct), into);
+                return write_dictionary(codes, distinct.collect(), array.nulls(), into);
             }
-            return self.compress(&values(), into);
+        } else if let Some((codes, values)) = dictionary_of(rows().map(|it| array.value(it)), most)
+        {
+            return write_dictionary(codes, values, array.nulls(), into);
         }
-        let values = values();
-        match dictionary_of(values.iter().copied(), array.len() / 2) {
-            Some((codes, distinct)) => write_dictionary(&codes, &distinct, into),
-            None => self.compress(&values, into),
-        }
+        self.compress(&Vec::from_iter(array.iter().map(Option::unwrap_or_default)), into)
     }
 
     fn compress(&mut self, values: &[&[u8]], into: &mut Vec<u8>) {
         let joined = values.concat();
-        let is_large =
-            joined.len() >= MIN_FSST_BLOCK_BYTES && joined.len() * self.blocks >= MIN_TRAINED_BYTES;
+        let suits_fsst = FSST_BLOCK_BYTES.contains(&joined.len())
+            && joined.len() * self.blocks >= MIN_TRAINED_BYTES;
         let mut rest = joined.as_slice();
         let groups = Vec::from_iter(values.chunks(GROUP_ROWS).filter_map(|group| {
             rest.split_off(..group.iter().map(|value| value.len()).sum::<usize>())
         }));
-        let trained = is_large.then(|| self.trained.get_or_insert_with(|| train(&joined, &groups)));
+        let trained =
+            suits_fsst.then(|| self.trained.get_or_insert_with(|| train(&joined, &groups)));
         let Some(Some(compressor)) = trained else {
             into.push(LZ4 as u8);
             return write_lz4(values, &joined, into);
@@ -112,11 +111,23 @@ fn train(joined: &[u8], groups: &Vec<&[u8]>) -> Option<Compressor> {
     (compressor.compress(trial).len() < limit).then_some(compressor)
 }
 
-fn write_dictionary(codes: &[i64], distinct: &[&[u8]], into: &mut Vec<u8>) {
+/// There are `codes` only for the rows that are not null.
+fn write_dictionary(
+    mut codes: Vec<i64>,
+    mut distinct: Vec<&[u8]>,
+    nulls: Option<&NullBuffer>,
+    into: &mut Vec<u8>,
+) {
+    if let Some(nulls) = nulls {
+        let mut all = vec![0; nulls.len()];
+        nulls.valid_indices().zip(codes).for_each(|(row, code)| all[row] = code);
+        codes = without_nulls(all, Some(nulls));
+        distinct.resize(distinct.len().max(1), b"");
+    }
     into.push(DICTIONARY as u8);
     put_number(distinct.len() as u64, into);
-    write_lz4(distinct, &distinct.concat(), into);
-    Integers::write(codes, into);
+    write_lz4(&distinct, &distinct.concat(), into);
+    Integers::write(&codes, into);
 }
 
 fn write_lengths(values: &[&[u8]], into: &mut Vec<u8>) {

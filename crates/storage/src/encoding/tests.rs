@@ -1,4 +1,4 @@
-use arrow::array::{AsArray, Int64Array};
+use arrow::array::{AsArray, Int64Array, StringViewArray};
 use arrow::compute::interleave;
 
 use super::fuzzing::{PATTERNS, TYPES, block, blocks, decode, encode, noise, sample};
@@ -100,6 +100,19 @@ fn text_gets_the_encoding_that_suits_it() {
         compressed.slice(0..4096).unwrap();
     }
     assert!(compressed.is_worth_expanding());
+}
+
+#[test]
+fn the_nulls_after_a_long_text_take_no_room() {
+    let text = |row: i64| match row {
+        0 => Some("long".repeat(2500)),
+        1..1000 => None,
+        _ => Some(row.to_string()),
+    };
+    let array: ArrayRef = Arc::new(StringViewArray::from_iter((0..4000).map(text)));
+    let column = decode(&encode(ColumnType::Text, &array)).unwrap();
+    assert_eq!(&column.slice(0..4000).unwrap(), &array);
+    assert!(column.memory_bytes() < 100_000);
 }
 
 #[test]
