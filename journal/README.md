@@ -68,7 +68,8 @@ the chosen option was built, so that no measurement decided it.
 | [How are its columns encoded?](segment-encodings.md) | End to end, with `fastlanes` and FSST, and cached as they are stored | A sale line: 5.8 bytes, against 13.4 in Parquet | Yes |
 | [How does a slice cope with 19,000 segments?](many-segments.md) | Segment groups with zone maps | An insert: 21 ms before, 4.8 after | Yes |
 | [How is a key found when all those segments overlap?](tablet-index.md) | A replicated hash index from keys to segments, built in the background | An insert: 278 ms before, 0.24 after | Yes |
-| [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and cached | A lookup: 79 processor ms without, 3.6 with | Yes |
+| [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and kept on disk | A lookup beyond the cache: 1,269 ms before, 16 after | Yes |
+| [How is the oldest month deleted?](expiring-history.md) | By the segment, from zone maps, and outside the undo budget | 6 million rows: 1,525 ms before, 66 after | Yes |
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
 | [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Workers use 1.5% more processor time, and 20 bytes of disk for each change | Yes; measured for 11 minutes at most |
 | [How does one time always give the same rows?](time-in-timestamps.md) | Timestamps carry the council's clock, and grants and conversions are dated by their commits | A busy hour is exact to the microsecond, in under 1 KiB | Yes |

@@ -1,4 +1,4 @@
-# Secondary indexes, derived and cached
+# Secondary indexes, derived by each worker
 
 **The problem.** `CREATE INDEX` built nothing. Zone maps serve a column that the table is sorted by,
 and the key index serves the key. For any other, every value was tested.
@@ -27,7 +27,27 @@ overloaded by other work, so the workers' processor time says more than the cloc
 
 At 2 million rows it gained nothing.
 
-**Costs.** Eight bytes of cache for each row and column. The first lookup builds it, and so does the
-first after a restart, a failover or an eviction; where the cache is too small to keep it, an index
-is slower than none. Recent rows are scanned. A value that occurs in more than one row in 64 is also
-found by scanning.
+## From the cache to the disk
+
+An index took eight bytes of cache a row. One that outgrew the cache was rebuilt by every lookup,
+and evicted the dashboards' columns too. So it is now a file of the worker's own, with pages of
+1,024 entries in [the segments' encodings](segment-encodings.md). The objections to option 2 still
+hold, and workers have no catalog from which to learn of an index.
+
+With 30 million rows, two workers of 128 MiB and four cores of a busy machine, for seven rows of one
+customer:
+
+| median ms (the workers' processor ms) | no index | first lookup | later lookups |
+| --- | --- | --- | --- |
+| in the cache, over Parquet | 133 (254) | 1,208 (2,360) | 1,269 (2,421) |
+| in the cache, over the new segments | 39 (62) | 1,343 (2,280) | 1,000 (1,841) |
+| on disk | 27 (45) | 1,088 (2,120) | 16 (21) |
+
+That index takes 0.9 bytes a row. A background builder was considered, but the lookups just after
+`CREATE INDEX` would then gain nothing. Instead a worker indexes about 134 million rows at once, and
+beyond that a sixteenth of the table with each lookup.
+
+**Costs.** The first lookup after a failover builds the index again, on the other copy. A lookup
+still reads one page for each segment. Recent rows are scanned, and so is a value that occurs in
+more than one row in 64. The files of a dropped index stay until their segments go, or the disk is
+nearly full.

@@ -75,5 +75,16 @@ remembers the last prefix, and shifts.
 | not cached: a receipt | 663 µs | 220 µs |
 | not cached: two whole columns as arrays | 25.9 ms | 7.7 ms |
 
+Whole systems of two workers, on four cores of a busy machine, before scans computed on the narrow
+values. The figures are the workers' processor time, in ms.
+
+| | Parquet | now |
+| --- | --- | --- |
+| 30 million rows beyond the cache: sum; filter; group; text `=` | 363; 214; 679; 369 | 211; 67; 371; 153 |
+| the same: `LIKE` | 959 | 1,161 |
+| the same sum from a cold disk, by the clock | 559 | 168, and 385 in a busier run |
+| `COPY` of 4 million page views, with its compaction | 21,930 | 17,640 |
+| those, cached: a store's week; a row by key; `LIKE` | 0.49; 0.14; 154 | 0.47; 0.16; 161 |
+
 **The costs.** A cached column that leaves the scan whole is no longer free, but takes about 0.8 ns
 a value. Other programs cannot open a segment, so `understudy convert` writes one as Parquet.

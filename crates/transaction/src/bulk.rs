@@ -376,8 +376,8 @@ impl Drop for BulkWriter {
 }
 
 impl BatchSender {
-    /// Registers slices, each with the number of rows to be inserted there, before so many `rows` in
-    /// all are sent to them. Gives the statement's snapshot.
+    /// Registers slices, each with the number of rows to be inserted there, before so many `rows`
+    /// in all are sent to them. Gives the statement's snapshot.
     async fn enlist(&self, slices: Vec<(SliceId, u64)>, rows: u64) -> Result<Timestamp> {
         let BulkGrant { transaction, statement, map_version, ref table, .. } = self.grant;
         if self.router.council.map().version < map_version {

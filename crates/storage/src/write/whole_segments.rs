@@ -1,8 +1,9 @@
 //! Deleting by the segment, as when a table's oldest month is expired.
 //!
-//! If a segment's zone maps show that all its rows pass a filter, they can be deleted without a look
-//! at the file: no row is read, and no key is searched for. The change is an ordinary one, which
-//! journals the rows' positions. So commits, rollbacks, readers and compaction know no difference.
+//! If a segment's zone maps show that all its rows pass a filter, they can be deleted without a
+//! look at the file: no row is read, and no key is searched for. The change is an ordinary one,
+//! which journals the rows' positions. So commits, rollbacks, readers and compaction know no
+//! difference.
 //!
 //! This is only ever a first step. It may leave any segment alone, and the caller then deletes
 //! whatever still passes the filter by its key.

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use super::*;
 
 const ROWS: i64 = 1024;
+/// No zone map rules out the amount of this receipt.
+const MIDDLE: i64 = ROWS / 2;
 
 impl Sales {
     /// Segments of 64 rows, in which the amounts are distinct and in no order.
@@ -32,7 +34,7 @@ impl Sales {
 #[test]
 fn an_index_that_no_cache_holds_spares_a_lookup_the_other_segments() {
     let sales = Sales::with_amounts(Settings::tiny());
-    sales.check_lookup(500);
+    sales.check_lookup(MIDDLE);
     for path in &sales.rows.files()[1..] {
         fs::remove_file(sales.directory.path().join(path)).unwrap();
     }
@@ -42,7 +44,7 @@ fn an_index_that_no_cache_holds_spares_a_lookup_the_other_segments() {
 #[test]
 fn an_index_that_is_damaged_or_is_another_segments_is_built_again() {
     let sales = Sales::with_amounts(Settings { segment_rows: 512, ..Settings::tiny() });
-    sales.check_lookup(0);
+    sales.check_lookup(MIDDLE);
     let [one, other] = &sales.derived_files()[..] else { panic!("there are two segments") };
     let intact = fs::read(one).unwrap();
     let mut flipped = intact.clone();
@@ -57,8 +59,8 @@ fn an_index_that_is_damaged_or_is_another_segments_is_built_again() {
 #[test]
 fn a_large_table_is_indexed_a_share_at_a_time() {
     let sales = Sales::with_amounts(Settings { indexed_at_once: 256, ..Settings::tiny() });
-    let counts = (0..13).map(|receipt| {
-        sales.check_lookup(receipt * 70);
+    let counts = (0..13).map(|_| {
+        sales.check_lookup(MIDDLE);
         sales.derived_files().len()
     });
     assert_eq!(Vec::from_iter(counts), Vec::from_iter(4..=16));
@@ -67,7 +69,7 @@ fn a_large_table_is_indexed_a_share_at_a_time() {
 #[test]
 fn an_index_goes_with_its_segment_and_takes_no_room_that_rows_need() {
     let mut sales = Sales::with_amounts(Settings::tiny());
-    sales.check_lookup(0);
+    sales.check_lookup(MIDDLE);
     sales.store.sweep_derived_files();
     assert_eq!(sales.derived_files().len(), 16);
     sales.rows.apply(&Change::DropTable(sales.shape.id));
@@ -75,6 +77,6 @@ fn an_index_goes_with_its_segment_and_takes_no_room_that_rows_need() {
     assert!(sales.derived_files().is_empty() && !sales.store.may_have_derived_files());
 
     let cramped = Sales::with_amounts(Settings { disk_reserve: u64::MAX, ..Settings::tiny() });
-    cramped.check_lookup(0);
+    cramped.check_lookup(MIDDLE);
     assert!(cramped.derived_files().is_empty());
 }

@@ -91,8 +91,8 @@ impl SliceRequest<'_> {
         record.outcome_of(request.batch)
     }
 
-    /// It waits for nobody, since nobody else is in the range that the transaction has locked. It is
-    /// logged even if it deletes nothing, or a late copy of the request might delete something.
+    /// It waits for nobody, since nobody else is in the range that the transaction has locked. It
+    /// is logged even if it deletes nothing, or a late copy of the request might delete something.
     async fn delete_segments(
         &self,
         request: &BulkRequest,

@@ -39,7 +39,7 @@ impl System {
     fn last_log_batch(&self, worker: &str) -> (PathBuf, usize) {
         let mut last = None;
         for path in files_in(self.directory_of(worker).join("log")) {
-            let (_, marker) = path.to_str().unwrap().rsplit_once('-').unwrap();
+            let marker = path.file_name().unwrap().to_str().unwrap().split('-').nth(1).unwrap();
             let marker = u64::from_str_radix(marker, 16).unwrap().to_le_bytes();
             let (bytes, mut offset) = (fs::read(&path).unwrap(), 0);
             while let Some(batch) = bytes.get(offset..).filter(|it| it.starts_with(&marker)) {
