@@ -40,7 +40,9 @@ directory, but only a person could say where: each machine's topology gave the a
 | the former directory is deleted early | caught in 9 of 20 seeds |
 | half of a pair becomes current | caught in 5 of 20 |
 | a system made by `c70c74a5` and upgraded; a machine with a member and two workers of 16 MiB is stopped | all three are whole 0.5 s after they were moved |
+| six machines with TLS; one with a member and two workers of 71 MiB is destroyed | whole after 1.4 s; none of 14 scans fails |
+| the model, with two moves and two commits | 1,125,720 states; each of its six rules is needed |
 
-The last is one run on two cores of a busy machine, with loopback addresses and files in memory. The
-default `rebuild_rate` is arithmetic. Neither a rebuild's share of real disks and networks, nor its
-cost to the dashboards, has been measured.
+Each time is of one run on two cores of a busy machine, with loopback addresses and files in memory.
+The default `rebuild_rate` is arithmetic. Neither a rebuild's share of real disks and networks, nor
+its cost to the dashboards, has been measured.
