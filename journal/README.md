@@ -85,6 +85,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can a shuffle cost the same among many workers?](exchanges-between-machines.md) | Our own stages, whose relays pass parcels between machines undecoded | 10 million rows among 128 workers: 3.3 s of processor, against 11.9 | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
 | [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |
+| [How does a scan read and decode less?](computing-on-blocks.md) | Thresholds and zone maps; filters and aggregates on stored blocks | The latest ten of 24 million rows: 1,864 ms before, 7 to 11 after | Yes |
 | [What does a worker cost a short query?](pushback.md) | With few rows it sends them and runs no plan | 17 wake-ups on 16 workers, against 66 | Yes, but 0.15 ms for each misses 0.1 |
 | [What if a subplan is needed twice?](computing-once.md) | Materialize it, unless it is provably repeatable | No cost to TPC-H: 7.38 s before, 7.33 after | Yes |
 | [How is a subquery with effects run?](effects.md) | For each row, at the gateway; the others are joins | Six known issues closed; a volatile function that queries is 11 to 22 times slower | Yes |

@@ -63,6 +63,30 @@ pub(crate) fn bits<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> Boolean
     BooleanBuffer::new(Buffer::from_vec(Vec::from_iter(words)), 0, values.len())
 }
 
+/// A bit for each of `rows`, given the row after each run of them and the bit that the run has.
+///
+/// It marks where the bits change, and then carries each change to the end of its word. Neither
+/// step has a branch that depends on the runs.
+pub(crate) fn bits_of_runs(
+    rows: usize,
+    runs: impl Iterator<Item = (usize, bool)>,
+) -> BooleanBuffer {
+    let mut words = vec![0_u64; rows / 64 + 1];
+    let (mut start, mut before, mut changes) = (0, false, 0);
+    for (end, bit) in runs {
+        changes |= u64::from(bit != before) << (start % 64);
+        words[start / 64] = changes;
+        changes = std::hint::select_unpredictable(end / 64 == start / 64, changes, 0);
+        (start, before) = (end, bit);
+    }
+    let mut carry = 0;
+    for word in &mut words {
+        let filled = [1, 2, 4, 8, 16, 32].iter().fold(*word, |bits, by| bits ^ bits << by) ^ carry;
+        (*word, carry) = (filled.to_le(), (filled as i64 >> 63) as u64);
+    }
+    BooleanBuffer::new(Buffer::from_vec(words), 0, rows)
+}
+
 /// Tests up to 64 values into bytes, which the compiler can vectorize, and then packs the bytes
 /// into one word.
 #[inline(always)]

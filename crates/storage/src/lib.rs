@@ -96,6 +96,7 @@ mod tablet;
 mod tablet_index;
 mod temporary_usage;
 mod timeline;
+mod vectors;
 mod write;
 mod zone_map;
 
@@ -103,14 +104,18 @@ pub use change::{Change, Indexed, Rewritten, Written};
 pub use encoding::{Integers, Lanes, Packed, Shape, StoredColumn};
 pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};
-pub use read::{Allowance, Few, PartIdentity, PartView, Scan, TableView, passing};
+pub use read::{
+    Allowance, Chosen, Coded, Codes, Concatenator, Few, Narrow, PartIdentity, PartView, Scan, Seen,
+    Selection, Selector, TableView, Zone, passing, sums_of_runs,
+};
 pub use segment::{fuzzing, write_as_parquet};
 pub use settings::Settings;
 pub use slice::{HistoryPiece, SliceRows, TableSize, UndoSpace};
 pub use snapshot::{Digest, StateSnapshot};
 pub use store::Store;
+pub use vectors::{vectorized, with_vectors};
 pub use write::{
     AddedColumn, Admission, Applicant, Applied, Attempt, BulkAction, Current, Edit, Lookup,
     Operation, Operations, Planned, Write,
 };
-pub use zone_map::bounds_of;
+pub use zone_map::{Extent, bounds_of};

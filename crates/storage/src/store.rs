@@ -311,17 +311,35 @@ impl Store {
         offset: u64,
         read: impl FnOnce() -> DecodeResult<T>,
     ) -> std::result::Result<Arc<T>, R::Failure> {
-        if let Some(cached) = self.cache.get(&(file, offset)) {
-            return Ok(cached.decoded.downcast().expect("an offset always has the same type"));
+        self.cached_if::<R, T>(file, offset, || true, |_| read())
+    }
+
+    /// The same, but what is read enters the cache only if it `is_kept`, which `read` is told.
+    pub(crate) fn cached_if<R: ReadMode, T: Decoded>(
+        &self,
+        file: FileId,
+        offset: u64,
+        is_kept: impl FnOnce() -> bool,
+        read: impl FnOnce(bool) -> DecodeResult<T>,
+    ) -> std::result::Result<Arc<T>, R::Failure> {
+        if let Some(cached) = self.in_cache(file, offset) {
+            return Ok(cached);
         }
-        R::miss(|| match read() {
-            Ok(decoded) => Ok(self.keep((file, offset), decoded)),
+        let is_kept = is_kept();
+        R::miss(|| match read(is_kept) {
+            Ok(decoded) if is_kept => Ok(self.keep((file, offset), decoded)),
+            Ok(decoded) => Ok(Arc::new(decoded)),
             Err(error) => Err(match error.downcast::<StorageError>() {
                 Ok(error) if matches!(*error, StorageError::Damaged { .. }) => *error,
                 Ok(error) => damaged(&file.to_string(), error),
                 Err(error) => damaged(&file.to_string(), error),
             }),
         })
+    }
+
+    pub(crate) fn in_cache<T: Decoded>(&self, file: FileId, offset: u64) -> Option<Arc<T>> {
+        let cached = self.cache.get(&(file, offset))?;
+        Some(cached.decoded.downcast().expect("an offset always has the same type"))
     }
 
     pub(crate) fn is_cached(&self, file: FileId, offset: u64) -> bool {

@@ -34,6 +34,14 @@ enum Bounds {
     Unknown,
 }
 
+/// What a zone map says of a column's values.
+pub struct Extent<'z> {
+    /// The least and the greatest, unless all are null. Both are really among the values.
+    pub bounds: Option<(&'z Value, &'z Value)>,
+    /// Whether any may be null.
+    pub has_nulls: bool,
+}
+
 /// A zone map for each column of a segment, in which a column without bounds takes four bytes. It
 /// is encoded as a plain list.
 #[derive(Debug)]
@@ -125,6 +133,11 @@ impl ZoneMap {
             Bounds::Between(least, greatest) => Some((least, greatest)),
             Bounds::OnlyNulls | Bounds::Unknown => None,
         }
+    }
+
+    pub fn extent(&self) -> Option<Extent<'_>> {
+        let is_known = !matches!(self.bounds, Bounds::Unknown);
+        is_known.then(|| Extent { bounds: self.bounds(), has_nulls: self.has_nulls })
     }
 
     pub fn of(array: &dyn Array) -> ZoneMap {

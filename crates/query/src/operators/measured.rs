@@ -70,7 +70,8 @@ pub(crate) fn measured(plan: &Plan, steps: &Steps, counts: &Arc<RowCounts>) -> R
         // Of several nodes that stand for one step, only the topmost is measured.
         Ok(match step.filter(|_| step != above) {
             Some(step) => {
-                Measured { step, counts: counts.clone() }.in_place_of(node, vec![rebuilt])
+                let measured = Measured { step, counts: counts.clone(), began: None };
+                measured.in_place_of(node, vec![rebuilt])
             }
             None => rebuilt,
         })
@@ -78,9 +79,25 @@ pub(crate) fn measured(plan: &Plan, steps: &Steps, counts: &Arc<RowCounts>) -> R
     beneath(None, plan, steps, counts)
 }
 
-struct Measured {
+#[derive(Clone)]
+pub(super) struct Measured {
     step: StepId,
     counts: Arc<RowCounts>,
+    /// For a step that its reader runs.
+    began: Option<Instant>,
+}
+
+impl Measured {
+    /// For a step that its reader runs: counts some rows, and the processor time since `before`.
+    /// Gives the processor time now.
+    pub fn note(&mut self, rows: usize, before: Duration) -> Duration {
+        let (now, began) = (processor_time(), *self.began.get_or_insert_with(Instant::now));
+        let processor = now.saturating_sub(before);
+        OF_INPUTS.set(OF_INPUTS.get() + processor);
+        let elapsed = began.elapsed().max(processor);
+        self.counts.add_step(self.step, StepCount { rows: rows as u64, processor, elapsed });
+        now
+    }
 }
 
 impl Operation for Measured {

@@ -47,7 +47,8 @@ pub(crate) use exchanges::intermediate::IntermediateGather;
 pub(crate) use shipping::codec::{Codec, Outline};
 pub(crate) use writing::restarts::Restarts;
 
-pub(crate) use aggregates::per_part::{PartCache, PerPart};
+pub(crate) use aggregates::part_cache::PartCache;
+pub(crate) use aggregates::per_part::PerPart;
 use control::given::Given;
 pub(crate) use control::materialize::{Location, Materialize, MaterializedScan, Partition};
 pub(crate) use control::recursion::LastRound;
@@ -122,6 +123,11 @@ pub(crate) trait Operation:
     /// The operation of `plan`'s top node, if it is of this kind.
     fn of(plan: &Plan) -> Option<&Self> {
         plan.downcast_ref::<Operator<Self>>().map(|operator| &*operator.operation)
+    }
+
+    /// The same, for one who outlives the plan.
+    fn shared_of(plan: &Plan) -> Option<Arc<Self>> {
+        plan.downcast_ref::<Operator<Self>>().map(|operator| operator.operation.clone())
     }
 }
 

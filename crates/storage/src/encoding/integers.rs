@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::ArrowNativeType;
 
 use super::dictionary::dictionary_of;
 use super::input::Input;
 use super::packed::Packed;
 use super::packing::{self, width_of};
-use crate::column::{bisect, bits};
+use crate::column::{bisect, bits, bits_of_runs};
 use crate::key::put_number;
 use crate::store::DecodeResult;
 
@@ -178,17 +178,10 @@ impl Integers {
                 bits(&self.map(rows, move |value| (low <= value) & (value <= high)), |it| it)
             }
             Integers::Runs { ref ends, ref values } => {
-                let (runs, mut all) = (runs_of(ends, &rows), BooleanBufferBuilder::new(rows.len()));
-                let start_of = |run: usize| match run.checked_sub(1) {
-                    Some(before) => usize::from(ends[runs.start + before]).min(rows.end),
-                    None => rows.start,
-                };
-                for (first, end) in values.between(runs.clone(), low, high).set_slices() {
-                    all.resize(start_of(first) - rows.start);
-                    all.append_n(start_of(end) - start_of(first), true);
-                }
-                all.resize(rows.len());
-                all.finish()
+                let runs = runs_of(ends, &rows);
+                let passes = values.map(runs.clone(), move |it| (low <= it) & (it <= high));
+                let ends = ends[runs].iter().map(|&end| usize::from(end) - rows.start);
+                bits_of_runs(rows.len(), ends.zip(passes))
             }
         }
     }
@@ -229,14 +222,18 @@ fn runs_of(ends: &[u16], rows: &Range<usize>) -> Range<usize> {
 }
 
 /// Expands the runs that cover `rows`.
-fn repeat<T: Copy>(values: &[T], ends: &[u16], rows: Range<usize>) -> Vec<T> {
+pub(crate) fn repeat<T: Copy>(
+    values: &[T],
+    ends: &[impl ArrowNativeType],
+    rows: Range<usize>,
+) -> Vec<T> {
     /// Each run writes this many at a time, and the next overwrites the excess. A short run then
     /// costs no branch that depends on its length.
     const STRIDE: usize = 16;
     let Some(&first) = values.first() else { return Vec::new() };
     let mut all = vec![first; rows.len() + if values.len() > 1 { STRIDE } else { 0 }];
     for (&value, bounds) in values[1..].iter().zip(ends.windows(2)) {
-        let [mut row, end] = [0, 1].map(|nth| usize::from(bounds[nth]).min(rows.end) - rows.start);
+        let [mut row, end] = [0, 1].map(|nth| bounds[nth].as_usize().min(rows.end) - rows.start);
         while row < end {
             all[row..row + STRIDE].fill(value);
             row += STRIDE;

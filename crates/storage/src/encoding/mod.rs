@@ -48,6 +48,7 @@ use floats::Divisor;
 pub(crate) use gather::gather;
 pub(crate) use input::Input;
 pub use integers::Integers;
+pub(crate) use integers::repeat;
 pub use packed::{Lanes, Packed};
 use strings::Compressed;
 pub(crate) use writer::ColumnWriter;
@@ -254,7 +255,7 @@ impl Decoded for StoredColumn {
 }
 
 /// Some integers that can be converted to any type on their way into an array.
-trait Narrow {
+pub(crate) trait Narrow {
     fn convert<T: Copy>(self, convert: impl Fn(i64) -> T + Copy) -> Vec<T>;
 }
 
@@ -271,7 +272,7 @@ impl Narrow for Vec<i64> {
 }
 
 /// An array of a type that is stored as [`Shape::Integers`].
-fn widen(to: ColumnType, values: impl Narrow, nulls: Option<NullBuffer>) -> ArrayRef {
+pub(crate) fn widen(to: ColumnType, values: impl Narrow, nulls: Option<NullBuffer>) -> ArrayRef {
     let (to_32, to_64) = (|value| value as i32, |value| value);
     match to {
         ColumnType::Boolean => {

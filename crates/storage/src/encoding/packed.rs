@@ -126,7 +126,7 @@ impl Packed {
 }
 
 fn extend<L: Lane, T>(all: &mut Vec<T>, values: &[L], convert: impl Fn(u64) -> T) {
-    all.extend(values.iter().map(move |&value| convert(value.into())));
+    crate::vectors::extend(all, values.iter().map(move |&value| convert(value.into())));
 }
 
 /// The greatest value that has `width` bits.
@@ -178,7 +178,19 @@ impl<L: Lane> Vectors<L> {
         values
     }
 
+    /// Brings the words of these rows into the processor's cache. Unpacking reads them in strides,
+    /// and would wait for each line in turn.
+    fn touch(&self, rows: &Range<usize>) {
+        const LINE_BYTES: usize = 64;
+        let [start, end] = [rows.start, rows.end]
+            .map(|row| row.min(self.packed_rows) / VECTOR * self.width * L::LANES);
+        let words = self.words.as_deref().unwrap_or_default().get(start..end).unwrap_or_default();
+        let firsts = words.iter().step_by(LINE_BYTES / size_of::<L>());
+        std::hint::black_box(firsts.fold(0_u64, |all, &word| all ^ word.into()));
+    }
+
     fn for_each(&self, mut rows: Range<usize>, visitor: &mut dyn FnMut(&[L])) {
+        self.touch(&rows);
         let mut room = None;
         while !rows.is_empty() {
             let (start, count) = (rows.start, rows.len().min(VECTOR - rows.start % VECTOR));
@@ -220,6 +232,7 @@ impl<L: Lane> Vectors<L> {
         let first =
             rows.start - rows.start % if rows.start < self.packed_rows { VECTOR } else { 1 };
         let mut words = Vec::with_capacity((rows.end - first).div_ceil(VECTOR) * WORDS_PER_VECTOR);
+        self.touch(&rows);
         let [mut by_lane, mut by_row] = [[0; WORDS_PER_VECTOR]; 2];
         for row in (first..rows.end.min(self.packed_rows)).step_by(VECTOR) {
             let test = CmpOp::Between { lower, upper };

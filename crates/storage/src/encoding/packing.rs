@@ -182,7 +182,11 @@ fn read_bits<L: Lane>(input: &mut Input, rows: usize, width: usize) -> DecodeRes
     let mask = greatest_of(width);
     let value = |bit: usize| {
         let window = bytes[bit / 8..].first_chunk().expect("the bytes are padded");
-        L::truncate((u128::from_le_bytes(*window) >> (bit % 8)) as u64 & mask)
+        let window = u128::from_le_bytes(*window);
+        // A narrow value lies within the low word, which is much quicker to shift.
+        let window =
+            if size_of::<L>() < size_of::<u64>() { u128::from(window as u64) } else { window };
+        L::truncate((window >> (bit % 8)) as u64 & mask)
     };
     Ok(Vectors::new(width, vectors, words, (0..rest).map(|row| value(row * width)).collect()))
 }

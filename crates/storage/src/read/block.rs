@@ -46,6 +46,24 @@ impl Blocks {
         }
     }
 
+    pub fn reader(&self) -> &SegmentReader {
+        &self.reader
+    }
+
+    /// Whether a column's values in the last block are all at or beyond those in the first, in the
+    /// given direction. Rows that have not been flushed are taken to rise.
+    pub fn ends_beyond_start(&self, column: &Column, rises: bool) -> bool {
+        let bounds = |position| {
+            let block = self.containing(position)?;
+            block.zone_map(block.index_of(column)?).bounds()
+        };
+        match bounds(0).zip(bounds(self.part.rows().saturating_sub(1))) {
+            Some((first, last)) if rises => first.1 <= last.0,
+            Some((first, last)) => last.1 < first.0,
+            None => rises && self.part.segment().is_none(),
+        }
+    }
+
     pub fn has_read_disk(&self) -> bool {
         self.reader.has_read_disk()
     }

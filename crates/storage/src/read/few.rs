@@ -12,7 +12,6 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use understudy_rows::{ColumnId, Filter};
 
-use super::visible::Chosen;
 use super::{ScanPlan, TableView};
 use crate::column::missing_values;
 use crate::encoding::{StoredColumn, gather};
@@ -143,13 +142,7 @@ impl Found {
                         }
                     });
                 }
-                let in_block = |row| (self.blocks, row);
-                match chosen {
-                    Chosen::Range(rows) => self.rows.extend(rows.map(in_block)),
-                    Chosen::Listed(rows) => {
-                        self.rows.extend(rows.values().iter().map(|&row| in_block(row as usize)))
-                    }
-                }
+                self.rows.extend(chosen.rows().iter().map(|&row| (self.blocks, row as usize)));
                 self.blocks += 1;
             }
         }

@@ -1,19 +1,31 @@
 //! Reading. A [`TableView`] decides which versions a reader sees, and a [`Scan`] fetches those that
 //! pass a filter, block by block.
 
+mod adaptive_index;
 mod additions;
 mod archived;
 mod block;
+mod chosen;
+mod coded;
 mod few;
+mod narrow;
 mod scan;
 mod select;
+mod selection;
+mod selector;
 mod stored;
 mod view;
 mod visible;
+mod zone;
 
+pub use chosen::Chosen;
+pub use coded::{Coded, Codes};
 pub use few::{Allowance, Few};
-pub use scan::Scan;
+pub use narrow::{Narrow, sums_of_runs};
 pub(crate) use scan::ScanPlan;
 pub use select::passing;
-pub use view::{PartIdentity, PartView, TableView};
+pub use selection::Selection;
+pub use selector::{Concatenator, Scan, Selector};
+pub use view::{PartIdentity, PartView, Seen, TableView};
 pub(crate) use visible::Visible;
+pub use zone::Zone;

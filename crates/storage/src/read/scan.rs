@@ -2,8 +2,8 @@
 //!
 //! A scan rules out rows by the cheapest means first:
 //!
-//! 1. It skips a segment by its zone maps, or picks candidate rows from its key index or a
-//!    secondary index.
+//! 1. It skips a segment by its zone maps, or picks candidate rows from its key index, a
+//!    secondary index or an [adaptive](super::adaptive_index) one.
 //! 2. It skips a block by the block's zone maps, which it searches if the column is in order.
 //! 3. It finds the range of rows by binary search, in any tested column that is in ascending order.
 //! 4. It tests the remaining rows one by one.
@@ -13,10 +13,10 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::concat_batches;
 use arrow::datatypes::{Schema, SchemaRef};
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
@@ -24,9 +24,10 @@ use understudy_rows::{Column, ColumnId, Filter, TableShape, Test};
 
 use super::block::{Block, Blocks};
 use super::view::Scope;
-use super::visible::{Chosen, Visible};
+use super::zone::Of;
+use super::{Chosen, Visible, Zone};
 use super::{PartView, stored};
-use crate::column::{missing_value_bytes, missing_values, pinned_bytes};
+use crate::column::missing_values;
 use crate::encoding::StoredColumn;
 use crate::key::{self, Keys};
 use crate::part::Part;
@@ -40,20 +41,16 @@ use crate::{Result, StorageError, Store};
 
 /// If a filter lists more keys than this, scanning is quicker than the key index.
 const MAX_PREFIXES: usize = 1024;
-/// Smaller batches are concatenated, because the query engine has a fixed cost for each batch.
-const SMALL_BATCH_ROWS: usize = 2048;
-/// Concatenation stops at this size too, since wide rows lie few to a segment.
-const BATCH_BYTES: usize = 8 << 20;
 
 /// Tests, each with the index of the block's array that it applies to.
 pub(super) type OpenTests<'q> = SmallVec<[(usize, &'q Test); 4]>;
 
 /// A projection and a filter, resolved against a shape.
 pub(crate) struct ScanPlan {
-    store: Arc<Store>,
-    projection: Vec<Column>,
+    pub(super) store: Arc<Store>,
+    pub(super) projection: Vec<Column>,
     schema: SchemaRef,
-    tests: Vec<(Column, Test)>,
+    pub(super) tests: Vec<(Column, Test)>,
     /// The prefixes of the only index keys that can pass, and how many of their columns to look up
     /// in the Bloom filter.
     prefixes: Option<(Keys, usize)>,
@@ -62,6 +59,9 @@ pub(crate) struct ScanPlan {
     /// Whether to fail with [`StorageError::NotCached`] instead of reading the disk, or undoing
     /// many commits.
     pub(super) cached_only: bool,
+    /// These two limit the adaptive indexes that one scan builds.
+    pub(super) has_built_index: AtomicBool,
+    pub(super) searched_rows: AtomicU64,
 }
 
 impl ScanPlan {
@@ -88,6 +88,8 @@ impl ScanPlan {
             prefixes: listed_prefixes(shape, filter),
             indexed_values: Vec::new(),
             cached_only: false,
+            has_built_index: false.into(),
+            searched_rows: 0.into(),
         }
     }
 
@@ -102,6 +104,8 @@ impl ScanPlan {
             prefixes: None,
             indexed_values: Vec::new(),
             cached_only: false,
+            has_built_index: false.into(),
+            searched_rows: 0.into(),
         }
     }
 
@@ -199,11 +203,8 @@ impl ScanPlan {
     pub fn first_of(&self, view: &PartView) -> Result<Option<(u32, RecordBatch)>> {
         let Some(mut cursor) = self.open(view)? else { return Ok(None) };
         let Some((block, chosen)) = cursor.advance(self)? else { return Ok(None) };
-        let row = match chosen {
-            Chosen::Range(rows) => rows.start,
-            Chosen::Listed(rows) => rows.value(0) as usize,
-        };
-        let batch = self.project(block, &Chosen::Range(row..row + 1))?;
+        let row = chosen.rows()[0] as usize;
+        let batch = self.project(block, &Chosen::range(row..row + 1))?;
         Ok(Some((block.positions().start + row as u32, batch)))
     }
 
@@ -211,7 +212,10 @@ impl ScanPlan {
         if !self.may_match(view.part()) {
             return Ok(None);
         }
-        let candidates = self.candidates_in(view.part(), view.is_located)?;
+        let candidates = match self.candidates_in(view.part(), view.is_located)? {
+            None => self.adaptive_candidates(view.part())?,
+            found => found,
+        };
         if candidates.as_ref().is_some_and(RoaringBitmap::is_empty) {
             return Ok(None);
         }
@@ -220,10 +224,11 @@ impl ScanPlan {
         }
         let (mut blocks, span) = self.blocks_and_span(view.part())?;
         let unread = overlap(span, view.positions.clone());
-        if candidates.is_none() {
+        let visible = view.visible(unread.clone(), candidates)?;
+        if matches!(visible, Visible::AllBut(_)) {
             blocks.expect(&unread);
         }
-        Ok(Some(Cursor { blocks, visible: view.visible(unread.clone(), candidates)?, unread }))
+        Ok(Some(Cursor { blocks: Arc::new(blocks), visible, unread, is_backwards: false }))
     }
 
     /// The only positions that can pass, if an index knows.
@@ -280,7 +285,7 @@ impl ScanPlan {
         Ok((blocks, span))
     }
 
-    fn blocks(&self, part: &Arc<Part>) -> Result<Blocks> {
+    pub(super) fn blocks(&self, part: &Arc<Part>) -> Result<Blocks> {
         match self.cached_only {
             true => Ok(Blocks::open::<CacheOnly>(&self.store, part)?),
             false => Blocks::open::<CacheOrDisk>(&self.store, part),
@@ -295,7 +300,7 @@ impl ScanPlan {
     }
 
     /// Has the disk begin on a part that will probably be read from end to end.
-    fn prefetch(&self, part: &Part) {
+    pub(super) fn prefetch(&self, part: &Part) {
         let Some(segment) = part.segment().filter(|_| self.may_match(part)) else { return };
         let tested = self.tests.iter().filter_map(|(column, test)| {
             let zone_map = segment.zone_map_of(column)?;
@@ -363,17 +368,15 @@ impl ScanPlan {
         Ok(visible.keep(block.positions().start, rows, passing))
     }
 
-    fn project(&self, block: Block<'_>, chosen: &Chosen) -> Result<RecordBatch> {
-        let rows = chosen.len();
-        let array = |column: &Column| -> Result<ArrayRef> {
-            let Some(index) = block.index_of(column) else { return missing_values(column, rows) };
-            match chosen {
-                Chosen::Range(range) => self.column(block, index)?.slice(range.clone()),
-                Chosen::Listed(listed) => self.column(block, index)?.take(listed.values()),
-            }
-        };
-        let arrays = self.projection.iter().map(array).collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    fn decode(&self, block: Block<'_>, of: &Column, rows: &Chosen) -> Result<ArrayRef> {
+        let Some(index) = block.index_of(of) else { return missing_values(of, rows.len()) };
+        rows.decode(&*self.column(block, index)?)
+    }
+
+    pub(super) fn project(&self, block: Block<'_>, chosen: &Chosen) -> Result<RecordBatch> {
+        let arrays = self.projection.iter().map(|column| self.decode(block, column, chosen));
+        let arrays = arrays.collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(chosen.len()));
         Ok(RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?)
     }
 }
@@ -395,131 +398,55 @@ fn overlap(one: Range<u32>, other: Range<u32>) -> Range<u32> {
 
 /// The progress of a scan through one part.
 pub(super) struct Cursor {
-    blocks: Blocks,
+    pub blocks: Arc<Blocks>,
     visible: Visible,
     /// The positions still to be visited, from the start of a block to the end of one.
     unread: Range<u32>,
+    pub is_backwards: bool,
 }
 
 impl Cursor {
     fn new(query: &ScanPlan, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
         let (blocks, unread) = query.blocks_and_span(part)?;
-        Ok(Cursor { blocks, visible, unread })
+        Ok(Cursor { blocks: Arc::new(blocks), visible, unread, is_backwards: false })
+    }
+
+    /// Moves past the next block that may have visible rows, and gives a position in it.
+    fn step(&mut self) -> Option<u32> {
+        let next = self.visible.end_of(self.unread.clone(), self.is_backwards)?;
+        match (self.blocks.containing(next)?.positions(), self.is_backwards) {
+            (block, true) => self.unread.end = block.start,
+            (block, false) => self.unread.start = block.end,
+        }
+        Some(next)
     }
 
     /// The next block that may have visible rows, and which of the part's rows are.
     pub fn next_block(&mut self) -> Option<(Block<'_>, &Visible)> {
-        let next = self.visible.skip_to(self.unread.start).filter(|&at| at < self.unread.end);
-        let block = self.blocks.containing(next?)?;
-        self.unread.start = block.positions().end;
-        Some((block, &self.visible))
+        let next = self.step()?;
+        Some((self.blocks.containing(next)?, &self.visible))
     }
 
     /// The next block in which some visible rows pass.
     fn advance(&mut self, query: &ScanPlan) -> Result<Option<(Block<'_>, Chosen)>> {
-        while let Some(next) = self.visible.skip_to(self.unread.start)
-            && next < self.unread.end
-            && let Some(block) = self.blocks.containing(next)
-        {
-            self.unread.start = block.positions().end;
-            if let Some((rows, open)) = query.search(block, &self.visible)?
-                && let Some(chosen) = query.test(block, &self.visible, rows, open)?
+        self.advance_past(query, &mut |_| false)
+    }
+
+    /// The same, but for the blocks that `skips` has no need of.
+    pub fn advance_past(
+        &mut self,
+        query: &ScanPlan,
+        skips: &mut dyn FnMut(&Zone<'_>) -> bool,
+    ) -> Result<Option<(Block<'_>, Chosen)>> {
+        while let Some((block, visible)) = self.next_block() {
+            if !skips(&Zone { query, of: Of::Block(block, Some(visible)) })
+                && let Some((rows, open)) = query.search(block, visible)?
+                && let Some(chosen) = query.test(block, visible, rows, open)?
             {
-                return Ok(Some((block, chosen)));
+                let start = block.positions().start;
+                return Ok(self.blocks.containing(start).map(|block| (block, chosen)));
             }
         }
         Ok(None)
-    }
-}
-
-/// An iterator over the visible rows that pass a filter, as non-empty batches in no particular
-/// order. Each step may read the disk. After an error it yields nothing more.
-pub struct Scan {
-    query: ScanPlan,
-    parts: std::vec::IntoIter<PartView>,
-    cursor: Option<Cursor>,
-    /// A block is small for the columns that it stores, but any number may have been added since.
-    /// So a wide projection takes only this many of its rows at a time.
-    max_rows: usize,
-    /// The start of a block, and those of its rows that are still to be projected.
-    rest_of_block: Option<(u32, Chosen)>,
-    small: Vec<RecordBatch>,
-    small_rows: usize,
-    small_bytes: usize,
-}
-
-impl Scan {
-    pub(super) fn new(query: ScanPlan, parts: Vec<PartView>) -> Scan {
-        let row_bytes: usize = query.projection.iter().map(missing_value_bytes).sum();
-        Scan {
-            query,
-            parts: parts.into_iter(),
-            cursor: None,
-            max_rows: (2 * BATCH_BYTES / row_bytes.max(1)).max(1),
-            rest_of_block: None,
-            small: Vec::new(),
-            small_rows: 0,
-            small_bytes: 0,
-        }
-    }
-
-    /// Uses secondary indexes on these columns, where the filter lists values for them. This
-    /// changes only the speed of the scan.
-    pub fn indexed_by(mut self, columns: &[ColumnId]) -> Scan {
-        self.query.use_indexes(columns);
-        self
-    }
-
-    fn next_of_one_block(&mut self) -> Result<Option<RecordBatch>> {
-        loop {
-            if let Some(cursor) = &mut self.cursor
-                && let Some((block, chosen)) = match self.rest_of_block.take() {
-                    Some((start, rest)) => cursor.blocks.containing(start).map(|it| (it, rest)),
-                    None => cursor.advance(&self.query)?,
-                }
-            {
-                let (chosen, rest) = chosen.split_at(self.max_rows);
-                self.rest_of_block = rest.map(|rest| (block.positions().start, rest));
-                return self.query.project(block, &chosen).map(Some);
-            }
-            let Some(part) = self.parts.next() else { return Ok(None) };
-            if self.cursor.as_ref().is_some_and(|cursor| cursor.blocks.has_read_disk()) {
-                self.parts.as_slice().iter().take(1).for_each(|it| self.query.prefetch(it.part()));
-            }
-            self.cursor = self.query.open(&part)?;
-        }
-    }
-
-    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
-        while self.small_rows < 2 * SMALL_BATCH_ROWS
-            && self.small_bytes < BATCH_BYTES
-            && let Some(batch) = self.next_of_one_block()?
-        {
-            if batch.num_rows() >= SMALL_BATCH_ROWS {
-                return Ok(Some(batch));
-            }
-            self.small_rows += batch.num_rows();
-            self.small_bytes += batch.columns().iter().map(|it| pinned_bytes(it)).sum::<usize>();
-            self.small.push(batch);
-        }
-        (self.small_rows, self.small_bytes) = (0, 0);
-        let mut small = std::mem::take(&mut self.small);
-        Ok(if small.len() <= 1 {
-            small.pop()
-        } else {
-            Some(concat_batches(&self.query.schema, &small)?)
-        })
-    }
-}
-
-impl Iterator for Scan {
-    type Item = Result<RecordBatch>;
-
-    fn next(&mut self) -> Option<Result<RecordBatch>> {
-        let next = self.next_batch();
-        if next.is_err() {
-            (self.parts, self.cursor, self.small) = Default::default();
-        }
-        next.transpose()
     }
 }

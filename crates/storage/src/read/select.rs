@@ -3,11 +3,13 @@
 
 use std::ops::{Bound, Range, RangeBounds};
 
-use arrow::array::{Array, MAX_INLINE_VIEW_LEN, StringViewArray, make_view};
+use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray, make_view};
 use arrow::buffer::BooleanBuffer;
-use understudy_rows::{Test, Value};
+use arrow::datatypes::{Float32Type, Float64Type};
+use understudy_rows::{Float, Test, Value};
 
 use crate::column::{Native, bits, stored_value};
+use crate::vectors::vectorized;
 
 /// Up to this many values, comparing with each is quicker than a binary search.
 const SHORT_LIST: usize = 8;
@@ -20,7 +22,8 @@ pub fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
         Native::I64(values) => passing_integers(values, test, i64::MIN, i64::MAX),
         Native::I128(values) => passing_integers(values, test, i128::MIN, i128::MAX),
         Native::Text(texts) => passing_texts(texts, test),
-        Native::Bytes(_) | Native::Other => None,
+        Native::Bytes(_) => None,
+        Native::Other => passing_booleans(array, test).or_else(|| passing_floats(array, test)),
     };
     match (specialised, array.nulls()) {
         (Some(passing), Some(nulls)) => &passing & nulls.inner(),
@@ -157,6 +160,41 @@ fn passing_by_table<T: Copy + Into<i128>>(values: &[T], listed: &[T]) -> Option<
     let mut table = vec![false; last + 1];
     listed.iter().filter_map(|&value| slot(value)).for_each(|slot| table[slot] = true);
     Some(bits(values, |value| slot(value).and_then(|slot| table.get(slot)) == Some(&true)))
+}
+
+fn passing_booleans(array: &dyn Array, test: &Test) -> Option<BooleanBuffer> {
+    let values = array.as_boolean_opt()?.values();
+    Some(match [false, true].map(|value| test.passes(&Value::Boolean(value))) {
+        [false, false] => BooleanBuffer::new_unset(values.len()),
+        [false, true] => values.clone(),
+        [true, false] => !values,
+        [true, true] => BooleanBuffer::new_set(values.len()),
+    })
+}
+
+/// Tests integers that are in the order of the floats, with NaN last and the two zeros equal.
+fn passing_floats(array: &dyn Array, test: &Test) -> Option<BooleanBuffer> {
+    fn rank(float: f64) -> i64 {
+        let bits = Float(float).canonical().to_bits() as i64;
+        bits ^ ((bits >> 63) & i64::MAX)
+    }
+    let ranks = match array.as_primitive_opt::<Float32Type>() {
+        Some(floats) => vectorized(floats.values().iter().map(|&it| rank(it.into()))),
+        None => {
+            vectorized(array.as_primitive_opt::<Float64Type>()?.values().iter().map(|&it| rank(it)))
+        }
+    };
+    let ranked = |value: &Value| match value {
+        Value::Float(float) => Value::Integer(rank(float.0)),
+        _ => Value::Null,
+    };
+    let test = match test {
+        Test::Between(low, high) => {
+            Test::Between(low.as_ref().map(ranked), high.as_ref().map(ranked))
+        }
+        Test::OneOf(listed) => Test::OneOf(listed.iter().map(ranked).collect()),
+    };
+    passing_integers(&ranks, &test, i64::MIN, i64::MAX)
 }
 
 fn passing_texts(texts: &StringViewArray, test: &Test) -> Option<BooleanBuffer> {

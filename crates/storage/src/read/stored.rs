@@ -65,7 +65,7 @@ fn search(integers: &Integers, low: i64, high: i64, within: Range<usize>) -> Ran
 }
 
 /// The value as [`Shape::Integers`] would hold it.
-fn narrow(value: &Value) -> Option<i64> {
+pub(super) fn narrow(value: &Value) -> Option<i64> {
     match *value {
         Value::Boolean(boolean) => Some(boolean.into()),
         Value::Integer(integer) => Some(integer),

@@ -26,7 +26,7 @@ use roaring::RoaringBitmap;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
 
-use super::{Scan, ScanPlan, Visible};
+use super::{Scan, ScanPlan, Selector, Visible};
 use crate::archive::Archive;
 use crate::escrow::Escrow;
 use crate::file::FileId;
@@ -81,6 +81,19 @@ pub struct PartView {
     pub(super) positions: Range<u32>,
     /// Whether the tablet index has said that it holds some of the keys that are wanted.
     pub(super) is_located: bool,
+    /// If present, the versions that it shows, whichever the reader sees.
+    only: Option<Arc<RoaringBitmap>>,
+}
+
+/// Which rows of a part some reader saw. It holds the positions of the others.
+#[derive(Clone)]
+pub struct Seen(Arc<RoaringBitmap>);
+
+impl Seen {
+    /// An estimate.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.serialized_size()
+    }
 }
 
 /// Identifies the visible rows of a part, within one process. It is the key under which results
@@ -97,6 +110,14 @@ enum Identity {
 }
 
 impl PartIdentity {
+    /// A value that is equal for all views of one segment, whichever of its rows they see.
+    pub fn of_any_rows(self) -> PartIdentity {
+        match self.0 {
+            Identity::Segment(file, _) => PartIdentity(Identity::Segment(file, 0)),
+            Identity::Chunk(..) => self,
+        }
+    }
+
     /// A segment lasts for minutes at least, and a chunk of recent rows for seconds.
     pub fn is_lasting(&self) -> bool {
         matches!(self.0, Identity::Segment(..))
@@ -291,6 +312,7 @@ impl TableView {
                 id,
                 part: part.clone(),
                 is_located,
+                only: None,
             })
             .collect()
     }
@@ -311,7 +333,7 @@ impl PartView {
     /// order. It is `None` where that cannot be told cheaply.
     pub fn identity(&self) -> Option<PartIdentity> {
         let run = match &self.part.body {
-            _ if self.reader.shape.as_of.is_some() => return None,
+            _ if self.reader.shape.as_of.is_some() || self.only.is_some() => return None,
             Body::Recent(run) => run,
             Body::Segment(_) if self.needs_stamps() || self.unresolved().next().is_some() => {
                 return None;
@@ -371,11 +393,32 @@ impl PartView {
         )
     }
 
-    /// Scans several parts of one view as one [`scan`](Self::scan), so that their small batches are
-    /// concatenated. Returns `None` if there are no parts.
-    pub fn scan_all(parts: Vec<PartView>, projection: &[usize], filter: &Filter) -> Option<Scan> {
-        let Reader { store, shape, .. } = &*parts.first()?.reader;
-        Some(Scan::new(ScanPlan::new(store, shape, projection, filter), parts))
+    /// What finds the same rows block by block, in this part and in others. `indexed` is as for
+    /// [`Scan::indexed_by`].
+    pub fn selector(
+        &self,
+        projection: &[usize],
+        filter: &Filter,
+        indexed: &[ColumnId],
+    ) -> Selector {
+        let mut query = ScanPlan::new(&self.reader.store, &self.reader.shape, projection, filter);
+        query.use_indexes(indexed);
+        Selector::new(query)
+    }
+
+    /// Which of its rows the reader sees, if that can be found out.
+    pub fn seen(&self) -> Option<Seen> {
+        match self.visible(self.positions.clone(), None) {
+            Ok(Visible::AllBut(hidden)) => Some(Seen(hidden)),
+            _ => None,
+        }
+    }
+
+    /// A view of the rows that `one` reader of this part saw and the `other` did not, with their
+    /// number. It has no identity.
+    pub fn difference(&self, one: &Seen, other: &Seen) -> (PartView, usize) {
+        let only = Arc::new(&*other.0 - &*one.0);
+        (PartView { only: Some(only.clone()), ..self.clone() }, only.len() as usize)
     }
 
     /// Whether a scan with `filter` would still have at least `rows` rows to examine after using
@@ -410,6 +453,10 @@ impl PartView {
         span: Range<u32>,
         candidates: Option<RoaringBitmap>,
     ) -> Result<Visible> {
+        if let Some(only) = &self.only {
+            let both = candidates.map(|candidates| common(&candidates, only));
+            return Ok(Visible::Only(both.unwrap_or_else(|| RoaringBitmap::clone(only))));
+        }
         let Reader { store, snapshot, .. } = &*self.reader;
         let mut hidden = match &candidates {
             Some(candidates) => Arc::new(common(candidates, &self.part.hidden)),

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{BooleanBufferBuilder, UInt32Array};
+use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
-use arrow::util::bit_util::set_bit;
 use roaring::RoaringBitmap;
+
+use super::Chosen;
 
 /// The versions of a part that a scan may return.
 pub(crate) enum Visible {
@@ -14,60 +15,22 @@ pub(crate) enum Visible {
     Only(RoaringBitmap),
 }
 
-/// The rows chosen from a block, counted from its start.
-pub(super) enum Chosen {
-    Range(Range<usize>),
-    Listed(UInt32Array),
-}
-
-impl Chosen {
-    pub fn len(&self) -> usize {
-        match self {
-            Chosen::Range(rows) => rows.len(),
-            Chosen::Listed(rows) => rows.len(),
-        }
-    }
-
-    /// Adds them to a set of positions, if their block begins at `start`.
-    pub fn insert_in(&self, positions: &mut RoaringBitmap, start: u32) {
-        /// For more rows than this, it is quicker to set plain bits and convert them all at once.
-        const FEW_ROWS: usize = 64;
-        match self {
-            Chosen::Range(rows) => {
-                positions.insert_range(start + rows.start as u32..start + rows.end as u32);
-            }
-            Chosen::Listed(rows) if rows.len() <= FEW_ROWS => {
-                positions.extend(rows.values().iter().map(|row| start + row))
-            }
-            Chosen::Listed(rows) => {
-                let mut bits = vec![0; rows.value(rows.len() - 1) as usize / 8 + 1];
-                rows.values().iter().for_each(|&row| set_bit(&mut bits, row as usize));
-                *positions |= RoaringBitmap::from_lsb0_bytes(start, &bits);
-            }
-        }
-    }
-
-    /// The first `count` rows, and the others if there are any.
-    pub fn split_at(self, count: usize) -> (Chosen, Option<Chosen>) {
-        match self {
-            all if all.len() <= count => (all, None),
-            Chosen::Range(Range { start, end }) => {
-                (Chosen::Range(start..start + count), Some(Chosen::Range(start + count..end)))
-            }
-            Chosen::Listed(rows) => {
-                let others = rows.slice(count, rows.len() - count);
-                (Chosen::Listed(rows.slice(0, count)), Some(Chosen::Listed(others)))
-            }
-        }
-    }
-}
-
 impl Visible {
-    /// The first position from `position` on that may be visible.
-    pub(super) fn skip_to(&self, position: u32) -> Option<u32> {
+    /// The first or the last of `positions` that may be visible.
+    pub(super) fn end_of(&self, mut positions: Range<u32>, is_last: bool) -> Option<u32> {
         match self {
-            Visible::AllBut(_) => Some(position),
-            Visible::Only(positions) => positions.range(position..).next(),
+            _ if positions.is_empty() => None,
+            Visible::AllBut(_) if is_last => positions.next_back(),
+            Visible::AllBut(_) => positions.next(),
+            Visible::Only(only) if is_last => only.range(positions).next_back(),
+            Visible::Only(only) => only.range(positions).next(),
+        }
+    }
+
+    pub(super) fn count_within(&self, positions: Range<u32>) -> usize {
+        match self {
+            Visible::AllBut(it) => positions.len() - it.range_cardinality(positions) as usize,
+            Visible::Only(only) => only.range_cardinality(positions) as usize,
         }
     }
 
@@ -103,18 +66,13 @@ impl Visible {
         let positions = start + rows.start as u32..start + rows.end as u32;
         let members = set.range_cardinality(positions.clone()) as usize;
         let all_visible = members == if wanted { rows.len() } else { 0 };
-        if all_visible && passed == rows.len() {
-            return Some(Chosen::Range(rows));
-        }
-        let mut listed = Vec::with_capacity(passed);
-        let mut list = |bits: &BooleanBuffer| {
-            listed.extend(bits.set_indices_u32().map(|bit| rows.start as u32 + bit))
-        };
-        match passing {
-            Some(passing) if all_visible => list(&passing),
+        let chosen = match passing {
+            None if all_visible => Chosen::range(rows),
+            Some(passing) if all_visible => Chosen::masked(rows.start, passing),
             Some(passing) if passed * 4 < members => {
-                list(&passing);
-                listed.retain(|row| set.contains(start + row) == wanted);
+                let listed = passing.set_indices_u32().map(|bit| rows.start as u32 + bit);
+                let is_visible = |row: &u32| set.contains(start + row) == wanted;
+                Chosen::listed(Vec::from_iter(listed.filter(is_visible)))
             }
             passing => {
                 let mut visible = BooleanBufferBuilder::new(rows.len());
@@ -123,9 +81,10 @@ impl Visible {
                     visible.set_bit((member - positions.start) as usize, wanted)
                 });
                 let visible = visible.finish();
-                list(&passing.map_or_else(|| visible.clone(), |passing| &passing & &visible));
+                let both = passing.map_or_else(|| visible.clone(), |passing| &passing & &visible);
+                Chosen::masked(rows.start, both)
             }
-        }
-        (!listed.is_empty()).then(|| Chosen::Listed(listed.into()))
+        };
+        (!chosen.is_empty()).then_some(chosen)
     }
 }

@@ -194,8 +194,11 @@ impl OpenSegment<'_> {
         let OpenSegment { store, segment, directory, reader } = self;
         let (column, rows) = (&segment.columns[index], segment.rows_in_block(block));
         let offset = directory.blocks[block][index].0.offset;
-        let stored = store.cached::<R, _>(segment.file, offset, || {
-            let bytes = reader.block(self, block, index)?;
+        let is_kept = || !reader.passes_by_cache() || store.has_spare_room();
+        let stored = store.cached_if::<R, _>(segment.file, offset, is_kept, |is_kept| {
+            // Decoded texts refer to these bytes, and may outlive the scan.
+            let has_texts = matches!(column.column_type, ColumnType::Text | ColumnType::Bytes);
+            let bytes = reader.block(self, block, index, is_kept || has_texts)?;
             if segment.file.kind == FileKind::ParquetSegment {
                 let array =
                     parquet::decode(bytes, column, segment.zone_maps[index].has_nulls, rows);

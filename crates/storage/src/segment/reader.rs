@@ -2,12 +2,14 @@
 //!
 //! A column's blocks lie end to end. When a reader misses the cache at blocks that follow one
 //! another, it reads the next ones in the same call, and keeps them as its *window* on that column.
-//! A block is checked and enters the cache only when it is asked for.
+//! A block is checked and enters the cache only when it is asked for. A long scan would only
+//! churn a full cache, so it uses its blocks where they lie in the window.
 //!
 //! The descriptor lasts no longer than the visit. So a repaired file is seen by the next read, and
 //! a deleted one gives up its space.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,8 +19,9 @@ use super::{Directory, OpenSegment, Segment};
 use crate::file::{FileKind, Piece};
 use crate::store::{CacheOrDisk, DecodeResult, LazyFile, Store};
 
-/// A disk gives nearly all its bandwidth to reads of this size.
-const MAX_WINDOW_BYTES: usize = 512 << 10;
+/// A window of this size is still in the processor's cache when its blocks are read, and is not
+/// mapped afresh by the C library. The disk gets larger requests from prefetching.
+const MAX_WINDOW_BYTES: usize = 192 << 10;
 /// The windows of one reader take at most this together, however many columns it reads.
 const MAX_READER_BYTES: usize = 2 << 20;
 /// Misses that are at most this many blocks apart are taken for a scan.
@@ -29,6 +32,7 @@ const NEAR_BLOCKS: usize = 2;
 pub(crate) struct SegmentReader {
     /// The blocks that the visit is known to go through in order, if any.
     expected: Range<usize>,
+    passes_by_cache: AtomicBool,
     /// Most visits never need it.
     state: Mutex<Option<Box<State>>>,
 }
@@ -39,6 +43,7 @@ struct State {
     /// One for each column.
     windows: Vec<Window>,
     held_bytes: usize,
+    missed_bytes: u64,
 }
 
 #[derive(Default)]
@@ -59,17 +64,34 @@ impl SegmentReader {
         self.state.lock().is_some()
     }
 
-    /// The checked bytes of a block, in an allocation of their own.
+    /// The size of the blocks that were not in the cache.
+    pub fn missed_bytes(&self) -> u64 {
+        self.state.lock().as_ref().map_or(0, |state| state.missed_bytes)
+    }
+
+    /// Says that its blocks are not worth evicting others for.
+    pub fn pass_by_cache(&self) {
+        self.passes_by_cache.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn passes_by_cache(&self) -> bool {
+        self.passes_by_cache.load(Ordering::Relaxed)
+    }
+
+    /// The checked bytes of a block. If they `are_kept`, they have an allocation of their own.
     pub(super) fn block(
         &self,
         open: &OpenSegment<'_>,
         block: usize,
         column: usize,
+        are_kept: bool,
     ) -> DecodeResult<Bytes> {
         let (OpenSegment { store, segment, directory, .. }, mut state) = (open, self.state.lock());
-        let State { file, windows, held_bytes } = &mut **state.get_or_insert_default();
+        let State { file, windows, held_bytes, missed_bytes } =
+            &mut **state.get_or_insert_default();
         windows.resize_with(segment.columns.len(), Window::default);
         let (window, piece) = (&mut windows[column], &directory.blocks[block][column].0);
+        *missed_bytes += piece.length as u64;
         let is_scan = match window.last_miss.replace(block) {
             Some(last) => block.wrapping_sub(last) <= NEAR_BLOCKS,
             None => !self.expected.is_empty() && block == self.expected.start,
@@ -91,7 +113,11 @@ impl SegmentReader {
             window.bytes = file.open(store, segment.file)?.read_at(piece.offset, length)?;
             (window.offset, *held_bytes) = (piece.offset, *held_bytes + length);
         }
-        piece.checked(Bytes::copy_from_slice(window.get(piece).ok_or("blocks are out of order")?))
+        let bytes = window.get(piece).ok_or("blocks are out of order")?;
+        piece.checked(match are_kept {
+            true => Bytes::copy_from_slice(bytes),
+            false => window.bytes.slice_ref(bytes),
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 mod added_columns;
 mod indexes;
 mod loads;
+mod searches;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -27,8 +28,8 @@ use understudy_storage::{
     write_as_parquet,
 };
 
-/// A table of (receipt, day, amount), keyed by receipt and ordered by day, with nothing ever
-/// cached.
+/// A table of (receipt, day, amount), keyed by receipt and ordered by day, with nothing cached
+/// unless a test asks for that.
 struct Sales {
     directory: TempDir,
     store: Arc<Store>,
@@ -44,12 +45,12 @@ impl Sales {
     }
 
     fn with(settings: Settings) -> Sales {
+        Sales::caching(Settings { cache_bytes: 1, ..settings })
+    }
+
+    fn caching(settings: Settings) -> Sales {
         let directory = tempfile::tempdir().unwrap();
-        let store = support::store(
-            &real::disk(directory.path()),
-            1,
-            Settings { cache_bytes: 1, ..settings },
-        );
+        let store = support::store(&real::disk(directory.path()), 1, settings);
         let columns = support::columns(&[ColumnType::Int64, ColumnType::Date, ColumnType::Int32]);
         let shape = Arc::new(TableShape {
             id: TableId(1),

@@ -38,6 +38,7 @@ mod privacy;
 mod protocol;
 mod roles;
 mod saved_files;
+mod scans;
 mod seeing;
 mod sessions;
 mod sharing;

@@ -2,4 +2,6 @@
 
 pub(super) mod dense;
 pub(super) mod overflow;
+pub(super) mod part_cache;
 pub(super) mod per_part;
+mod retraction;

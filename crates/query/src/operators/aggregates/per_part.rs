@@ -1,9 +1,11 @@
 //! Partial aggregates of single segments, kept from one query to the next.
 //!
 //! A cache of whole results is useless on a table that changes all day. But nearly all of that
-//! table is segments that do not change, and storage gives each an identity that stands for as long
-//! as its visible rows do. So an entry is named by that identity and by the plan, and is never
-//! invalidated: it just stops being asked for.
+//! table is segments that seldom change, and storage gives each an identity that stands for as long
+//! as its visible rows do. An entry is named by the plan and the segment, and is used as it is only
+//! by a reader with the identity that it was made for. So nothing is ever invalidated. Any other
+//! reader aggregates just the rows by which the two differ, and adds or
+//! [retracts](super::retraction) those.
 //!
 //! Two things keep the cost of a repeated query from growing through the day. The older chunks of
 //! recent rows have identities too, and are cached as segments are. And the states of all of a
@@ -12,40 +14,34 @@
 //! The plan may join the segment's rows to small tables that the gateway has broadcast. Their rows,
 //! or a hash of them, are part of the encoded plan, so the entry's name stands for those too.
 
-use std::convert::Infallible;
 use std::fmt;
-use std::hash::Hash;
-use std::sync::Arc;
+use std::slice::from_ref;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use understudy_placement::SliceId;
-use understudy_storage::{PartIdentity, PartView};
-use xxhash_rust::xxh3::Xxh3;
 
-use crate::batches::{Batches, compact};
+use super::part_cache::{Covered, Entry, Named};
+use super::retraction::Retraction;
+use crate::batches::Batches;
 use crate::node::provided;
-use crate::operators::compiled::for_many_rows;
+use crate::operators::compiled::{for_many_rows, top_operator};
 use crate::operators::reading::parallel::threads_for;
-use crate::operators::reading::scan::{ChosenParts, Parts};
+use crate::operators::reading::queue::Shared;
+use crate::operators::reading::scan::Parts;
 use crate::operators::{
     Given, Operation, Plan, RunningTask, Scan, nodes_of, relabel, with_like_inputs,
 };
 use crate::pools::{PriorityPool, leave_caller};
-use crate::transport::QueryId;
 
 /// A part with fewer rows to examine is not cached, because the plan that would be started for it
 /// costs more than many scans of them do. A chunk has less time in which to repay that.
 const MIN_SEGMENT_ROWS: usize = 512;
 const MIN_CHUNK_ROWS: usize = 2048;
-const MAX_ENTRY_BYTES: usize = 1 << 20;
-const PLANS_REMEMBERED: usize = 4096;
 
 /// The states of fewer segments than this are not worth caching together.
 const MIN_MERGED_SEGMENTS: usize = 3;
@@ -55,6 +51,11 @@ const MAX_ROWS_IN_PLACE: usize = 8 << 10;
 
 /// With more segments than this to aggregate, a large scan uses several threads.
 const MAX_SERIAL_SEGMENTS: usize = 4;
+/// So does any other, if they store more rows than this.
+const MAX_SERIAL_ROWS: usize = 16 << 20;
+
+/// If more than one row in this many has changed, an entry is made afresh.
+const ROWS_PER_CHANGE: usize = 4;
 
 /// Caches a partial aggregate for each segment. Its input is an operator that merges partial
 /// states, and below that are the partial aggregate and one scan. No operator between the aggregate
@@ -65,9 +66,16 @@ pub(crate) struct PerPart {
     /// A hash of the encoded partial aggregate. It is worked out only as the plan is sent, so that
     /// nothing can change the plan afterwards.
     pub(crate) fingerprint: Option<u128>,
+    /// The worker works this out.
+    #[serde(skip)]
+    retraction: Option<Retraction>,
 }
 
 impl PerPart {
+    pub fn with_fingerprint(fingerprint: Option<u128>) -> PerPart {
+        PerPart { fingerprint, retraction: None }
+    }
+
     /// The partial aggregate whose results the node `plan` caches.
     pub fn partial_beneath(plan: &Plan) -> &Plan {
         plan.children()[0].children()[0]
@@ -78,13 +86,12 @@ impl PerPart {
 /// queries that never repeat pay nothing, and evict nothing.
 pub(crate) fn only_if_repeated(plan: &Plan, running: &RunningTask) -> Result<Plan> {
     if let Some(per_part) = PerPart::of(plan) {
-        let (seen, query) = (&running.cache.seen, running.caller.query);
-        let first_query = per_part.fingerprint.map(|fingerprint| {
-            let Ok(first) = seen.get_or_insert_with(&fingerprint, || Ok::<_, Infallible>(query));
-            first
-        });
-        let is_repeated = first_query.is_some_and(|first| first != query);
-        return Ok(if is_repeated { plan } else { PerPart::partial_beneath(plan) }.clone());
+        let (partial, fingerprint) = (PerPart::partial_beneath(plan), per_part.fingerprint);
+        if !fingerprint.is_some_and(|it| running.cache.is_repeated(it, running.caller.query)) {
+            return Ok(partial.clone());
+        }
+        let per_part = PerPart { fingerprint, retraction: Retraction::of(top_operator(partial)) };
+        return Ok(per_part.in_place_of(plan, vec![plan.children()[0].clone()]));
     }
     let inputs = plan.children().into_iter().map(|input| only_if_repeated(input, running));
     let inputs = inputs.collect::<Result<Vec<_>>>()?;
@@ -93,95 +100,204 @@ pub(crate) fn only_if_repeated(plan: &Plan, running: &RunningTask) -> Result<Pla
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
 }
 
-/// The plan's fingerprint, and the rows that it was run over.
-type EntryKey = (u128, Covered);
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Covered {
-    One(SliceId, PartIdentity),
-    /// A hash of the keys of several segments.
-    Several(u128),
-}
-
-type Entry = Arc<[RecordBatch]>;
-
-pub(crate) struct PartCache {
-    /// The first query to run each plan. That may have several tasks on this worker.
-    seen: Cache<u128, QueryId>,
-    entries: Cache<EntryKey, Entry, ByBytes>,
-}
-
-#[derive(Clone)]
-struct ByBytes;
-
-impl Weighter<EntryKey, Entry> for ByBytes {
-    fn weight(&self, _: &EntryKey, entry: &Entry) -> u64 {
-        (2 * size_of::<(EntryKey, Entry)>() + bytes_of(entry)) as u64
-    }
-}
-
-fn bytes_of(entry: &Entry) -> usize {
-    entry.iter().map(RecordBatch::get_array_memory_size).sum()
-}
-
-impl PartCache {
-    pub fn new(bytes: usize) -> PartCache {
-        let entries = Cache::with_weighter(bytes / (16 << 10), bytes as u64, ByBytes);
-        PartCache { seen: Cache::new(PLANS_REMEMBERED), entries }
-    }
-
-    /// Gives the states, and keeps them unless they are too large.
-    fn keep(&self, key: EntryKey, states: &[RecordBatch]) -> Result<Entry> {
-        let entry = states.iter().map(compact).collect::<Result<Entry>>()?;
-        if bytes_of(&entry) <= MAX_ENTRY_BYTES {
-            self.entries.insert(key, entry.clone());
-        }
-        Ok(entry)
-    }
-}
-
 /// A task's parts, by what the cache has for them.
 #[derive(Default)]
 struct Sorted {
-    /// The states of the segments that are cached.
-    segments: Vec<(Covered, Entry)>,
-    /// Those of the chunks of recent rows that are.
-    found: Vec<Entry>,
-    /// These are not cached, and should be.
-    missing: Vec<(EntryKey, SliceId, PartView)>,
+    /// The segments that have entries, though perhaps for other rows, and those entries.
+    segments: Vec<Named>,
+    entries: Vec<Arc<Entry>>,
+    /// States that can be used as they are.
+    found: Vec<Arc<Entry>>,
+    /// These should be cached, and have no entry or one for other rows.
+    missing: Vec<(Named, Option<Arc<Entry>>)>,
     rest: Parts,
 }
 
-impl Sorted {
-    fn of(parts: Parts, scan: &Scan, fingerprint: u128, cache: &PartCache) -> Sorted {
+fn batches_of(entries: Vec<Arc<Entry>>) -> Batches {
+    stream::iter(entries.into_iter().flat_map(|entry| entry.states.clone())).map(Ok).boxed()
+}
+
+/// One run of a [`PerPart`].
+struct Run {
+    node: Arc<PerPart>,
+    fingerprint: u128,
+    merging: Plan,
+    /// The partial aggregate as it is run for a whole part.
+    for_parts: OnceLock<Plan>,
+    scan: Plan,
+    running: Arc<RunningTask>,
+    context: Arc<TaskContext>,
+}
+
+impl Run {
+    fn sort(&self, parts: Parts, scan: &Scan) -> Sorted {
         let mut sorted = Sorted::default();
-        for (slice, parts) in parts {
-            let mut rest = Vec::new();
-            for part in parts.into_iter().flat_map(|part| part.split(MIN_CHUNK_ROWS)) {
+        for (slice, whole) in parts {
+            for part in whole.split(MIN_CHUNK_ROWS) {
                 let Some(identity) = part.identity() else {
-                    rest.push(part);
+                    sorted.rest.push((slice, part));
                     continue;
                 };
-                let key @ (_, covered) = (fingerprint, Covered::One(slice, identity));
-                let min_rows =
-                    if identity.is_lasting() { MIN_SEGMENT_ROWS } else { MIN_CHUNK_ROWS };
+                let (named, is_segment) = (Named { slice, part, identity }, identity.is_lasting());
+                let min_rows = if is_segment { MIN_SEGMENT_ROWS } else { MIN_CHUNK_ROWS };
                 // A damaged part is for the scan to report.
-                let is_large = || part.examines_at_least(min_rows, &scan.filter).unwrap_or(false);
-                match cache.entries.get(&key) {
-                    Some(entry) if identity.is_lasting() => sorted.segments.push((covered, entry)),
+                let is_large =
+                    || named.part.examines_at_least(min_rows, &scan.filter).unwrap_or(false);
+                match self.entry_of(from_ref(&named)) {
+                    Some(entry) if is_segment => {
+                        sorted.segments.push(named);
+                        sorted.entries.push(entry);
+                    }
                     Some(entry) => sorted.found.push(entry),
-                    None if is_large() => sorted.missing.push((key, slice, part)),
-                    None => rest.push(part),
+                    None if is_large() => sorted.missing.push((named, None)),
+                    None => sorted.rest.push((slice, named.part)),
                 }
             }
-            sorted.rest.push((slice, rest));
         }
         sorted
     }
+
+    fn entry_of(&self, parts: &[Named]) -> Option<Arc<Entry>> {
+        self.running.cache.get(&(self.fingerprint, Covered::of(parts)))
+    }
+
+    async fn keep(&self, parts: &[Named], states: Batches) -> Result<Arc<Entry>> {
+        let states: Vec<_> = states.try_collect().await?;
+        self.running.cache.keep(self.fingerprint, parts, &states)
+    }
+
+    fn aggregate(&self, parts: Parts) -> Result<Batches> {
+        self.aggregate_with(self.merging.children()[0], parts)
+    }
+
+    /// The plan's state is not reset between runs, so that they share the hash tables of its joins.
+    fn aggregate_with(&self, partial: &Plan, parts: Parts) -> Result<Batches> {
+        Ok(partial.execute(0, Shared::new(&self.scan, Some(parts)).provide(&self.context)?)?)
+    }
+
+    fn merge(&self, states: Batches) -> Result<Batches> {
+        let states = Given::once(states).in_place_of(self.merging.children()[0], Vec::new());
+        Ok(with_like_inputs(&self.merging, vec![states])?.execute(0, self.context.clone())?)
+    }
+
+    /// Brings an entry for other rows of these parts up to date, if that can be done.
+    async fn update(&self, entry: Arc<Entry>, parts: &[Named]) -> Result<Option<Arc<Entry>>> {
+        if entry.is_for(parts) {
+            return Ok(Some(entry));
+        }
+        let Some((retraction, [added, deleted])) =
+            self.node.retraction.as_ref().and_then(|it| Some((it, changes(&entry, parts)?)))
+        else {
+            return Ok(None);
+        };
+        let mut all: Vec<RecordBatch> = entry.states.clone();
+        if !added.is_empty() || !deleted.is_empty() {
+            // The rows may have to be read from the disk.
+            leave_caller().await;
+        }
+        if !added.is_empty() {
+            let both = batches_of(vec![entry]).chain(self.aggregate(added)?);
+            all = self.merge(both.boxed())?.try_collect().await?;
+        }
+        if !deleted.is_empty() {
+            let deleted: Vec<_> = self.merge(self.aggregate(deleted)?)?.try_collect().await?;
+            let Some(left) = retraction.apply(&all, &deleted) else { return Ok(None) };
+            all = left;
+        }
+        self.running.cache.keep(self.fingerprint, parts, &all).map(Some)
+    }
+
+    /// Moves the segments that have entries to those that are found or missing.
+    async fn resolve(&self, sorted: &mut Sorted) -> Result<()> {
+        let Sorted { segments, entries, found, missing, .. } = sorted;
+        if segments.len() >= MIN_MERGED_SEGMENTS
+            && let Some(merged) = self.entry_of(segments)
+            && let Some(merged) = self.update(merged, segments).await?
+        {
+            found.push(merged);
+            return Ok(());
+        }
+        let (mut current, mut states) = (Vec::new(), Vec::new());
+        for (named, entry) in segments.drain(..).zip(entries.drain(..)) {
+            if entry.is_for(from_ref(&named)) {
+                current.push(named);
+                states.push(entry);
+            } else {
+                missing.push((named, Some(entry)));
+            }
+        }
+        if current.len() >= MIN_MERGED_SEGMENTS {
+            states = vec![self.keep(&current, self.merge(batches_of(states))?).await?];
+        }
+        found.extend(states);
+        Ok(())
+    }
+
+    async fn compute(self: Arc<Self>, named: Named, old: Option<Arc<Entry>>) -> Result<Arc<Entry>> {
+        if let Some(old) = old
+            && let Some(entry) = self.update(old, from_ref(&named)).await?
+        {
+            return Ok(entry);
+        }
+        let partial = self.for_parts.get().expect("it is made before any part is computed");
+        let states = self.aggregate_with(partial, vec![(named.slice, named.part.clone())])?;
+        self.keep(from_ref(&named), states).await
+    }
+
+    async fn start(self: Arc<Self>) -> Result<Batches> {
+        let scan = Scan::of(&self.scan).expect("it is a scan");
+        let mut sorted = self.sort(scan.parts(&self.running).await?, scan);
+        self.resolve(&mut sorted).await?;
+        let Sorted { found, missing, rest, .. } = sorted;
+        if missing.is_empty() && found.is_empty() {
+            return self.aggregate(rest);
+        } else if missing.is_empty() && found.len() == 1 && rest.is_empty() {
+            return Ok(batches_of(found));
+        }
+        if !missing.is_empty() {
+            _ = self.for_parts.set(for_many_rows(self.merging.children()[0])?);
+        }
+        let sizes = || missing.iter().map(|(named, _)| named.part.stored_rows());
+        if sizes().any(|rows| rows > MAX_ROWS_IN_PLACE) {
+            leave_caller().await;
+        }
+        let is_long = missing.len() > MAX_SERIAL_SEGMENTS
+            && (scan.is_large || sizes().sum::<usize>() > MAX_SERIAL_ROWS);
+        let threads = if is_long { threads_for(&self.running).max(1) } else { 1 };
+        let (run, pool) = (self.clone(), self.running.task.pool.max(PriorityPool::Steady));
+        let computed = stream::iter(missing).map(move |(named, old)| {
+            let (pools, computing) =
+                (run.running.caller.node.pools.clone(), run.clone().compute(named, old));
+            async move {
+                Result::<Batches>::Ok(batches_of(vec![match threads {
+                    1 => computing.await?,
+                    _ => pools.run(pool, computing.err_into()).await?,
+                }]))
+            }
+        });
+        let computed = computed.buffer_unordered(threads).try_flatten();
+        self.merge(batches_of(found).chain(self.aggregate(rest)?).chain(computed).boxed())
+    }
 }
 
-fn batches_of(entries: Vec<Entry>) -> Batches {
-    futures::stream::iter(entries.into_iter().flat_map(|entry| entry.to_vec())).map(Ok).boxed()
+/// The rows of `parts` that the entry lacks, and those that it has and should not, if they are few.
+fn changes(entry: &Entry, parts: &[Named]) -> Option<[Parts; 2]> {
+    let mut changes = [Parts::new(), Parts::new()];
+    for (Named { slice, part, identity }, (old_identity, old)) in parts.iter().zip(&entry.rows) {
+        if identity == old_identity {
+            continue;
+        }
+        let (old, new) = (old.as_ref()?, &part.seen()?);
+        for (found, (rows, count)) in
+            changes.iter_mut().zip([part.difference(new, old), part.difference(old, new)])
+        {
+            if count * ROWS_PER_CHANGE > part.stored_rows() {
+                return None;
+            }
+            found.extend((count > 0).then_some((*slice, rows)));
+        }
+    }
+    Some(changes)
 }
 
 impl Operation for PerPart {
@@ -195,78 +311,12 @@ impl Operation for PerPart {
     ) -> Result<Batches> {
         let (running, merging) = (provided::<RunningTask>(&context)?, inputs[0].clone());
         let fingerprint = self.fingerprint.expect("only a repeated plan keeps this node");
-        let input = merging.children()[0].clone();
-        let cache = running.cache.clone();
-        let batches = async move {
-            let scan = nodes_of(&input)
-                .find_map(Scan::of)
-                .ok_or_else(|| internal_datafusion_err!("no scan"))?;
-            let parts = scan.parts(&running).await?;
-            let Sorted { segments, mut found, missing, rest } =
-                Sorted::of(parts, scan, fingerprint, &cache);
-            let (partial, merging_context) = (input.clone(), context.clone());
-            let merge = |states: Batches| {
-                let states = Given::once(states).in_place_of(&partial, Vec::new());
-                with_like_inputs(&merging, vec![states])?.execute(0, merging_context.clone())
-            };
-            if segments.len() < MIN_MERGED_SEGMENTS {
-                found.extend(segments.into_iter().map(|(_, entry)| entry));
-            } else {
-                let mut hasher = Xxh3::new();
-                segments.iter().for_each(|(covered, _)| covered.hash(&mut hasher));
-                let key = (fingerprint, Covered::Several(hasher.digest128()));
-                found.push(match cache.entries.get(&key) {
-                    Some(merged) => merged,
-                    None => {
-                        let states =
-                            batches_of(segments.into_iter().map(|(_, entry)| entry).collect());
-                        cache.keep(key, &merge(states)?.try_collect::<Vec<_>>().await?)?
-                    }
-                });
-            }
-            if found.len() == 1 && missing.is_empty() && rest.iter().all(|(_, it)| it.is_empty()) {
-                return Ok(batches_of(found));
-            }
-            if missing.iter().any(|(_, _, part)| part.stored_rows() > MAX_ROWS_IN_PLACE) {
-                leave_caller().await;
-            }
-            let is_long = scan.is_large && missing.len() > MAX_SERIAL_SEGMENTS;
-            let threads = if is_long { threads_for(&running).max(1) } else { 1 };
-            let (pools, pool) =
-                (running.caller.node.pools.clone(), running.task.pool.max(PriorityPool::Steady));
-            let for_segments = match missing.is_empty() {
-                true => input.clone(),
-                false => for_many_rows(&input)?,
-            };
-            // Its state is not reset between runs, so that they share the hash tables of its joins.
-            let aggregate = move |input: &Plan, parts: Parts| -> Result<Batches> {
-                let config =
-                    context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
-                Ok(input.execute(0, running.caller.node.context(config))?.boxed())
-            };
-            let rest = aggregate(&input, rest)?;
-            if found.is_empty() && missing.is_empty() {
-                return Ok(rest);
-            }
-            let computed = futures::stream::iter(missing).map(move |(key, slice, part)| {
-                let (computing, cache) =
-                    (aggregate(&for_segments, vec![(slice, vec![part])]), cache.clone());
-                let pools = pools.clone();
-                async move {
-                    let collecting = computing?.try_collect::<Vec<_>>();
-                    let batches = match threads {
-                        1 => collecting.await?,
-                        _ => pools.run(pool, collecting.err_into()).await?,
-                    };
-                    cache.keep(key, &batches).map(|entry| batches_of(vec![entry]))
-                }
-            });
-            let computed = computed.buffer_unordered(threads).try_flatten();
-            Result::<Batches>::Ok(
-                merge(batches_of(found).chain(rest).chain(computed).boxed())?.boxed(),
-            )
-        };
-        Ok(batches.try_flatten_stream().map(move |batch| relabel(batch?, &schema)).boxed())
+        let scan = nodes_of(&merging).find(|node| Scan::of(node).is_some()).cloned();
+        let scan = scan.ok_or_else(|| internal_datafusion_err!("no scan"))?;
+        let for_parts = OnceLock::new();
+        let run =
+            Arc::new(Run { node: self, fingerprint, merging, for_parts, scan, running, context });
+        Ok(run.start().try_flatten_stream().map(move |batch| relabel(batch?, &schema)).boxed())
     }
 }
 

@@ -86,6 +86,12 @@ pub(crate) fn limit_kept_values(plan: &Plan, inputs: &mut [Plan]) -> Result<Plan
     Ok(plan)
 }
 
+/// Whether an operator may keep a copy of each of these values without such a node.
+pub(crate) fn keeps_little(mut values: Vec<Expression>, schema: &SchemaRef) -> bool {
+    values.retain(|value| is_long(value, schema));
+    matches!(repeat_much(&values, 1, schema), Ok(false))
+}
+
 pub(crate) fn array_keys(aggregate: &AggregateExec) -> Vec<Expression> {
     let (mut keys, schema) = (aggregate.group_expr().input_exprs(), aggregate.input().schema());
     keys.retain(|key| matches!(key.data_type(&schema), Ok(DataType::List(_))));

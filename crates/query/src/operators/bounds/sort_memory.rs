@@ -127,7 +127,7 @@ fn in_sized_batches(
 
 /// Pieces of at most `rows` that share no buffer. The sort would cut a larger batch itself, and
 /// charge each piece for all the texts of the whole.
-fn cut(batch: RecordBatch, rows: usize) -> Batches {
+pub(crate) fn cut(batch: RecordBatch, rows: usize) -> Batches {
     let count = batch.num_rows();
     if count <= rows || batch.num_columns() == 0 {
         return stream::iter([Ok(batch)]).boxed();

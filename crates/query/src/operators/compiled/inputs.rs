@@ -14,7 +14,8 @@ use understudy_values::held_bytes;
 
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};
 use crate::node::{Node, provided};
-use crate::operators::{Given, Operation, Plan, Scan};
+use crate::operators::reading::parallel::scan_beneath_threads;
+use crate::operators::{Given, Operation, Plan};
 
 /// With more rows than this, starting the ordinary operators is a small part of the work.
 pub(super) const MAX_ROWS: usize = 16 << 10;
@@ -88,7 +89,7 @@ impl Inputs {
 
     /// How many rows have been read from the inputs that are scans.
     pub fn scanned_rows(&self) -> usize {
-        let scans = self.inputs.iter().filter(|input| Scan::of(&input.plan).is_some());
+        let scans = self.inputs.iter().filter(|input| scan_beneath_threads(&input.plan).is_some());
         scans.flat_map(|scan| &scan.batches).map(RecordBatch::num_rows).sum()
     }
 

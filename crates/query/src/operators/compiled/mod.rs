@@ -36,6 +36,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryFutureExt, stream};
 
 use super::parameters::with_values;
+use super::reading::parallel::Parallel;
 use super::shipping::template::Placeholder;
 use super::{
     GatewayBroadcast, Gather, Given, Operation, PerPart, Plan, Scan, effects_within, for_running,
@@ -99,9 +100,15 @@ pub(super) fn is_ready(plan: &Plan) -> bool {
             || Gather::of(node).is_some()
             || Given::of(node).is_some()
             || Scan::of(node).is_some()
+            || Parallel::of(node).is_some()
             || GatewayBroadcast::of(node).is_some()
             || PerPart::of(node).is_some()
     })
+}
+
+/// The top node of `plan`, or of the operators that it stands for.
+pub(super) fn top_operator(plan: &Plan) -> &Plan {
+    Compiled::of(plan).map_or(plan, |compiled| &compiled.program.operators)
 }
 
 impl Compiled {

@@ -95,7 +95,7 @@ impl Operation for RangedJoin {
         let joined = async move {
             let hashed = nodes_of(&self.0).find_map(Scan::of).expect("each side has a scan");
             let column = hashed.table.columns[hashed.table.order[0]].id;
-            let parts = hashed.parts(&running).await?.into_iter().flat_map(|(_, parts)| parts);
+            let parts = hashed.parts(&running).await?.into_iter().map(|(_, part)| part);
             let marks =
                 parts.flat_map(|part| marks(part.bounds(column), part.stored_rows())).collect();
             let join_range = move |range| within(&self.0, &range)?.execute(0, context.clone());

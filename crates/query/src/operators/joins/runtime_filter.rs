@@ -137,12 +137,12 @@ impl Operation for RuntimeFilter {
 }
 
 /// A running filter, with counts of how selective it has been.
-struct Test {
-    column: usize,
-    keys: KeySet,
+pub(crate) struct Test {
+    pub column: usize,
+    pub keys: KeySet,
     is_optional: bool,
-    tested: usize,
-    passed: usize,
+    pub tested: usize,
+    pub passed: usize,
 }
 
 impl Test {
@@ -153,7 +153,7 @@ impl Test {
 
 impl RuntimeFilter {
     /// A local filter is left out if its keys were too many to collect.
-    fn tests(&self, running: Option<&RunningTask>) -> Vec<Test> {
+    pub fn tests(&self, running: Option<&RunningTask>) -> Vec<Test> {
         let test = |key_filter: &KeyFilter| {
             let (keys, is_optional) = match &key_filter.keys {
                 Keys::Given(keys) => (keys.clone(), false),
@@ -167,6 +167,14 @@ impl RuntimeFilter {
     }
 }
 
+/// Puts the most selective first, and drops those that are not worth their time.
+pub(crate) fn reorder(tests: &mut Vec<Test>) {
+    tests.retain(|test| {
+        !test.is_optional || test.tested < TRIAL_ROWS || test.share() <= MAX_PASSING
+    });
+    tests.sort_by(|one, other| one.share().total_cmp(&other.share()));
+}
+
 fn apply_tests(batch: RecordBatch, tests: &mut Vec<Test>) -> Result<RecordBatch> {
     let mut rows: Option<Vec<u32>> = None;
     for test in tests.iter_mut() {
@@ -175,10 +183,7 @@ fn apply_tests(batch: RecordBatch, tests: &mut Vec<Test>) -> Result<RecordBatch>
         test.passed += passing.len();
         rows = Some(passing);
     }
-    tests.retain(|test| {
-        !test.is_optional || test.tested < TRIAL_ROWS || test.share() <= MAX_PASSING
-    });
-    tests.sort_by(|one, other| one.share().total_cmp(&other.share()));
+    reorder(tests);
     match rows.filter(|rows| rows.len() < batch.num_rows()) {
         Some(rows) => Ok(take_record_batch(&batch, &UInt32Array::from(rows))?),
         None => Ok(batch),

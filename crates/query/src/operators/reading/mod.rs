@@ -1,4 +1,11 @@
-//! Reading stored tables.
+//! Reading stored tables, and computing on their blocks before they are decoded.
 
+mod arithmetic;
+pub(super) mod best;
 pub(super) mod parallel;
+pub(super) mod queue;
+pub(super) mod ranking;
+pub(super) mod rows;
 pub(super) mod scan;
+pub(super) mod source;
+pub(super) mod steps;

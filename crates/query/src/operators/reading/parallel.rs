@@ -1,13 +1,17 @@
 //! One task on several threads, so that a worker with more cores than slices uses them all.
 //!
-//! A *pipeline* is a large scan and the nodes above it that take its rows one by one: filters, the
-//! probing side of joins, and perhaps a partial aggregate at the top. Each thread runs the whole
-//! pipeline on whichever parts it takes from a common queue, and all share each join's hash table.
-//! Only the worker knows its cores, so it arranges this.
+//! A *pipeline* is a scan and the nodes above it that take its rows one by one: filters, the
+//! probing side of joins, and perhaps a partial aggregate or a top-N's [`Best`] at the top. Each
+//! thread runs the whole pipeline on whichever parts it takes from a common queue, and all share
+//! each join's hash table. Only the worker knows its cores, so it arranges this.
+//!
+//! A scan that is expected to give many rows gets its threads at once. One that gives few may still
+//! have many to test, so it gets them when its own pace shows that it is not a short one.
 
-use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
@@ -18,47 +22,73 @@ use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::scan::{ChosenParts, Parts};
+use super::best::Best;
+use super::queue::Shared;
+use super::steps::OnBlocks;
 use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
 use crate::operators::{
-    Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling, nodes_of,
-    with_like_inputs,
+    Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling, with_like_inputs,
 };
-use crate::pools::PriorityPool;
+use crate::pools::{PriorityPool, QUICK_FOR_A_TASK, processor_time};
 
+/// A scan is judged by its pace only once it has run for this long.
+const TRIAL: Duration = Duration::from_micros(400);
+/// Fewer stored rows than this are not worth waking a thread for.
+const MIN_ROWS_LEFT: usize = 64 << 10;
+
+/// Arranges how each scan of a worker's plan is read: on which threads, and with which of the nodes
+/// above it.
 pub(crate) fn with_threads(plan: Plan) -> Result<Plan> {
-    if nodes_of(&plan).filter_map(Scan::of).any(|scan| scan.is_large) {
-        arrange(&plan)
-    } else {
-        Ok(plan)
-    }
+    arrange(&plan, Place::Free)
 }
 
-fn arrange(plan: &Plan) -> Result<Plan> {
-    // These rearrange the plans beneath them, or keep to a budget of memory.
-    if plan.children().is_empty()
-        || PerPart::of(plan).is_some()
-        || Sink::of(plan).is_some()
-        || Spilling::of(plan).is_some()
-    {
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Free,
+    /// Something above decides which parts the scan of the last input reads.
+    InPipeline,
+    /// Something above keeps to a budget of memory, which more threads would break.
+    Serial,
+}
+
+fn arrange(plan: &Plan, place: Place) -> Result<Plan> {
+    // It rearranges the plan beneath it.
+    if Sink::of(plan).is_some() {
         return Ok(plan.clone());
+    }
+    if place == Place::Free
+        && let Some(best) = Best::beneath(plan)
+    {
+        let input = plan.children()[0];
+        let best = best.in_place_of(input, vec![input.clone()]);
+        return with_like_inputs(plan, vec![arrange(&best, place)?]);
     }
     let is_partial =
         plan.downcast_ref::<AggregateExec>().is_some_and(|it| *it.mode() == AggregateMode::Partial);
-    let top = if is_partial { plan.children()[0] } else { plan };
-    if let Some(scan) =
-        scan_beneath(top).filter(|scan| scan.is_large && plan.output_ordering().is_none())
+    let top = if is_partial || Best::of(plan).is_some() { plan.children()[0] } else { plan };
+    if place == Place::Free
+        && plan.output_ordering().is_none()
+        && let Some(scan) = scan_beneath(top).cloned()
     {
-        let parallel = Parallel { scan: scan.clone(), queue: Arc::default() };
-        let pipeline = reading_from(plan, &parallel.queue)?;
-        return Ok(parallel.in_place_of(plan, vec![pipeline]));
+        return Ok(Parallel { scan }.in_place_of(plan, vec![arrange(plan, Place::InPipeline)?]));
     }
-    with_like_inputs(plan, plan.children().into_iter().map(arrange).collect::<Result<_>>()?)
+    if OnBlocks::suits(plan) {
+        return Ok(OnBlocks.in_place_of(plan, vec![plan.clone()]));
+    }
+    let old = plan.children();
+    let place_of = |nth: usize| match place {
+        _ if PerPart::of(plan).is_some() || Spilling::of(plan).is_some() => Place::Serial,
+        Place::InPipeline if nth + 1 < old.len() => Place::Free,
+        same => same,
+    };
+    let new = old.iter().enumerate().map(|(nth, input)| arrange(input, place_of(nth)));
+    let new = new.collect::<Result<Vec<_>>>()?;
+    let is_unchanged = old.iter().zip(&new).all(|(old, new)| Arc::ptr_eq(old, new));
+    if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, new) }
 }
 
 /// Whether the join's rows for each row of its right side depend on no other such row.
@@ -68,7 +98,8 @@ pub(crate) fn probes(join: &HashJoinExec) -> bool {
         && matches!(join.join_type(), Inner | Right | RightSemi | RightAnti | RightMark)
 }
 
-fn scan_beneath(plan: &Plan) -> Option<&Scan> {
+/// The scan of the pipeline whose streaming nodes end with `plan`.
+pub(super) fn scan_beneath(plan: &Plan) -> Option<&Plan> {
     let streams = plan.is::<ProjectionExec>()
         || plan.is::<FilterExec>()
         || plan.is::<CooperativeExec>()
@@ -77,33 +108,36 @@ fn scan_beneath(plan: &Plan) -> Option<&Scan> {
     if streams && plan.fetch().is_none() {
         scan_beneath(plan.children().pop()?)
     } else {
-        Scan::of(plan)
+        Scan::of(plan).and(Some(plan))
     }
 }
 
-fn reading_from(plan: &Plan, queue: &Queue) -> Result<Plan> {
-    let mut inputs = plan.children();
-    let Some(streamed) = inputs.pop() else {
-        return Ok(
-            Queued { scan: plan.clone(), queue: queue.clone() }.in_place_of(plan, Vec::new())
-        );
-    };
-    let inputs = inputs.into_iter().map(arrange).chain([reading_from(streamed, queue)]);
-    with_like_inputs(plan, inputs.collect::<Result<_>>()?)
+/// The scan that `plan` is, or that it only shares among threads.
+pub(crate) fn scan_beneath_threads(plan: &Plan) -> Option<&Scan> {
+    Scan::of(Parallel::of(plan).map_or(plan, |_| plan.children()[0]))
 }
 
-type Queue = Arc<Mutex<VecDeque<Parts>>>;
-
-/// Runs its input, a pipeline, several times at once.
-struct Parallel {
-    scan: Scan,
-    queue: Queue,
-}
-
-/// Stands in for the pipeline's scan.
-struct Queued {
+/// Runs its input, a pipeline, several times at once if that is worth it.
+#[derive(Debug)]
+pub(crate) struct Parallel {
     scan: Plan,
-    queue: Queue,
+}
+
+impl Parallel {
+    /// How many parts are left, if it is time to share them out after `used` of the processor.
+    fn parts_to_share(&self, shared: &Shared, used: Duration) -> Option<usize> {
+        let mut queue = shared.queue.lock();
+        let queue = queue.as_mut()?;
+        let pace = used.as_secs_f64() / queue.rows_taken.max(1) as f64;
+        // Such a task would be leaving the quick pool in any case.
+        let is_long = used >= TRIAL
+            && queue.rows_left >= MIN_ROWS_LEFT
+            && pace * queue.rows_left as f64 > QUICK_FOR_A_TASK.as_secs_f64();
+        (is_long || Scan::of(&self.scan)?.is_large).then(|| {
+            queue.sort_for_threads();
+            queue.len() + usize::from(queue.rows_taken > 0)
+        })
+    }
 }
 
 impl Operation for Parallel {
@@ -116,29 +150,37 @@ impl Operation for Parallel {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let (running, pipeline) = (provided::<RunningTask>(&context)?, inputs[0].clone());
-        let batches = async move {
-            let parts = self.scan.parts(&running).await?.into_iter();
-            let mut parts: Vec<_> = parts
-                .flat_map(|(slice, parts)| parts.into_iter().map(move |part| (slice, part)))
-                .collect();
-            // With the smallest last, the threads finish together.
-            parts.sort_by_key(|(_, part)| std::cmp::Reverse(part.stored_rows()));
-            let threads = threads_for(&running).min(parts.len());
-            self.queue
-                .lock()
-                .extend(parts.into_iter().map(|(slice, part)| vec![(slice, vec![part])]));
-            if threads <= 1 {
-                return Ok(pipeline.execute(0, context)?.boxed());
+        let shared = Shared::new(&self.scan, None);
+        let context = shared.provide(&context)?;
+        let mut batches: Batches = pipeline.execute(0, context.clone())?;
+        let (mut threads, mut used) = (threads_for(&running), Duration::ZERO);
+        Ok(stream::poll_fn(move |task| {
+            if threads > 1
+                && let Some(parts) = self.parts_to_share(&shared, used)
+                && let count @ 2.. = std::mem::replace(&mut threads, 1).min(parts)
+            {
+                let mut copies = vec![std::mem::replace(&mut batches, stream::empty().boxed())];
+                for _ in 1..count {
+                    copies.push(pipeline.execute(0, context.clone())?);
+                }
+                let (pools, pool) =
+                    (&running.caller.node.pools, running.task.pool.max(PriorityPool::Steady));
+                let start = |copy: Batches| pools.stream(pool, copy.map_err(Failure::from));
+                batches = stream::select_all(copies.into_iter().map(start)).err_into().boxed();
             }
-            let (pools, pool) =
-                (&running.caller.node.pools, running.task.pool.max(PriorityPool::Steady));
-            let start = |_| {
-                Ok(pools.stream(pool, pipeline.execute(0, context.clone())?.map_err(Failure::from)))
-            };
-            let threads = (0..threads).map(start).collect::<Result<Vec<_>>>()?;
-            Result::<Batches>::Ok(stream::select_all(threads).err_into().boxed())
-        };
-        Ok(batches.try_flatten_stream().boxed())
+            if threads <= 1 {
+                return batches.poll_next_unpin(task);
+            }
+            // The time before the scan began went on the hash tables of joins.
+            let before = shared.queue.lock().is_some().then(processor_time);
+            let polled = batches.poll_next_unpin(task);
+            used += before.map_or(Duration::ZERO, |before| processor_time().saturating_sub(before));
+            if matches!(polled, Poll::Ready(None | Some(Err(_)))) {
+                threads = 1;
+            }
+            polled
+        })
+        .boxed())
     }
 }
 
@@ -150,42 +192,8 @@ pub(crate) fn threads_for(running: &RunningTask) -> usize {
         .div_ceil(2 * layout.slices().len())
 }
 
-impl Operation for Queued {
-    const NAME: &str = "Queued";
-
-    fn run(
-        self: Arc<Self>,
-        _: &[Plan],
-        _: SchemaRef,
-        context: Arc<TaskContext>,
-    ) -> Result<Batches> {
-        let (running, queue) = (provided::<RunningTask>(&context)?, self.queue.clone());
-        let read = move |parts| {
-            let config =
-                context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
-            self.scan.execute(0, running.caller.node.context(config))
-        };
-        Ok(stream::iter(std::iter::from_fn(move || queue.lock().pop_front()))
-            .map(read)
-            .try_flatten()
-            .boxed())
+impl fmt::Display for Parallel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
     }
 }
-
-macro_rules! shown_by_name {
-    ($($operation:ty),*) => {$(
-        impl fmt::Display for $operation {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.write_str(Self::NAME)
-            }
-        }
-
-        impl fmt::Debug for $operation {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.write_str(Self::NAME)
-            }
-        }
-    )*};
-}
-
-shown_by_name!(Parallel, Queued);

@@ -13,7 +13,6 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, SliceId};
 use understudy_rows::{ColumnId, ColumnType, Condition, Filter, TableShape, Test, Value, array_of};
@@ -21,11 +20,10 @@ use understudy_storage::{PartView, TableView};
 use understudy_transaction::ReadView;
 use understudy_worker::Worker;
 
+use super::source::Source;
 use crate::batches::Batches;
 use crate::failure::Failure;
-use crate::node::provided;
-use crate::operators::{Operation, Plan, RunningTask, relabel};
-use crate::transport::Count;
+use crate::operators::{Operation, Plan, RunningTask};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Scan {
@@ -69,11 +67,8 @@ impl fmt::Debug for Restriction {
     }
 }
 
-/// Some parts of each of some slices.
-pub(crate) type Parts = Vec<(SliceId, Vec<PartView>)>;
-
-/// When a context provides this, its scan reads only these parts.
-pub(crate) struct ChosenParts(pub Parts);
+/// Some parts, each with its slice.
+pub(crate) type Parts = Vec<(SliceId, PartView)>;
 
 impl Scan {
     /// A view of each slice, which is right for the rows that pass the filter. It takes the slices'
@@ -98,8 +93,10 @@ impl Scan {
             scan.open_views(&owned.worker, &owned.task.view, &owned.task.slices).await
         };
         let views = running.caller.node.pools.run_at_high_priority(opening).await?;
-        let parts = |(&(slice, _), view): (&_, TableView)| (slice, view.parts(&self.filter));
-        Ok(running.task.slices.iter().zip(views).map(parts).collect())
+        let parts = |(&(slice, _), view): (&_, TableView)| {
+            view.parts(&self.filter).into_iter().map(move |part| (slice, part))
+        };
+        Ok(running.task.slices.iter().zip(views).flat_map(parts).collect())
     }
 }
 
@@ -112,32 +109,7 @@ impl Operation for Scan {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let running = provided::<RunningTask>(&context)?;
-        let batches = async move {
-            let parts = match provided::<ChosenParts>(&context) {
-                Ok(chosen) => chosen.0.clone(),
-                Err(_) => self.parts(&running).await?,
-            };
-            let mut batches = parts.into_iter().flat_map(move |(slice, parts)| {
-                let scan = PartView::scan_all(parts, &self.projection, &self.filter);
-                scan.map(|scan| scan.indexed_by(&self.indexed))
-                    .into_iter()
-                    .flatten()
-                    .map(move |batch| (slice, batch))
-            });
-            // What is decoded goes into the worker's cache, and stays there long after this query.
-            let batches =
-                std::iter::from_fn(move || understudy_budget::uncounted(|| batches.next()));
-            Result::<_>::Ok(futures::stream::iter(batches).map(move |(slice, batch)| {
-                let worker = &running.worker;
-                let batch = batch.map_err(|error| {
-                    Failure::reading(worker.id(), worker.scan_failed(slice, error))
-                })?;
-                running.count(Count { rows_read: batch.num_rows() as u64, ..Count::default() });
-                relabel(batch, &schema)
-            }))
-        };
-        Ok(batches.try_flatten_stream().boxed())
+        Ok(Source::of_scan(self, &context)?.into_batches(schema))
     }
 }
 

@@ -79,8 +79,8 @@ impl Shipped {
     /// The operation of `node` with what is worked out only as it is sent.
     pub fn finished(self, node: &Plan) -> Result<Shipped> {
         let Shipped::PerPart(_) = self else { return Ok(self) };
-        let fingerprint = Some(Codec::fingerprint(PerPart::partial_beneath(node))?);
-        Ok(Shipped::PerPart(PerPart { fingerprint }))
+        let fingerprint = Codec::fingerprint(PerPart::partial_beneath(node))?;
+        Ok(Shipped::PerPart(PerPart::with_fingerprint(Some(fingerprint))))
     }
 
     pub fn in_place_of(self, placeholder: &Plan, inputs: Vec<Plan>) -> Plan {

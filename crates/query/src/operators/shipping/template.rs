@@ -121,7 +121,7 @@ impl Template {
                 let (outline, parameters) = partials.next().expect("the template has it too");
                 let own = values.iter().filter(|(position, _)| parameters.contains(position));
                 let fingerprint = Some(fingerprint(*outline, own, node));
-                Some(Shipped::PerPart(PerPart { fingerprint }))
+                Some(Shipped::PerPart(PerPart::with_fingerprint(fingerprint)))
             }
             other => Some(other).filter(Shipped::is_filled_in),
         };

@@ -1,0 +1,117 @@
+//! A worker's cache of the partial states of [single parts](super::per_part).
+
+use std::convert::Infallible;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::common::Result;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use understudy_placement::SliceId;
+use understudy_storage::{PartIdentity, PartView, Seen};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::batches::compact;
+use crate::transport::QueryId;
+
+const MAX_ENTRY_BYTES: usize = 1 << 20;
+const PLANS_REMEMBERED: usize = 4096;
+
+/// A part whose visible rows have a name.
+#[derive(Clone)]
+pub(super) struct Named {
+    pub slice: SliceId,
+    pub part: PartView,
+    pub identity: PartIdentity,
+}
+
+/// The plan's fingerprint, and the parts that it was run over.
+pub(super) type EntryKey = (u128, Covered);
+
+/// It is the same whichever of a segment's rows are visible.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Covered {
+    One(SliceId, PartIdentity),
+    /// A hash of the keys of several segments.
+    Several(u128),
+}
+
+impl Covered {
+    pub fn of(parts: &[Named]) -> Covered {
+        let one = |named: &Named| Covered::One(named.slice, named.identity.of_any_rows());
+        if let [only] = parts {
+            return one(only);
+        }
+        let mut hasher = Xxh3::new();
+        parts.iter().for_each(|named| one(named).hash(&mut hasher));
+        Covered::Several(hasher.digest128())
+    }
+}
+
+pub(super) struct Entry {
+    pub states: Vec<RecordBatch>,
+    /// The rows that they are of, for each part in turn.
+    pub rows: Vec<(PartIdentity, Option<Seen>)>,
+}
+
+impl Entry {
+    pub fn is_for(&self, parts: &[Named]) -> bool {
+        self.rows.iter().map(|(identity, _)| identity).eq(parts.iter().map(|it| &it.identity))
+    }
+
+    fn bytes(&self) -> usize {
+        let of_states = self.states.iter().map(RecordBatch::get_array_memory_size);
+        let of_rows = self.rows.iter().flat_map(|(_, seen)| seen).map(Seen::memory_bytes);
+        size_of::<Entry>() + size_of_val(&self.rows[..]) + of_states.chain(of_rows).sum::<usize>()
+    }
+}
+
+pub(crate) struct PartCache {
+    /// The first query to run each plan. That may have several tasks on this worker.
+    seen: Cache<u128, QueryId>,
+    entries: Cache<EntryKey, Arc<Entry>, ByBytes>,
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<EntryKey, Arc<Entry>> for ByBytes {
+    fn weight(&self, _: &EntryKey, entry: &Arc<Entry>) -> u64 {
+        (2 * size_of::<(EntryKey, Arc<Entry>)>() + entry.bytes()) as u64
+    }
+}
+
+impl PartCache {
+    pub fn new(bytes: usize) -> PartCache {
+        let entries = Cache::with_weighter(bytes / (16 << 10), bytes as u64, ByBytes);
+        PartCache { seen: Cache::new(PLANS_REMEMBERED), entries }
+    }
+
+    /// Whether another query has run this plan here.
+    pub(super) fn is_repeated(&self, fingerprint: u128, query: QueryId) -> bool {
+        let Ok(first) = self.seen.get_or_insert_with(&fingerprint, || Ok::<_, Infallible>(query));
+        first != query
+    }
+
+    pub(super) fn get(&self, key: &EntryKey) -> Option<Arc<Entry>> {
+        self.entries.get(key)
+    }
+
+    /// Gives an entry for the states, and keeps it unless it is too large.
+    pub(super) fn keep(
+        &self,
+        fingerprint: u128,
+        parts: &[Named],
+        states: &[RecordBatch],
+    ) -> Result<Arc<Entry>> {
+        let seen = |it: &Named| if it.identity.is_lasting() { it.part.seen() } else { None };
+        let rows = parts.iter().map(|named| (named.identity, seen(named))).collect();
+        let entry =
+            Arc::new(Entry { states: states.iter().map(compact).collect::<Result<_>>()?, rows });
+        if entry.bytes() <= MAX_ENTRY_BYTES {
+            self.entries.insert((fingerprint, Covered::of(parts)), entry.clone());
+        }
+        Ok(entry)
+    }
+}
