@@ -49,3 +49,43 @@ were not measured apart, but the figures for 16 workers have neither relays nor 
 
 The aim was 1.5 times. Part of what is left is not the exchange: among 16 workers each one's keys
 are dense enough for the join to index an array, and among 128 it hashes them.
+
+## One request for each machine
+
+Intermediate aggregators now follow the machines, and a gateway keeps to one in each. These are two
+runs of each way, alternately, on 16 machines of eight workers with 200,000 rows.
+
+| | to each worker | to each machine |
+| --- | --- | --- |
+| a scan that is pushed back | 19 + 5.4; 21 + 6.1 | 19 + 2.2; 24 + 2.4 |
+| a join and an aggregate | 106 + 14; 94 + 12 | 114 + 5.4; 130 + 5.6 |
+| a shuffle, whose plans go the same way | 451 + 23; 440 + 22 | 422 + 6.3; 457 + 6.8 |
+
+The gateway's work falls by three fifths or more, but the total does not, and for a planned task it
+rises by up to a quarter. Every worker must still be woken, and the aggregator runs one more plan.
+So groups begin at 33 workers only where they keep messages off the network, and otherwise at 129.
+We had hoped for 0.04 ms for a visit's messages. In a profile of a visit of 0.1 ms, a little over
+half was outside its handler, though only 15% was in the kernel. That is unchanged.
+
+## Hedging sooner
+
+A worker used to be probed after 8 ms and 0.1 more for each task, and had as long again to answer.
+It is now probed once it has taken three times as long as half of the others, if that is sooner.
+This is meant for thousands of workers, where the two waits came to half a second, and was not
+measured there. Among eight it gained nothing: in one small day each, the dashboards' p99 during a
+failure was 16 ms before and 20 after for a kill, and 25 and 28 for a pause. A closed connection
+already redirected at once.
+
+## Gateways
+
+At 3,200 workers the day's work at the gateways was estimated at 14 cores, from measurements up to
+512. A gateway has up to five connections to each worker, since commits and keyed reads go straight
+to them, so 400 gateways would have six million. `plan` therefore chooses 16, or one for every 200
+workers. That number has not been tried at full size.
+
+## Still wrong
+
+- A wide day with 10 million lines, at 5/32 of its rate on five busy cores, was not held. The
+  dashboards' p99 was 16 s and 268 requests timed out, with no wrong answer and no failover.
+- Creating and dropping an empty table takes 1.5 ms on every worker, in the transaction layer.
+- Every worker still asks the gateway itself whether a long query has ended.

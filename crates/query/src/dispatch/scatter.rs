@@ -9,6 +9,9 @@
 //! taken eight times as long as most of the others. So a paused worker costs a dashboard some
 //! milliseconds, and not the second or two that it takes to be sure that the worker has failed.
 //!
+//! A hedge may be late too, and is then hedged in its turn, though never back to a worker that was
+//! late already. When an intermediate aggregator is silent, its whole machine is suspected.
+//!
 //! The invariants:
 //!
 //! - The streams that are returned cover each slice exactly once. No row of a task that lost or
@@ -21,6 +24,7 @@
 //! come.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -29,9 +33,9 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use futures::future::{BoxFuture, select_ok, try_join_all};
 use futures::stream::{BoxStream, FuturesUnordered};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use understudy_placement::{Roles, SliceId, WorkerId};
 use understudy_transaction::ReadView;
 
@@ -43,9 +47,14 @@ use crate::spool::Spool;
 use crate::transport::{CachedBroadcast, FragmentId, Request, Task, plan_bytes};
 
 /// How long a task runs before its worker is probed, and how long the worker then has to answer.
+/// Both are shorter if other tasks have shown that no more is needed.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(8);
 const HEDGE_DELAY_PER_TASK: Duration = Duration::from_micros(100);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
+
+/// A worker is probed once its task has taken this many times as long as half of the others did.
+const LAGGING: u32 = 3;
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(4);
 
 /// A task is a straggler when it has taken this many times as long as most of the others did.
 const STRAGGLING: u32 = 8;
@@ -82,6 +91,12 @@ pub(crate) struct TaskRequest<W: Work> {
     /// If present, the worker is an intermediate aggregator, and does this instead of reading the
     /// slices.
     pub for_aggregator: Option<W::ForAggregator>,
+}
+
+impl<W: Work> TaskRequest<W> {
+    fn slices(&self) -> Vec<SliceId> {
+        self.assignment.1.iter().map(|&(slice, _)| slice).collect()
+    }
 }
 
 impl<W: Work> From<Assignment> for TaskRequest<W> {
@@ -172,7 +187,9 @@ pub(crate) struct Scatter<W> {
     requests: usize,
     answered: AtomicUsize,
     started: Instant,
-    /// How long three quarters of the requests took to answer, once they have.
+    /// How long half of the requests took to answer, once they have.
+    median: OnceLock<Duration>,
+    /// The same for three quarters.
     usual: OnceLock<Duration>,
 }
 
@@ -188,15 +205,15 @@ impl<W: Work> Scatter<W> {
         retry_state: &RetryState,
     ) -> BoxStream<'static, Result<W::Answer>> {
         caller.node.hedge_budget.earn(requests.len());
-        let (answered, started, usual) = (AtomicUsize::new(0), Instant::now(), OnceLock::new());
         let scatter = Arc::new(Scatter {
             caller,
             job,
             given,
             requests: requests.len(),
-            answered,
-            started,
-            usual,
+            answered: AtomicUsize::new(0),
+            started: Instant::now(),
+            median: OnceLock::new(),
+            usual: OnceLock::new(),
         });
         let run_with_failover =
             |request| scatter.clone().run_with_failover(request, retry_state.clone());
@@ -219,20 +236,11 @@ impl<W: Work> Scatter<W> {
         mut retry_state: RetryState,
     ) -> Opening<'static, W> {
         async move {
-            let (node, worker) = (&self.caller.node, request.assignment.0);
-            let slices: Vec<_> = request.assignment.1.iter().map(|&(slice, _)| slice).collect();
-            let mut original = self.open(vec![request]);
             if !self.job.is_repeatable() {
-                return original.await;
+                return Ok(vec![self.job.send(&self.caller, request).await?]);
             }
-            let hedge = self.hedge_when_due(worker, &slices, &retry_state);
-            let outcome = tokio::select! {
-                biased;
-                outcome = &mut original => outcome,
-                elsewhere = hedge, if node.settings.bypasses_late_workers() => {
-                    select_ok([original, self.open(elsewhere)]).await.map(|(streams, _)| streams)
-                }
-            };
+            let (node, slices) = (&self.caller.node, request.slices());
+            let outcome = self.run_with_hedges(request, &slices, &retry_state, &[]).await;
             let Err(failure) = outcome else { return outcome };
             if self.given.is_some() && retry_state.has_failures() {
                 // Only the gateway can learn of new copies, and so only it should wait for them.
@@ -255,49 +263,94 @@ impl<W: Work> Scatter<W> {
         assignments.into_iter().map(TaskRequest::from).collect()
     }
 
-    /// Sends the requests, and waits for an answer to each.
-    fn open(&self, requests: Vec<TaskRequest<W>>) -> Opening<'_, W> {
-        let send = |request| self.job.send(&self.caller, request);
-        try_join_all(requests.into_iter().map(send)).boxed()
+    /// Sends a request, and hedges if it is late. It may itself be a hedge for the `late` workers.
+    fn run_with_hedges<'a>(
+        &'a self,
+        request: TaskRequest<W>,
+        slices: &'a [SliceId],
+        retry_state: &'a RetryState,
+        late: &'a [WorkerId],
+    ) -> Opening<'a, W> {
+        async move {
+            let (worker, is_aggregator) = (request.assignment.0, request.for_aggregator.is_some());
+            let mut original = pin!(self.job.send(&self.caller, request).map_ok(|it| vec![it]));
+            let hedge = self.hedge_when_due((worker, is_aggregator), slices, retry_state, late);
+            let (elsewhere, avoiding) = tokio::select! {
+                biased;
+                outcome = &mut original => return outcome,
+                hedge = hedge, if self.caller.node.settings.bypasses_late_workers() => hedge,
+            };
+            let (avoiding, late) = (&avoiding, &[late, &[worker]].concat());
+            let run = |request: TaskRequest<W>| async move {
+                let slices = request.slices();
+                self.run_with_hedges(request, &slices, avoiding, late).await
+            };
+            let hedges = try_join_all(elsewhere.into_iter().map(run));
+            let hedges = hedges.map_ok(|answers| answers.into_iter().flatten().collect());
+            select_ok([original.boxed(), hedges.boxed()]).await.map(|(answers, _)| answers)
+        }
+        .boxed()
     }
 
-    /// Ends when `worker` is late and the slices have other copies, with requests to those. A
-    /// worker that answers probes is late only if it straggles: otherwise the task is just long,
-    /// and would be as long anywhere.
+    /// Ends when `worker` is late and the slices have other copies, with requests to those and the
+    /// state that chose them. A worker that answers probes is late only if it straggles: otherwise
+    /// the task is just long, and would be as long anywhere.
     async fn hedge_when_due(
         &self,
-        worker: WorkerId,
+        (worker, is_aggregator): (WorkerId, bool),
         slices: &[SliceId],
         retry_state: &RetryState,
-    ) -> Vec<TaskRequest<W>> {
-        let node = &self.caller.node;
-        let mut max_wait =
-            (MIN_HEDGE_DELAY + HEDGE_DELAY_PER_TASK * self.job.tasks() as u32).min(MAX_HEDGE_DELAY);
+        late: &[WorkerId],
+    ) -> (Vec<TaskRequest<W>>, RetryState) {
+        let (node, sent) = (&self.caller.node, Instant::now());
+        let mut max_wait = MIN_PROBE_DELAY;
+        sleep(max_wait).await;
+        while max_wait < self.probe_delay() {
+            max_wait = self.probe_delay().min(max_wait * 2);
+            sleep_until(sent + max_wait).await;
+        }
+        max_wait = max_wait.max(MIN_HEDGE_DELAY);
         loop {
-            sleep(max_wait).await;
-            if self.is_straggling() || !node.peers.answers_within(worker, max_wait).await {
+            let is_straggling = self.is_straggling(sent.elapsed());
+            if is_straggling || !node.peers.answers_within(worker, max_wait).await {
                 let mut avoiding = retry_state.clone();
                 avoiding.avoid(worker);
+                if is_aggregator && !is_straggling {
+                    node.peers
+                        .probe_machine_of(worker)
+                        .into_iter()
+                        .for_each(|it| avoiding.avoid(it));
+                }
                 let elsewhere = self.requests_for(slices, &avoiding);
-                if elsewhere.iter().all(|request| request.assignment.0 != worker)
+                let is_late = |other| other == worker || late.contains(&other);
+                if !elsewhere.iter().any(|request| is_late(request.assignment.0))
                     && node.hedge_budget.spend(elsewhere.len())
                 {
-                    return elsewhere;
+                    return (elsewhere, avoiding);
                 }
             }
-            max_wait = (max_wait * 2).min(MAX_HEDGE_DELAY.max(max_wait));
+            max_wait = (max_wait * 2).min(MAX_HEDGE_DELAY);
+            sleep(max_wait).await;
         }
+    }
+
+    /// How long a task runs before its worker is probed, judging by the answers so far.
+    fn probe_delay(&self) -> Duration {
+        let longest =
+            (MIN_HEDGE_DELAY + HEDGE_DELAY_PER_TASK * self.job.tasks() as u32).min(MAX_HEDGE_DELAY);
+        self.median.get().map_or(longest, |&median| longest.min(median * LAGGING))
     }
 
     fn note_answer(&self) {
-        if (self.answered.fetch_add(1, Ordering::Relaxed) + 1) * 4 >= self.requests * 3 {
-            self.usual.get_or_init(|| self.started.elapsed());
+        let answered = self.answered.fetch_add(1, Ordering::Relaxed) + 1;
+        for (quarters, time) in [(2, &self.median), (3, &self.usual)] {
+            if answered * 4 >= self.requests * quarters {
+                time.get_or_init(|| self.started.elapsed());
+            }
         }
     }
 
-    fn is_straggling(&self) -> bool {
-        self.usual
-            .get()
-            .is_some_and(|&usual| self.started.elapsed() > usual.max(MIN_HEDGE_DELAY) * STRAGGLING)
+    fn is_straggling(&self, waited: Duration) -> bool {
+        self.usual.get().is_some_and(|&usual| waited > usual.max(MIN_HEDGE_DELAY) * STRAGGLING)
     }
 }

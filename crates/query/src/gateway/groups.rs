@@ -1,24 +1,31 @@
 //! Reaching very many workers through a few of them.
 //!
-//! With thousands of workers, even one message to each is too much for a gateway. It then asks a
-//! few that act as *intermediate aggregators*: each asks a group of workers, and combines what they
-//! return. If an aggregator fails, the gateway asks that group itself.
+//! With many machines, a message to each worker is too much for a gateway. It then asks one worker
+//! of each machine, which acts as an *intermediate aggregator*: it asks its group of workers, and
+//! combines what they return. If an aggregator fails, the gateway asks that group itself.
 
 use datafusion::common::Result;
+use understudy_placement::NodeId;
 
 use super::Attempt;
 use crate::dispatch::{Assignment, TaskRequest, Work};
-use crate::transport::Copies;
+use crate::transport::{Copies, WORKERS_PER_MACHINE};
 
-/// How many workers of a group take turns as its aggregator, since that is more work than a task
-/// is. Each keeps a connection to all the others.
-const AGGREGATORS_PER_GROUP: usize = 8;
+/// Among more machines than this, a group has several.
+const MAX_GROUPS: usize = 64;
 
 /// The size of the [groups](crate::transport::Machines) through which the gateway reaches so many
 /// workers, unless it asks each of them itself.
 pub(super) fn group_size(attempt: &Attempt, workers: usize) -> Option<usize> {
+    let most = attempt.context.tuning.max_direct_tasks;
+    // Where groups keep most messages off the network, they pay much sooner.
+    let spares_network = || {
+        let machines = attempt.node().peers.machines();
+        !machines.is_single && machines.size >= WORKERS_PER_MACHINE / 2
+    };
     let all = attempt.context.layout.worker_count();
-    (workers > attempt.context.tuning.max_direct_tasks).then(|| 2 << (all.ilog2().max(2) / 2 - 1))
+    let size = all.isqrt().clamp(2, WORKERS_PER_MACHINE).max(all.div_ceil(MAX_GROUPS));
+    (workers > most || (workers > most / 4 && spares_network())).then(|| size.next_power_of_two())
 }
 
 /// A request for each assignment or, if they are too many, for each group of them. `instruct` is
@@ -28,20 +35,21 @@ pub(super) fn in_groups<W: Work>(
     assignments: Vec<Assignment>,
     instruct: impl Fn(Copies) -> Result<W::ForAggregator>,
 ) -> Result<Vec<TaskRequest<W>>> {
-    if assignments.len() <= attempt.context.tuning.max_direct_tasks {
+    let Some(size) = group_size(attempt, assignments.len()) else {
         return Ok(assignments.into_iter().map(TaskRequest::from).collect());
-    }
-    let map = attempt.node().council.map();
-    let turn = attempt.caller.query.number as usize % AGGREGATORS_PER_GROUP;
+    };
+    let (node, map) = (attempt.node(), attempt.node().council.map());
+    // A gateway keeps to one aggregator in each group, so that its requests share a connection, and
+    // a write if they are ready together. Other gateways choose others, to spread the work.
+    let turn = if let NodeId::Gateway(gateway) = node.host.node { gateway.0 as usize } else { 0 };
     let through_aggregator = |group: &[Assignment]| {
+        if let [only] = group {
+            return Ok(only.clone().into());
+        }
         let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
         let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
-        let (worker, _) = group[turn * group.len() / AGGREGATORS_PER_GROUP];
+        let (worker, _) = group[turn % group.len()];
         Ok(TaskRequest { assignment: (worker, slices), for_aggregator: Some(instruct(copies)?) })
     };
-    // Groups go by the workers' numbers, so that they stay the same when some are absent and
-    // connections stay few.
-    let size = attempt.context.layout.worker_count().isqrt() as u32;
-    let groups = assignments.chunk_by(|(one, _), (other, _)| one.0 / size == other.0 / size);
-    groups.map(through_aggregator).collect()
+    node.peers.machines().groups(size, &assignments).map(through_aggregator).collect()
 }

@@ -33,7 +33,7 @@ thread_local! {
 pub(crate) type Steps = Vec<(Plan, StepId)>;
 
 /// Names each node of a fragment by its path from the top, which is the same on every node, and
-/// does not change when an exchange at a leaf is replaced by the library's operators.
+/// does not change when an exchange at a leaf is replaced by the node that receives its rows.
 pub(crate) fn steps_of(plan: &Plan, fragment: FragmentId) -> Steps {
     let (mut steps, mut unvisited) = (Vec::new(), vec![(plan, 0)]);
     while let Some((node, path)) = unvisited.pop() {
@@ -59,7 +59,7 @@ pub(crate) fn measured(plan: &Plan, steps: &Steps, counts: &Arc<RowCounts>) -> R
         steps: &Steps,
         counts: &Arc<RowCounts>,
     ) -> Result<Plan> {
-        // A relay's boundary has several partitions, and is measured as part of its reader.
+        // A node that has several partitions is measured as part of its reader.
         let has_one_partition = node.properties().partitioning.partition_count() == 1;
         let step = step_for(node, steps).filter(|_| has_one_partition);
         let inputs = node.children().into_iter().map(|input| beneath(step, input, steps, counts));

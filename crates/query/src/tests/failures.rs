@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Tuning;
 use futures::{StreamExt, TryStreamExt};
-use understudy_placement::WorkerId;
+use understudy_placement::{CouncilId, WorkerId};
 
 use super::shop;
 use super::system::{System, exchanging, relaying, text_of, through_aggregators};
@@ -145,7 +145,7 @@ async fn queries_go_on_while_a_worker_in_each_cluster_is_lost() {
     }
 }
 
-/// Of the three groups, the first loses its aggregator, and the others a member.
+/// Two groups lose their aggregators, whose successors then find members lost.
 #[tokio::test]
 async fn intermediate_aggregators_survive_workers_and_can_be_lost() {
     for tuning in [through_aggregators(), Tuning { pushback_rows: 0, ..through_aggregators() }] {
@@ -161,6 +161,23 @@ async fn intermediate_aggregators_survive_workers_and_can_be_lost() {
             system.check(&engine, sql).await;
         }
     }
+}
+
+/// The council is stopped too, so that no eviction can end the wait, and the paused workers'
+/// heartbeats go on. The first hedge for their aggregator has to ask one of them.
+#[tokio::test]
+async fn the_hedge_for_a_silent_aggregator_is_hedged_in_its_turn() {
+    let mut system = System::start(9, 3).await;
+    shop::stock(&mut system, 8_000).await;
+    let engine = system.engine.tuned(through_aggregators());
+    let sql = "SELECT count(*) FROM line WHERE sku > 3";
+    system.check(&engine, sql).await;
+    let (plan, view, _transaction) = system.prepare(sql).await;
+    system.kill(CouncilId(0));
+    let _paused = [system.pause(WorkerId(0)), system.pause(WorkerId(3))];
+    let asking = engine.run(plan, view).try_collect::<Vec<_>>();
+    let rows = tokio::time::timeout(Duration::from_secs(60), asking).await.unwrap().unwrap();
+    assert_eq!(text_of(&rows), system.expected(sql).await);
 }
 
 #[tokio::test]

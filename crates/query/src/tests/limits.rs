@@ -78,6 +78,33 @@ async fn stalled_readers_give_back_their_memory_and_still_get_every_row() {
     }
 }
 
+/// One consumer gets nearly all the rows, and the others wait for the end of theirs.
+#[tokio::test]
+async fn a_skewed_shuffle_with_a_stalled_reader_keeps_little_in_memory_and_loses_no_row() {
+    const MEMORY: usize = 16 << 20;
+    let mut system = System::with_memory(3, 3, MEMORY).await;
+    shop::stock(&mut system, 60_000).await;
+    let sql = "SELECT wide, number, name FROM (SELECT note || rpad('', 600, 'x') AS wide, number, \
+               (receipt / 14990) AS lot FROM line) l FULL JOIN (SELECT sku, category AS name FROM \
+               product) p ON lot = sku";
+    let mut expected = system.expected(sql).await;
+    expected.sort();
+    for tuning in [exchanging(), Tuning::relaying(), Tuning::spooling()] {
+        let (mut rows, _transaction) = system.open(&system.engine.tuned(tuning), sql).await;
+        let mut found = Vec::new();
+        while let Some(batch) = rows.try_next().await.unwrap() {
+            if found.is_empty() {
+                tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+            }
+            assert!(system.memory_in_use() < MEMORY, "the rows take twice as much");
+            found.extend(text_of(&[batch]));
+        }
+        found.sort();
+        assert!(found == expected, "{} rows for {}", found.len(), expected.len());
+        eventually("the memory comes back", async || system.memory_in_use() == 0).await;
+    }
+}
+
 /// The keys fill their share of memory many times over, and so are forgotten as often.
 #[tokio::test]
 async fn a_subquery_with_nulls_keeps_its_keys_when_memory_is_short() {

@@ -4,7 +4,7 @@ use understudy_host::MachineId;
 use understudy_placement::WorkerId;
 
 /// So many workers usually share a machine. A machine with more counts as several.
-const WORKERS_PER_MACHINE: usize = 8;
+pub(crate) const WORKERS_PER_MACHINE: usize = 8;
 
 /// Gives each worker a *place* in a row. A machine's workers are numbered consecutively, and take
 /// an aligned block of places whose size is a power of two. Any other such block is a *group*, and
@@ -16,6 +16,8 @@ pub(crate) struct Machines {
     places: Vec<usize>,
     /// How many places a machine has, up to [`WORKERS_PER_MACHINE`].
     pub size: usize,
+    /// Whether all the workers are on one.
+    pub is_single: bool,
 }
 
 impl Machines {
@@ -28,7 +30,14 @@ impl Machines {
             places.extend(start..start + workers);
             (end, largest) = (start + size, size.max(largest));
         }
-        Machines { places, size: largest.min(WORKERS_PER_MACHINE) }
+        Machines { places, is_single: end == largest, size: largest.min(WORKERS_PER_MACHINE) }
+    }
+
+    /// The workers of this one's machine, itself included.
+    pub fn beside(&self, worker: WorkerId) -> impl Iterator<Item = WorkerId> + use<> {
+        let start = self.places[worker.0 as usize] / self.size * self.size;
+        let first_from = |place| self.places.partition_point(|&it| it < place) as u32;
+        (first_from(start)..first_from(start + self.size)).map(WorkerId)
     }
 
     /// Cuts `items`, which are in order of their workers, between groups of `size` places.
@@ -56,5 +65,6 @@ mod tests {
         let sizes = |size| Vec::from_iter(machines.groups(size, &all).map(<[_]>::len));
         assert_eq!(sizes(machines.size), [6, 2, 8, 4, 3]);
         assert_eq!(sizes(16), [8, 12, 3]);
+        assert!(machines.beside(WorkerId(17)).eq((16..20).map(WorkerId)));
     }
 }

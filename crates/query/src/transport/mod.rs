@@ -18,7 +18,7 @@ mod stages;
 pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast};
 pub(crate) use columns::{ColumnWriter, Run, read_runs};
 pub(crate) use hedge_budget::HedgeBudget;
-pub(crate) use machines::Machines;
+pub(crate) use machines::{Machines, WORKERS_PER_MACHINE};
 pub(crate) use pages::{PAGE_BYTES, decode_batches, encode_batches, paginate};
 pub(crate) use peers::{Peers, ProbeTurn, answer_probe};
 pub(crate) use protocol::*;

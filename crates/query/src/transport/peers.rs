@@ -9,14 +9,14 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use understudy_council::Client;
 use understudy_host::{DISK_STALL, Host, LOST_AFTER, Service};
 use understudy_placement::{NodeId, WorkerId};
@@ -41,6 +41,9 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(7);
 /// By now the council has taken a dead worker off the map, so nothing is routed to it anyway.
 const PROBE_LIMIT: Duration = Duration::from_secs(10);
 
+/// A worker may move to another machine. Groups that are out of date cost only time.
+const MACHINES_KEPT_FOR: Duration = Duration::from_secs(10);
+
 /// A plan may take this fraction of a worker's memory. The worker holds it several times over, and
 /// cannot refuse a message before it has read it.
 const PLAN_SHARE: usize = 8;
@@ -54,7 +57,10 @@ pub(crate) struct Peers {
     waiting: Arc<()>,
     probes: Mutex<HashMap<WorkerId, Probe>>,
     max_plan_bytes: AtomicUsize,
-    machines: OnceLock<Machines>,
+    /// When each worker last answered a probe.
+    answered_at: Mutex<HashMap<WorkerId, Instant>>,
+    /// With when that was worked out.
+    machines: Mutex<Option<(Arc<Machines>, Instant)>>,
 }
 
 /// A caller's place among several on other nodes that wait for the same worker, if it is enough
@@ -70,6 +76,7 @@ impl ProbeTurn {
 }
 
 struct Probe {
+    sent: Instant,
     suspect_from: Instant,
     /// Whether the worker is lost. Closed when the probe ends.
     is_lost: watch::Receiver<bool>,
@@ -83,18 +90,31 @@ impl Peers {
             waiting: Arc::default(),
             probes: Mutex::default(),
             max_plan_bytes: usize::MAX.into(),
-            machines: OnceLock::new(),
+            answered_at: Mutex::default(),
+            machines: Mutex::default(),
         })
     }
 
-    pub fn machines(&self) -> &Machines {
-        // It outlives the statement that first asks, which must not be charged for it.
-        self.machines.get_or_init(|| {
-            understudy_budget::uncounted(|| {
-                let machine_of = |worker: WorkerId| self.host.network.machine_of(worker.into());
-                Machines::new(&Vec::from_iter(self.council.map().layout.workers().map(machine_of)))
-            })
+    pub fn machines(&self) -> Arc<Machines> {
+        let known = self.machines.lock().clone();
+        if let Some((machines, _)) = known.filter(|(_, at)| at.elapsed() < MACHINES_KEPT_FOR) {
+            return machines;
+        }
+        // It outlives the statement that asks, which must not be charged for it.
+        understudy_budget::uncounted(|| {
+            let machine_of = |worker: WorkerId| self.host.network.machine_of(worker.into());
+            let all = Vec::from_iter(self.council.map().layout.workers().map(machine_of));
+            let machines = Arc::new(Machines::new(&all));
+            *self.machines.lock() = Some((machines.clone(), Instant::now()));
+            machines
         })
+    }
+
+    /// Gives the workers that share this one's machine. Those that are silent too will soon be
+    /// suspect, although no task has waited for them.
+    pub fn probe_machine_of(self: &Arc<Self>, worker: WorkerId) -> Vec<WorkerId> {
+        let workers = self.machines().beside(worker);
+        workers.inspect(|&worker| drop(self.probe(worker, SUSPECT_AFTER))).collect()
     }
 
     /// Refuses from now on the plans that are too large for workers with this much memory.
@@ -146,7 +166,9 @@ impl Peers {
         let interval = (alone * among as u32).min(alone + MAX_WAIT_FOR_TURN);
         sleep(alone + (interval - alone) * own as u32 / among as u32).await;
         let waiting = self.waiting.clone();
-        while self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err() {
+        while self.has_answered_within(worker, alone)
+            || self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err()
+        {
             sleep(interval.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;
         }
     }
@@ -185,16 +207,34 @@ impl Peers {
         self.probes.lock().get(&worker).is_some_and(|probe| probe.suspect_from <= Instant::now())
     }
 
+    /// Whether it answers a probe within `limit` of when that was sent, or has done so as lately.
     pub async fn answers_within(self: &Arc<Self>, worker: WorkerId, limit: Duration) -> bool {
-        timeout(limit, self.probe(worker, SUSPECT_AFTER).wait_for(|_| false)).await.is_ok()
+        if self.has_answered_within(worker, limit) {
+            return true;
+        }
+        let sent = self.probes.lock().get(&worker).map_or_else(Instant::now, |probe| probe.sent);
+        timeout_at(sent + limit, self.probe(worker, SUSPECT_AFTER).wait_for(|_| false))
+            .await
+            .is_ok()
+    }
+
+    fn has_answered_within(&self, worker: WorkerId, period: Duration) -> bool {
+        let is_recent =
+            self.answered_at.lock().get(&worker).is_some_and(|at| at.elapsed() < period);
+        is_recent && !self.is_suspect(worker)
     }
 
     fn probe(self: &Arc<Self>, worker: WorkerId, grace: Duration) -> watch::Receiver<bool> {
+        let now = Instant::now();
         let (verdict, is_lost) = match self.probes.lock().entry(worker) {
-            Entry::Occupied(probe) => return probe.get().is_lost.clone(),
+            Entry::Occupied(probe) => {
+                let probe = probe.into_mut();
+                probe.suspect_from = probe.suspect_from.min(now + grace);
+                return probe.is_lost.clone();
+            }
             Entry::Vacant(place) => {
                 let (verdict, is_lost) = watch::channel(false);
-                let probe = Probe { suspect_from: Instant::now() + grace, is_lost };
+                let probe = Probe { sent: now, suspect_from: now + grace, is_lost };
                 (verdict, place.insert(probe).is_lost.clone())
             }
         };
@@ -207,6 +247,7 @@ impl Peers {
                 while ping().await.is_err() {
                     sleep(PROBE_INTERVAL).await;
                 }
+                peers.answered_at.lock().insert(worker, Instant::now());
             };
             let judged = async {
                 peers.until_given_up(worker).await;

@@ -63,8 +63,8 @@ impl<'a> Lowering<'a> {
         if (shrinks || (order.is_none() && !self.spools))
             && let Some(size) = group_size(attempt, top.tasks.len())
         {
-            let groups = attempt.node().peers.machines().groups(size, &top.tasks);
-            let groups = Bounds::of_sizes(groups.map(<[_]>::len));
+            let machines = attempt.node().peers.machines();
+            let groups = Bounds::of_sizes(machines.groups(size, &top.tasks).map(<[_]>::len));
             let (sources, tasks) = self.combined(top, groups, 1);
             top = if shrinks {
                 let merging = merge_again(plan, Receive(sources).plan(plan.schema(), Vec::new()))?;
@@ -147,7 +147,7 @@ impl<'a> Lowering<'a> {
         };
         let mut producer = self.producer(fragment, plan, shuffle)?;
         let (machines, tuning) = (attempt.node().peers.machines(), &attempt.context.tuning);
-        let relays = Relays::between([&producer.tasks, readers], *rows, machines, tuning);
+        let relays = Relays::between([&producer.tasks, readers], *rows, &machines, tuning);
         if let Some(groups) = relays.producers {
             let (sources, tasks) = self.combined(producer, groups, readers.len());
             producer = self.relay(sources, tasks);
