@@ -84,6 +84,7 @@ pub fn run(options: &Options) -> Result<()> {
         topology.cluster_size, topology.spread, options.headroom
     );
     println!("{}", describe_council(topology.council_size()));
+    println!("{} gateways: spread the clients over them.", gateways_for(options));
     for warning in racks::warnings(topology, &topology.choose_layout()?) {
         println!("Warning: {warning}.");
     }
@@ -113,7 +114,15 @@ fn describe_council(members: u32) -> &'static str {
     }
 }
 
-/// A gateway on every machine, and the council's members far apart.
+/// Every gateway has connections to every worker, so a large system has no more than it needs. See
+/// `journal/exchanges-between-machines.md`.
+fn gateways_for(options: &Options) -> u32 {
+    const ALWAYS_ALLOWED: u32 = 16;
+    const WORKERS_PER_GATEWAY: u32 = 200;
+    options.workers.div_ceil(WORKERS_PER_GATEWAY).max(ALWAYS_ALLOWED).min(options.machines)
+}
+
+/// The gateways are far apart, and so are the council's members.
 fn machines_for(options: &Options) -> Topology {
     let council_size = match options.machines {
         ..3 => 1,
@@ -124,7 +133,7 @@ fn machines_for(options: &Options) -> Topology {
         rack: options.racks.map(|racks| {
             format!("rack-{}", u64::from(number) * u64::from(racks) / u64::from(options.machines))
         }),
-        gateways: 1,
+        gateways: 0,
         workers: options.workers / options.machines
             + u32::from(number < options.workers % options.machines),
         ..Machine::new(format!("machine-{number}"), "/var/lib/understudy".into())
@@ -133,6 +142,9 @@ fn machines_for(options: &Options) -> Topology {
         Topology::new("understudy".to_owned(), (0..options.machines).map(machine).collect());
     for place in choose_apart(&topology.sites(|_| 1), council_size) {
         topology.machines[place].councils += 1;
+    }
+    for place in choose_apart(&topology.sites(|_| 1), gateways_for(options) as usize) {
+        topology.machines[place].gateways += 1;
     }
     Topology { credentials: Some("/etc/understudy/credentials".into()), ..topology }
 }

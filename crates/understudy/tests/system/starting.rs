@@ -81,6 +81,15 @@ fn a_plan_has_a_council_of_five_wherever_there_are_five_machines() {
     }
 }
 
+#[test]
+fn a_plan_has_gateways_on_only_some_of_many_machines() {
+    for (machines, gateways) in [("5", 5), ("40", 16)] {
+        let shape = ["--machines", machines, "--workers", "40", "--data", "1TB"];
+        let plan = succeed(understudy().arg("plan").args(shape));
+        assert_eq!(plan.matches("gateways = 1").count(), gateways, "{plan}");
+    }
+}
+
 /// Once the file `SLOW_IF` exists, a worker takes 12 s to reach its `main`.
 const SLOW_START: &str = r#"
     #include <stdlib.h>
