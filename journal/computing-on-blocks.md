@@ -73,7 +73,9 @@ same files it took 264 ms of processor time then and 268 just before this work, 
   against 25.
 - **A running total**, from which each run's sum is a difference, took 41 ms for two columns in runs
   of 16 rows. Adding a fixed window for each run took 55 when it was written with a condition, which
-  the compiler turned back into branches. It now takes its mask from a table.
+  the compiler turned back into branches. It now takes its mask from a table. That came after the
+  figures above, and took the grouping of 60 million rows from 308 ms to 246, a ratio of 0.48. The
+  same run gave 0.90 for the sum, 0.85 for the filter, and 1.02 for the mean of the waits.
 - **Windows of 512 KiB** were mapped afresh by the C library for each read, on small workers. With
   that and the churning of a full cache, a filter took 107 ms of processor time, and now about 50.
 - **An adaptive index for every segment** cost a fifth of a search of all history whose indexes
