@@ -38,6 +38,9 @@ impl Lifter {
     pub fn query(&mut self, query: &mut ast::Query) {
         if !has_grouping_sets(query) {
             let _ = query.visit(self);
+        } else if let ast::SetExpr::Select(select) = &mut *query.body {
+            // It is tested before the rows are grouped, and no query around it has keys.
+            self.condition(&mut select.selection);
         }
     }
 
@@ -140,7 +143,7 @@ impl Lifter {
     }
 }
 
-/// Nothing is lifted from a query that has them. With a parameter in it, `a > 3` no longer matches
+/// Little is lifted from a query that has them. With a parameter in it, `a > 3` no longer matches
 /// that key of `GROUP BY`. It would be computed from the key `a`, which is null in other sets.
 fn has_grouping_sets(syntax: &mut impl VisitMut) -> bool {
     let stop_at_sets = |part: &mut Expr| match part {

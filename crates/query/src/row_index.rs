@@ -22,6 +22,8 @@ pub(crate) struct RowIndex {
     nulls: NullEquality,
     /// The first row of each bucket. Their number is a power of two, and at least two.
     buckets: Vec<u32>,
+    /// A code is multiplied by this, and the top bits are then its bucket.
+    spread: u64,
     /// For each row, its code and the next row of its bucket.
     chains: Vec<(u64, u32)>,
 }
@@ -74,7 +76,14 @@ impl RowIndex {
         let codes = Codes::of(&keys, nulls)?;
         let buckets = vec![NO_ROW; 2 * rows.num_rows().next_power_of_two()];
         let chains = vec![(0, NO_ROW); rows.num_rows()];
-        let mut index = RowIndex { rows, keys, nulls, buckets, chains };
+        // Keys of a small range get a bucket each, by their lowest bits.
+        let all = || codes.rows().map(|(_, code)| code);
+        let is_dense = all()
+            .max()
+            .zip(all().min())
+            .is_some_and(|(high, low)| high - low < buckets.len() as u64);
+        let spread = if is_dense { 1 << (u64::BITS - buckets.len().ilog2()) } else { SPREAD };
+        let mut index = RowIndex { rows, keys, nulls, buckets, spread, chains };
         for (row, code) in codes.rows().rev() {
             let bucket = index.bucket_of(code);
             index.chains[row] = (code, std::mem::replace(&mut index.buckets[bucket], row as u32));
@@ -83,7 +92,7 @@ impl RowIndex {
     }
 
     fn bucket_of(&self, code: u64) -> usize {
-        (code.wrapping_mul(SPREAD) >> (u64::BITS - self.buckets.len().ilog2())) as usize
+        (code.wrapping_mul(self.spread) >> (u64::BITS - self.buckets.len().ilog2())) as usize
     }
 
     /// Each pair of rows with equal keys, in the order of `keys`: the indexed rows, and then

@@ -128,7 +128,7 @@ pub fn plan_with_values(
 }
 
 /// The parameters whose values a physical plan must be made for. The others are only in scans,
-/// filters, projections and the arguments of plain aggregates, which are easily given new ones.
+/// filters, projections and the calls of unordered aggregates, which are easily given new ones.
 pub fn fixed_parameters(plan: &LogicalPlan) -> EngineResult<BTreeSet<usize>> {
     let mut fixed = BTreeSet::new();
     let mut fix_all_in = |expr: &Expr| {
@@ -143,9 +143,7 @@ pub fn fixed_parameters(plan: &LogicalPlan) -> EngineResult<BTreeSet<usize>> {
             !(2..=MAX_UNROLLED_ITEMS).contains(&(call.args.len() - 1)) || part.is_volatile()
         }
         Expr::Placeholder(it) => it.field.as_ref().is_none_or(|it| it.data_type().is_nested()),
-        Expr::AggregateFunction(call) => {
-            call.params.filter.is_some() || !call.params.order_by.is_empty()
-        }
+        Expr::AggregateFunction(call) => !call.params.order_by.is_empty(),
         _ => false,
     };
     plan.apply(|node| {

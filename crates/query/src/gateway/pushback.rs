@@ -80,8 +80,10 @@ impl Pushback {
         let (view, scans) = (attempt.view.clone(), codec::encode(&scans));
         let read = Read { view, scans, max_rows, workers: tasks };
         let fingerprint = xxh3_64(&read.scans);
-        (read.scans.len() <= MAX_SCAN_BYTES && !attempt.gateway.feedback.were_too_many(fingerprint))
-            .then_some(Pushback { read, fingerprint })
+        let is_hopeless = read.scans.len() > MAX_SCAN_BYTES
+            || attempt.gateway.feedback.were_too_many(fingerprint)
+            || Kept::pushback_of(&fragment.plan).is_some_and(|lately| lately.skips_run());
+        (!is_hopeless).then_some(Pushback { read, fingerprint })
     }
 
     /// Asks each worker for its rows. Gives the fragment's result for those that sent them, if any
@@ -116,7 +118,9 @@ impl Pushback {
         }
         // Groups are formed from workers in order.
         declined.sort_unstable_by_key(|(worker, _)| *worker);
-        if declined.len() * MAX_DECLINING >= workers {
+        let has_failed = declined.len() * MAX_DECLINING >= workers;
+        Kept::pushback_of(&fragment.plan).inspect(|lately| lately.note(has_failed));
+        if has_failed {
             attempt.gateway.feedback.note_too_many(self.fingerprint);
         }
         if pieces[0].is_empty() {

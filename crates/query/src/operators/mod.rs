@@ -17,6 +17,7 @@ mod order;
 pub(crate) mod parameters;
 mod reading;
 mod shipping;
+mod streak;
 mod writing;
 
 use std::fmt;
@@ -288,10 +289,13 @@ pub(crate) fn effects_within<'p>(plans: impl IntoIterator<Item = &'p Plan>) -> E
 
 /// Every node of one fragment, from the top down.
 pub(crate) fn nodes_of(plan: &Plan) -> impl Iterator<Item = &Plan> {
-    let mut unvisited = vec![plan];
+    // Most nodes have one input, and then the stack is never allocated.
+    let (mut next, mut unvisited) = (Some(plan), Vec::new());
     std::iter::from_fn(move || {
-        let node = unvisited.pop()?;
-        unvisited.extend(node.children().into_iter().rev());
+        let node = next.or_else(|| unvisited.pop())?;
+        let mut inputs = node.children().into_iter();
+        next = inputs.next();
+        unvisited.extend(inputs.rev());
         Some(node)
     })
 }

@@ -12,7 +12,7 @@ use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{InListExpr, Literal, lit};
-use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_functions::PARAMETER;
@@ -74,7 +74,10 @@ pub(crate) fn can_take_values(node: &Plan) -> bool {
     let can_be_rebuilt = match node.downcast_ref::<AggregateExec>() {
         Some(aggregate) => {
             let keys = aggregate.group_expr().input_exprs();
-            !keys.iter().chain(aggregate.filter_expr().iter().flatten()).any(has_parameter)
+            // For new filters it is made anew, which could change the orders of its calls.
+            let is_unordered = aggregate.aggr_expr().iter().all(|it| it.order_bys().is_empty());
+            !keys.iter().any(has_parameter)
+                && (is_unordered || !aggregate.filter_expr().iter().flatten().any(has_parameter))
                 && aggregate.aggr_expr().iter().all(is_plain)
         }
         None => node.is::<FilterExec>() || node.is::<ProjectionExec>() || !has_parameters(node),
@@ -131,5 +134,15 @@ pub(crate) fn with_values(node: &Plan, inputs: Vec<Plan>, values: &Values) -> Re
     let aggregate = node.downcast_ref::<AggregateExec>().ok_or_else(unsuitable)?;
     let calls = aggregate.aggr_expr().iter().map(|call| bound_call(call, values));
     let calls = calls.collect::<Result<Vec<_>>>()?;
-    Ok(Arc::new(aggregate.with_new_aggr_exprs(calls)))
+    let (mode, filters) = (*aggregate.mode(), aggregate.filter_expr());
+    // One that merges states ignores its filters.
+    if mode.input_mode() != AggregateInputMode::Raw || !filters.iter().flatten().any(has_parameter)
+    {
+        return Ok(Arc::new(aggregate.with_new_aggr_exprs(calls)));
+    }
+    let filters =
+        filters.iter().map(|it| it.as_ref().map(bound).transpose()).collect::<Result<_>>()?;
+    let (keys, input) = (aggregate.group_expr().clone(), aggregate.input().clone());
+    let anew = AggregateExec::try_new(mode, keys, calls, filters, input, aggregate.input_schema())?;
+    Ok(Arc::new(anew))
 }

@@ -1,5 +1,4 @@
-//! An aggregate over one batch, with the accumulators and the table of groups that DataFusion's
-//! operator would use.
+//! An aggregate over one batch, with the accumulators that DataFusion's operator would use.
 
 use std::sync::Arc;
 
@@ -11,12 +10,11 @@ use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_plan::aggregates::group_values::new_group_values;
-use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateOutputMode, aggregate_expressions,
 };
 
+use super::groups::groups_of;
 use super::program::{Formula, MAX_KEYS, batch_of, is_flat};
 use crate::operators::Plan;
 use crate::operators::aggregates::overflow::with_checked_totals;
@@ -109,10 +107,9 @@ impl Aggregate {
         } else if rows.num_rows() == 0 {
             return Ok(RecordBatch::new_empty(self.schema.clone()));
         }
-        let mut table = new_group_values(self.key_schema.clone(), &GroupOrdering::None)?;
-        let mut groups = Vec::with_capacity(rows.num_rows());
-        table.intern(&evaluate_all(&self.keys, rows, values)?, &mut groups)?;
-        let (count, mut columns) = (table.len(), table.emit(EmitTo::All)?);
+        let (groups, mut columns) =
+            groups_of(&evaluate_all(&self.keys, rows, values)?, &self.key_schema)?;
+        let count = columns[0].len();
         for call in &self.calls {
             let mut accumulator = call.accumulator_of_groups(values)?;
             let arguments = evaluate_all(&call.arguments, rows, values)?;

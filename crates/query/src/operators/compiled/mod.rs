@@ -18,10 +18,10 @@
 //! function is not compiled.
 
 mod aggregate;
+mod groups;
 mod inputs;
 mod join;
 mod program;
-mod streak;
 
 use std::fmt;
 use std::sync::Arc;
@@ -51,6 +51,10 @@ pub(crate) type Values = Arc<[ScalarValue]>;
 
 /// A longer constant could be copied into every row, which the ordinary operators guard against.
 const MAX_CONSTANT_BYTES: usize = 1 << 10;
+
+/// From about here on, the ordinary operators make up for what it takes to start them. They must
+/// lie straight over the scan for that, so it is too late once a program has begun to read it.
+const MANY_SCANNED_ROWS: usize = 8 << 10;
 
 /// Stands for a group of operators.
 pub(crate) struct Compiled {
@@ -189,7 +193,7 @@ impl Operation for Compiled {
                 true => self.program.run(&mut inputs, &self.values).await,
                 false => None,
             };
-            self.program.streak.note(inputs.scanned_rows());
+            self.program.streak.note(inputs.scanned_rows() >= MANY_SCANNED_ROWS);
             if let Some(rows) = rows {
                 return Ok(in_batches(rows, context.session_config().batch_size()));
             }

@@ -23,11 +23,11 @@ use understudy_values::checkpoint;
 use super::aggregate::Aggregate;
 use super::inputs::{Inputs, MAX_ROWS, bytes_of};
 use super::join::{Join, Operand};
-use super::streak::Streak;
 use super::{MAX_CONSTANT_BYTES, reads_whole_inputs};
 use crate::operators::order::{is_sorted, known_order};
 use crate::operators::parameters::{any_expression, bound, has_parameter, has_parameters};
 use crate::operators::shipping::template::Placeholder;
+use crate::operators::streak::Streak;
 use crate::operators::{
     Concat, Expression, GatewayBroadcast, Gather, Operation, Plan, is_light, nodes_of,
     with_like_inputs,

@@ -11,6 +11,7 @@ use datafusion::execution::TaskContext;
 use super::template::Template;
 use crate::batches::Batches;
 use crate::operators::compiled::{Values, compile};
+use crate::operators::streak::Streak;
 use crate::operators::{Operation, Plan};
 
 /// The top of such a fragment at the gateway. Its input is the compiled fragment.
@@ -26,13 +27,15 @@ struct KeptFragment {
     template: OnceLock<Template>,
     /// Of the plan by which an intermediate aggregator merges the tasks' rows.
     merging: OnceLock<Template>,
+    pushback: Streak,
 }
 
 impl Kept {
     /// The arguments are as for [`compile`].
     pub fn over(planned: &Plan, values: &Values, is_read_whole: bool) -> Result<Plan> {
-        let (template, merging) = Default::default();
-        let fragment = KeptFragment { planned: planned.clone(), is_read_whole, template, merging };
+        let (template, merging, pushback) = Default::default();
+        let fragment =
+            KeptFragment { planned: planned.clone(), is_read_whole, template, merging, pushback };
         let kept = Kept { fragment: Arc::new(fragment), values: values.clone() };
         Ok(kept.in_place_of(planned, vec![compile(planned, values, is_read_whole)?]))
     }
@@ -45,6 +48,11 @@ impl Kept {
     /// of another run.
     pub fn as_planned(fragment: &Plan) -> &Plan {
         Kept::of(fragment).map_or(fragment, |kept| &kept.fragment.planned)
+    }
+
+    /// How pushback has lately gone for a fragment, if that is kept.
+    pub fn pushback_of(fragment: &Plan) -> Option<&Streak> {
+        Kept::of(fragment).map(|kept| &kept.fragment.pushback)
     }
 
     /// `run` has this run's nodes for the placeholders of the template of `planned`.
