@@ -194,6 +194,7 @@ impl Pair {
         let variants = [
             ("without the optional rules", "forbid_optional_rules", "on", "DEFAULT"),
             ("with a compiled plan", "force_plan_shape", "compiled", shape),
+            ("with a compiled plan that workers have kept", "force_plan_shape", "compiled", shape),
         ];
         for (variant, setting, value, usual) in variants {
             self.set_up([&format!("SET {setting} = {value}"), ""]).await?;

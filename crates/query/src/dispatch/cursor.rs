@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use datafusion::arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use understudy_host::Service;
@@ -12,8 +13,8 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::transport::{
-    Answer, FromGateway, Page, QueryId, Reply, Request, RowCounts, TaskHandle, ToGateway,
-    decode_batches,
+    Answer, FromGateway, Page, QueryId, Reply, Request, RowCounts, ScannedRows, TaskHandle,
+    ToGateway, decode_batches,
 };
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
@@ -39,6 +40,8 @@ struct RemoteTask {
 pub(crate) struct Cursor {
     remote_task: RemoteTask,
     first: Page,
+    /// All the rows, if the worker answered at a glance.
+    whole: Option<ScannedRows>,
 }
 
 impl Caller {
@@ -61,8 +64,12 @@ impl Caller {
         let handle = TaskHandle { query: self.query, number: self.node.host.random() };
         let mut remote_task = RemoteTask { caller: self.clone(), worker, handle, finished: false };
         let answer = self.node.peers.call(worker, &request(handle));
-        let first = remote_task.accept(answer.await?)?;
-        Ok(Cursor { remote_task, first })
+        let (whole, first) = match answer.await? {
+            Reply::Glance(rows, counts) => (Some(rows), Reply::Page(counts)),
+            other => (None, other),
+        };
+        let first = remote_task.accept(first)?;
+        Ok(Cursor { remote_task, first, whole })
     }
 }
 
@@ -89,7 +96,22 @@ impl Drop for RemoteTask {
 
 impl Cursor {
     /// Each page is asked for as soon as the one before it is taken up.
-    pub fn into_batches(self) -> Batches {
+    pub fn into_batches(self, schema: &SchemaRef) -> Batches {
+        if let Some(rows) = self.whole {
+            // Its counts are taken in only if its rows are used, which those of a hedge may not be.
+            let (row_counts, schema) = (self.remote_task.caller.row_counts.clone(), schema.clone());
+            let decode = move || {
+                row_counts.open(self.first);
+                (rows.rows > 0).then(|| ScannedRows::decode(&[rows], schema))
+            };
+            return futures::stream::iter(std::iter::once_with(decode).flatten()).boxed();
+        }
+        self.into_pages()
+    }
+
+    /// For a request that is never answered at a glance.
+    pub fn into_pages(self) -> Batches {
+        assert!(self.whole.is_none(), "the rows of a glance need their schema");
         let first: BoxFuture<'static, Answer> =
             Box::pin(std::future::ready(Ok(Reply::Page(self.first))));
         let pages = futures::stream::try_unfold(

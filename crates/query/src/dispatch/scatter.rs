@@ -30,6 +30,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use futures::future::{BoxFuture, select_ok, try_join_all};
 use futures::stream::{BoxStream, FuturesUnordered};
@@ -79,6 +80,9 @@ pub(crate) struct Job {
     /// Only the gateway holds rows, since an intermediate aggregator is itself replaced as a whole.
     #[serde(skip)]
     pub holds_rows: bool,
+    /// Of the tasks' rows. An intermediate aggregator knows it from its own plan.
+    #[serde(skip)]
+    pub schema: Option<SchemaRef>,
     /// The cached broadcasts that the plan refers to. An intermediate aggregator has its own
     /// copies.
     #[serde(skip)]
@@ -168,7 +172,10 @@ impl Work for Job {
                 Err(Failure::BroadcastMissing) => {
                     node.broadcast_cache.send_missing(&node.peers, worker, broadcasts).await?
                 }
-                outcome => break outcome?.into_batches(),
+                outcome => {
+                    break outcome?
+                        .into_batches(self.schema.as_ref().expect("its sender has set it"));
+                }
             }
         };
         match self.holds_rows {

@@ -99,6 +99,7 @@ fn start_tasks(
             && nodes_of(plan).all(|node| is_light(node) && Sink::of(node).is_none()),
         tasks: assignments.len(),
         repeatable: Sink::of(&fragment.plan).is_none(),
+        schema: Some(plan.schema()),
         holds_rows: attempt.retry_state.holds_rows(),
         broadcasts: GatewayBroadcast::cached_in(plan),
     };

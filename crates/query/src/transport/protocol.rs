@@ -148,6 +148,8 @@ impl Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Page(Page),
+    /// All of a task's rows, and a last page that has only their counts.
+    Glance(ScannedRows, Page),
     /// A page of parcels, and the number of the outlet that it came from.
     Pulled {
         outlet: u64,

@@ -5,9 +5,10 @@
 //! request.
 //!
 //! Handlers run on the threads that carry messages, so they only start work in a pool and wait for
-//! it. The exceptions take less time than handing them over would: a `Read` of a few rows, and the
-//! first millisecond of a task whose result is mostly cached.
+//! it. The exceptions take less time than handing them over would: a `Read` of a few rows, a
+//! [`glance`], and the first millisecond of a task whose result is mostly cached.
 
+mod glance;
 mod read;
 mod sample;
 mod stages;
@@ -15,6 +16,7 @@ mod stages;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use datafusion::execution::TaskContext;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -57,6 +59,7 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
         cache_bytes,
         cache: OnceLock::new(),
         templates: OnceLock::new(),
+        context_of_glances: OnceLock::new(),
     });
     let serving = Serving(server.node.clone());
     host.serve(Service::Query, move |_, request| server.handle(request));
@@ -90,6 +93,7 @@ struct Server {
     cache_bytes: usize,
     cache: OnceLock<Arc<PartCache>>,
     templates: OnceLock<PlanTemplates>,
+    context_of_glances: OnceLock<Arc<TaskContext>>,
 }
 
 impl Server {
@@ -169,13 +173,16 @@ impl Server {
         page_bytes: usize,
         is_brief: bool,
     ) -> BoxFuture<'static, Answer> {
-        // A hedge may run beside another task of its query, and its pages may be thrown away. So
-        // the task has counts of its own, which go only with its own pages.
-        let held = OpenHandle { row_counts: Arc::default(), ..self.registry.hold(handle) };
         let (fragment, pool) = (task.fragment, task.pool);
         if pool == PriorityPool::Quick {
             self.node.host.note_short_request();
         }
+        if let Some(reply) = self.glance(handle.query, &task, &plan, &broadcasts, page_bytes) {
+            return futures::future::ok(reply).boxed();
+        }
+        // A hedge may run beside another task of its query, and its pages may be thrown away. So
+        // the task has counts of its own, which go only with its own pages.
+        let held = OpenHandle { row_counts: Arc::default(), ..self.registry.hold(handle) };
         let (server, open_handle) = (self.clone(), held.clone());
         let batches = async move {
             let node = &server.node;

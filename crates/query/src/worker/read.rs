@@ -20,10 +20,10 @@ use crate::transport::{Copies, Read, Scanned, ScannedRows};
 
 /// This many comparisons take about a tenth of a millisecond. A scan that needs more is better run
 /// as a task, whose results for each segment can be cached.
-const MAX_TESTS: usize = 512 << 10;
+pub(super) const MAX_TESTS: usize = 512 << 10;
 
 /// Wide rows count as several.
-const BYTES_PER_ROW: usize = 64;
+pub(super) const BYTES_PER_ROW: usize = 64;
 
 /// As an intermediate aggregator, collects the answers of a group of workers.
 pub(super) async fn from_group(

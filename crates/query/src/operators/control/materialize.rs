@@ -64,7 +64,7 @@ impl Partition {
             (TaskHandle { query: running.caller.query, number: self.number }, running.task.pool);
         let fetching = async move {
             let request = |handle| Request::ReadMaterialized { handle, rows, columns, pool };
-            Ok(running.caller.open(self.worker, request).await?.into_batches())
+            Ok(running.caller.open(self.worker, request).await?.into_pages())
         };
         let attribute = move |error: DataFusionError| match Failure::from(error) {
             Failure::Lost(_) => lost.clone().into(),

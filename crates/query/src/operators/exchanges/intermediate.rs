@@ -34,7 +34,11 @@ impl Operation for IntermediateGather {
         let (running, retry_state) = (provided::<RunningTask>(&context)?, RetryState::default());
         let copies = self.copies.iter().map(|(&slice, roles)| (slice, roles));
         let assignments = retry_state.choose_copies(&running.caller.node, copies);
-        let job = Job { broadcasts: running.broadcasts.clone(), ..self.job.clone() };
+        let job = Job {
+            broadcasts: running.broadcasts.clone(),
+            schema: Some(schema.clone()),
+            ..self.job.clone()
+        };
         let streams = Scatter::start(
             running.caller.clone(),
             job,

@@ -33,12 +33,14 @@ use super::codec::{Shipped, garbled};
 use super::round_trip::check_template;
 use crate::batches::Batches;
 use crate::failure::Failure;
-use crate::operators::compiled::{Values, compile};
+use crate::operators::compiled::{Values, compile, is_ready};
 use crate::operators::parameters::{positions_in, with_values};
+use crate::operators::streak::Streak;
 use crate::operators::{
-    Codec, GatewayBroadcast, Operation, PerPart, Plan, nodes_of, with_like_inputs,
+    Codec, GatewayBroadcast, Operation, Payload, PerPart, Plan, is_light, nodes_of,
+    with_like_inputs,
 };
-use crate::transport::plan_bytes;
+use crate::transport::{CachedBroadcast, plan_bytes};
 
 /// Counted in encoded bytes, of which decoded plans are about ten times the size.
 const CACHE_BYTES: u64 = 1 << 20;
@@ -69,6 +71,7 @@ enum Usage {
 /// One run of a template, as it is sent.
 #[derive(Serialize, Deserialize)]
 struct Packed {
+    /// It comes first, so that it can be decoded alone.
     name: u128,
     usage: Usage,
     values: Vec<(usize, Vec<u8>)>,
@@ -148,8 +151,16 @@ fn fingerprint(outline: u128, values: impl Iterator<Item: Hash>, per_part: &Plan
     hasher.digest128()
 }
 
-/// A worker's decoded templates, each with the length of its encoding.
-pub(crate) struct PlanTemplates(Cache<u128, (Plan, usize), ByLength>);
+pub(crate) struct PlanTemplates(Cache<u128, Arc<DecodedTemplate>, ByLength>);
+
+/// A template on a worker.
+pub(crate) struct DecodedTemplate {
+    plan: Plan,
+    encoded_bytes: usize,
+    /// Whether it is kept, wholly compiled, and light.
+    suits_glances: bool,
+    pub glances: Streak,
+}
 
 impl Default for PlanTemplates {
     fn default() -> PlanTemplates {
@@ -172,17 +183,48 @@ impl PlanTemplates {
             if encoded.is_empty() {
                 return Err(Failure::TemplateMissing.into());
             }
-            let mut template = Codec::Template.read(encoded, functions)?;
+            let (mut plan, mut suits_glances) = (Codec::Template.read(encoded, functions)?, false);
             if let Usage::Kept { is_read_whole } = usage {
                 // The compiler must see which of our nodes are where.
-                let filled = fill(&template, &mut operations.iter().cloned(), None)?;
-                template = blank(&compile(&filled, &Values::default(), is_read_whole)?)?;
+                let filled = fill(&plan, &mut operations.iter().cloned(), None)?;
+                let compiled = compile(&filled, &Values::default(), is_read_whole)?;
+                suits_glances = is_ready(&compiled) && nodes_of(&compiled).all(is_light);
+                plan = blank(&compiled)?;
             }
-            Result::<_>::Ok((template, encoded.len()))
+            let (encoded_bytes, glances) = (encoded.len(), Streak::default());
+            Result::<_>::Ok(Arc::new(DecodedTemplate {
+                plan,
+                encoded_bytes,
+                suits_glances,
+                glances,
+            }))
         };
-        let (template, _) = self.0.get_or_insert_with(&name, decode)?;
+        let template = self.0.get_or_insert_with(&name, decode)?;
         let values = matches!(usage, Usage::Kept { .. }).then_some(&values);
-        fill(&template, &mut operations.into_iter(), values)
+        fill(&template.plan, &mut operations.into_iter(), values)
+    }
+
+    /// The template of a packed plan, if it has been decoded and suits a glance.
+    pub fn for_glances(&self, packed: &[u8]) -> Option<Arc<DecodedTemplate>> {
+        let name: u128 = codec::decode(plan_bytes::split(packed)?.0).ok()?;
+        self.0.get(&name).filter(|template| template.suits_glances)
+    }
+}
+
+impl DecodedTemplate {
+    /// The plan, unless it needs more of a task than the rows of its scans.
+    pub fn for_glance(&self, packed: &[u8], broadcasts: &[Arc<CachedBroadcast>]) -> Option<Plan> {
+        let Packed { values, mut operations, .. } =
+            codec::decode(plan_bytes::split(packed)?.0).ok()?;
+        for operation in &mut operations {
+            let Shipped::GatewayBroadcast(broadcast) = operation else { continue };
+            if broadcast.once {
+                return None;
+            } else if let Payload::Cached(name, rows) = &mut broadcast.payload {
+                *rows = broadcasts.iter().find(|it| it.name == *name).cloned();
+            }
+        }
+        fill(&self.plan, &mut operations.into_iter(), Some(&decode_values(values).ok()?)).ok()
     }
 }
 
@@ -227,9 +269,9 @@ fn blank(plan: &Plan) -> Result<Plan> {
 #[derive(Clone)]
 struct ByLength;
 
-impl Weighter<u128, (Plan, usize)> for ByLength {
-    fn weight(&self, _: &u128, (_, length): &(Plan, usize)) -> u64 {
-        *length as u64
+impl Weighter<u128, Arc<DecodedTemplate>> for ByLength {
+    fn weight(&self, _: &u128, template: &Arc<DecodedTemplate>) -> u64 {
+        template.encoded_bytes as u64
     }
 }
 
