@@ -118,7 +118,7 @@ the chosen option was built, so that no measurement decided it.
 | [What do loaders' small writes cost?](small-writes.md) | Literal lists run through one template, and a small `COPY` goes by key | A `COPY` of 200 rows: 61 processor ms before, 19 after | Yes |
 | [How do many gateways share a sequence?](sequences.md) | A lease is one addition at the council | 400 gateways: 214 of 715 leases failed before, and none of 800 after | Yes |
 | [Who parses statements, and when is a cached plan valid?](statement-grammar-and-plans.md) | Our own grammar; while the catalog entries that it read are unchanged | Reasoned | Yes, but stored SQL is now rewritten, as in the next row |
-| [How is a reused plan run?](compiled-plans.md) | Its operators are compiled once, and expand again if the rows prove many | See the entry | Yes |
+| [How is a reused plan run?](compiled-plans.md) | Its operators are compiled once, and expand again if the rows prove many | The chain's day: 2.3 ms of processor, against 3.5 | Yes, but it misses 0.8 ms |
 | [How is a statement with new values planned?](reusing-plans.md) | It is not: constants are lifted out, and the shape's distributed plan is reused | A stock level at the gateway: 0.6 ms, against 2.6 | Yes |
 | [Did reshaping the upper layers make the product smaller?](reshaping.md) | No, though most ideas now have one home | About 1,300 more lines, where 2,600 fewer were expected | A record |
 | [Where does a reader find a statement's path?](statement-spine.md) | In one file: candidates, one confirmation, one rule for retries | Six places reparsed a statement, and three do | Yes |

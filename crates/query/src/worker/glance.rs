@@ -5,8 +5,8 @@
 //! read](super::read), and takes those rows through the plan.
 //!
 //! A glance never waits, reads no disk and keeps no state, so there is nothing to cancel. If it
-//! would have to wait, finds many rows, takes long or fails, it is dropped without a trace. The task
-//! then starts as any other does, and is what reports errors.
+//! would have to wait, finds many rows, takes long or fails, it is dropped without a trace. The
+//! task then starts as any other does, and is what reports errors.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
