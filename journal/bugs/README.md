@@ -381,6 +381,7 @@ issues](../../docs/known-issues.md).
 | [A gateway whose connections all stall says that the council is down](stalled-gateway-blames-the-council.md) |
 | [A slow network is taken for the lack of a third worker](slow-network-hides-a-third-worker.md) |
 | [A fill gets `40001` while another gateway loses half its packets](lossy-gateway-fails-a-fill.md) (open) |
+| [A cut-off leader's machine does not learn that it has been healed](healed-leader-keeps-its-supervisor.md) (open) |
 | [A fill whose snapshot was given up got `40001`, and not `72000`](given-up-snapshot-looks-like-a-conflict.md) |
 | [Installing another release took nodes down](installed-program-takes-nodes-down.md) |
 

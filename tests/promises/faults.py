@@ -35,6 +35,7 @@ class Director:
     def __init__(self, system, rng, out):
         self.system, self.rng, self.machines = system, rng, system.machines
         self.events, self.depth, self.backups = open(out / "events.jsonl", "a", buffering=1), 0, []
+        self.patterns_hit = set()
 
     def note(self, **event):
         print(json.dumps(event), file=self.events)
@@ -135,6 +136,11 @@ class Director:
 
     def _on_one_disk(self):
         return [it for node in self.system.status() for it in node.get("slices_on_one_disk", ())]
+
+    def require_more_data_than_memory(self, memory_bytes):
+        stored = [node["stored_bytes"] for node in self.system.status() if node["role"] == "worker"]
+        self.note(act="measure", stored_bytes=stored, at=now())
+        assert min(stored) > memory_bytes, f"the workers store only {stored} bytes"
 
     def pause_workers(self):
         with self.fault("pause workers", workers := self.one_in_each_cluster(), SILENT):
@@ -384,7 +390,12 @@ class Director:
                     file.seek(offset)
                     file.write(flipped)
                     damaged.append(f"{path.parent.name}/{path.name}")
+                    self.patterns_hit.add(pattern)
         self.note(act="damage", nodes=[worker], files=damaged, at=now())
+
+    def require_damage(self):
+        """Or else a change to the files' names would leave the scenario with no fault."""
+        assert self.patterns_hit >= {SEGMENTS, THIRD_COPIES}, f"only {self.patterns_hit} were hit"
 
     def _repair(self):
         self.system.command("check")  # It repairs whatever no read has met, but then reports it.

@@ -33,11 +33,11 @@ EVERYDAY = "probe append bank batch small load rules sequence catalog"
 
 @dataclasses.dataclass(frozen=True)
 class Shape:
-    """`workers` has a number for each machine. Every machine also has a gateway and a council
-    member."""
+    """`workers` has a number for each machine. Every machine also has a gateway."""
 
     workers: tuple = (2, 2, 2, 1, 1)
     cluster_size: int = 4
+    members: int = 5  # Up to this many machines have a member of the council.
     settings: tuple = ()
     pace: float = 1  # Of the clients, so that six cores are enough.
     workloads: str = EVERYDAY
@@ -68,16 +68,23 @@ class Machine:
         self.disk, self.image, self.topology = (
             system.root / f"m{self.port}{ending}" for ending in ("", ".img", ".toml")
         )
-        self.gateway, self.council = f"gateway-{index}", f"council-{index}"
-        first = sum(system.shape.workers[:index])
-        self.workers = [f"worker-{first + n}" for n in range(system.shape.workers[index])]
-        self.nodes = [self.council, self.gateway, *self.workers]
+        self.gateway, first = f"gateway-{index}", sum(system.shape.workers[:index])
+        self.nodes = [f"council-{index}"] * (index < system.shape.members) + [self.gateway]
+        self.nodes += [f"worker-{first + n}" for n in range(system.shape.workers[index])]
         self.rack, self.namespace = system.shape.racks[index : index + 1], None
         self.disk.mkdir()
         self.format()
 
     def __str__(self):
         return f"machine-{self.index}"
+
+    @property
+    def council(self):
+        return next((node for node in self.nodes if node.startswith("council")), None)
+
+    @property
+    def workers(self):
+        return [node for node in self.nodes if node.startswith("worker")]
 
     @property
     def inside(self):
@@ -314,7 +321,7 @@ class System:
                 "[[machine]]",
                 f'host = "{machine.host}"',
                 f'directory = "{machine.disk}"',
-                "councils = 1",
+                f"councils = {int(bool(machine.council))}",
                 "gateways = 1",
                 f"workers = {len(machine.workers)}",
             ]
@@ -341,8 +348,11 @@ class System:
             output.seek(0)
             return status, output.read()
 
+    def report(self, directory=None):
+        return json.loads(self.command("status", "--json", directory=directory)[1])
+
     def status(self, directory=None):
-        return json.loads(self.command("status", "--json", directory=directory)[1])["nodes"]
+        return self.report(directory)["nodes"]
 
     def reported_clusters(self):
         workers = [node for node in self.status() if node["role"] == "worker"]

@@ -119,6 +119,10 @@ def tear_a_summary(txns):
     a_summary(txns).facts["snapshot"][0] = final(txns).facts["snapshot"][0]
 
 
+def lose_the_moves(txns):
+    final(txns).facts["saw"] = [(k, 0) for k, _ in final(txns).facts["saw"]]
+
+
 def refuse_the_first(kind, error):
     return lambda txns: alter(next(t for t in txns if t.kind == kind), error=error)
 
@@ -215,6 +219,10 @@ PLANTS = [("requests", *plant) for plant in REQUEST_PLANTS] + [
     ("summaries", "P86", "summaries", "a summary is torn", tear_a_summary),
     ("summaries", "P87", "summaries", "a rebuild gets 40001", refuse_the_first("rebuild", "40001")),
     ("summaries", "P87", "summaries", "a sale gets 40001", refuse_the_first("sale", "40001")),
+    ("healed", "P93", "probe", "a read is refused", refuse_the_first("read", "58000")),
+    ("half-healed", "P95", "append", "an append is lost", lose_an_append),
+    ("beyond-memory", "P96", "hoard", "a join does not spill", refuse_the_first("join", "53200")),
+    ("beyond-memory", "P96", "hoard", "the moves are lost", lose_the_moves),
 ]
 
 # These spoil the events of a scenario. A name stands for a claim, which is then answered wrongly.
@@ -236,6 +244,8 @@ EVENT_PLANTS = [
     ("P73", "secure", "a file holds a password", "password-shown"),
     ("P79", "upgrade", "the clusters change", "upgrade-regroups"),
     ("P84", "racks", "a rack has both copies", "rack-shared"),
+    ("P93", "healed", "a machine has both copies", "machine-shared"),
+    ("P94", "healed-and-back", "an old process stays", "former-seat-stays"),
 ]
 
 

@@ -28,7 +28,7 @@ WAITS = {
     "waits-for-quarantine",
     "reader-waits",
 }
-STUCK = {"never-catches-up", "stays-refused"}
+STUCK = {"never-catches-up", "never-healed", "stays-refused"}
 AS_OF = {"as-of-early", "as-of-late"}
 PAST_BUDGET = "past-budget pairs-past-budget"
 
@@ -325,5 +325,29 @@ PROMISES = [
         "A rebuild commits beside a feed and readers, and fails neither",
         ERRORS,
         workloads="summaries",
+    ),
+    Promise(
+        "P93",
+        "A silent machine's nodes are made again elsewhere, and no request fails",
+        WRONG | ERRORS | STUCK | {"machine-shared"},
+        "healed healed-and-back",
+    ),
+    Promise(
+        "P94",
+        "If it returns, its old nodes never serve, and are cleared away",
+        WRONG | ERRORS | {"former-seat-stays", "refused-after-healing"},
+        "healed-and-back",
+    ),
+    Promise(
+        "P95",
+        "A peer's loss or a power cut during a rebuild costs no row",
+        WRONG | ERRORS | STUCK | {"machine-shared", "other-rows-refused", "refused-after-healing"},
+        "half-healed half-healed-leader",
+    ),
+    Promise(
+        "P96",
+        "Tables and queries beyond the workers' memory outlive faults too",
+        WRONG | ERRORS | STUCK | {"hang", "crash"},
+        "beyond-memory",
     ),
 ]

@@ -9,10 +9,10 @@ import time
 from pathlib import Path
 
 import scenarios
+from healing import Director
 from machines import System, wait_until
 from record import Client, Writer, now
 from suite import WORKLOADS
-from sweeping import Director
 
 RESTORED = """
 name = "restored"

@@ -19,6 +19,7 @@ SMALL_UNDO = Shape(settings=(("undo_budget", "1MiB"),))
 WIDE = Shape(
     (8, 8, 8, 8, 8), settings=(("worker_memory", "256MiB"),), pace=0.3
 )  # Plans differ above 32 workers.
+HEALING = Shape(members=3, settings=(("heal_after", "5s"),))
 SCENARIOS = {
     "calm": scenario(("rest", 20, 20)),
     "workers": scenario(
@@ -152,6 +153,7 @@ SCENARIOS = {
         ("damage_catch_up", "newcomer"),
         ("damage_catch_up", "survivor"),
         ("lose_survivor", "empty", (4, 6), True),
+        "require_damage",
     ),
     "foreign": scenario(
         ("start_on_foreign_directories", "council"),
@@ -236,6 +238,32 @@ SCENARIOS = {
         ("kill_workers", "empty"),
         ("lose_machine", True),
         shape=Shape(workloads="probe append bank batch crowd"),
+    ),
+    "healed": scenario(("heal", "destroy", True), ("heal", "destroy"), shape=HEALING),
+    "healed-and-back": scenario(
+        ("heal", "cut off"), ("heal", "power cut"), ("heal", "cut off", True), shape=HEALING
+    ),
+    "half-healed": scenario(
+        ("interrupt_healing", "cut off", "lose a peer"),
+        ("interrupt_healing", "power cut", "lose a peer"),
+        ("interrupt_healing", "power cut", "cut all power", False, 0.3),
+        ("interrupt_healing", "cut off", "lose a peer", False, 0.3),
+        shape=HEALING,
+    ),
+    "half-healed-leader": scenario(
+        ("interrupt_healing", "cut off", "lose a peer", True), shape=HEALING
+    ),
+    "beyond-memory": scenario(
+        ("require_more_data_than_memory", 128 * MIB),
+        "kill_workers",
+        ("kill_workers", "empty"),
+        "pause_workers",
+        "flip_bits",
+        "lose_machine",
+        ("cut_all_power", "is empty"),
+        shape=Shape(
+            (1, 1, 1, 1, 0), settings=(("worker_memory", "128MiB"),), workloads="probe bank hoard"
+        ),
     ),
 }
 MIXABLE = (

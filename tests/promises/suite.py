@@ -1,12 +1,13 @@
 """Every workload, by its name."""
 
 import crowd
+import hoard
 import snapshots
 import workloads
 
 WORKLOADS = {
     workload.__name__.lower(): workload
-    for module in (workloads, snapshots, crowd)
+    for module in (workloads, snapshots, crowd, hoard)
     for workload in workloads.Workload.__subclasses__()
     if workload.__module__ == module.__name__
 }
