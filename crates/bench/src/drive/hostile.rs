@@ -106,8 +106,8 @@ fn attacks() -> Vec<Attack> {
         ),
         script(&[&format!("SELECT {}", list("1 isnull", 300_000))]),
         script(&[
-            "SELECT length(translate(repeat(name, 200000), repeat('#', 200000), '')) FROM store \
-                  WHERE store_id = 1",
+            "SELECT length(translate(repeat(name, 200000), repeat('#', 200000) || name, '')) \
+             FROM store WHERE store_id = 1",
         ]),
         script(&["SELECT count(*) FROM generate_series(0::numeric, 1e18)"]),
         // Filling the catalog, or the disks.

@@ -138,8 +138,8 @@ async fn all_stop(system: &System, nodes: &Nodes, setup: &str, statements: &[imp
 
 /// No pair of rows passes it. It calls none of our functions, which have checkpoints of their own.
 const NEVER: &str = "(a.i < b.i AND b.i < a.i)";
-/// Takes the product of two lengths of a million.
-const SLOW: &str = "translate(repeat(v, 1000000), repeat('é', 1000000), '')";
+/// Each of a million letters is found only at the end of a list of a million.
+const SLOW: &str = "translate(repeat(v, 1000000), repeat('é', 1000000) || 'ab', '')";
 
 /// Where the timeout strikes is a matter of chance, so it is tried several times.
 #[tokio::test]
@@ -166,7 +166,7 @@ async fn hundreds_of_slow_statements_leave_the_gateway_to_another_user() {
     let (system, root, nodes) = start().await;
     let setup = "CREATE USER ann; CREATE SEQUENCE s; GRANT ALL ON kv, s TO ann";
     rows(&root, setup).await;
-    let slow = |v| format!("translate(repeat({v}, 100000), repeat('é', 100000), '')");
+    let slow = |v| format!("translate(repeat({v}, 100000), repeat('é', 100000) || 'ab', '')");
     for (turn, sql) in [
         format!("SELECT count(*) FROM kv WHERE v = {}", slow("'a'")),
         format!("SELECT {} FROM kv WHERE k = 1", slow("v")),
@@ -217,7 +217,8 @@ async fn the_slow_statements_of_many_users_leave_the_gateway_to_another() {
     for nth in 0..SESSIONS {
         clients.push(connect(&url_for(&system, &format!("u{}", nth % USERS))).await);
     }
-    let slow = "SELECT translate(repeat(v, 50000), repeat('é', 50000), '') FROM kv WHERE k = 1";
+    let slow =
+        "SELECT translate(repeat(v, 50000), repeat('é', 50000) || 'ab', '') FROM kv WHERE k = 1";
     let mut running = tokio::task::JoinSet::new();
     for client in clients {
         running.spawn(async move { client.batch_execute(slow).await });
@@ -275,7 +276,7 @@ async fn joins_that_give_no_rows_stop() {
     let long = "(SELECT repeat(v, 30000000) AS w FROM kv OFFSET 0)";
     statements.push(format!("SELECT count(*) FROM {long} x, {long} y, r WHERE x.w < y.w OR i < 0"));
     all_stop(&system, &nodes, "", &statements).await;
-    // These run in tasks that the library for stages has started.
+    // These run in the tasks of stages.
     all_stop(&system, &nodes, "SET force_plan_shape = exchanging", &statements[4..7]).await;
 }
 
