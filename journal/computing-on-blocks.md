@@ -82,3 +82,11 @@ same files it took 264 ms of processor time then and 268 just before this work, 
   could not stay in the cache. A scan now builds them only for as many rows as can.
 - **An accumulator that was given only the rows that pass its `FILTER`** took the other groups to
   have a value too, and `max` gave the least decimal. The random test beside PostgreSQL found it.
+
+## Review
+
+An independent review compared some thousands of random aggregates and top-Ns with PostgreSQL, over
+25 columns of most types, with outer joins, ties, a security barrier, added columns, deletions,
+additions, earlier snapshots, compiled and prepared plans, and segments written by `c70c74a5`. It
+also repeated cached totals beside two writers. It found no wrong answer, and
+[one false error](bugs/filter-empties-a-block.md). It did not try little memory or faults.

@@ -229,6 +229,7 @@ issues](../../docs/known-issues.md).
 | [A whole row in a view kept its table's old columns](whole-row-in-a-view-keeps-old-columns.md) |
 | [Planning a DISTINCT ON of 400 keys could not be stopped](wide-partitioning-cannot-be-stopped.md) |
 | [A sum over a window frame could wrap around](window-sum-wraps-around.md) |
+| [An aggregate failed if its `FILTER` passed no row of a block](filter-empties-a-block.md) |
 
 ## Security, and nodes that could be killed or frozen
 

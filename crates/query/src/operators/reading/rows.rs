@@ -201,6 +201,10 @@ impl Rows {
     }
 
     fn once_for_each_value(&self, expression: &Expression) -> Result<Option<Coded>> {
+        // An aggregate's `FILTER` may leave no row, and so no value that a function may be shown.
+        if self.len == 0 {
+            return Ok(None);
+        }
         if let Some(column) = expression.downcast_ref::<Column>() {
             return self.coded(column.index());
         }
