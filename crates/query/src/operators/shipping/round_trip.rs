@@ -59,7 +59,7 @@ mod tests {
     use datafusion::physical_plan::empty::EmptyExec;
     use datafusion::physical_plan::limit::LocalLimitExec;
 
-    use crate::operators::*;
+    use super::*;
 
     #[test]
     fn a_number_that_its_encoding_narrows_is_noticed() {
