@@ -6,7 +6,7 @@ Every full run of those is listed, the bad ones too. Each was made once, on a re
 32-core machine that was idle unless its section says otherwise, by somebody who had written none of
 the code that it checked. At `e762e96` it saw eleven promises broken. [Thirteen more
 scenarios](#the-later-scenarios) judge six more promises, and [another six](#since-c70c74a5) judge
-eight.
+eight. [The last five](#at-88bcdc52) judge four.
 
 | commit | seed | transactions | broken |
 | --- | --- | --- | --- |
@@ -423,3 +423,67 @@ missing record, but still fails. These verdicts say less than they may seem to:
   also copies `clusters.json` to the operator's directory by hand.
 - Without `--old`, the two upgrades are left out and the check still ends with 0. P79 and P80 then
   show as "not run".
+
+### At `88bcdc52`
+
+This commit has the new segments, compiled plans, exchanges by parcel, deferred and grouped syncs,
+core leases and healing. Somebody who wrote none of that added P93 to P101 to the list, and five
+scenarios: `healed`, `healed-and-back`, `half-healed`, `half-healed-leader` and `beyond-memory`.
+Two to four scenarios ran at a time on six cores, with an optimized build, while the machine's load
+average was from 63 to 245. No limit on a wait was ignored. The old program was `c70c74a5`.
+
+| seed | scenarios | broken |
+| --- | --- | --- |
+| 9300 | `everything`, `workers`, `leader`, `damage`, `upgrade`, `upgrade-away`, `riot`, `gateways`, `torment`, `survivor` | none |
+| 9300 | `disks` | P50: three small requests took 1.0 to 1.4 s |
+| 9300 | `together` | P51: two took 3.0 and 3.2 s |
+| 9302 | `beyond-memory`, `healed` | none |
+| 9302 | `half-healed`, which then began with the fault of `half-healed-leader` and got no further | **P95: two slices stayed refused.** The last reads failed, which also counts against P1, P19, P20, P26, P27 and P57. |
+| 9303 | `half-healed` | none |
+| 9303 | `healed-and-back` | **P94**, for the leader's machine alone; P50: seven small requests took 1.0 to 1.4 s |
+| 9304 | `disks`, `three`, by the user's own copy of the check | none |
+| 9305 | `damage`, `saturated` | none |
+
+No answer was wrong, no transaction was seen in part, and no commit was missing from rows that could
+be read. P94 and P95 were broken by [one bug](bugs/healed-leader-keeps-its-supervisor.md). Its fault
+was then given a scenario of its own, so that the other faults of `half-healed` are reached. The
+late requests came while four scenarios shared the six cores. That may explain them, but no run on
+an idle machine has shown it. The other 34 older scenarios were not run, and there is still none
+with more than 40 workers. `plant.py` had its six new errors caught, and was not given the others.
+The user's check of an upgrade found no difference in 117 comparisons.
+
+These runs came before that build was ready, on builds of branches:
+
+| build | seed | scenarios | broken |
+| --- | --- | --- | --- |
+| healing alone | 9310 | `beyond-memory` | none |
+| healing alone | 9310 | `healed-and-back` | P93 and P94, by the same bug. The second machine was never healed and so stayed off, which broke P54 and P57 too. |
+| healing alone | 9311 | `half-healed` | none |
+| healing alone | 9312 | `half-healed` | as with seed 9302 |
+| `e79a38c3` and more work on short queries | 9301 | `everything`, `damage` | none |
+
+**The first `half-healed` was too easy.** No worker went back, since each was rebuilt before its
+peer was lost. The moved worker is now paused until then. With seed 9303 it went back all three
+times.
+
+**`beyond-memory` is small.** Each worker stores 134 MiB and has 128, and the disks are in memory.
+Only five large queries were answered under its faults, one of them after 54 s, which is not far
+from the 75 s of a hang. Without faults, such a grouping took 9 and 28 s on the busy machine, and 11
+and 29 s at `76d2321a`.
+
+**The faults that damage segments.** `damage` flipped 67 bits in `.segment` files with seed 9300. It
+now cannot finish unless it has hit both a slice's segments and a third worker's files. The user's
+copy of the check damages files of any name, so it still reaches them. Four of the user's cases look
+for `*.parquet`, and find none. By reading, one would fail, one no longer waits for its merge, and
+two delete nothing. With only that ending changed, all
+four passed. Their successors in `tests/system/lost_files.rs` were read, and not run. Each requires
+that it finds segments, but they differ:
+
+| case | stricter | looser |
+| --- | --- | --- |
+| a copy that lacks files | | It reads only once every node serves, so it would miss a wrong answer before then. |
+| a file that is damaged on the survivor | It kills the survivor, and checks every value. | It never reads while the damaged survivor runs. |
+| truncating a table that lacks a file | | It does not wait for merges, and ignores a deletion that fails. |
+| the same after a salvage | `salvage` must name the need to truncate. | |
+
+All four allow 180 s, where the cases allow 10 to 40.
