@@ -89,4 +89,4 @@ An independent review compared some thousands of random aggregates and top-Ns wi
 25 columns of most types, with outer joins, ties, a security barrier, added columns, deletions,
 additions, earlier snapshots, compiled and prepared plans, and segments written by `c70c74a5`. It
 also repeated cached totals beside two writers. It found no wrong answer, and
-[one false error](bugs/filter-empties-a-block.md). It did not try little memory or faults.
+[one false error](bugs/filter-empties-a-block.md). It did not try faults.
