@@ -16,8 +16,8 @@ Its before-images counted against `undo_budget`, which two months overflowed.
    runs as before, and finds only what is left.
 
 The step may pass over any segment, so it has no hard cases: it leaves alone those that another
-transaction has touched, or that have a row in escrow. Its entry is an ordinary write, so nothing
-that is stored has changed. It is skipped for a table that is known to be small, and for a condition
+transaction has touched, or that have a row in escrow. Its entry is an ordinary write.
+It is skipped for a table that is known to be small, and for a condition
 that lists keys. Any other `DELETE` by a condition pays one more logged round.
 
 **The budget.** `undo_budget` bounds the disk that old versions take beside new ones. A segment that
@@ -34,3 +34,9 @@ many segments. Storage's model test checks each row that the step takes.
 **Limits.** `RETURNING`, a foreign key with an action, a join, or a condition that storage cannot
 test still goes row by row. So do the segments at the edge of the range, which count against the
 budget.
+
+**An independent review** compared 360 statements with PostgreSQL, and found no difference in rows
+or counts. They had nulls, NaN and -0, added columns, `UNIQUE`, foreign keys, cursors, savepoints
+and the transaction's own earlier writes. A concurrent writer, a failover before the commit,
+catch-up and `AS OF` were right too. It found [one
+bug](bugs/restored-worker-charges-deleted-segments.md).

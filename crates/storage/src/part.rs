@@ -11,11 +11,12 @@
 //! A hidden version is therefore one of three things: an uncommitted version, a before-image that
 //! some snapshot may still read, or garbage.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_placement::Timestamp;
 use understudy_rows::Column;
 
@@ -27,22 +28,59 @@ use crate::settings::weight;
 use crate::timeline::{Outline, Timeline};
 
 /// Where a part's versions are stored.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) enum Body {
     Recent(Run),
     Segment(Arc<Segment>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Part {
     pub body: Body,
     /// The positions that the newest committed state does not show.
     pub hidden: Arc<RoaringBitmap>,
     pub history: History,
-    /// Whether a commit [emptied](crate::tablet::Tablet::emptied_by) it. A checkpoint forgets this,
-    /// which at worst makes a worker give up an old snapshot that it could have kept.
-    #[serde(skip)]
+    /// Whether a commit [emptied](crate::tablet::Tablet::emptied_by) it. Only a segment can be.
     pub was_emptied: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPart<'p> {
+    body: StoredBody<'p>,
+    hidden: Cow<'p, Arc<RoaringBitmap>>,
+    history: Cow<'p, History>,
+}
+
+/// [`Part::was_emptied`] is stored as a variant, since a new field would change every part's bytes.
+#[derive(Serialize, Deserialize)]
+enum StoredBody<'p> {
+    Recent(Cow<'p, Run>),
+    Segment(Cow<'p, Arc<Segment>>),
+    EmptiedSegment(Cow<'p, Arc<Segment>>),
+}
+
+impl Serialize for Part {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let body = match &self.body {
+            Body::Recent(run) => StoredBody::Recent(Cow::Borrowed(run)),
+            Body::Segment(it) if self.was_emptied => StoredBody::EmptiedSegment(Cow::Borrowed(it)),
+            Body::Segment(it) => StoredBody::Segment(Cow::Borrowed(it)),
+        };
+        let (hidden, history) = (Cow::Borrowed(&self.hidden), Cow::Borrowed(&self.history));
+        StoredPart { body, hidden, history }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Part {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Part, D::Error> {
+        let StoredPart { body, hidden, history } = StoredPart::deserialize(deserializer)?;
+        let (body, was_emptied) = match body {
+            StoredBody::Recent(run) => (Body::Recent(run.into_owned()), false),
+            StoredBody::Segment(it) => (Body::Segment(it.into_owned()), false),
+            StoredBody::EmptiedSegment(it) => (Body::Segment(it.into_owned()), true),
+        };
+        Ok(Part { body, hidden: hidden.into_owned(), history: history.into_owned(), was_emptied })
+    }
 }
 
 /// What each commit ahead of the horizon did to one part.

@@ -1,6 +1,7 @@
 //! What the model test cannot see: costs, layout, and damage.
 
 mod added_columns;
+mod expiry;
 mod indexes;
 mod loads;
 mod searches;
