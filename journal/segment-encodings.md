@@ -88,3 +88,20 @@ values. The figures are the workers' processor time, in ms.
 
 **The costs.** A cached column that leaves the scan whole is no longer free, but takes about 0.8 ns
 a value. Other programs cannot open a segment, so `understudy convert` writes one as Parquet.
+
+## An independent review
+
+It found no wrong value. It read the decoders' arithmetic and unsafe calls, but did not run them
+with overflow checks. On real processes:
+
+- 18 columns of extreme values, nulls, and empty and long texts came back whole after compaction and
+  a restart. PyArrow read what `understudy convert` made of them.
+- A directory of format 8 that came to hold both kinds of segment answered as PostgreSQL does, also
+  with damaged and exchanged files in `derived/`, and after a worker was rebuilt.
+- The four earlier cases of lost and damaged files pass once they look for `*.segment`. Their
+  successors in `tests/system/lost_files.rs` lacked four things, which they now have: the sum of the
+  keys, that no slice is on one disk, a read while the damaged worker is still up, and the loss of
+  the fallback copy's files before a salvage.
+
+FSST keeps bytes whole only because its training makes no symbol that ends in a zero. A test now
+holds the library to that.

@@ -1,4 +1,4 @@
-use arrow::array::{AsArray, Int64Array, StringViewArray};
+use arrow::array::{AsArray, BinaryViewArray, Int64Array, StringViewArray};
 use arrow::compute::interleave;
 
 use super::fuzzing::{PATTERNS, TYPES, block, blocks, decode, encode, noise, sample};
@@ -113,6 +113,21 @@ fn the_nulls_after_a_long_text_take_no_room() {
     let column = decode(&encode(ColumnType::Text, &array)).unwrap();
     assert_eq!(&column.slice(0..4000).unwrap(), &array);
     assert!(column.memory_bytes() < 100_000);
+}
+
+/// The library pads the end of a group with zeros. A symbol that ended in one could match that
+/// padding, and would shift every later value. Its training makes none, but does not promise so.
+#[test]
+fn compressed_bytes_gain_no_zeros() {
+    let value = |row: i64| {
+        let words = [noise(row), noise(!row)].map(i64::to_le_bytes).concat();
+        let bytes = words.into_iter().flat_map(|byte| [b'a' + byte % 16, 0, 0]);
+        Vec::from_iter(bytes.take(30 + row as usize % 7))
+    };
+    let array: ArrayRef = Arc::new(BinaryViewArray::from_iter_values((0..4096).map(value)));
+    let column = decode(&encode(ColumnType::Bytes, &array)).unwrap();
+    assert!(matches!(column.shape, Shape::Compressed(_)));
+    assert_eq!(&column.slice(0..4096).unwrap(), &array);
 }
 
 #[test]

@@ -73,6 +73,7 @@ async fn a_copy_that_lacks_files_does_not_replace_the_good_one() {
     workers[1..].iter().for_each(|name| system.launch(name));
     system.wait_until_serving();
     assert_eq!(rows(&client, SUMMARY).await, all(1));
+    assert_eq!(rows(&client, "SELECT sum(k) FROM t WHERE v = 1").await, ["20000100000"]);
 }
 
 #[tokio::test]
@@ -81,13 +82,16 @@ async fn a_file_that_is_damaged_on_the_survivor_is_taken_from_the_third_worker()
     let client = system.connect().await;
     system.kill("worker-1");
     load(&client).await;
+    assert_eq!(system.node("worker-0")["slices_on_one_disk"], serde_json::json!([]));
     let kept = ["worker-2", "worker-3"].map(|name| system.segments_in(name, "third-copies"));
     assert!(kept.concat().iter().any(|path| path.to_str().unwrap().contains("/slice-0.")));
     system.first_segments().iter().for_each(|path| flip_bit(path, 100));
     system.launch("worker-1");
     system.wait_until_serving();
+    let every_value = format!("{SUMMARY} WHERE note = md5(k::text)");
+    assert_eq!(rows(&client, &every_value).await, all(0));
     system.kill("worker-0");
-    assert_eq!(rows(&client, &format!("{SUMMARY} WHERE note = md5(k::text)")).await, all(0));
+    assert_eq!(rows(&client, &every_value).await, all(0));
 }
 
 #[tokio::test]
@@ -119,7 +123,8 @@ async fn so_it_does_after_a_salvage_and_a_segment_can_be_read_without_its_system
         assert!(fs::read(parquet).unwrap().ends_with(b"PAR1"));
     }
 
-    segments.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let of_its_peer = system.segments_in("worker-0", "slice-1");
+    segments.iter().chain(&of_its_peer).for_each(|path| fs::remove_file(path).unwrap());
     system.launch("worker-0");
     eventually("it is salvaged", || {
         let output = system.command("salvage").arg("--yes").output().unwrap();
