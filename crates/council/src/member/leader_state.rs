@@ -304,13 +304,14 @@ impl LeaderState {
             }
             Question::Attend(ref attendance) => {
                 let instructions = self.healer.attend(attendance).await;
-                // Directories are deleted on the strength of these.
-                if instructions.seats.is_some() {
-                    self.confirmations.call(()).await?;
-                }
+                // Even with no news, or a deposed leader would keep its supervisor for ever.
+                self.confirmations.call(()).await?;
                 Some(encode(&instructions))
             }
-            Question::Healing => Some(encode(&self.healer.report())),
+            Question::Healing => {
+                self.confirmations.call(()).await?;
+                Some(encode(&self.healer.report()))
+            }
             Question::MakeRoom => {
                 self.gateways.lock().make_room();
                 Some(encode(&()))

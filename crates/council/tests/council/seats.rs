@@ -6,9 +6,11 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use understudy_council::fuzzing::is_confirmation;
-use understudy_council::{Client, CouncilError, MemberState, Move, Seating, serve_seated};
+use understudy_council::{
+    Attendance, Client, CouncilError, Fleet, MemberState, Move, Seating, serve_seated,
+};
 use understudy_host::{Bug, Service};
-use understudy_placement::{NodeId, WorkerId};
+use understudy_placement::{NodeId, Site, WorkerId};
 
 use crate::{System, seconds, simulate};
 
@@ -83,4 +85,45 @@ fn a_member_that_missed_a_move_votes_with_the_new_member_and_not_the_old() {
             assert!(before.end <= between.start && between.end <= after.start);
         });
     }
+}
+
+/// The others ignore such a leader, so nothing ever tells it that it has been deposed.
+#[test]
+fn a_leader_that_is_cut_off_says_nothing_of_the_seats() {
+    simulate(1, 3, |system| async move {
+        let attend = || {
+            system.operator.attend(Attendance { host: String::new(), known: Some(0), room: None })
+        };
+        attend().await.unwrap();
+        system.world.filter_calls(|_, _, service, _| service != Service::Raft);
+        assert!(attend().await.is_err());
+        assert!(system.operator.healing().await.is_err());
+    });
+}
+
+#[test]
+fn the_last_machine_to_start_after_a_long_outage_is_given_time() {
+    simulate(1, 1, |system| async move {
+        let [member] = system.ranks().await;
+        let workers = (0..4).map(|it| (NodeId::from(WorkerId(it)), it));
+        let fleet = watch::Sender::new(Arc::new(Fleet {
+            machines: (0..4).map(|it| (it, (it.to_string(), Site::on_machine(it)))).collect(),
+            homes: workers.chain([(member.into(), 0)]).collect(),
+            heal_after: seconds(60),
+        }));
+        system.world.kill(member);
+        let (host, seating) = (system.world.boot(member), Seating { fleet, ..Seating::default() });
+        serve_seated(&host, system.config.clone(), Duration::ZERO, seating);
+        let alerts_after = async |time| {
+            sleep(seconds(time)).await;
+            system.operator.healing().await.unwrap().1.alerts.concat()
+        };
+        assert_eq!(alerts_after(100).await, "nothing is moved while 3 machines are silent");
+        for number in 0..3 {
+            system.worker(number).await;
+        }
+        // No machine offers room, so an alert shows that a move is due.
+        assert_eq!(alerts_after(40).await, "");
+        assert!(alerts_after(40).await.starts_with("worker-3 cannot be moved"));
+    });
 }

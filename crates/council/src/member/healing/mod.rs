@@ -82,7 +82,7 @@ impl Healer {
     /// Runs for as long as this member leads.
     pub async fn run(&self) {
         let fleet = || self.context.fleet.borrow().clone();
-        let mut silent_since = BTreeMap::new();
+        let (mut silent_since, mut was_stopped) = (BTreeMap::new(), false);
         let mut fleets = self.context.fleet.subscribe();
         while fleets.wait_for(|fleet| fleet.machines.len() > 1).await.is_ok() {
             sleep(match fleet().heal_after {
@@ -92,13 +92,18 @@ impl Healer {
             .await;
             let (fleet, seats) = (fleet(), self.context.machine.state().seats.clone());
             let survey = self.survey(&fleet, &seats, &mut silent_since).await;
-            let Plan { moves, mut whole, alerts } = {
+            let Plan { moves, mut whole, alerts, is_stopped } = {
                 let state = self.context.machine.state();
                 if state.seats.version != seats.version {
                     continue;
                 }
                 policy::plan(&fleet, &state, &survey)
             };
+            // Machines that fell silent together come back one by one, so the last get more time.
+            if std::mem::replace(&mut was_stopped, is_stopped) && !is_stopped {
+                silent_since.clear();
+                continue;
+            }
             if self.context.host.planted(Bug::ReleaseFormerSeatEarly) {
                 whole.extend(seats.rebuilding().map(|(node, _)| node));
             }

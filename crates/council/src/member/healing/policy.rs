@@ -46,6 +46,8 @@ pub struct Plan {
     /// The nodes that need their former directories no longer.
     pub whole: Vec<NodeId>,
     pub alerts: Vec<String>,
+    /// Some nodes are due to move, but too many machines are silent.
+    pub is_stopped: bool,
 }
 
 pub fn plan(fleet: &Fleet, state: &State, survey: &Survey) -> Plan {
@@ -59,7 +61,10 @@ pub fn plan(fleet: &Fleet, state: &State, survey: &Survey) -> Plan {
     let mut due = Vec::from_iter(fleet.homes.keys().copied());
     due.retain(|&node| !matches!(node, NodeId::Gateway(_)) && is_due(planner.machine_of(node)));
     match planner.reason_to_stop().filter(|_| !due.is_empty()) {
-        Some(reason) => planner.plan.alerts.push(format!("nothing is moved while {reason}")),
+        Some(reason) => {
+            planner.plan.alerts.push(format!("nothing is moved while {reason}"));
+            planner.plan.is_stopped = true;
+        }
         None => due.into_iter().for_each(|node| planner.heal(node)),
     }
     planner.plan
