@@ -46,3 +46,10 @@ directory, but only a person could say where: each machine's topology gave the a
 Each time is of one run on two cores of a busy machine, with loopback addresses and files in memory.
 The default `rebuild_rate` is arithmetic. Neither a rebuild's share of real disks and networks, nor
 its cost to the dashboards, has been measured.
+
+## Review
+
+An independent review read the deletion of directories, the members' fence and the promotion in
+pairs. On real processes it healed a stopped machine with skewed rows under writes, replaced both
+the emptied machine and the one that took its nodes, and started a stopped system one machine at a
+time. It lost no row, and led to [five fixes](bugs/machines-that-come-back.md).

@@ -386,6 +386,7 @@ issues](../../docs/known-issues.md).
 | [After a large `DELETE`, a worker's return cost a long reader its snapshot](restored-worker-charges-deleted-segments.md) |
 | [A fill whose snapshot was given up got `40001`, and not `72000`](given-up-snapshot-looks-like-a-conflict.md) |
 | [Installing another release took nodes down](installed-program-takes-nodes-down.md) |
+| [Healing mishandled machines that came back](machines-that-come-back.md) |
 
 ## Tests that could not fail
 

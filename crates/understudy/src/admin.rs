@@ -21,7 +21,7 @@ use understudy_worker::{SalvageOffer, Worker};
 
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
-use crate::settings::Changes;
+use crate::settings::{Changes, Settings};
 use crate::topology::Machine;
 use crate::usage::Usage;
 use crate::{program, reconfiguration};
@@ -40,6 +40,8 @@ pub enum Request {
     Layout,
     /// Asks any node for the latest that it has heard of.
     Seats,
+    /// Asks any node for the machines that it knows, and the settings that it runs with.
+    Topology,
 
     CompareCopies,
     CurrentCopies,
@@ -80,6 +82,8 @@ pub enum Reply {
         is_known: bool,
     },
     Seats(Arc<Seats>),
+    /// The settings are those that differ from the defaults.
+    Topology(Vec<Machine>, Changes),
 
     Worker(understudy_worker::Status),
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
@@ -148,6 +152,13 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                     blocking(move || reconfiguration::save(&lifecycle.system, &changes)).await,
                 ),
                 Request::Seats => Reply::Seats(lifecycle.seating.seats.borrow().clone()),
+                Request::Topology => {
+                    let settings =
+                        Settings::default().changes_to(&lifecycle.system.topology.settings);
+                    blocking(move || Ok(lifecycle.machines()))
+                        .await
+                        .map_or(Reply::Nothing, |machines| Reply::Topology(machines, settings))
+                }
                 Request::Version => Reply::Version(program::VERSION.clone()),
                 Request::CheckInstalled => Reply::Done(blocking(program::check_installed).await),
                 Request::Usage => blocking(move || Ok(Usage::measure(&*disk)))

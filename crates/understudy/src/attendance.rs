@@ -11,7 +11,7 @@ use std::{fs, io};
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_council::{Attendance, Client, Instructions, Room, Seats};
 use understudy_host::Host;
 use understudy_host::real::{self, AddressBook};
@@ -20,11 +20,13 @@ use understudy_placement::NodeId;
 use crate::admin::{self, Reply, Request};
 use crate::error::{Context, Result};
 use crate::joining;
+use crate::settings::Settings;
 use crate::system::System;
 
 /// After this long without an answer, the members may be at addresses that this machine lacks.
 const ANSWER_LIMIT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const TOPOLOGY_PERIOD: Duration = Duration::from_secs(10);
 /// Well within the time after which the council takes a supervisor to be gone.
 const MEASURING_LIMIT: Duration = Duration::from_millis(750);
 /// A machine that is given more nodes than this at once gets them in several rounds.
@@ -38,6 +40,10 @@ pub struct Attendant {
     council: Client,
     /// The nodes whose directories were to be deleted, and could not or must not be.
     kept: BTreeSet<NodeId>,
+    /// The workers that have given up directories here, but were not serving when last asked.
+    needed: BTreeSet<NodeId>,
+    /// Those of the council's members, as last heard while this machine had no node.
+    heard_settings: Option<Settings>,
 }
 
 impl Attendant {
@@ -47,24 +53,28 @@ impl Attendant {
         let addresses = AddressBook::from(system.peers()?);
         let host = real::operator(&system.directory, addresses.clone())?;
         let council = Client::new(&host, system.council_config()?);
-        Ok(Attendant { system: latest, host, addresses, council, kept: BTreeSet::new() })
+        let (kept, needed, heard_settings) = Default::default();
+        Ok(Attendant { system: latest, host, addresses, council, kept, needed, heard_settings })
     }
 
     pub async fn run(mut self) {
-        let (mut known, mut room) = (None, None);
+        let (mut known, mut room, mut topology_due) = (None, None, Instant::now());
         loop {
+            if topology_due <= Instant::now() && self.follow_topology().await {
+                topology_due = Instant::now() + TOPOLOGY_PERIOD;
+            }
             let host = self.system.borrow().machine.host.clone();
             let attending = self.council.attend(Attendance { host, known, room: room.take() });
             let Ok(Ok(Instructions { seats, wants_room })) = timeout(ANSWER_LIMIT, attending).await
             else {
                 let heard = joining::with_latest_seats(&self.system(), &self.host).await;
-                self.adopt(heard.seats);
+                self.adopt(heard.seats).await;
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
             if let Some(seats) = seats {
                 let version = seats.version;
-                known = self.adopt(Arc::new(seats)).then_some(version);
+                known = self.adopt(Arc::new(seats)).await.then_some(version);
             }
             if known != Some(self.system.borrow().seats.version) {
                 sleep(RETRY_PAUSE).await;
@@ -72,7 +82,8 @@ impl Attendant {
             }
             // No room is offered meanwhile, so no node is seated in a directory as it is deleted.
             if known != Some(0) {
-                block_in_place(|| self.delete_given_up());
+                let unneeded = self.unneeded_directories().await;
+                block_in_place(|| self.delete_directories(unneeded));
             }
             if wants_room {
                 room = self.measure().await.ok();
@@ -85,13 +96,14 @@ impl Attendant {
     }
 
     /// Gives false if the seats are new and cannot be saved. Nodes start from the file.
-    fn adopt(&self, seats: Arc<Seats>) -> bool {
+    async fn adopt(&mut self, seats: Arc<Seats>) -> bool {
         let system = self.system();
         let is_of_other_system = system.seats.version > 0 && system.seats.system != seats.system;
         if !seats.supersedes(&system.seats) && !is_of_other_system {
             return true;
         }
-        let system = system.with_seats(seats);
+        self.follow_topology().await;
+        let system = self.system().with_seats(seats);
         let saved = system.peers().and_then(|peers| {
             self.addresses.replace(peers);
             block_in_place(|| system.save_seats())
@@ -103,16 +115,72 @@ impl Attendant {
         saved.is_ok()
     }
 
-    fn delete_given_up(&mut self) {
+    /// `replace` and `restart` tell only nodes, which save the news for their machine. So one that
+    /// has none must ask. Gives whether there was an answer.
+    async fn follow_topology(&mut self) -> bool {
         let system = self.system();
-        for node in system.node_directories() {
-            let is_given_up = system.seats.has_given_up(node, system.place() as u32);
-            if !is_given_up {
-                self.kept.remove(&node);
-                continue;
-            } else if self.kept.contains(&node) || system.pid_of(node).is_some() {
-                continue;
+        let mut heard = None;
+        if system.local_nodes().is_empty() {
+            heard = joining::topology_of_council(&system, &self.host).await;
+            if heard.is_none() {
+                return false;
             }
+        }
+        let follow = || -> Result<System> {
+            let saved = System::open(&system.directory)?.topology;
+            let machines = heard.as_ref().map_or(&saved.machines, |(machines, _)| machines);
+            let mut latest = system.with_machines(machines.clone())?;
+            latest.topology.settings = match (&self.heard_settings, &heard) {
+                (Some(before), Some((_, now))) if before != now => {
+                    saved.settings.with(&before.changes_to(now))?
+                }
+                _ => saved.settings.clone(),
+            };
+            if *machines != saved.machines || latest.topology.settings != saved.settings {
+                latest.save()?;
+            }
+            if *machines != system.topology.machines {
+                self.addresses.replace(latest.peers()?);
+            }
+            Ok(latest)
+        };
+        match block_in_place(follow) {
+            Ok(latest) => {
+                self.heard_settings = heard.map(|(_, settings)| settings);
+                self.system.send_replace(latest);
+            }
+            Err(error) => tracing::warn!(%error, "cannot follow the topology"),
+        }
+        true
+    }
+
+    /// A worker may have lost its new disk, and a peer, since it gave up a directory here. That is
+    /// then the last copy of some rows. A member's is not, as a majority has just answered.
+    async fn unneeded_directories(&mut self) -> Vec<NodeId> {
+        let system = self.system();
+        let mut nodes = system.node_directories();
+        nodes.retain(|&node| system.seats.has_given_up(node, system.place() as u32));
+        self.kept.retain(|node| nodes.contains(node));
+        nodes.retain(|node| !self.kept.contains(node) && system.pid_of(*node).is_none());
+        let is_needed = async |node| {
+            matches!(node, NodeId::Worker(_))
+                && !matches!(
+                    admin::ask(&self.host, node, Request::Status, MEASURING_LIMIT).await,
+                    Some(Reply::Worker(status)) if status.fallback.serving
+                )
+        };
+        let mut answers = join_all(nodes.clone().into_iter().map(is_needed)).await.into_iter();
+        let needed = BTreeSet::from_iter(nodes.extract_if(.., |_| answers.next() == Some(true)));
+        for node in needed.difference(&self.needed) {
+            tracing::warn!("the former directory of {node} stays until that worker serves");
+        }
+        self.needed = needed;
+        nodes
+    }
+
+    fn delete_directories(&mut self, nodes: Vec<NodeId>) {
+        let system = self.system();
+        for node in nodes {
             let path = system.directory.join(node.to_string());
             let owner = match node {
                 NodeId::Council(_) => understudy_council::system_of_member(&*real::disk(&path)),

@@ -19,7 +19,9 @@ use understudy_placement::{CouncilId, Layout, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Error, Result};
+use crate::settings::Settings;
 use crate::system::System;
+use crate::topology::Machine;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
@@ -46,6 +48,19 @@ pub async fn with_latest_seats(system: &System, host: &Host) -> System {
         }
     }
     system.with_seats(latest)
+}
+
+/// The machines and the settings that the council's members have, if all who answer agree.
+pub async fn topology_of_council(system: &System, host: &Host) -> Option<(Vec<Machine>, Settings)> {
+    let ask = |number| admin::ask(host, CouncilId(number).into(), Request::Topology, SEATS_LIMIT);
+    let replies = join_all((0..system.topology.council_size()).map(ask)).await;
+    let mut answers = replies.into_iter().filter_map(|reply| match reply? {
+        Reply::Topology(machines, settings) => Some((machines, settings)),
+        _ => None,
+    });
+    let first = answers.next()?;
+    let (machines, settings) = answers.all(|it| it == first).then_some(first)?;
+    Some((machines, Settings::default().with(&settings).ok()?))
 }
 
 /// Returns once the directory of `system` has the layout.

@@ -84,6 +84,10 @@ impl Lifecycle {
         });
     }
 
+    pub fn machines(&self) -> Vec<Machine> {
+        self.latest.lock().topology.machines.clone()
+    }
+
     pub fn adopt(&self, machines: Vec<Machine>) -> Result<()> {
         let mut latest = self.latest.lock();
         let mut system = latest.with_machines(machines)?;

@@ -13,10 +13,10 @@ use tokio::sync::watch;
 use understudy_placement::NodeId;
 
 use crate::attendance::Attendant;
-use crate::crashes;
 use crate::error::{Context, Error, Result};
 use crate::system::{SUPERVISOR, System};
 use crate::waiting::within;
+use crate::{crashes, joining};
 
 const FIRST_DELAY: Duration = Duration::from_millis(250);
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
@@ -72,8 +72,7 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     loop {
         let was_memory_short = memory_kills.is_recent();
         children.iter_mut().for_each(|child| child.tend(&system, restart, was_memory_short));
-        // A machine with no nodes may yet be given some.
-        if !restart && !children.is_empty() && children.iter().all(|it| it.child.is_none()) {
+        if !restart && have_all_died(&system, &children).await? {
             return Ok(());
         }
         let is_any_due = children.iter().any(|supervised| supervised.due.is_some());
@@ -96,6 +95,16 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
         drop(child.wait());
     }
     stop_nodes(&system).await
+}
+
+/// A machine with no nodes may yet be given some. A node that has been moved ends by itself, and
+/// may hear of the move before its supervisor does.
+async fn have_all_died(system: &System, children: &[Supervised]) -> Result<bool> {
+    if children.is_empty() || children.iter().any(|it| it.child.is_some()) {
+        return Ok(false);
+    }
+    let seats = joining::with_latest_seats(system, &system.operator()?).await.seats;
+    Ok(children.iter().all(|it| it.generation == seats.generation(it.node)))
 }
 
 /// Ends the nodes that have lost their seats here, and takes on those that have gained one.

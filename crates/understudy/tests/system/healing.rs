@@ -24,6 +24,12 @@ fn with_spare(workers: u32) -> Vec<Entry> {
     entries(&[1, 1, 1, 0]).into_iter().map(entry).collect()
 }
 
+/// Its supervisor and its one worker.
+fn processes_of_third_machine(fleet: &Fleet) -> [Pid; 2] {
+    let worker = Pid::from_raw(fleet.disks[2].node("worker-2")["pid"].as_i64().unwrap() as i32);
+    [getsid(Some(worker)).unwrap(), worker]
+}
+
 #[test]
 fn a_destroyed_machines_workers_and_member_are_made_again() {
     let fleet = Fleet { settings: "heal_after = \"3s\"\n", ..Fleet::new(3) };
@@ -65,8 +71,7 @@ fn a_machine_that_was_only_cut_off_saves_the_rows_of_a_peer_that_is_destroyed() 
     entries[1..].iter_mut().for_each(|entry| entry.councils = 0);
     fleet.start(&entries);
     fleet.psql(SALES);
-    let worker = Pid::from_raw(fleet.disks[2].node("worker-2")["pid"].as_i64().unwrap() as i32);
-    let processes = [getsid(Some(worker)).unwrap(), worker];
+    let processes @ [_, worker] = processes_of_third_machine(&fleet);
     processes.into_iter().for_each(|pid| kill(pid, Signal::SIGSTOP).unwrap());
     let rebuild = json!([{"node": "worker-2", "from": "127.0.0.3", "to": "127.0.0.4"}]);
     eventually("it is being rebuilt", || healing(&fleet)["rebuilds"] == rebuild);
@@ -91,6 +96,57 @@ fn a_machine_that_was_only_cut_off_saves_the_rows_of_a_peer_that_is_destroyed() 
     assert!(kill(worker, None).is_err(), "the old process lives on");
     eventually("the half-built directory is deleted", || !fleet.has_directory(3, "worker-2"));
     fleet.disks[0].check();
+}
+
+#[test]
+fn a_supervisor_outlives_its_last_node_and_keeps_a_directory_that_may_be_the_last_copy() {
+    let fleet = Fleet { settings: "heal_after = \"3s\"\n", ..Fleet::new(3) };
+    let mut entries = with_spare(1);
+    entries[1..].iter_mut().for_each(|entry| entry.councils = 0);
+    fleet.write(&entries);
+    let start = |hosts: &[usize]| {
+        let up = |&host| fleet.up(host).arg("--no-restart").spawn().unwrap();
+        let starting = Vec::from_iter(hosts.iter().map(up));
+        starting.into_iter().for_each(|mut command| assert!(command.wait().unwrap().success()));
+    };
+    start(&[0, 1, 2, 3]);
+    let [supervisor, worker] = processes_of_third_machine(&fleet);
+    kill(supervisor, Signal::SIGSTOP).and_then(|()| kill(worker, Signal::SIGKILL)).unwrap();
+    eventually("it has moved", || fleet.nodes_on(3) == ["worker-2"]);
+    eventually("it is whole", || healing(&fleet)["rebuilds"] == json!([]));
+
+    fleet.stop([1, 3]);
+    kill(supervisor, Signal::SIGCONT).unwrap();
+    let log = fleet.disks[2].directory.path().join("logs/supervisor.log");
+    eventually("the supervisor has decided", || {
+        fs::read_to_string(&log).unwrap().contains("directory of worker-2")
+    });
+    assert!(fleet.has_directory(2, "worker-2"));
+    start(&[1, 3]);
+    eventually("the directory is deleted", || !fleet.has_directory(2, "worker-2"));
+}
+
+#[test]
+fn a_spare_hears_of_a_replaced_machine_and_of_new_settings() {
+    let mut fleet = Fleet::new(3);
+    let mut entries = with_spare(1);
+    fleet.start(&entries);
+    fleet.psql(SALES);
+    fleet.destroy(2);
+    (entries[2].host, entries[2].disk) = (4, 4);
+    succeed(&mut fleet.replace(&entries));
+    succeed(&mut fleet.up(4));
+    fleet.disks[0].wait_until_serving();
+    fleet.settings = "heal_after = \"3s\"\n";
+    fleet.write(&entries);
+    succeed(&mut fleet.disks[0].command("restart"));
+
+    fleet.destroy(1);
+    fleet.disks[0].wait_until_serving();
+    assert_eq!(fleet.nodes_on(3), ["council-1", "worker-1"]);
+    assert_eq!(fleet.psql(TOTAL), "300000|300000\n");
+    let topology = fs::read_to_string(fleet.disks[3].directory.path().join("topology.toml"));
+    assert!(topology.unwrap().contains("heal_after"));
 }
 
 #[test]
