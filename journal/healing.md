@@ -52,4 +52,4 @@ its cost to the dashboards, has been measured.
 An independent review read the deletion of directories, the members' fence and the promotion in
 pairs. On real processes it healed a stopped machine with skewed rows under writes, replaced both
 the emptied machine and the one that took its nodes, and started a stopped system one machine at a
-time. It lost no row, and led to [five fixes](bugs/machines-that-come-back.md).
+time. It lost no row, and led to [four fixes](bugs/machines-that-come-back.md).

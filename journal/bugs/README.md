@@ -384,6 +384,7 @@ issues](../../docs/known-issues.md).
 | [A fill gets `40001` while another gateway loses half its packets](lossy-gateway-fails-a-fill.md) (open) |
 | [A cut-off leader's machine does not learn that it has been healed](healed-leader-keeps-its-supervisor.md) (open) |
 | [After a large `DELETE`, a worker's return cost a long reader its snapshot](restored-worker-charges-deleted-segments.md) |
+| [A cut-off leader's machine does not learn that it has been healed](healed-leader-keeps-its-supervisor.md) |
 | [A fill whose snapshot was given up got `40001`, and not `72000`](given-up-snapshot-looks-like-a-conflict.md) |
 | [Installing another release took nodes down](installed-program-takes-nodes-down.md) |
 | [Healing mishandled machines that came back](machines-that-come-back.md) |

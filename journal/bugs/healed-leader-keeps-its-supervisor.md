@@ -15,5 +15,9 @@ no longer speak to it. Its own machine's supervisor goes on attending it. An ans
 waits for the leadership to be confirmed only if it has new seats, so the supervisor is told for
 ever that nothing has changed. It asks other nodes only when it gets no answer.
 
-**Tests.** `tests/open_bugs/test_healed_leader_returns.py`, and the scenarios `healed-and-back` and
-`half-healed-leader`.
+**Fix.** Every answer about the seats is confirmed.
+
+**Tests.** `a_leader_that_is_cut_off_says_nothing_of_the_seats`, and the scenarios `healed-and-back`
+and `half-healed-leader`.
+
+**Cost.** The leader makes up to one more confirmation a second for each machine.
