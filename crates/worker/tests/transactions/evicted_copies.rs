@@ -209,28 +209,38 @@ fn a_salvage_keeps_a_commit_whose_rows_its_copy_got_by_catching_up() {
 }
 
 /// The commit is decided and read while both copies are current. Only its gateway does not know.
+async fn hear_after_the_eviction(system: System, seconds: u64, loses_answer: bool) -> i64 {
+    system.open(0..10).await;
+    sleep(Duration::from_secs(2)).await;
+    let (slice, world) = (system.slice_of(0), &system.world);
+    let writer = prepare(&system, 0..1).await.remove(0);
+    (0..3).for_each(|member| world.cut_one_way(CouncilId(member), GatewayId(0)));
+    let commit = on(system.gateway(0).host(), writer.commit());
+    sleep(Duration::from_millis(50)).await;
+    world.pause(GatewayId(0));
+    assert_eq!(system.balances(&[0]).await, [105]);
+    world.cut_power(slice.fallback);
+    sleep(Duration::from_secs(seconds)).await;
+    world.resume(GatewayId(0));
+    if loses_answer {
+        // Its connection finds that it has been cut for too long.
+        sleep(Duration::from_millis(10)).await;
+    }
+    world.heal();
+    _ = commit.join().await;
+    sleep(Duration::from_secs(5)).await;
+    salvaged_balance(&system, slice, slice.fallback).await
+}
+
 #[test]
 fn a_salvage_keeps_a_commit_whose_gateway_heard_of_it_after_the_eviction() {
     // A gateway that is silent for 10 s has its commits adopted.
     for seconds in [1, 15] {
-        catches(Bug::ExcuseByLaterMap, (105, 100), async |system| {
-            system.open(0..10).await;
-            sleep(Duration::from_secs(2)).await;
-            let (slice, world) = (system.slice_of(0), &system.world);
-            let writer = prepare(&system, 0..1).await.remove(0);
-            (0..3).for_each(|member| world.cut_one_way(CouncilId(member), GatewayId(0)));
-            let commit = on(system.gateway(0).host(), writer.commit());
-            sleep(Duration::from_millis(50)).await;
-            world.pause(GatewayId(0));
-            assert_eq!(system.balances(&[0]).await, [105]);
-            world.cut_power(slice.fallback);
-            sleep(Duration::from_secs(seconds)).await;
-            world.heal();
-            world.resume(GatewayId(0));
-            _ = commit.join().await;
-            sleep(Duration::from_secs(5)).await;
-            salvaged_balance(&system, slice, slice.fallback).await
-        });
+        transcript(async |it| assert_eq!(hear_after_the_eviction(it, seconds, false).await, 105));
+    }
+    // A late answer races with the new map. One that has to be asked for again brings that map.
+    for seconds in [6, 15] {
+        catches(Bug::ExcuseByLaterMap, (105, 100), |it| hear_after_the_eviction(it, seconds, true));
     }
 }
 
