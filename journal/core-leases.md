@@ -51,3 +51,24 @@ the last.
 
 Bulk writes still keep to [their set of cores](pacing-the-batch.md). Their steps take tens of
 milliseconds with no point at which to renew a lease, and commits may be waiting for them.
+
+## Review
+
+An independent review timed a scan and a join of 3 million rows, on four workers and four cores of a
+busy machine. The clients ran on those cores too. One program ran both with its page of leases and
+without. Times are in seconds: medians of 11 alone, and otherwise two runs.
+
+| beside | scan: leases | none | join: leases | none |
+| --- | --- | --- | --- | --- |
+| nothing | 0.56 | 0.55 | 0.32 | 0.31 |
+| 100 queries of 500 rows a second | 0.95, 0.93 | 0.65, 0.64 | 0.42, 0.43 | 0.37, 0.34 |
+| 64 clients that repeat those | 2.1, 2.2 | 1.6, 1.7 | 0.94, 0.91 | 0.66, 0.57 |
+| 32 that hash 8,000 rows | 4.4, 4.4 | 3.6, 2.8 | 3.1, 3.7 | 1.9, 1.9 |
+| 32 that hash 190,000 | 1.3, 1.5 | 1.6, 1.6 | 1.5, 1.1 | 1.0, 0.93 |
+
+**The aim of at most four times as long beside a flood is missed.** Queries that fill the quick pool
+make it 8 to 11 times, and about 6 without leases. `c70c74a5`, whose long queries had no lower
+priority than its short ones, took 2 to 3 times as long.
+
+A lone query never started the limit. Beside the 64 clients, a cancellation took 2 ms, and a worker
+that was paused or killed added at most half a second to the scan.

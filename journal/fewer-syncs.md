@@ -84,3 +84,19 @@ defer their sync. The model loses an acknowledged commit without the rule `SyncW
 | The council syncs in place | A stalled disk would then stop its heartbeats, and every snapshot would wait behind a sync. |
 | The program's code in huge pages | Tried by remapping it: 4.48 ms for a basket against 4.65, for 150 MB in each process. |
 | `O_DIRECT` with `O_DSYNC` | In a trial program, 15 µs of processor time for a sync against 18. |
+
+## Review
+
+An independent review read the commit path, and found no way to decide a commit with a statement
+that is not durable. It then ran 27,840 commits on real processes, with two workers, with four, and
+with two clusters of two. They had one to three pairs of statements, so that guesses were often
+wrong, and some had savepoints, reads of their own rows or bulk writes. Workers and council members
+were killed or paused, one at a time and then whole clusters of workers.
+
+- No commit was lost or partial, and the copies agreed.
+- The loss of one node gave no error. That of both copies gave some open transactions `40001`, as
+  designed, where `76d2321a` let them go on.
+- With a follower dead or paused, the median was 11 to 13 ms, against 11 with none.
+- A paused worker held up commits for 1.5 to 1.8 s, against 1.5 and 1.7 before.
+
+The data was in memory, and power was cut only in the simulator.
