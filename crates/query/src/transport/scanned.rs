@@ -16,7 +16,6 @@ pub(crate) struct ScannedRows {
 }
 
 impl ScannedRows {
-    /// The columns must be of stored types.
     pub fn encode(rows: usize, columns: &[ArrayRef]) -> ScannedRows {
         const USUAL_VALUE_BYTES: usize = 8;
         if rows == 0 {

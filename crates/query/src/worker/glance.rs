@@ -10,12 +10,12 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::concat_batches;
 use futures::{FutureExt, StreamExt};
-use understudy_budget::Budget;
+use understudy_budget::{Budget, Stopped};
 use understudy_storage::{Allowance, Few, TableView};
 use understudy_values::held_bytes;
 
@@ -32,6 +32,10 @@ const MAX_ROWS: usize = 6 << 10;
 /// the thread was preempted.
 const MAX_YIELDS: usize = 1;
 
+/// A function such as `LIKE` can take seconds over one batch without offering its thread, and no
+/// request to cancel reaches a glance. So the function's own checkpoints stop it after this long.
+const MAX_TIME: Duration = Duration::from_millis(5);
+
 impl Server {
     /// The whole answer to a task, if a glance gives it.
     pub(super) fn glance(
@@ -47,8 +51,10 @@ impl Server {
         if !is_plain || task.slices.is_empty() || template.glances.skips_run() {
             return None;
         }
-        let (began, budget) = (Instant::now(), Budget::until_dropped());
-        budget.budget().set_owner(query.number);
+        let began = Instant::now();
+        let budget =
+            Budget::watched(move |_| (began.elapsed() > MAX_TIME).then_some(Stopped::Abandoned));
+        budget.set_owner(query.number);
         let glance = || {
             let plan = template.for_glance(packed, broadcasts)?;
             let scanned = self.read_few(&plan, task)?;
@@ -56,7 +62,7 @@ impl Server {
             let rows = self.compute(over_rows(&plan, scanned).ok()?, max_bytes)?;
             Some((rows_read, ScannedRows::encode(rows.num_rows(), rows.columns())))
         };
-        let outcome = budget.budget().run(|| catch_unwind(AssertUnwindSafe(glance))).ok().flatten();
+        let outcome = budget.run(|| catch_unwind(AssertUnwindSafe(glance))).ok().flatten();
         template.glances.note(outcome.is_none());
         let ((rows_read, rows), counts) = (outcome?, RowCounts::default());
         let count = Count { rows_read, rows_sent: rows.rows as u64 };

@@ -141,6 +141,31 @@ const NEVER: &str = "(a.i < b.i AND b.i < a.i)";
 /// Each of a million letters is found only at the end of a list of a million.
 const SLOW: &str = "translate(repeat(v, 1000000), repeat('é', 1000000) || 'ab', '')";
 
+/// The earlier runs leave the plan compiled on the workers. Each worker has too many of the rows
+/// for pushback, and few enough for a glance.
+#[tokio::test]
+async fn a_slow_function_stops_in_a_plan_that_has_often_been_quick() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, nodes) = (system.connect().await, Nodes::of(&system));
+    for setup in [
+        "CREATE TABLE note (id int PRIMARY KEY, body text)",
+        "INSERT INTO note SELECT i, repeat('a', CASE i WHEN 100000 THEN 200000 ELSE 1 END)
+         FROM generate_series(1, 100000) i",
+        // A glance reads only what is in memory.
+        "SELECT max(body), sum(id + 0) FROM note",
+    ] {
+        rows(&client, setup).await;
+    }
+    let count = |end| format!("count(*) FILTER (WHERE body ILIKE '%{}_{end}')", "a".repeat(800));
+    let counts = Vec::from_iter(('b'..='z').map(count)).join(", ");
+    let query =
+        |id: u32| format!("SELECT {counts} FROM note WHERE id BETWEEN {id} AND {}", id + 6000);
+    for id in 0..20 {
+        rows(&client, &query(id)).await;
+    }
+    stops(&system, &nodes, Way::Timeout, "SELECT 1", &query(94_000)).await;
+}
+
 /// Where the timeout strikes is a matter of chance, so it is tried several times.
 #[tokio::test]
 async fn a_timeout_among_many_foreign_keys_is_not_blamed_on_their_types() {
