@@ -89,3 +89,17 @@ workers. That number has not been tried at full size.
   dashboards' p99 was 16 s and 268 requests timed out, with no wrong answer and no failover.
 - Creating and dropping an empty table takes 1.5 ms on every worker, in the transaction layer.
 - Every worker still asks the gateway itself whether a long query has ended.
+
+## Review
+
+An independent review found no wrong answer, deadlock or leak. It sent 28 kinds of value, with
+nulls, and texts of 6 MB through each shape of exchange. It ran some 250 joins, groupings and large
+writes on six workers of 128 MiB, each with a kill, a pause or a cancel request at a random moment.
+It tried no two faults at once, and no skew among more than 32 workers.
+
+- Rows were [kept for tasks that had ended](bugs/lanes-that-are-never-opened.md), as they were
+  before the change. That is fixed.
+- With 380 MB for one key among 32 workers of 128 MiB, a join that used to get `53200` now ends in
+  2 s. No worker had more than 62 MiB.
+- A stalled client does not hold back such a skewed shuffle, since the other consumers are waiting.
+  Its rows go to disk, here 273 MiB, where the library had kept them in memory.

@@ -290,6 +290,7 @@ issues](../../docs/known-issues.md).
 | what happened |
 | --- |
 | [Above 128 workers, a silent machine stalled queries until it was evicted](aggregator-on-a-silent-machine.md) |
+| [A shuffle wrote to disk the rows that nobody would read](lanes-that-are-never-opened.md) |
 | [A backup was lost to a few seconds of a store's faults, or of its gateway's pause](backup-gives-up-too-soon.md) |
 | [A summary could not be rebuilt while its source was fed and somebody read it](summary-cannot-be-rebuilt.md) |
 | [A long queue for one row never drained](long-queue-never-drains.md) |

@@ -3,7 +3,7 @@
 //! A task starts when one of its lanes is first pulled. It is then one future in a priority pool,
 //! which fills its [outlet](crate::exchange).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock};
 
@@ -23,13 +23,13 @@ use crate::batches::in_safe_batches;
 use crate::dispatch::Caller;
 use crate::exchange::{Inlet, Outlet, OutletWriter, Packer, Producers, install_each};
 use crate::failure::Failure;
-use crate::operators::{Codec, RenewedGrant, for_this_worker};
+use crate::operators::{Codec, Operation, Plan, Receive, RenewedGrant, for_this_worker};
 use crate::pools::{Work, panicked, take_processor_time, yielding};
 use crate::task_registry::OpenHandle;
 use crate::transport::{
-    Answer, CachedBroadcast, Count, FromGateway, Installation, Lane, ProbeTurn, Pull, Replace,
-    Reply, Request, Shuffle, Stage, StageRun, StageTask, StageWork, Task, TaskHandle, TaskLocation,
-    TaskShare, ToGateway,
+    Answer, CachedBroadcast, Count, FromGateway, Installation, Lane, Lanes, ProbeTurn, Pull,
+    Replace, Reply, Request, Shuffle, Sources, Stage, StageRun, StageTask, StageWork, Task,
+    TaskHandle, TaskLocation, TaskShare, ToGateway,
 };
 
 /// Larger batches are cut before they are packed, since a page holds whole parcels.
@@ -56,6 +56,9 @@ struct InstalledTask {
     outlet: Outlet,
     /// See [`Pull::outlet`].
     outlet_number: u64,
+    is_spreading_relay: bool,
+    /// The tasks that it has asked for a page.
+    opened: Mutex<HashSet<StageTask>>,
 }
 
 impl Drop for Slot {
@@ -86,6 +89,8 @@ impl Server {
                     broadcasts: broadcasts.clone(),
                     outlet: Outlet::new(stage.lanes.of(share.task.number), run.spools),
                     outlet_number: self.node.host.random(),
+                    is_spreading_relay: matches!(stage.lanes, Lanes::ToMembers(_)),
+                    opened: Mutex::default(),
                     share,
                 });
                 Some((task.share.task, Arc::new(Slot { task, work: OnceLock::new() })))
@@ -121,7 +126,7 @@ impl Server {
     }
 
     pub(super) fn abandon(&self, handle: TaskHandle, Lane { task, number }: Lane) {
-        if self.slot(handle, task).is_some_and(|slot| slot.task.outlet.abandon(number)) {
+        if self.slot(handle, task).is_some_and(|slot| slot.task.lose_reader(number)) {
             self.stop(handle, task);
         }
     }
@@ -145,6 +150,31 @@ impl InstalledTask {
         Caller { node, query: self.held.handle.query, row_counts }
     }
 
+    /// Says whether that was its last reader.
+    fn lose_reader(&self, lane: usize) -> bool {
+        let is_unwanted = self.outlet.abandon(lane);
+        // It may never have started, while the relays of other groups keep its sources running.
+        if is_unwanted
+            && self.is_spreading_relay
+            && let Ok(Stage { work: StageWork::Relay(sources), .. }) = codec::decode(&self.stage)
+        {
+            self.abandon_unopened(&sources);
+        }
+        is_unwanted
+    }
+
+    /// For a task that will read no more. A join with one empty side never opens the lanes of the
+    /// other, whose producers would keep all its rows. An open lane is abandoned as it is dropped.
+    fn abandon_unopened(&self, sources: &Sources) {
+        // A spooled lane may yet be read by this task's replacement.
+        let is_unwanted =
+            |lane: &Lane| !self.run.spools && !self.opened.lock().contains(&lane.task);
+        for lane in sources.lanes_for(self.share.task.number).0.filter(is_unwanted) {
+            let worker = sources.workers[lane.task.number];
+            self.abandon(TaskLocation { worker, handle: self.run.handle }, lane);
+        }
+    }
+
     async fn run(self: Arc<Self>) {
         let outcome = AssertUnwindSafe(self.fill_outlet()).catch_unwind().await;
         if let Err(failure) = outcome.unwrap_or_else(|panic| Err(panicked(&*panic))) {
@@ -160,14 +190,18 @@ impl InstalledTask {
         let Stage { work, page_bytes } = codec::decode(&self.stage).map_err(Failure::internal)?;
         let (run, reader) = (self.run.clone(), self.share.task.number);
         let inlet = Inlet { caller: self.caller(), run, producers: self.clone(), reader };
-        let parcels = match work {
-            StageWork::Plan { encoded, shuffle } => self.compute(&encoded, shuffle, inlet)?,
-            StageWork::Relay(sources) => inlet.pages(&sources),
+        let (parcels, sources) = match work {
+            StageWork::Plan { encoded, shuffle } => {
+                let plan = Codec::Whole.read(&encoded, self.server.node.functions())?;
+                (self.compute(&plan, shuffle, inlet)?, sources_of(&plan))
+            }
+            StageWork::Relay(sources) => (inlet.pages(&sources), Vec::new()),
         };
         #[cfg(test)]
         let parcels = rationed(parcels, self.server.node.settings.rows_allowed.clone());
         let mut writer = OutletWriter::new(&self.outlet, &self.server.node, &self.run, page_bytes);
         writer.write(yielding(parcels)).await?;
+        sources.iter().for_each(|sources| self.abandon_unopened(sources));
         // The last pages may leave before this poll has been charged.
         self.held.row_counts.add_processor_time(take_processor_time(&self.held.budget));
         Ok(writer.finish()?)
@@ -176,7 +210,7 @@ impl InstalledTask {
     /// Runs the stage's plan, and gives the parcels of each batch.
     fn compute(
         &self,
-        encoded: &[u8],
+        plan: &Plan,
         shuffle: Option<Shuffle>,
         inlet: Inlet,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
@@ -184,11 +218,10 @@ impl InstalledTask {
         let (view, pool) = (self.run.view.clone(), self.run.pool);
         let task = Task { fragment: task.stage, view, slices, leads: task.number == 0, pool };
         let running = self.server.running(task, self.broadcasts.clone(), self.held.clone());
-        let plan = Codec::Whole.read(encoded, node.functions())?;
         // The keys of a shuffle may be computed by a node that was put above the fragment.
         let has_keys = shuffle.as_ref().is_some_and(|it| it.width < plan.schema().fields().len());
-        let shown = if has_keys { plan.children()[0] } else { &plan };
-        let ready = for_this_worker(&plan, Some(shown), &running)?;
+        let shown = if has_keys { plan.children()[0] } else { plan };
+        let ready = for_this_worker(plan, Some(shown), &running)?;
         let mut config = node.config().with_extension(running.clone()).with_extension(inlet.into());
         if let Some(grant) = grant {
             config.set_extension(Arc::new(RenewedGrant(grant)));
@@ -206,8 +239,18 @@ impl InstalledTask {
     }
 }
 
+fn sources_of(plan: &Plan) -> Vec<Sources> {
+    match Receive::of(plan) {
+        Some(Receive(sources)) => vec![sources.clone()],
+        None => plan.children().into_iter().flat_map(sources_of).collect(),
+    }
+}
+
 impl Producers for InstalledTask {
     fn pull(&self, worker: WorkerId, pull: Pull, turn: ProbeTurn) -> BoxFuture<'static, Answer> {
+        if pull.position == 0 {
+            self.opened.lock().insert(pull.lane.task);
+        }
         match worker == self.server.worker.id() {
             true => super::or_refusal(self.server.pull(pull)),
             false => self.server.node.peers.call_in_turn(worker, &Request::Pull(pull), turn),

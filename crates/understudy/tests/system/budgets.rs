@@ -218,3 +218,32 @@ async fn a_query_that_cannot_spill_on_one_worker_runs_on_the_others() {
     block("worker-1");
     assert_eq!(refusal(&client, SELF_JOIN).await.0, "58030");
 }
+
+/// Only one worker has a row of the join's first side. Half of the second side is for that row, and
+/// most of the rest, some 75 MB, is for workers that have no use for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_are_not_spilled_for_tasks_that_have_ended_without_reading_them() {
+    let system = System::start(&["--workers", "4", "--set", "worker_memory=128MiB"]);
+    load_notes(&system, 200_000).await;
+    let client = system.connect().await;
+    let spilled = || -> u64 {
+        let folders = (0..4).map(|n| system.directory.path().join(format!("worker-{n}/spill")));
+        let files = folders.filter_map(|folder| std::fs::read_dir(folder).ok()).flatten();
+        files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
+    };
+    let declare = "DECLARE c NO SCROLL CURSOR FOR
+        SELECT wide FROM (SELECT k FROM t WHERE md5(note) = md5(md5('1'))) a LEFT JOIN
+        (SELECT greatest(k * (k % 2), 1) AS k, repeat(note, 32) AS wide FROM t OFFSET 0) b
+        USING (k)";
+    for shape in ["exchanging", "relaying"] {
+        rows(&client, &format!("SET force_plan_shape = {shape}")).await;
+        rows(&client, &format!("BEGIN; {declare}; MOVE 1 IN c")).await;
+        // The other three tasks end meanwhile.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let before = spilled();
+        rows(&client, "MOVE 75000 IN c").await;
+        let after = spilled();
+        assert!(after < before + (20 << 20), "{shape}: {before} bytes grew to {after}");
+        assert_eq!(rows(&client, "FETCH ALL FROM c; COMMIT").await.len(), 25_000);
+    }
+}
