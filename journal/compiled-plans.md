@@ -90,3 +90,13 @@ a pushback read is in storage. The snapshot costs the council 0.1 ms when no oth
 
 A keyed read makes three round trips where PostgreSQL makes one: from the client, to the council and
 to a worker. Nothing here changed that.
+
+## Review
+
+An independent review ran 147 shapes of query 20 times each beside PostgreSQL, with changing values,
+as text and prepared. It also repeated queries across changes to small tables, DDL, own writes,
+settings, users and killed workers. It found no wrong rows, but [a glance that could not be
+stopped](bugs/slow-glance-cannot-be-stopped.md).
+
+One difference is older than compiled plans. A reused plan can report `21000` for a scalar subquery
+of several rows, where PostgreSQL never runs it because no outer row is found.

@@ -149,21 +149,21 @@ async fn a_slow_function_stops_in_a_plan_that_has_often_been_quick() {
     let (client, nodes) = (system.connect().await, Nodes::of(&system));
     for setup in [
         "CREATE TABLE note (id int PRIMARY KEY, body text)",
-        "INSERT INTO note SELECT i, repeat('a', CASE i WHEN 100000 THEN 200000 ELSE 1 END)
+        "INSERT INTO note SELECT i, repeat('a', CASE i WHEN 50000 THEN 200000 ELSE 1 END)
          FROM generate_series(1, 100000) i",
         // A glance reads only what is in memory.
-        "SELECT max(body), sum(id + 0) FROM note",
+        "SELECT * FROM note",
     ] {
         rows(&client, setup).await;
     }
     let count = |end| format!("count(*) FILTER (WHERE body ILIKE '%{}_{end}')", "a".repeat(800));
-    let counts = Vec::from_iter(('b'..='z').map(count)).join(", ");
+    let counts = Vec::from_iter(('b'..='i').map(count)).join(", ");
     let query =
-        |id: u32| format!("SELECT {counts} FROM note WHERE id BETWEEN {id} AND {}", id + 6000);
-    for id in 0..20 {
+        |id: u32| format!("SELECT {counts} FROM note WHERE id BETWEEN {id} AND {}", id + 5000);
+    for id in 30_000..30_040 {
         rows(&client, &query(id)).await;
     }
-    stops(&system, &nodes, Way::Timeout, "SELECT 1", &query(94_000)).await;
+    stops(&system, &nodes, Way::Timeout, "SELECT 1", &query(48_000)).await;
 }
 
 /// Where the timeout strikes is a matter of chance, so it is tried several times.
