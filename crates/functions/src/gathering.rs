@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion_common::{Result, ScalarValue, resources_err};
 use datafusion_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion_expr::utils::AggregateOrderSensitivity;
@@ -14,10 +14,10 @@ use datafusion_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature,
 };
 use datafusion_functions_aggregate::array_agg::ArrayAgg;
-use datafusion_physical_expr::PhysicalSortExpr;
-use datafusion_physical_expr::expressions::Column;
 use understudy_budget::free_memory_bytes;
 use understudy_values::{VIEW_BYTES, held_bytes};
+
+use super::sorted_lists::SortedLists;
 
 pub static GATHER: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(false));
 pub static GATHER_FRAME: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(true));
@@ -51,46 +51,48 @@ impl AggregateUDFImpl for Gather {
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        let keys = arguments.ordering_fields.iter().enumerate();
-        // The accumulator names the fields of its state after its keys.
-        let rename = |(position, field): (usize, &FieldRef)| {
-            Arc::new(field.as_ref().clone().with_name(key_at(position).to_string()))
+        if !arguments.is_distinct && arguments.ordering_fields.is_empty() {
+            return self.inner.state_fields(arguments);
+        }
+        let list = |(position, field): (usize, &FieldRef)| {
+            let lists = DataType::new_list(field.data_type().clone(), true);
+            Arc::new(Field::new(format!("{}[{position}]", arguments.name), lists, true))
         };
-        let renamed = Vec::from_iter(keys.map(rename));
-        let ordering_fields = if renamed.len() > 1 { &renamed } else { arguments.ordering_fields };
-        self.inner.state_fields(StateFieldsArgs { ordering_fields, ..arguments })
+        let columns = arguments.input_fields[..1].iter().chain(arguments.ordering_fields);
+        Ok(columns.enumerate().map(list).collect())
     }
 
+    /// It is given its keys, and needs no sort beneath it.
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
-        self.inner.order_sensitivity()
+        AggregateOrderSensitivity::Beneficial
+    }
+
+    fn with_beneficial_ordering(
+        self: Arc<Self>,
+        _: bool,
+    ) -> Result<Option<Arc<dyn AggregateUDFImpl>>> {
+        Ok(Some(self))
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        // The accumulators that sort, or drop duplicates, copy their values and count them.
-        let counts_itself = arguments.is_distinct || !arguments.order_bys.is_empty();
-        let inner = match with_keys_apart(&arguments)? {
-            Some((schema, keys)) => {
-                let arguments = AccumulatorArgs { schema: &schema, order_bys: &keys, ..arguments };
-                self.inner.accumulator(arguments)?
-            }
-            None => self.inner.accumulator(arguments)?,
-        };
-        let is_window = self.is_window;
-        Ok(if counts_itself {
-            Box::new(Compacting(inner))
-        } else {
-            Box::new(OneGroup { inner, is_window, rows: 0, bytes: 0 })
-        })
+        if is_sorted(&arguments) {
+            return Ok(Box::new(SortedLists::new(&arguments, 1)?));
+        }
+        let inner = self.inner.accumulator(arguments)?;
+        Ok(Box::new(OneGroup { inner, is_window: self.is_window, rows: 0, bytes: 0 }))
     }
 
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
-        self.inner.groups_accumulator_supported(arguments)
+        is_sorted(&arguments) || self.inner.groups_accumulator_supported(arguments)
     }
 
     fn create_groups_accumulator(
         &self,
         arguments: AccumulatorArgs,
     ) -> Result<Box<dyn GroupsAccumulator>> {
+        if is_sorted(&arguments) {
+            return Ok(Box::new(SortedLists::new(&arguments, 0)?));
+        }
         let element_bytes =
             arguments.expr_fields[0].data_type().primitive_width().unwrap_or(VIEW_BYTES);
         let inner = self.inner.create_groups_accumulator(arguments)?;
@@ -98,61 +100,8 @@ impl AggregateUDFImpl for Gather {
     }
 }
 
-/// If there are several sort keys, gives keys of the same types that all differ. DataFusion's
-/// accumulator would drop a repeated key, and yet be given a column for it, so that the later keys
-/// and their directions would no longer line up.
-fn with_keys_apart(arguments: &AccumulatorArgs) -> Result<Option<(Schema, Vec<PhysicalSortExpr>)>> {
-    let keys = arguments.order_bys;
-    if keys.len() <= 1 {
-        return Ok(None);
-    }
-    let (mut fields, mut apart) = (Vec::new(), Vec::new());
-    for (position, key) in keys.iter().enumerate() {
-        fields.push(Field::new("key", key.expr.data_type(arguments.schema)?, true));
-        apart.push(PhysicalSortExpr::new(Arc::new(key_at(position)), key.options));
-    }
-    Ok(Some((Schema::new(fields), apart)))
-}
-
-fn key_at(position: usize) -> Column {
-    Column::new("key", position)
-}
-
-/// DataFusion builds each group's texts in a new buffer of several kilobytes, and holds those of
-/// all the groups until it has joined them.
-#[derive(Debug)]
-struct Compacting(Box<dyn Accumulator>);
-
-impl Accumulator for Compacting {
-    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.0.update_batch(values)
-    }
-
-    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.0.retract_batch(values)
-    }
-
-    fn supports_retract_batch(&self) -> bool {
-        self.0.supports_retract_batch()
-    }
-
-    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        self.0.merge_batch(states)
-    }
-
-    fn evaluate(&mut self) -> Result<ScalarValue> {
-        understudy_values::checkpoint()?;
-        Ok(self.0.evaluate()?.compacted())
-    }
-
-    fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        understudy_values::checkpoint()?;
-        Ok(self.0.state()?.into_iter().map(ScalarValue::compacted).collect())
-    }
-
-    fn size(&self) -> usize {
-        self.0.size()
-    }
+fn is_sorted(arguments: &AccumulatorArgs) -> bool {
+    arguments.is_distinct || !arguments.order_bys.is_empty()
 }
 
 #[derive(Debug)]

@@ -72,6 +72,7 @@ mod patterns;
 mod repeats;
 mod row_format;
 mod series;
+mod sorted_lists;
 mod templates;
 mod temporal;
 mod text;
