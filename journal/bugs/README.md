@@ -296,6 +296,7 @@ issues](../../docs/known-issues.md).
 | [A long queue for one row never drained](long-queue-never-drains.md) |
 | [A lookup joined to a cached table queued behind wide queries](cached-table-charged-for-every-worker.md) |
 | [A slow `LIKE` in a glance could not be stopped, and held up other statements](slow-glance-cannot-be-stopped.md) |
+| [Work on numerics of many digits went on after its statement had ended](long-numerics-cannot-be-stopped.md) |
 | [A long queue of queries beside a feed made each of them dearer](old-snapshots-collapse-queries.md) |
 | [A read by key waited over a minute while a crowd planned one statement](crowd-plans-one-statement.md) |
 | [One bad sector in a log or a checkpoint kept a worker from starting](bad-sector-stops-a-worker.md) |

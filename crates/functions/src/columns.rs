@@ -12,6 +12,7 @@ use arrow::datatypes::{
     Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
 use understudy_values::calendar::{Date, Instant, Time, Timestamp};
+use understudy_values::error::checkpoint_or_unwind;
 use understudy_values::interval::Interval;
 use understudy_values::{Numeric, NumericColumn, Result, SqlState, SqlType, TimeZone, reserve};
 
@@ -143,6 +144,16 @@ built! {
     Vec<u8>: SqlType::Bytea, BinaryViewBuilder, std::convert::identity, Vec::len;
 }
 
+/// A numeric of few bytes, such as `1e130000`, may have very many digits. So the lengths in a batch
+/// do not tell whether it will be slow, and each long value is a checkpoint.
+#[inline(always)]
+fn checkpoint_if_long(value: Numeric) -> Numeric {
+    if matches!(value, Numeric::Long { .. }) {
+        checkpoint_or_unwind();
+    }
+    value
+}
+
 impl Output for Numeric {
     const TYPE: SqlType = SqlType::Numeric;
     fn collect(
@@ -153,7 +164,7 @@ impl Output for Numeric {
         let mut column = NumericColumn::with_capacity(length);
         for row in 0..length {
             let earlier = column.bytes();
-            column.push(compute(row)?.as_ref());
+            column.push(compute(row)?.map(checkpoint_if_long).as_ref());
             check_growth(column.bytes(), column.bytes() - earlier)?;
         }
         Ok(Arc::new(column.finish()))
@@ -212,7 +223,9 @@ impl<'a> Input<'a> for Numeric {
                 Source::Int4(values) => Numeric::new(values[index], 0),
                 Source::Int8(values) => Numeric::new(values[index], 0),
                 Source::Decimal(values, scale) => Numeric::new(values[index], scale),
-                Source::Held(values) => Numeric::from_bytes(values.value(index)),
+                Source::Held(values) => {
+                    checkpoint_if_long(Numeric::from_bytes(values.value(index)))
+                }
             },
         )
     }

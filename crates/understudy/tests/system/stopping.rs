@@ -337,6 +337,15 @@ async fn every_other_operator_stops() {
     stops(&system, &nodes, Way::Cancel, &setup, "FETCH c").await;
 }
 
+/// Only the arguments of the first have many digits, and only the results of the second.
+#[tokio::test(flavor = "multi_thread")]
+async fn work_on_numerics_of_few_bytes_and_many_digits_stops() {
+    let (system, _client, nodes) = start().await;
+    let statements = ["1e130000 % i", "round(i, 16000)", "sqrt(1e130000 * i)"]
+        .map(|value| format!("SELECT max({value}) FROM r"));
+    all_stop(&system, &nodes, "", &statements).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn like_with_a_long_pattern_stops() {
     let (system, client, nodes) = start().await;
