@@ -25,3 +25,8 @@ changes were measured in one build, so each row names those that it reaches.
 
 Exact arithmetic still takes 9 to 15 times as long as DuckDB's, which divides floats and has fixed
 scales. The likely cause, not yet profiled, is that each step encodes and decodes the stored bytes.
+
+An independent review compared about 70 queries with PostgreSQL as text, over 3,200 numerics at the
+edges of 64 and 128 bits and 3,000 texts with repeats and letters outside ASCII. No answer differed,
+and numerics that `c70c74a5` had stored equalled those computed anew. It found that [work on long
+numerics could not be stopped](bugs/long-numerics-cannot-be-stopped.md).
