@@ -93,9 +93,9 @@ workers. That number has not been tried at full size.
 ## Review
 
 An independent review found no wrong answer, deadlock or leak. It sent 28 kinds of value, with
-nulls, and texts of 6 MB through each shape of exchange. It ran some 250 joins, groupings and large
+nulls, and texts of 6 MB through each shape of exchange. It ran 225 joins, groupings and large
 writes on six workers of 128 MiB, each with a kill, a pause or a cancel request at a random moment.
-It tried no two faults at once, and no skew among more than 32 workers.
+Another 33 had three faults each, among 42 workers. It tried no skew among more than 32.
 
 - Rows were [kept for tasks that had ended](bugs/lanes-that-are-never-opened.md), as they were
   before the change. That is fixed.
