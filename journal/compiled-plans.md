@@ -98,5 +98,5 @@ as text and prepared. It also repeated queries across changes to small tables, D
 settings, users and killed workers. It found no wrong rows, but [a glance that could not be
 stopped](bugs/slow-glance-cannot-be-stopped.md).
 
-One difference is older than compiled plans. A reused plan can report `21000` for a scalar subquery
-of several rows, where PostgreSQL never runs it because no outer row is found.
+One difference has nothing to do with reuse, and is now a [known issue](../docs/known-issues.md): a
+scalar subquery of several rows can get `21000` although no row needs its value.

@@ -37,3 +37,12 @@ def test_a_test_of_an_outer_query_protects_a_subquery():
             " LATERAL (SELECT CASE WHEN t.n > 0 THEN (SELECT max(u.n / t.n) FROM t u) END q) z"
         )
         assert lab.outcome(client, query) == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_subquery_of_several_rows_is_no_error_if_no_row_needs_it():
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE TABLE k (n int PRIMARY KEY, q smallint, a numeric(12, 2))")
+        client.execute("INSERT INTO k SELECT i, mod(i, 7), i FROM generate_series(1, 1000) i")
+        query = "SELECT sum(a) FROM k WHERE n > 5000 AND q = (SELECT n FROM k)"
+        assert lab.outcome(client, query) == [(None,)]
