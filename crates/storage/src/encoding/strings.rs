@@ -5,6 +5,7 @@
 //! needs no training and finds long repetitions, so it serves small segments and large documents.
 //! Its block is expanded when it is read.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -68,10 +69,11 @@ impl StringWriter {
     }
 
     fn compress(&mut self, values: &[&[u8]], into: &mut Vec<u8>) {
-        let joined = values.concat();
+        // A very large value has a block to itself, and a small worker no room for copies of it.
+        let joined = if let [only] = *values { Cow::from(only) } else { values.concat().into() };
         let suits_fsst = FSST_BLOCK_BYTES.contains(&joined.len())
             && joined.len() * self.blocks >= MIN_TRAINED_BYTES;
-        let mut rest = joined.as_slice();
+        let mut rest = &*joined;
         let groups = Vec::from_iter(values.chunks(GROUP_ROWS).filter_map(|group| {
             rest.split_off(..group.iter().map(|value| value.len()).sum::<usize>())
         }));
@@ -136,9 +138,12 @@ fn write_lengths(values: &[&[u8]], into: &mut Vec<u8>) {
 
 fn write_lz4(values: &[&[u8]], joined: &[u8], into: &mut Vec<u8>) {
     write_lengths(values, into);
-    let compressed = lz4_flex::block::compress(joined);
-    put_number(compressed.len() as u64, into);
-    into.extend(compressed);
+    let (start, mut header) = (into.len(), Vec::new());
+    into.resize(start + lz4_flex::block::get_maximum_output_size(joined.len()), 0);
+    let length = lz4_flex::block::compress_into(joined, &mut into[start..]).expect("it has room");
+    into.truncate(start + length);
+    put_number(length as u64, &mut header);
+    into.splice(start..start, header);
 }
 
 pub(super) fn read(
