@@ -38,6 +38,8 @@ use groups::Groups;
 use totals::{Function, Total};
 
 const MAX_GROUPS: usize = 1 << 17;
+/// The table cannot spill, so long keys must leave the memory to operators that can.
+const MAX_KEY_BYTES: usize = 4 << 20;
 
 /// For a plan that is about to be run. Its other sums are [checked](with_checked_totals).
 pub(crate) fn with_dense_aggregates(plan: &Plan) -> Result<Plan> {
@@ -190,6 +192,7 @@ impl Table {
         let of_totals: usize = self.totals.iter().map(Total::memory_bytes).sum();
         let bytes = self.groups.memory_bytes() + self.groups.len() * size_of::<i64>() + of_totals;
         self.groups.len() <= MAX_GROUPS
+            && self.groups.memory_bytes() <= MAX_KEY_BYTES
             && (bytes <= self.memory.size() || self.memory.try_resize(bytes).is_ok())
     }
 
