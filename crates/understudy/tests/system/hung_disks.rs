@@ -13,7 +13,7 @@ use crate::faults::{SUMMARY, all, load};
 use crate::support::{System, eventually, fail, rows, succeed};
 
 /// Blocks a kind of call to one node's files for as long as a file of that name is in `SWITCHES`.
-/// One named `failure` fails worker 0's next write.
+/// One named `failure` fails worker 0's next write to its log. Some other writes are only retried.
 const LIBRARY: &str = r#"
     #define _GNU_SOURCE
     #include <errno.h>
@@ -40,7 +40,7 @@ const LIBRARY: &str = r#"
     ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
         char flag[4096];
         snprintf(flag, sizeof flag, "%s/failure", getenv("SWITCHES"));
-        if (is_of(file, "/worker-0/") && unlink(flag) == 0) return errno = EIO, -1;
+        if (is_of(file, "/worker-0/log/") && unlink(flag) == 0) return errno = EIO, -1;
         hang(file, "writes", "/worker-0/");
         hang(file, "council", "/council-0/");
         return syscall(SYS_pwrite64, file, bytes, length, offset);
