@@ -44,4 +44,5 @@ of its eight seeds took 610 s. `76d2321a` exceeds the limit too, at seed 28. Eac
 300 s. That is weaker, and the 600 s should return when eviction is mended.
 
 Letting a suspicion keep its age across gaps of 6 s, if the leader has never heard the suspect, was
-tried. Five writes still took from 309 s to over 600. The elections probably matter more.
+tried. Five writes still took from 309 s to over 600. The elections probably matter more: by the
+code, a heartbeat waits for the last one's answer, so a round trip of over a second starts one.
