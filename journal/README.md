@@ -176,7 +176,7 @@ These four entries were written after the fact.
 | [Can any input crash a node?](fuzzing.md) | libFuzzer on our own crates, around a whole system | Eight findings, by this and other means | Yes |
 | [Can the first build be quicker?](build-time.md) | Fewer features and codegen units, and no optimisation of crates that never run | 62 processor-minutes before, and 52 after | In part: our own crates have 16 units again. The aims of two thirds, and later of half, are missed |
 | [Can a newcomer follow the code?](reading-review.md) | An independent review of one query, one commit and two changes to fault tests | Five corrections to the architecture; one fault check is still looser than it was | Yes; it lists what remains |
-| [What does the standard day hide?](five-days.md) | Late, deep, wide and crowded days beside it | The wide day completes 145 of 300 queries a second | Yes |
+| [What does the standard day hide?](five-days.md) | Late, deep, wide and crowded days beside it | The wide day completes 221 of 300 queries a second | Yes |
 | [What did the benchmarks measure before `c70c74a5`?](benchmarks-before-c70c74a5.md) | A record, and not a decision | Dashboard p99 of 13 to 46 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [What happened on fifty machines?](fifty-machines.md) | A record, and not a decision | The batch of 4 billion rows in 35 s on 3,200 workers | [In short](../docs/scale.md) |
 | [What did `bench day` measure before the council decided commits?](earlier-benchmarks.md) | A record, and not a decision | Dashboard p99 of 40 to 66 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |

@@ -61,11 +61,11 @@ not timed by itself, and it is not enough to hold this day.
 
 ### Second series: new is `e3a0844b`
 
-The commands are those of [the current figures](../docs/benchmarks.md#current-figures), with seeds
-71, 72 and 73. No answer was wrong and no request failed. For lack of time the old program ran only
-with the first two seeds, and its prepared day only with the first. The host was busy during the
-first round: the cores waited 350 s for it under the old program and 73 s under the new, against at
-most 5 s later. So only the second round is a fair pair.
+The commands are those of [the current figures](../docs/benchmarks.md#current-figures), with
+`--patience 20s`, no DuckDB, and seeds 71, 72 and 73. No answer was wrong and no request failed. For
+lack of time the old program ran only with the first two seeds, and its prepared day only with the
+first. The host was busy during the first round: the cores waited 350 s for it under the old program
+and 73 s under the new, against at most 5 s later. So only the second round is a fair pair.
 
 | | old | new |
 | --- | --- | --- |
@@ -109,14 +109,85 @@ recorded, and the final tables were not compared.
 | dashboard p50; p99 | 634; 10,529 | 32; 9,914 |
 | basket p99; upload p99 | 19,582; 2,302 | 19,236; 1,245 |
 
+### Third series: new is `b360584d`
+
+`bench day --profile box --duration 20s --patience 10s`, with seeds 91, 92 and 93. Every run held
+the load, with no wrong answer and no failed request. In the first round the cores waited 56 s for
+the host under each program, in 86 s of the old and 413 s of the new, against at most 4 s later.
+
+| | old, prepared | new, prepared | old, text | new, text |
+| --- | --- | --- | --- | --- |
+| dashboard p50 | 5.4, 5.1, 5.1 | 3.1, 3.3, 3.3 | 5.1, 5.1, 5.4 | 3.9, 3.5, 3.4 |
+| dashboard p99 | 119, 106, 118 | 12.1, 16.2, 14.8 | 104, 122, 143 | 17.9, 14.9, 14.4 |
+| the same, in the worst 10 s | 192, 134, 167 | 12.2, 18.7, 15.1 | 110, 163, 167 | 21.3, 16.7, 15.1 |
+| report p99 | 394, 467, 469 | 163, 259, 200 | 299, 506, 606 | 228, 384, 199 |
+| ad hoc p99 | 1,054, 1,566, 1,497 | 744, 1,688, 1,861 | 876, 1,668, 1,651 | 812, 1,653, 1,725 |
+| basket p99 | 2,005, 151, 129 | 29, 38, 29 | 78, 288, 215 | 42, 36, 28 |
+| upload p99 | 72, 127, 88 | 46, 49, 42 | 86, 119, 102 | 46, 53, 40 |
+
+The dashboards' p99 is 6 to 10 times lower in each pair. That of ad hoc queries did not improve.
+Everything below ran once, on the new program only.
+
+**The wide, late and deep days are still not held.** They had `--seed 91 --duration 10s --patience
+10s`, in that first round. The two with a worker's death had `--profile box --seed 92 --duration 30s
+--fault kill`. No answer was wrong, and every request was sent. Only the text of each run's first
+failure was kept, and each was a timeout. The final tables matched, except that the deep day's were
+again not compared.
+
+| | wide | late | deep | `day`, a death | `stampede`, a death |
+| --- | --- | --- | --- | --- | --- |
+| queries; changes, a second | 221; 43,062 | 183; 49,219 | 287; 49,669 | 296; 49,595 | 865; 49,889 |
+| requests that failed | 157 | 1,171 | 247 | 0 | 0 |
+| the first of them | category by region | chain today | best sellers | | |
+| dashboard p50; p99 | 40; 8,945 | 22; 10,003 | 8.1; 886 | 3.6; 17.1 | 11; 592 |
+| its p99 in the worst 10 s | | | | 19.0 | 604 |
+| report p50; p99 | 8,705; 10,002 | 10,001; 10,004 | 10,001; 10,003 | 22; 270 | 28,369; 40,380 |
+| ad hoc p50; p99 | 10,001; 10,002 | 10,001; 10,002 | 10,001; 10,002 | 168; 1,663 | 32,905; 40,810 |
+| basket p99; upload p99 | 13,454; 582 | 126; 139 | 814; 119 | 37; 55 | 3,508; 171 |
+| serving again after | | | | 1.0 s | 1.3 s |
+
+The late and deep days now hold the feed, but most of their reports and ad hoc queries time out.
+
+**The batch** changed 27.4 million rows a second, with the dashboards' p99 at 9.2 in that run.
+**TPC-H** at scale 5 had a geometric mean of 47.0, and DuckDB 2.0.0 had 51.5. Its worst ratio was
+that of the first query, 120 against 36.
+
+**Analysts' queries** ran on eight cores, with [one timed run
+each](../docs/benchmarks.md#analysts-queries), while the scans below were loading on eight others.
+The geometric mean of the 84 ratios was 2.44 for waits and 2.25 for processor time, and every answer
+agreed. This build lacks [ordered aggregates in columns](ordered-aggregates.md). The worst were:
+
+| query | Understudy | DuckDB | ClickHouse | ratio |
+| --- | --- | --- | --- | --- |
+| subqueries: not in | 2,060 | 9.8 | 22 | 209 |
+| numbers: comparison | 96 | 6.2 | 13 | 15.5 |
+| order: deep page | 968 | 77 | 63 | 15.4 |
+| numbers: ratio of each row | 149 | 12 | | 12.7 |
+| numbers: rounding | 125 | 9.9 | 14 | 12.7 |
+| dates: zones | 137 | 100 | 12 | 11.8 |
+| aggregates: ordered list | 4,498 | 384 | | 11.7 |
+| joins: either key | 436 | 558 | 39 | 11.2 |
+
+For 98 queries of TPC-DS at scale 1 the means were 1.31 and 1.24, and the worst were queries 39
+(7.0), 51 (6.5) and 24 (5.2). Query 78 differed from DuckDB and has no ratio. Its first differing
+row rounds 23/40 to two places, which is 0.58 here and 0.57 in DuckDB's floating point. The script
+compares no rows after the first that differs.
+
+**The scans gave no figure.** `compare_scans.py --millions 500 --runs 3`, on eight cores, was
+stopped after 750 s. It had written its one Parquet file, and was still in Understudy's `COPY`. How
+the time divided between the two, and whether the `COPY` was advancing, was not recorded.
+
 ## The distance from the goals
 
-| | goal | now |
+| | goal | third series |
 | --- | --- | --- |
-| standard day, dashboard p99, prepared; text | 10 ms | 33 to 46; 39 to 57 |
-| the same, in the worst 10 s of a worker's death and return | 20 ms | 98 |
-| prepared, basket p99; report p99 | 25 ms; 200 | 80 to 157; 134 to 305 |
+| standard day, dashboard p99, prepared; text | 10 ms | 12 to 16; 14 to 18 |
+| the same, in the worst 10 s of a worker's death and return | 20 ms | 19, in one run |
+| prepared, basket p99; report p99 | 25 ms; 200 | 29 to 38; 163 to 259 |
 | late day, dashboard p99 | 10 ms | not held |
 | deep day, dashboard p99 | 50 ms | not held |
 | wide day, dashboard p99 | twice that of 16 workers | not held |
-| crowded day | the feed held | 93% of it, with a worker's death |
+| crowded day | the feed held | held, with a worker's death; basket p99 3.5 s |
+| analysts' queries over the faster peer: mean; worst | 1.0; 4 | 2.44; 209 |
+| TPC-DS over the faster peer | 0.7 | 1.31, at scale 1 |
+| TPC-H at scale 10, over DuckDB 2.0 | 0.5 | 0.91, at scale 5 |
