@@ -487,3 +487,55 @@ that it finds segments, but they differ:
 | the same after a salvage | `salvage` must name the need to truncate. | |
 
 All four allow 180 s, where the cases allow 10 to 40.
+
+### At `00ac1627`
+
+This commit has the fix for P94 and P95. Somebody who wrote neither the code nor the check made
+these runs, with an optimized build, four at a time on sixteen cores. The whole test suite shared
+the machine for much of the first, and the user's cases shared its cores for the first third. The
+load average was from 129 to 892. No limit on a wait was ignored. The old program was `c70c74a5`.
+
+| seed | scenarios | transactions | committed | in doubt | broken |
+| --- | --- | --- | --- | --- | --- |
+| 9400 | all 53 | 791,579 | 712,607 | 1,196 | **P50**, in `saturated` |
+| 9400 to 9403 | `saturated`, once with each | 37,910 | 36,386 | 61 | none |
+| 9404 | `healed`, `healed-and-back`, `half-healed`, `half-healed-leader` | 47,995 | 43,535 | 73 | none |
+
+Every scenario finished. No commit was lost, no answer was wrong, no transaction was seen in part,
+and nothing hung. The full run kept 69 of the 70 promises that the check judges. `plant.py` was not
+run.
+
+**P50.** When two workers were killed, two small writes took 1.0 and 1.1 s, where under 1 s is
+promised. Both committed. In the four further runs, the longest write under a kill took 0.7 s. The
+busy machine may explain the miss, but no run was made on an idle one, and `88bcdc52` missed P50
+too, in two other scenarios.
+
+The user's check of an upgrade found no difference in 117 comparisons. Of the user's 188 cases of
+fixed bugs, **187 passed and one failed**: that of a file which is damaged on the survivor looks for
+`*.parquet`, and stops when it finds none. Three that passed look for the same ending, so those
+passes say little. With only the ending changed, all four passed within their own limits.
+
+**Five changes to tests were read,** and none of those tests was run. Two are as strict as before:
+
+- **`b360584d`, `stopping.rs`.** No assertion or limit changed. The statement again takes the
+  product of two lengths inside one call of `translate`, so only that function's checkpoint can stop
+  it. One that ends before it is stopped still fails the test.
+- **`8273891b`, `hung_disks.rs`.** The one failed write must now be to the log. The worker must
+  still restart with no crash noted. A failed save of the council's mark is retried by design, so
+  the old test could fail wrongly. Other files no longer get the failure, as they did by chance.
+
+Three are not, or not wholly:
+
+- **`07094bbc`, `evicted_copies.rs`, is stricter on the product, and proves less of itself.** Both
+  old schedules must still keep the commit, and so must two new ones that lose the answer. But only
+  the new ones must catch the planted bug, so nothing shows that the old ones can fail. The commit's
+  subject says "every time", where `catches` asks for one seed of eight.
+- **`9fcc5fd2`, `lost_files.rs`, only tightens, but its tests are still looser than the user's
+  cases.** The second now reads while the damaged survivor runs. The other gaps in the table above
+  remain. The first two tests read only once every node serves, so they would miss a wrong answer
+  during recovery. The third does not wait for merges, and ignores a deletion that fails. All allow
+  180 s, where the cases allow 10 to 40.
+- **`b188b214`, `takeover.rs`, is looser.** Five writes had 600 s in all, and now have 300 s each,
+  or 1,500 s. Only a single write of 300 to 600 s is newly caught. The limit was raised because the
+  test failed, and [the slowness](bugs/slow-network-hides-a-third-worker.md) was not fixed. The
+  assertion against `NoSecondDisk` is unchanged.
