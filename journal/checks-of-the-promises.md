@@ -539,3 +539,7 @@ Three are not, or not wholly:
   or 1,500 s. Only a single write of 300 to 600 s is newly caught. The limit was raised because the
   test failed, and [the slowness](bugs/slow-network-hides-a-third-worker.md) was not fixed. The
   assertion against `NoSecondDisk` is unchanged.
+
+One change to the product followed that check. In one run of the system tests in three, `restart`
+gave up just after the worker that it awaited had been healed. It now polls once more after healing
+ends. Why that poll missed the worker was not found. The check was not run again.

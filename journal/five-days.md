@@ -175,7 +175,9 @@ compares no rows after the first that differs.
 
 **The scans gave no figure.** `compare_scans.py --millions 500 --runs 3`, on eight cores, was
 stopped after 750 s. It had written its one Parquet file, and was still in Understudy's `COPY`. How
-the time divided between the two, and whether the `COPY` was advancing, was not recorded.
+the time divided between the two, and whether the `COPY` was advancing, was not recorded. A later
+run of 200 million lines, on eight busy cores, took 175 s to write the file. Its `COPY` advanced
+steadily, and was unfinished after 150 s. So it is slow rather than stuck.
 
 ## The distance from the goals
 

@@ -101,9 +101,11 @@ async fn wait_for_healing(
     observer: &mut Observer,
     can_go_on: impl Fn(&Nodes) -> bool,
 ) -> Result<Nodes> {
-    let mut stall = StallTimer::default();
+    let (mut stall, mut was_at_hand) = (StallTimer::default(), true);
     loop {
-        let has_hope = observer.is_healing_at_hand().await;
+        // A node whose healing has only just ended may not be found serving until the next poll.
+        let is_at_hand = observer.is_healing_at_hand().await;
+        let has_hope = std::mem::replace(&mut was_at_hand, is_at_hand) || is_at_hand;
         let nodes = observer.poll().await?;
         let waiting = nodes.values().filter(|node| node.state != State::Serving);
         if can_go_on(&nodes) || !has_hope || stall.has_run_out(waiting.cloned().collect()) {

@@ -53,7 +53,9 @@ pub fn free_port() -> u16 {
     let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
     loop {
         let first = rand::random_range(140..515) * 8;
-        if let Ok(reservation) = TcpListener::bind(("127.0.0.1", first + 7))
+        // That block's console would be on port 6000, which browsers refuse.
+        if first != 3000
+            && let Ok(reservation) = TcpListener::bind(("127.0.0.1", first + 7))
             && (first..first + 7).all(is_free)
         {
             RESERVATIONS.lock().unwrap().insert(first, reservation);
