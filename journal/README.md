@@ -180,3 +180,5 @@ These four entries were written after the fact.
 | [What did the benchmarks measure before `c70c74a5`?](benchmarks-before-c70c74a5.md) | A record, and not a decision | Dashboard p99 of 13 to 46 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [What happened on fifty machines?](fifty-machines.md) | A record, and not a decision | The batch of 4 billion rows in 35 s on 3,200 workers | [In short](../docs/scale.md) |
 | [What did `bench day` measure before the council decided commits?](earlier-benchmarks.md) | A record, and not a decision | Dashboard p99 of 40 to 66 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
+
+[Work that is kept as patches](unmerged-trials.md) lists what was built and is not in the product.
