@@ -6,12 +6,12 @@ overlap in the catalog and the documents, so apply one at a time, with `git appl
 
 | patch | what it holds |
 | --- | --- |
-| [windows and kernels](trials/windows-and-kernels.patch) | Fixes for three wrong results. Windows, sorts, plain numerics and `CASE` on whole batches. |
+| [windows and kernels](trials/windows-and-kernels.patch) | Fixes for three wrong results. Windows, sorts, plain numerics and `CASE` on whole batches. With the last two, the fuzzer found 32 differences, and their fix is untested. |
 | [late heartbeats](trials/late-heartbeats.patch) | Part of a cure for eviction on a slow network, described below. |
 | [admission by shape](trials/admission-by-shape.patch) | A line for each shape of short query. Cached aggregates shared between ranges. |
 | [incremental views](trials/incremental-views.patch) | Groups kept with each segment, and their use by the planner. |
 | [roles and policies](trials/roles-and-policies.patch) | Client encodings, `SET ROLE`, default privileges, delegation, privileges on columns, and row-level policies. |
-| [incremental backups](trials/incremental-backups.patch) | `backup --incremental` and `restore --at`. |
+| [incremental backups](trials/incremental-backups.patch) | `backup --incremental` and `restore --at`. Its tests fail, it may restore wrong rows, and nothing in it was measured. |
 | [resize](trials/resize.patch) | Moving whole workers. It does not compile, and its new field in `Seats` has no conversion. |
 
 ## Eviction on a slow network
