@@ -59,5 +59,6 @@ pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use seats::{FormerSeat, Move, Seat, Seats};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,
-    PastTable, Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable, When,
+    Past, PastTable, PastTimes, Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable,
+    When,
 };

@@ -22,6 +22,7 @@ understudy_formats::stored_types! {
     "state" => State,
     "mark" => Mark,
     "seats" => Seats,
+    "past-times" => crate::PastTimes,
 }
 
 pub fn scale<'de, D: Deserializer<'de>>(from: D) -> Result<Scale, D::Error> {

@@ -108,6 +108,8 @@ pub(crate) enum Question {
     MakeRoom,
     /// Gives a `BTreeMap<TableId, HistoryAccount>`.
     HistoryAccounts(BTreeSet<TableId>),
+    /// Gives the `Past` of a snapshot.
+    Past(Timestamp),
     /// Gives a [`ClockReading`](crate::ClockReading).
     TimeOfDay { ago: i64 },
     /// Gives the id of each commit that a salvage must undo, if the copy's log ends here.

@@ -10,4 +10,5 @@ mod rounds;
 mod workers;
 
 pub use rounds::{Rounds, TASKS_PER_WORKER};
+use workers::council_failure;
 pub use workers::{TRY_AGAIN, Workers, task_failure};

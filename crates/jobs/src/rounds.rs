@@ -54,6 +54,11 @@ impl Rounds {
         self.remaining.is_empty()
     }
 
+    /// How many tasks the rounds that stand have run.
+    pub fn finished(&self) -> usize {
+        self.remaining.start
+    }
+
     /// Runs the next round. Returns false if the caller must undo it.
     pub async fn run_next<Running: Future<Output = Result<()>>>(
         &mut self,

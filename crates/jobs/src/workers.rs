@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use understudy_council::Client;
+use understudy_council::{Client, CouncilError};
 use understudy_host::{Host, LOST_AFTER, Service};
 use understudy_placement::WorkerId;
 use understudy_transaction::TransactionError;
@@ -47,4 +47,8 @@ pub fn task_failure(error: TransactionError) -> SqlError {
         _ => SqlState::new(error.sqlstate()),
     };
     state.error(error.to_string())
+}
+
+pub fn council_failure(error: CouncilError) -> SqlError {
+    task_failure(error.into())
 }

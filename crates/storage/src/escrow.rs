@@ -245,8 +245,17 @@ impl Escrow {
     /// The late additions that the stored versions show only after `after`, of those that had
     /// committed by `upto`.
     pub fn late(&self, after: Timestamp, upto: Timestamp) -> impl Iterator<Item = &LateAddition> {
+        self.late_folds(after, upto).map(|(_, late)| late)
+    }
+
+    /// The same, each after the timestamp of its fold.
+    pub fn late_folds(
+        &self,
+        after: Timestamp,
+        upto: Timestamp,
+    ) -> impl Iterator<Item = (Timestamp, &LateAddition)> {
         let found = (self.late.len() > 0).then(|| self.late.overlapping(after, upto));
-        found.into_iter().flatten().map(|(_, late)| &**late)
+        found.into_iter().flatten().map(|((at, ..), late)| (*at, &**late))
     }
 
     /// Gives the late additions that the horizon has passed, each after the time of its fold.

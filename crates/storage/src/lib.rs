@@ -105,8 +105,8 @@ pub use encoding::{Integers, Lanes, Packed, Shape, StoredColumn};
 pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};
 pub use read::{
-    Allowance, Chosen, Coded, Codes, Concatenator, Few, Narrow, PartIdentity, PartView, Scan, Seen,
-    Selection, Selector, TableView, Zone, passing, sums_of_runs,
+    Allowance, Chosen, Coded, Codes, Concatenator, Few, Lifetime, Narrow, PartIdentity, PartView,
+    Scan, Seen, Selection, Selector, TableView, Versions, Zone, passing, sums_of_runs,
 };
 pub use segment::{fuzzing, write_as_parquet};
 pub use settings::Settings;

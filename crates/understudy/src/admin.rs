@@ -91,7 +91,9 @@ pub enum Reply {
     Assessed(Result<SalvageOffer, String>),
     TableSizes(BTreeMap<TableId, TableSize>),
 
-    Gateway,
+    Gateway {
+        backup_age_seconds: Option<u64>,
+    },
     Finished(Result<(Progress, Vec<String>), SqlError>),
     Progress(Progress),
     Report(Box<Report>),
@@ -208,7 +210,7 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
         let (database, jobs) = (database.clone(), jobs.clone());
         async move {
             match request {
-                Request::Status => Reply::Gateway,
+                Request::Status => Reply::Gateway { backup_age_seconds: database.backup_age() },
                 Request::Run(job) => Reply::Finished(jobs.run(&database, job).await),
                 Request::Progress => Reply::Progress(jobs.progress()),
                 Request::Report(viewer) => Reply::Report(Box::new(database.report(&viewer))),

@@ -77,13 +77,29 @@ enum Command {
     Down(Directory),
     /// Compare the two copies of every slice
     Check(Directory),
-    /// Write one snapshot of everything, as Parquet
+    /// Write one snapshot of everything as Parquet, or only what has changed since the last backup
+    #[command(group = clap::ArgGroup::new("action").args(["to", "verify", "prune"]).required(true))]
     Backup {
         #[command(flatten)]
         directory: Directory,
         /// A new or empty directory, which every machine sees at this path, or s3://BUCKET/PREFIX
         #[arg(long, value_name = "PATH", value_parser = location)]
-        to: Location,
+        to: Option<Location>,
+        /// Add to the backups that PATH may hold, and store only what they lack
+        #[arg(long, conflicts_with_all = ["verify", "prune"])]
+        incremental: bool,
+        /// Store everything again, so that the earlier incremental backups can be pruned
+        #[arg(long, requires = "incremental", conflicts_with_all = ["verify", "prune"])]
+        new_chain: bool,
+        /// Compare every file in PATH with its checksum, and list the backups; needs no system
+        #[arg(long, value_name = "PATH", value_parser = location)]
+        verify: Option<Location>,
+        /// Remove the older chains of incremental backups in PATH; needs no system
+        #[arg(long, value_name = "PATH", value_parser = location, requires = "keep")]
+        prune: Option<Location>,
+        /// How many chains to keep
+        #[arg(long, value_name = "CHAINS", conflicts_with_all = ["to", "verify"])]
+        keep: Option<std::num::NonZeroUsize>,
     },
     /// Load a backup into a running, empty system of any size, or one table of it into any system
     Restore {
@@ -91,7 +107,14 @@ enum Command {
         directory: Directory,
         /// A backup, which every machine sees at this path, or s3://BUCKET/PREFIX
         #[arg(long, value_name = "PATH", value_parser = location)]
-        from: Location,
+        #[arg(required_unless_present = "discard")]
+        from: Option<Location>,
+        /// Any time that the incremental backups cover, as in SQL; UTC unless it names a zone
+        #[arg(long, value_name = "TIME", value_parser = backup::parse_time)]
+        at: Option<i64>,
+        /// Free the rows that unfinished restores have loaded
+        #[arg(long, conflicts_with_all = ["from", "at", "table", "new_name"])]
+        discard: bool,
         /// Restore only this table, without its foreign keys and its grants
         #[arg(long, value_name = "[SCHEMA.]TABLE", value_parser = table_name)]
         table: Option<(String, String)>,
@@ -181,13 +204,24 @@ impl Cli {
             }
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => call_nodes(&directory, async |it| check::run(it).await),
-            Command::Backup { directory, to } => {
-                call_nodes(&directory, async |it| backup::run(it, Job::Backup(to)).await)
+            Command::Backup { verify: Some(path), .. } => block_on(backup::verify(&path)),
+            Command::Backup { prune: Some(path), keep: Some(chains), .. } => {
+                block_on(backup::prune(&path, chains))
             }
-            Command::Restore { directory, from, table, new_name } => {
+            Command::Backup { directory, to, incremental, new_chain, .. } => {
+                let to = to.expect("one action is required");
+                let job = match incremental {
+                    true => Job::IncrementalBackup { to, begins_chain: new_chain },
+                    false => Job::Backup(to),
+                };
+                call_nodes(&directory, async |it| backup::run(it, job).await)
+            }
+            Command::Restore { directory, from, at, table, new_name, discard: _ } => {
                 let choice = table
                     .map(|saved| TableChoice { new: new_name.unwrap_or(saved.clone()), saved });
-                call_nodes(&directory, async |it| backup::run(it, Job::Restore(from, choice)).await)
+                let job =
+                    from.map_or(Job::DiscardRestores, |from| Job::Restore { from, at, choice });
+                call_nodes(&directory, async |it| backup::run(it, job).await)
             }
             Command::Vouch { directory } => call_nodes(&directory, async |it| vouch::run(it).await),
             Command::Salvage { directory, yes, prefer } => {

@@ -2,14 +2,14 @@
 //! the workers'.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_files::{Location, aside};
-use understudy_jobs::backup::{self, Manifest, Progress};
+use understudy_jobs::backup::{self, Manifest, Progress, RESTORING, Series};
 use understudy_jobs::{Workers, task_failure};
-use understudy_sql::{Database, TableChoice, entry_of_unnumbered_backup};
+use understudy_sql::{Database, TableChoice, entry_of_unnumbered_backup, table_in_entry};
 use understudy_values::{Result, SqlState};
 
 /// A job stops when the command that started it has not asked how it is going for so many seconds.
@@ -19,8 +19,17 @@ const ABANDONED_AFTER_SECONDS: u32 = 15;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
     Backup(Location),
-    /// Of everything, or of one table.
-    Restore(Location, Option<TableChoice>),
+    IncrementalBackup {
+        to: Location,
+        begins_chain: bool,
+    },
+    /// Of everything, or of one table. The time is in microseconds since 1970.
+    Restore {
+        from: Location,
+        at: Option<i64>,
+        choice: Option<TableChoice>,
+    },
+    DiscardRestores,
 }
 
 /// Runs one job at a time.
@@ -48,6 +57,8 @@ impl Jobs {
             warnings = self.work(database, &job) => warnings.map(|it| (self.progress(), it)),
             () = abandoned => Err(refusal("the command stopped asking for progress")),
         };
+        // The next command may ask for its progress before its job has begun.
+        *self.progress.lock() = Progress::default();
         // A warning may quote a row, which a log must not.
         tracing::info!(?job, outcome = ?outcome.as_ref().map(|it| it.0), "a job ended");
         outcome
@@ -61,13 +72,106 @@ impl Jobs {
     async fn work(&self, database: &Database, job: &Job) -> Result<Vec<String>> {
         let workers =
             Workers { host: database.host().clone(), council: database.council().clone() };
-        let (from, choice) = match job {
-            Job::Restore(from, choice) => (from, choice.as_ref()),
+        let began = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let (snapshot, progress) = (database.begin_backup(), &self.progress);
+        let mut warnings = match job {
             Job::Backup(to) => {
-                backup::save(&workers, database.begin_backup(), to, &self.progress).await?;
+                backup::save(&workers, snapshot, to, progress).await.map(|()| Vec::new())?
+            }
+            &Job::IncrementalBackup { ref to, begins_chain } => {
+                let (covers, warnings) = backup::add_to_series(
+                    &workers,
+                    snapshot,
+                    table_in_entry,
+                    to,
+                    begins_chain,
+                    progress,
+                )
+                .await?;
+                progress.lock().covers = Some(covers);
+                warnings
+            }
+            Job::Restore { from, at, choice } => {
+                return self.restore(database, &workers, from, *at, choice.as_ref()).await;
+            }
+            Job::DiscardRestores => {
+                let tables = backup::discard_unfinished(&workers, database.coordinator()).await?;
+                progress.lock().tables = tables;
                 return Ok(Vec::new());
             }
         };
+        let unnoted = database.note_backup(began).await.err();
+        warnings.extend(unnoted.map(|error| format!("status will not show this backup: {error}")));
+        Ok(warnings)
+    }
+
+    async fn restore(
+        &self,
+        database: &Database,
+        workers: &Workers,
+        from: &Location,
+        at: Option<i64>,
+        choice: Option<&TableChoice>,
+    ) -> Result<Vec<String>> {
+        let (warnings, has_old_rules) = match Series::find(from).await? {
+            Some(series) => (self.load_series(database, workers, series, at, choice).await?, false),
+            None if at.is_some() => {
+                let message = format!("{from} holds no incremental backup, which --at needs");
+                return Err(SqlState::UNDEFINED_FILE.error(message));
+            }
+            None => self.load_full(database, workers, from, choice).await?,
+        };
+        self.progress.lock().is_reviewing = true;
+        let unreviewed = |error| vec![format!("the definitions could not be checked: {error}")];
+        let found = database.review_restore(choice, has_old_rules).await.unwrap_or_else(unreviewed);
+        self.progress.lock().is_reviewing = false;
+        Ok([warnings, found].concat())
+    }
+
+    async fn load_series(
+        &self,
+        database: &Database,
+        workers: &Workers,
+        series: Series,
+        at: Option<i64>,
+        choice: Option<&TableChoice>,
+    ) -> Result<Vec<String>> {
+        self.progress.lock().can_resume = true;
+        let only = choice.map(|choice| choice.saved.clone());
+        let mut plan = aside(move || series.plan(at, only.as_ref())).await?;
+        if let Some(choice) = choice {
+            plan.rename(&choice.saved, &choice.new);
+        }
+        plan.check_files().await?;
+        // This transaction only shows that the objects can be made, and what their shapes are.
+        let tables = database.begin_planned_restore(&plan, choice).await?.tables;
+        plan.stage(workers, database.coordinator(), &tables, &self.progress).await.map_err(
+            |error| match error.hint {
+                Some(_) => error,
+                None => error
+                    .with_hint("Run it again to go on, or free its rows with restore --discard."),
+            },
+        )?;
+        let (made, staged) = database.finish_planned_restore(&plan, choice).await?;
+        if made.transaction.catalog().scan(RESTORING).next().is_some() {
+            let warning = "another restore is unfinished; finish it, or run restore --discard";
+            plan.warnings.push(warning.to_owned());
+        }
+        made.transaction.commit().await.map_err(task_failure)?;
+        let uncut = database.forget_staging(staged).await.err();
+        let warn = |error| format!("AS OF may show the tables as they were being filled: {error}");
+        plan.warnings.extend(uncut.map(warn));
+        Ok(plan.warnings)
+    }
+
+    /// Gives the warnings, and whether the backup's SQL was written under old rules.
+    async fn load_full(
+        &self,
+        database: &Database,
+        workers: &Workers,
+        from: &Location,
+        choice: Option<&TableChoice>,
+    ) -> Result<(Vec<String>, bool)> {
         let (root, numbered) = (from.clone(), |key: &str, bytes: Vec<u8>| {
             entry_of_unnumbered_backup(key, bytes.into())
         });
@@ -83,12 +187,8 @@ impl Jobs {
             Some(choice) => database.begin_restore_of_table(image, choice).await?,
             None => database.begin_restore(image).await?,
         };
-        backup::restore_rows(&workers, &manifest, from, &mut made, &self.progress).await?;
+        backup::restore_rows(workers, &manifest, from, &mut made, &self.progress).await?;
         made.transaction.commit().await.map_err(task_failure)?;
-        self.progress.lock().is_reviewing = true;
-        let unreviewed = |error| vec![format!("the definitions could not be checked: {error}")];
-        let found = database.review_restore(choice, has_old_rules).await.unwrap_or_else(unreviewed);
-        self.progress.lock().is_reviewing = false;
-        Ok([made.warnings, found].concat())
+        Ok((made.warnings, has_old_rules))
     }
 }

@@ -55,6 +55,9 @@ pub struct Node {
     /// Its program's build and formats. Only `understudy status` asks for them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
+    /// A gateway tells how long ago the last complete backup began.
+    #[serde(skip)]
+    pub backup_age_seconds: Option<u64>,
     #[serde(flatten)]
     pub worker: Option<WorkerFacts>,
 }
@@ -65,6 +68,11 @@ pub enum State {
     Serving,
     CatchingUp,
     Down,
+}
+
+/// `None` if there has been no backup, or no gateway answers.
+pub fn backup_age_seconds(nodes: &[Node]) -> Option<u64> {
+    nodes.iter().filter_map(|node| node.backup_age_seconds).min()
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -194,6 +202,10 @@ impl StatusPoller {
         let map =
             timeout(ANSWER_LIMIT, self.council.refresh_map()).await.ok().and_then(|map| map.ok());
         let node = |(location, reply): (&NodeLocation, Option<Reply>)| {
+            let backup_age_seconds = match reply {
+                Some(Reply::Gateway { backup_age_seconds }) => backup_age_seconds,
+                _ => None,
+            };
             let (role, state, leader, worker) = match location.node {
                 NodeId::Council(id) => {
                     let member = members
@@ -214,7 +226,7 @@ impl StatusPoller {
                 }
                 _ => {
                     let alive = |reply| {
-                        if matches!(reply, Reply::Gateway) {
+                        if matches!(reply, Reply::Gateway { .. }) {
                             State::Serving
                         } else {
                             State::CatchingUp
@@ -240,6 +252,7 @@ impl StatusPoller {
                 state,
                 leader,
                 version: None,
+                backup_age_seconds,
                 worker,
             }
         };

@@ -10,7 +10,7 @@ use understudy_rows::TableId;
 use super::Client;
 use crate::protocol::{ClockReading, Question};
 use crate::state::{Command, Unreadable};
-use crate::{CouncilError, HistoryAccount, PastTable, Resource};
+use crate::{CouncilError, HistoryAccount, Past, PastTable, Resource};
 
 impl Client {
     /// For dating the moment that was `ago` before this call.
@@ -64,6 +64,11 @@ impl Client {
             self.declare_reads(None, &[Resource::table(table)], timestamp).await?;
             declared = Some(table);
         }
+    }
+
+    /// All that is known of the time before `snapshot`, which the caller must hold.
+    pub async fn past(&self, snapshot: Timestamp) -> Result<Past, CouncilError> {
+        self.ask(Question::Past(snapshot)).await
     }
 
     /// No history below this will be read, as far as this client has heard.

@@ -295,6 +295,10 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().table_entry_at(key, timestamp, seen_at)))
             }
+            Question::Past(snapshot) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().past(snapshot)))
+            }
             Question::HistoryAccounts(ref tables) => {
                 Some(encode(&machine.state().history_accounts(tables)))
             }

@@ -72,7 +72,7 @@ pub(crate) struct History {
     /// How many former tables there have ever been.
     pub replacements: u64,
     /// The cuts that are ahead of the horizon, by catalog key. These decide what may be asked for.
-    cuts: BTreeMap<String, Timestamp>,
+    pub(super) cuts: BTreeMap<String, Timestamp>,
     /// The same by stored table, for the workers, each with its number in order of cutting.
     table_cuts: BTreeMap<TableId, (u64, Timestamp)>,
     /// How many of those there have ever been.
@@ -82,6 +82,22 @@ pub(crate) struct History {
 impl Backdated {
     pub fn just_before(&self) -> Timestamp {
         Timestamp(self.undecided.start.0.saturating_sub(1))
+    }
+
+    /// How a read of `table` at `snapshot` does without the commits that were undecided at `asked`.
+    /// It gives those whose rows are to be left out, in order, or else an earlier snapshot to try.
+    pub fn hide(
+        all: &[Backdated],
+        table: Option<TableId>,
+        asked: Timestamp,
+        snapshot: Timestamp,
+    ) -> Result<Vec<Timestamp>, Timestamp> {
+        let own = all.iter().filter(|it| Some(it.table) == table && it.undecided.contains(&asked));
+        // To read before one that was overtaken would leave out the later commits too.
+        let (overtaken, others): (Vec<_>, Vec<_>) =
+            own.filter(|it| it.just_before() < snapshot).partition(|it| it.is_overtaken);
+        let without = BTreeSet::from_iter(overtaken.iter().map(|it| it.undecided.start));
+        others.iter().map(|it| it.just_before()).min().map_or(Ok(Vec::from_iter(without)), Err)
     }
 }
 

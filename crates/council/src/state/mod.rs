@@ -15,6 +15,7 @@ mod nodes;
 mod past_tables;
 mod positions;
 mod proposals;
+mod saved_past;
 mod seating;
 mod slices;
 mod timestamps;
@@ -56,6 +57,7 @@ pub use self::positions::{Claim, Positions};
 pub use self::proposals::{
     Change, ChangeResult, CommitDecision, Decision, Proposal, Refusal, Settled, When,
 };
+pub use self::saved_past::{Past, PastTimes};
 use self::slices::Slices;
 use self::timestamps::{TIMED_RANGE_SIZE, TIMESTAMP_RANGE_SIZE, TimestampRange};
 use self::unsettled::Listed;

@@ -76,21 +76,19 @@ impl State {
                 .or_else(|| self.catalog.replacements().find(is_later).map(|it| it.entry))
                 .or_else(|| self.catalog.latest().get(key).cloned());
             let table = entry.as_ref().and_then(|entry| entry.table);
-            let undecided = table.into_iter().flat_map(|it| self.history.undecided_at(it, asked));
-            // To read before one that was overtaken would leave out the later commits too.
-            let (overtaken, others): (Vec<_>, Vec<_>) =
-                undecided.filter(|it| it.just_before() < snapshot).partition(|it| it.is_overtaken);
-            if let Some(earlier) = others.iter().map(|it| it.just_before()).min() {
-                snapshot = earlier;
-                continue;
-            }
-            let earliest = overtaken.iter().map(|it| it.just_before()).fold(snapshot, Ord::min);
+            let without = match Backdated::hide(&self.history.backdated, table, asked, snapshot) {
+                Ok(without) => without,
+                Err(earlier) => {
+                    snapshot = earlier;
+                    continue;
+                }
+            };
+            let earliest = without.first().map_or(snapshot, |it| Timestamp(it.0.saturating_sub(1)));
             if earliest < horizon {
                 return Err(CouncilError::SnapshotTooOld { snapshot: earliest, horizon });
             }
             self.history.check_cut(key, earliest)?;
-            let without = BTreeSet::from_iter(overtaken.iter().map(|it| it.undecided.start));
-            return Ok(PastTable { entry, at: snapshot, without: Vec::from_iter(without) });
+            return Ok(PastTable { entry, at: snapshot, without });
         }
         Err(CouncilError::SnapshotTooOld { snapshot, horizon })
     }

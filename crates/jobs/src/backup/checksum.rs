@@ -24,6 +24,14 @@ impl Summary {
         }
         Ok(Summary { rows, bytes: file.size(), sha256: hexadecimal(&hasher.finalize()) })
     }
+
+    /// Reads all of `file`, which is at `path`, and fails unless it is as this says.
+    pub fn check(&self, file: Source, path: &Location) -> Result<()> {
+        match Summary::of(file, self.rows)? == *self {
+            true => Ok(()),
+            false => Err(damaged(path, "does not match its checksum")),
+        }
+    }
 }
 
 /// A new file of a backup, which only its owner may read. Its checksum is taken from the bytes on

@@ -148,7 +148,9 @@ fn require_vacant(location: &Location) -> Result<bool> {
     let entries = names(root).at(location)?;
     let is_ours =
         |name: &String| [TABLES, UNFINISHED, manifest::TEMPORARY_NAME].contains(&name.as_str());
-    let is_unfinished = |name: &String| name == LOCK || u64::from_str_radix(name, 16).is_ok();
+    let is_unfinished = |name: &String| {
+        name == LOCK || name.split('-').all(|it| u64::from_str_radix(it, 16).is_ok())
+    };
     let holds_remains = entries.iter().all(is_ours)
         && names(&root.join(UNFINISHED)).is_ok_and(|files| files.iter().all(is_unfinished));
     if entries.is_empty() || holds_remains {

@@ -21,7 +21,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use understudy_budget::free_memory_bytes;
 use understudy_files::columnar::{ParquetReader, interval_parts, join_intervals, split_intervals};
 use understudy_files::{Location, aside, aside_with_budget, cut_by_size, written_bytes};
-use understudy_host::Service;
+use understudy_host::{Service, SystemId};
 use understudy_placement::{Epoch, SliceId};
 use understudy_query::Setbacks;
 use understudy_rows::{ColumnType, Filter};
@@ -31,7 +31,9 @@ use understudy_worker::Worker;
 
 use super::checksum::{CheckedFile, Summary};
 use super::image::NamedTable;
-use super::{At, Result, damaged};
+use super::manifest::seal;
+use super::versions::{Layer, LayerEnd, RECEIPT_ENDING, Receipt, Selection, next_layer};
+use super::{At, Result};
 use crate::{TRY_AGAIN, task_failure};
 
 /// The rest of a worker's cores are left to its clients.
@@ -49,6 +51,8 @@ const CODEC_BYTES: usize = 512 << 10;
 const LARGE_ROW_SHARE: usize = 8;
 /// About the most that one batch of rows takes.
 const BATCH_BYTES: usize = 4 << 20;
+/// Another file is begun after so many bytes. An upload to a store can have at most 160 GB.
+const MAX_FILE_BYTES: usize = 8 << 30;
 
 #[derive(Serialize, Deserialize)]
 pub struct FileTask {
@@ -65,18 +69,29 @@ pub enum Direction {
         view: ReadView,
         even_if_empty: bool,
     },
+    WriteLayer {
+        slice: SliceId,
+        epoch: Epoch,
+        view: ReadView,
+        previous: Option<LayerEnd>,
+        system: SystemId,
+    },
     /// `alone_from` is how many rows are stored already, if the file has a turn of its own.
     Read {
         expected: Summary,
         grant: BulkGrant,
         alone_from: Option<u64>,
+        /// For a file of a layer.
+        selection: Option<Selection>,
     },
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
-    Written(Summary),
-    /// The file has been read, or the slice had no rows to write.
+    /// The files, whose names are [`numbered`]. There is none if there were no rows to write.
+    Written(Vec<Summary>),
+    Layer(Layer),
+    /// The file has been read.
     Done,
     /// So many rows are stored, and the rest need a turn of their own.
     NeedsTurn(u64),
@@ -155,19 +170,45 @@ impl FileWork {
                     let positions: Vec<_> =
                         table.saved.iter().map(|(position, _)| *position).collect();
                     let batches = view.scan(&positions, &all);
-                    let mut batches = batches
-                        .map(|batch| {
-                            batch.map_err(|error| unreadable(worker.scan_failed(slice, error)))
-                        })
-                        .peekable();
-                    match even_if_empty || batches.peek().is_some() {
-                        true => write(&path, &table, batches, &encoding).map(Outcome::Written),
-                        false => Ok(Outcome::Done),
-                    }
+                    let batches = batches.map(|batch| match batch {
+                        Ok(batch) => Ok(batch.columns().to_vec()),
+                        Err(error) => Err(unreadable(worker.scan_failed(slice, error))),
+                    });
+                    write_all(&path, &table, batches, even_if_empty, MAX_FILE_BYTES, &encoding)
+                        .map(Outcome::Written)
                 })
                 .await
             }
-            Direction::Read { expected, grant, alone_from } => {
+            Direction::WriteLayer { slice, epoch, view, previous, system } => {
+                let (all, snapshot) = (Filter::default(), view.snapshot);
+                let view = worker.open_view(slice, epoch, view, table.shape.clone(), &all).await;
+                let (view, encoding) = (view.map_err(unreadable)?, self.encoding.clone());
+                aside(move || {
+                    let failed = |error| unreadable(worker.scan_failed(slice, error));
+                    let (mut layer, versions) =
+                        next_layer(&view, slice, previous, snapshot).map_err(failed)?;
+                    let batches = versions.batches().map(|batch| {
+                        let (rows, lifetimes) = batch.map_err(failed)?;
+                        layer.stamp(&table.shape, &rows, &lifetimes).at(&path)
+                    });
+                    let columns = table.columns();
+                    let stamped = table.of_versions(&columns);
+                    let files =
+                        write_all(&path, &stamped, batches, false, MAX_FILE_BYTES, &encoding)?;
+                    layer.files = (0..).map(|nth| numbered(path.name(), nth)).zip(files).collect();
+                    let receipt = Receipt { system, table: table.shape.id, columns, layer };
+                    if !receipt.layer.files.is_empty() {
+                        let name = format!("{}{RECEIPT_ENDING}", path.name());
+                        path.parent().join(&name).claim(&seal(&receipt)?)?;
+                    }
+                    Ok(Outcome::Layer(receipt.layer))
+                })
+                .await
+            }
+            Direction::Read { expected, grant, alone_from, selection } => {
+                let shape = table.shape.clone();
+                let table =
+                    selection.as_ref().map(|it| table.of_versions(&it.columns)).unwrap_or(table);
                 let (deliveries, mut batches) = mpsc::channel(2);
                 let (is_alone, earlier) = (alone_from.is_some(), alone_from.unwrap_or(0));
                 let (summary, sent) = (expected.clone(), Arc::new(AtomicU64::new(earlier)));
@@ -180,20 +221,27 @@ impl FileWork {
                 let mut writer = worker.bulk_writer(grant, buffer_bytes);
                 let revoked = writer.until_revoked();
                 let writing = async move {
+                    let mut unwanted = 0;
                     while let Some((batch, stored)) = batches.recv().await {
-                        writer.write(BulkAction::Insert, batch).await?;
+                        let count = batch.num_rows();
+                        let (action, rows) = match &selection {
+                            Some(selection) => (selection.action, selection.apply(&batch, &shape)?),
+                            None => (BulkAction::Insert, batch),
+                        };
+                        unwanted += (count - rows.num_rows()) as u64;
+                        writer.write(action, rows).await.map_err(task_failure)?;
                         if stored.is_some() {
-                            writer.flush().await?;
+                            writer.flush().await.map_err(task_failure)?;
                         }
                     }
-                    writer.finish().await
+                    writer.finish().await.map(|written| written + unwanted).map_err(task_failure)
                 };
                 let (read, written) = tokio::select! {
                     biased;
                     both = futures::future::join(reading, writing) => both,
                     reason = revoked => return Err(task_failure(reason)),
                 };
-                let (rows, listed) = (earlier + written.map_err(task_failure)?, expected.rows);
+                let (rows, listed) = (earlier + written?, expected.rows);
                 match read {
                     Err(error) if error.state == SqlState::OUT_OF_MEMORY && !is_alone => {
                         Ok(Outcome::NeedsTurn(rows))
@@ -218,10 +266,38 @@ fn unreadable(error: TransactionError) -> SqlError {
     }
 }
 
+/// The name of a task's file, when `first` is that of its first.
+pub fn numbered(first: &str, nth: usize) -> String {
+    match first.strip_suffix(".parquet") {
+        _ if nth == 0 => first.to_owned(),
+        Some(stem) => format!("{stem}-{nth}.parquet"),
+        None => format!("{first}-{nth}"),
+    }
+}
+
+/// Writes as many files as the rows need.
+fn write_all(
+    first: &Location,
+    table: &NamedTable,
+    batches: impl Iterator<Item = Result<Vec<ArrayRef>>>,
+    even_if_empty: bool,
+    max_bytes: usize,
+    encoding: &Mutex<()>,
+) -> Result<Vec<Summary>> {
+    let (mut batches, mut files) = (batches.fuse().peekable(), Vec::new());
+    while batches.peek().is_some() || (even_if_empty && files.is_empty()) {
+        let path = first.parent().join(&numbered(first.name(), files.len()));
+        files.push(write(&path, table, &mut batches, max_bytes, encoding)?);
+    }
+    Ok(files)
+}
+
+/// Takes batches until the file has `max_bytes`.
 fn write(
     path: &Location,
     table: &NamedTable,
-    batches: impl Iterator<Item = Result<RecordBatch>>,
+    batches: impl Iterator<Item = Result<Vec<ArrayRef>>>,
+    max_bytes: usize,
     encoding: &Mutex<()>,
 ) -> Result<Summary> {
     let compression = match table.saved.len() * CODEC_BYTES > free_memory_bytes() {
@@ -238,7 +314,7 @@ fn write(
     let mut rows = 0;
     for batch in batches {
         let batch = batch?;
-        let arrays = batch.columns().iter().zip(schema.fields());
+        let arrays = batch.iter().zip(schema.fields());
         let arrays = arrays.map(|(array, field)| convert(array, field.data_type()).at(path));
         let stored =
             RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?).at(path)?;
@@ -257,7 +333,10 @@ fn write(
                 }
             }
         }
-        rows += batch.num_rows() as u64;
+        rows += stored.num_rows() as u64;
+        if writer.bytes_written() + writer.in_progress_size() >= max_bytes {
+            break;
+        }
     }
     writer.into_inner().at(path)?.finish(rows)
 }
@@ -275,9 +354,7 @@ fn read(
     outlet: &Outlet,
 ) -> Result<()> {
     let file = path.open()?;
-    if Summary::of(file.clone(), expected.rows)? != *expected {
-        return Err(damaged(path, "does not match its checksum"));
-    }
+    expected.check(file.clone(), path)?;
     let all = Vec::from_iter(0..table.saved.len());
     let reader = ParquetReader::with_schema(file.clone(), table.file_schema())?;
     reader.read(&all, 0..u64::MAX, buffer_bytes / 2, |batch| {
@@ -381,8 +458,11 @@ mod tests {
         let name = folder.path().join("slice.parquet");
         let path = Location::parse(name.to_str().unwrap()).unwrap();
         let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(0..100_000));
-        let rows = RecordBatch::try_from_iter([("k", keys)]).unwrap();
-        let summary = write(&path, &table, [Ok(rows)].into_iter(), &Mutex::new(())).unwrap();
+        let batches = [Ok(vec![keys.clone()]), Ok(vec![keys.slice(0, 7)])].into_iter();
+        let files = write_all(&path, &table, batches, false, 1_000, &Mutex::new(())).unwrap();
+        let [summary, overflow] = <[Summary; 2]>::try_from(files).unwrap();
+        assert_eq!((summary.rows, overflow.rows), (100_000, 7));
+        assert!(folder.path().join("slice-1.parquet").exists());
 
         let (deliveries, mut batches) = mpsc::channel(1);
         let (sent, large_row_bytes) = (Arc::default(), usize::MAX);

@@ -7,12 +7,13 @@ use std::path::{Component, Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 use understudy_files::{Location, Target, aside};
 use understudy_formats::{Encoded, Format};
-use understudy_values::SqlState;
+use understudy_values::{SqlError, SqlState};
 
 use super::checksum::{CheckedFile, Summary, hexadecimal};
 use super::image::Image;
@@ -23,7 +24,7 @@ pub const NAME: &str = "manifest.json";
 pub const TEMPORARY_NAME: &str = "manifest.json.new";
 /// More objects than any system has made. A restore must use up all the numbers below the backup's.
 const MAX_NEXT_ID: u64 = 1 << 44;
-const REQUESTS_AT_ONCE: usize = 16;
+pub const REQUESTS_AT_ONCE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Sealed {
@@ -36,6 +37,16 @@ struct Sealed {
 pub struct Manifest {
     taken_at: String,
     pub tables: Vec<SavedTable>,
+    #[serde(flatten)]
+    image: SavedImage,
+}
+
+/// A stored value's format, and its bytes in base 64.
+#[derive(Serialize, Deserialize)]
+pub struct SavedValue(Format, String);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedImage {
     next_id: u64,
     /// Each entry's key, its format, and its value in base 64.
     catalog: Vec<(String, Format, String)>,
@@ -49,42 +60,52 @@ pub struct SavedTable {
     pub files: Vec<(PathBuf, Summary)>,
 }
 
+impl SavedValue {
+    pub fn of(value: &Encoded) -> SavedValue {
+        SavedValue(value.format(), BASE64.encode(value.bytes()))
+    }
+
+    pub fn encoded(&self, directory: &Location) -> Result<Encoded> {
+        Ok(Encoded::in_format(self.0, BASE64.decode(&self.1).at(directory)?.into()))
+    }
+}
+
+impl SavedImage {
+    pub fn of(image: Image) -> SavedImage {
+        let entry = |(key, value)| {
+            let SavedValue(format, text) = SavedValue::of(&value);
+            (key, format, text)
+        };
+        SavedImage {
+            next_id: image.next_id,
+            catalog: image.entries.into_iter().map(entry).collect(),
+        }
+    }
+
+    pub fn decode(&self, directory: &Location) -> Result<Image> {
+        let entry = |(key, format, text)| Ok((key, SavedValue(format, text).encoded(directory)?));
+        let entries = self.catalog.iter().cloned().map(entry).collect::<Result<_>>()?;
+        Ok(Image { entries, next_id: self.next_id })
+    }
+}
+
 impl Manifest {
     pub fn new(image: Image) -> Manifest {
         Manifest {
             taken_at: humantime::format_rfc3339_seconds(std::time::SystemTime::now()).to_string(),
             tables: Vec::new(),
-            next_id: image.next_id,
-            catalog: image
-                .entries
-                .into_iter()
-                .map(|(key, value)| (key, value.format(), BASE64.encode(value.bytes())))
-                .collect(),
+            image: SavedImage::of(image),
         }
     }
 
     pub fn image(&self, directory: &Location) -> Result<Image> {
-        let entry = |(key, format, value): &(String, Format, String)| {
-            Ok((
-                key.clone(),
-                Encoded::in_format(*format, BASE64.decode(value).at(directory)?.into()),
-            ))
-        };
-        Ok(Image {
-            entries: self.catalog.iter().map(entry).collect::<Result<_>>()?,
-            next_id: self.next_id,
-        })
+        self.image.decode(directory)
     }
 
-    /// Only its owner may read it, because the catalog holds the verifiers of passwords.
     pub fn write(&self, directory: &Location) -> Result<()> {
-        let mut backup = serde_json::to_value(self).at(directory)?;
-        let sealed = Sealed { format: Format::CURRENT, checksum: checksum(&mut backup), backup };
         // An object in a store appears only when it is whole.
         let first = directory.join(if directory.is_local() { TEMPORARY_NAME } else { NAME });
-        let mut file = CheckedFile::create(&first)?;
-        file.write_all(&serde_json::to_vec_pretty(&sealed).at(&first)?).map_err(Target::explain)?;
-        file.finish(0)?;
+        write_checked(&first, &seal(self)?)?;
         if directory.is_local() {
             first.rename(&directory.join(NAME))?;
         }
@@ -93,80 +114,115 @@ impl Manifest {
 
     pub fn read(directory: &Location, numbered: old_formats::Numbering) -> Result<Manifest> {
         let path = directory.join(NAME);
-        let file = match path.open() {
+        let (format, mut backup) = match unseal(&path) {
             Err(error) if error.state == SqlState::UNDEFINED_FILE => {
                 let message = format!("{directory} holds no complete backup: it has no manifest");
                 return Err(error.state.error(message));
             }
             opened => opened?,
         };
-        let unreadable = |error| damaged(&path, format!("is unreadable: {error}"));
-        // It is read only as far as it makes sense, since a damaged file may have any size.
-        let Sealed { format, checksum: stated, mut backup } =
-            match serde_json::from_reader(BufReader::with_capacity(1 << 20, file)) {
-                Err(error) if error.is_io() => return Err(error).at(&path),
-                parsed => parsed.map_err(unreadable)?,
-            };
-        let found = match format {
-            old_formats::UNNUMBERED => {
-                old_formats::unnumbered_checksum(&backup).map_err(unreadable)?
-            }
-            _ if format > Format::CURRENT => {
-                let later = format!(
-                    "it has format {format}, and this program reads none after {}",
-                    Format::CURRENT
-                );
-                return Err(later).at(&path);
-            }
-            _ => checksum(&mut backup),
-        };
-        if found != stated {
-            return Err(damaged(&path, "does not match its checksum"));
-        }
         old_formats::convert(format, &mut backup, numbered).map_err(|flaw| damaged(&path, flaw))?;
-        let manifest: Manifest = serde_json::from_value(backup).map_err(unreadable)?;
-        manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(&path, flaw)))
+        let manifest: Manifest =
+            serde_json::from_value(backup).map_err(|error| unreadable(&path, error))?;
+        flaw(&manifest.image, &manifest.files())
+            .map_or(Ok(manifest), |flaw| Err(damaged(&path, flaw)))
     }
 
-    /// Makes sure that every file is there, at its full size. There may be a million, so their
-    /// folders are listed, and only a file that no listing shows is asked after. Reading a backup
-    /// needs no right to list it.
+    pub(super) fn files(&self) -> Vec<(PathBuf, Summary)> {
+        self.tables.iter().flat_map(|table| table.files.clone()).collect()
+    }
+
+    /// Makes sure that every file is there, at its full size.
     pub async fn check_files(&self, directory: &Location) -> Result<()> {
-        let files = || self.tables.iter().flat_map(|table| &table.files);
-        let folders = BTreeSet::from_iter(files().filter_map(|(file, _)| file.parent()));
-        let folders = Vec::from_iter(folders.into_iter().map(|folder| within(directory, folder)));
-        let list = |folder: Location| match folder.contents() {
-            Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => Ok(Vec::new()),
-            listed => listed,
-        };
-        let listings = stream::iter(folders).map(|folder| aside(move || list(folder)));
-        let found = listings.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?.into_iter();
-        let sizes = BTreeMap::from_iter(found.map(|file| (file.location.to_string(), file.bytes)));
-        let expected = files().map(|(file, summary)| (within(directory, file), summary.bytes));
-        let unseen = Vec::from_iter(
-            expected.filter(|(path, bytes)| sizes.get(&path.to_string()) != Some(bytes)),
-        );
-        let check = |(path, bytes): (Location, u64)| match path.size()? {
-            None => Err(damaged(&path, "is missing")),
-            Some(found) if found != bytes => Err(damaged(&path, "has the wrong size")),
-            Some(_) => Ok(()),
-        };
-        let checks = stream::iter(unseen).map(|file| aside(move || check(file)));
-        checks.buffered(REQUESTS_AT_ONCE).try_collect().await
+        check_files(directory, self.files()).await
     }
+}
 
-    /// Anybody can compute a checksum, so it shows only that there has been no accident.
-    fn flaw(&self) -> Option<String> {
-        let mut listed = HashSet::new();
-        for (file, _) in self.tables.iter().flat_map(|table| &table.files) {
-            if !file.components().all(|part| matches!(part, Component::Normal(_))) {
-                return Some(format!("lists {file:?}, which is outside the backup"));
-            } else if !listed.insert(file) {
-                return Some(format!("lists {file:?} twice"));
-            }
+/// Its JSON, with the format and a checksum.
+pub fn seal(contents: &impl Serialize) -> Result<Vec<u8>> {
+    let mut backup = serde_json::to_value(contents).map_err(SqlError::internal)?;
+    let sealed = Sealed { format: Format::CURRENT, checksum: checksum(&mut backup), backup };
+    serde_json::to_vec_pretty(&sealed).map_err(SqlError::internal)
+}
+
+/// Only its owner may read it, because the catalog holds the verifiers of passwords.
+pub fn write_checked(path: &Location, bytes: &[u8]) -> Result<()> {
+    let mut file = CheckedFile::create(path)?;
+    file.write_all(bytes).map_err(Target::explain)?;
+    file.finish(0).map(drop)
+}
+
+/// For what has had only one format.
+pub fn read_sealed<T: DeserializeOwned>(path: &Location) -> Result<T> {
+    serde_json::from_value(unseal(path)?.1).map_err(|error| unreadable(path, error))
+}
+
+fn unreadable(path: &Location, error: serde_json::Error) -> SqlError {
+    damaged(path, format!("is unreadable: {error}"))
+}
+
+fn unseal(path: &Location) -> Result<(Format, Value)> {
+    let (file, unreadable) = (path.open()?, |error| unreadable(path, error));
+    // It is read only as far as it makes sense, since a damaged file may have any size.
+    let Sealed { format, checksum: stated, mut backup } =
+        match serde_json::from_reader(BufReader::with_capacity(1 << 20, file)) {
+            Err(error) if error.is_io() => return Err(error).at(path),
+            parsed => parsed.map_err(unreadable)?,
+        };
+    let found = match format {
+        old_formats::UNNUMBERED => old_formats::unnumbered_checksum(&backup).map_err(unreadable)?,
+        _ if format > Format::CURRENT => {
+            let later = format!(
+                "it has format {format}, and this program reads none after {}",
+                Format::CURRENT
+            );
+            return Err(later).at(path);
         }
-        (self.next_id > MAX_NEXT_ID).then(|| format!("claims {} objects", self.next_id))
+        _ => checksum(&mut backup),
+    };
+    if found != stated {
+        return Err(damaged(path, "does not match its checksum"));
     }
+    Ok((format, backup))
+}
+
+/// Makes sure that every file is there, at its full size. There may be a million, so their
+/// folders are listed, and only a file that no listing shows is asked after. Reading a backup
+/// needs no right to list it.
+pub async fn check_files(directory: &Location, files: Vec<(PathBuf, Summary)>) -> Result<()> {
+    let folders = BTreeSet::from_iter(files.iter().filter_map(|(file, _)| file.parent()));
+    let folders = Vec::from_iter(folders.into_iter().map(|folder| within(directory, folder)));
+    let list = |folder: Location| match folder.contents() {
+        Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => Ok(Vec::new()),
+        listed => listed,
+    };
+    let listings = stream::iter(folders).map(|folder| aside(move || list(folder)));
+    let found = listings.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?.into_iter();
+    let sizes = BTreeMap::from_iter(found.map(|file| (file.location.to_string(), file.bytes)));
+    let expected = files.iter().map(|(file, summary)| (within(directory, file), summary.bytes));
+    let unseen = Vec::from_iter(
+        expected.filter(|(path, bytes)| sizes.get(&path.to_string()) != Some(bytes)),
+    );
+    let check = |(path, bytes): (Location, u64)| match path.size()? {
+        None => Err(damaged(&path, "is missing")),
+        Some(found) if found != bytes => Err(damaged(&path, "has the wrong size")),
+        Some(_) => Ok(()),
+    };
+    let checks = stream::iter(unseen).map(|file| aside(move || check(file)));
+    checks.buffered(REQUESTS_AT_ONCE).try_collect().await
+}
+
+/// Anybody can compute a checksum, so it shows only that there has been no accident.
+pub fn flaw(image: &SavedImage, files: &[(PathBuf, Summary)]) -> Option<String> {
+    let mut listed = HashSet::new();
+    for (file, _) in files {
+        if !file.components().all(|part| matches!(part, Component::Normal(_))) {
+            return Some(format!("lists {file:?}, which is outside the backup"));
+        } else if !listed.insert(file) {
+            return Some(format!("lists {file:?} twice"));
+        }
+    }
+    (image.next_id > MAX_NEXT_ID).then(|| format!("claims {} objects", image.next_id))
 }
 
 /// Where a file of the backup in `directory` is.

@@ -8,7 +8,7 @@
 //! A gateway holds the transaction and hands out the work, and the workers read and write the
 //! files, so a backup lies in an S3-compatible store or at a path that every machine sees. The
 //! manifest is written last: a directory without one is not a backup. A restore is one transaction,
-//! so it leaves everything or nothing.
+//! so it leaves everything or nothing. That is a *full* backup. Incremental ones form a [`Series`].
 
 mod checksum;
 mod destination;
@@ -18,6 +18,9 @@ mod manifest;
 mod old_formats;
 mod restoring;
 mod saving;
+mod series;
+mod verifying;
+mod versions;
 
 use serde::{Deserialize, Serialize};
 use understudy_files::Location;
@@ -29,6 +32,11 @@ pub use image::{Image, NamedTable, Tables};
 pub use manifest::Manifest;
 pub use restoring::restore_rows;
 pub use saving::save;
+pub use series::{
+    RESTORING, RestorePlan, Series, add_to_series, discard_unfinished, prune, show_coverage,
+    show_time,
+};
+pub use verifying::{Verified, verify};
 
 fn damaged(path: &Location, flaw: impl std::fmt::Display) -> SqlError {
     SqlState::DATA_CORRUPTED.error(format!("the backup is damaged: {path} {flaw}"))
@@ -53,12 +61,19 @@ pub struct Progress {
     pub bytes: u64,
     /// A restore has committed, and its definitions and keys are being checked.
     pub is_reviewing: bool,
+    /// If the job is run again, it goes on from where it stopped.
+    pub can_resume: bool,
+    /// The first and the last time that a finished incremental backup can restore.
+    pub covers: Option<(i64, i64)>,
 }
 
 impl Progress {
-    fn count(&mut self, file: Option<&Summary>) {
+    /// Counts one task, which has written or read these files.
+    fn count<'s>(&mut self, files: impl IntoIterator<Item = &'s Summary>) {
         self.files += 1;
-        self.rows += file.map_or(0, |file| file.rows);
-        self.bytes += file.map_or(0, |file| file.bytes);
+        for file in files {
+            self.rows += file.rows;
+            self.bytes += file.bytes;
+        }
     }
 }

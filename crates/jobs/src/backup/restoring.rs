@@ -7,11 +7,14 @@
 use parking_lot::Mutex;
 use understudy_files::Location;
 use understudy_host::Service;
+use understudy_placement::WorkerId;
+use understudy_transaction::{BulkAction, BulkGrant, Transaction};
 
 use super::files::{Direction, FileTask, Outcome};
-use super::image::Tables;
+use super::image::{NamedTable, Tables};
 use super::manifest::{Manifest, within};
-use super::{Progress, Result, damaged};
+use super::versions::Selection;
+use super::{Progress, Result, Summary, damaged};
 use crate::{Rounds, Workers, task_failure};
 
 /// A backup's rows may be this many times the largest that can be written. One that was allowed may
@@ -38,24 +41,11 @@ pub async fn restore_rows(
         let mut rounds = Rounds::new(workers.clone(), saved.files.len());
         while !rounds.is_finished() {
             let (before, progress_before) = (transaction.savepoint(), *progress.lock());
-            let mut grant = transaction.bulk_grant(&table.shape).await.map_err(task_failure)?;
-            grant.max_row_bytes = grant.max_row_bytes.saturating_mul(ROW_ALLOWANCE);
-            grant.is_restoring = true;
-            let grant = &grant;
-            let read = |number: usize, worker| async move {
+            let grant = grant_for(transaction, table).await?;
+            let loading = &Loading { workers, table, grant, turn, progress };
+            let read = |number: usize, worker| {
                 let (file, summary) = &saved.files[number];
-                let send = move |alone_from| {
-                    let (expected, grant) = (summary.clone(), grant.clone());
-                    let direction = Direction::Read { expected, grant, alone_from };
-                    let (path, table) = (within(from, file), table.clone());
-                    workers.ask(worker, Service::Backup, FileTask { path, table, direction })
-                };
-                if let Outcome::NeedsTurn(stored) = send(None).await? {
-                    let _turn = turn.lock().await;
-                    send(Some(stored)).await?;
-                }
-                progress.lock().count(Some(summary));
-                Ok(())
+                loading.read(worker, within(from, file), summary, None)
             };
             if !rounds.run_next(read).await? {
                 transaction.retry_from(&before).await.map_err(task_failure)?;
@@ -64,4 +54,46 @@ pub async fn restore_rows(
         }
     }
     Ok(())
+}
+
+pub async fn grant_for(transaction: &mut Transaction, table: &NamedTable) -> Result<BulkGrant> {
+    let mut grant = transaction.bulk_grant(&table.shape).await.map_err(task_failure)?;
+    grant.max_row_bytes = grant.max_row_bytes.saturating_mul(ROW_ALLOWANCE);
+    grant.is_restoring = true;
+    Ok(grant)
+}
+
+/// One round of a table's files.
+pub struct Loading<'l> {
+    pub workers: &'l Workers,
+    pub table: &'l NamedTable,
+    pub grant: BulkGrant,
+    pub turn: &'l tokio::sync::Mutex<()>,
+    pub progress: &'l Mutex<Progress>,
+}
+
+impl Loading<'_> {
+    pub async fn read(
+        &self,
+        worker: WorkerId,
+        path: Location,
+        summary: &Summary,
+        selection: Option<&Selection>,
+    ) -> Result<()> {
+        let send = |alone_from| {
+            let (expected, grant, selection) =
+                (summary.clone(), self.grant.clone(), selection.cloned());
+            let direction = Direction::Read { expected, grant, alone_from, selection };
+            let task = FileTask { path: path.clone(), table: self.table.clone(), direction };
+            self.workers.ask(worker, Service::Backup, task)
+        };
+        if let Outcome::NeedsTurn(stored) = send(None).await? {
+            let _turn = self.turn.lock().await;
+            send(Some(stored)).await?;
+        }
+        // A file with removals is read twice, and its rows count once.
+        let inserts = selection.is_none_or(|it| it.action == BulkAction::Insert);
+        self.progress.lock().count(inserts.then_some(summary));
+        Ok(())
+    }
 }

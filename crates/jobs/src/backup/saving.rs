@@ -13,12 +13,12 @@ use tokio::time::{Instant, sleep};
 use understudy_budget::blame::UNNUMBERED;
 use understudy_files::{Location, aside};
 use understudy_host::{REFUSAL_DUE, Retry, Service, Setback};
-use understudy_placement::SliceId;
+use understudy_placement::{Epoch, SliceId};
 use understudy_transaction::ReadView;
 use understudy_values::{SqlError, SqlState};
 
 use super::destination::{Destination, Owner, TABLES, UNFINISHED};
-use super::files::{Direction, FileTask, Outcome};
+use super::files::{Direction, FileTask, Outcome, numbered};
 use super::image::{Image, NamedTable, Tables};
 use super::manifest::{Manifest, SavedTable, within};
 use super::{Progress, Result, Summary};
@@ -79,10 +79,19 @@ async fn save_tables(
                 true => Path::new(UNFINISHED).join(format!("{attempt:016x}")),
                 false => directory.join(format!("slice-{}-{attempt:016x}.parquet", slice.0)),
             };
-            let saved = save_slice(workers, table, slice, &view, to, name_of).await?;
-            progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
+            // Even an empty table gets one file, which shows its columns.
+            let even_if_empty = slice.0 == 0;
+            let task = |epoch| Direction::Write { slice, epoch, view: view.clone(), even_if_empty };
+            let (written, Outcome::Written(files)) =
+                save_slice(workers, table, slice, task, to, name_of).await?
+            else {
+                return Err(SqlError::internal("a worker wrote no files"));
+            };
+            progress.lock().count(&files);
             let name = directory.join(format!("slice-{}.parquet", slice.0));
-            Ok::<_, SqlError>(saved.map(|(written, summary)| (written, name, summary)))
+            let path = |first: &Path, nth| PathBuf::from(numbered(&first.to_string_lossy(), nth));
+            let files = files.into_iter().enumerate();
+            Ok(Vec::from_iter(files.map(|(nth, it)| (path(&written, nth), path(&name, nth), it))))
         };
         let saved = try_join_all(layout.slices().iter().map(|slice| save(slice.id))).await?;
         let owner = owner.clone();
@@ -99,31 +108,25 @@ async fn save_tables(
     Ok(manifest)
 }
 
-async fn save_slice(
+/// Has either copy of the slice run a task, and gives the path that it was told to write.
+pub async fn save_slice(
     workers: &Workers,
     table: &NamedTable,
     slice: SliceId,
-    view: &ReadView,
+    direction: impl Fn(Epoch) -> Direction,
     root: &Location,
     name_of: impl Fn(u64) -> PathBuf,
-) -> Result<Option<(PathBuf, Summary)>> {
+) -> Result<(PathBuf, Outcome)> {
     let (Workers { host, council }, mut retry) = (workers, Retry::default());
     loop {
         let roles = *council.map().roles(slice);
         let worker =
             roles.standby.filter(|_| retry.losses() % 2 == 1).unwrap_or(roles.acting).worker;
         let path = name_of(host.random());
-        // Even an empty table gets one file, which shows its columns.
-        let direction = Direction::Write {
-            slice,
-            epoch: roles.epoch,
-            view: view.clone(),
-            even_if_empty: slice.0 == 0,
-        };
+        let direction = direction(roles.epoch);
         let task = FileTask { path: within(root, &path), table: table.clone(), direction };
         let error = match workers.ask(worker, Service::Backup, task).await {
-            Ok(Outcome::Written(summary)) => return Ok(Some((path, summary))),
-            Ok(_) => return Ok(None),
+            Ok(outcome) => return Ok((path, outcome)),
             Err(error) => error,
         };
         let setback = match error.state {

@@ -16,6 +16,8 @@
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //! | `dated/relation/OID` | a table's recent [`Conversion`]s, as a [`Dated`] list |
 //! | `restored` | a number that each full restore changes: see [`RESTORED`] |
+//! | `restoring/SOURCE` | as text, how far an unfinished restore has got with one table |
+//! | `last_backup` | see [`LAST_BACKUP`] |
 //!
 //! Roles and rights have entries too, as do counters: see [`access`](crate::access) and
 //! [`sequences`](crate::sequences).
@@ -64,6 +66,8 @@ pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 /// A restore keeps its objects' oids, which may be among those that open transactions have been
 /// given. So whoever takes a new oid relies on this entry, and a restore changes it.
 pub const RESTORED: &str = "restored";
+/// When the last complete backup began, in seconds since 1970, as text.
+pub const LAST_BACKUP: &str = "last_backup";
 
 /// These exist without an entry, and cannot be dropped.
 pub const BUILT_IN_SCHEMAS: [&str; 4] =
@@ -330,7 +334,7 @@ fn set_function_name(transaction: &mut Transaction, relation: &Relation, to: Opt
 }
 
 /// The keys of the pointers to a relation.
-fn pointers(relation: &Relation) -> BTreeSet<String> {
+pub fn pointers(relation: &Relation) -> BTreeSet<String> {
     let bindings = relation.view().into_iter().flat_map(|view| &view.bindings);
     let uses = bindings.map(|binding| uses_prefix(binding.oid));
     let indexes = relation.index_names().map(|name| index_prefix(&relation.schema, name));

@@ -10,13 +10,13 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use understudy_council::CatalogChange;
 use understudy_formats::Encoded;
-use understudy_jobs::backup::{Image, NamedTable, Tables};
+use understudy_jobs::backup::{Image, NamedTable, RESTORING, Tables};
 use understudy_rows::Filter;
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 use understudy_values::{Result, SqlState};
 
 use super::Database;
-use crate::catalog::{self, Body, Oid, RESTORED, TEMPORARY_PREFIX, Table};
+use crate::catalog::{self, Body, LAST_BACKUP, Oid, RESTORED, TEMPORARY_PREFIX, Table};
 use crate::error::failed;
 use crate::sequences;
 use crate::statements::remove_within;
@@ -37,7 +37,7 @@ impl Database {
             let entries =
                 catalog.scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
             let mut entries = BTreeMap::from_iter(entries);
-            entries.retain(|key, _| key != RESTORED && !key.starts_with(CatalogChange::DATED));
+            entries.retain(|key, _| !is_bookkeeping(key) && !key.starts_with(CatalogChange::DATED));
             // A backup is a reader like any other: no commit may be backdated behind its back.
             entries.keys().for_each(|key| catalog.rely_on(key));
             catalog.note_listing("");
@@ -81,7 +81,7 @@ impl Database {
         // Counters outlast their sequences, and dates the rights that are the default again.
         let lasting = [sequences::COUNTERS, CatalogChange::DATED];
         let is_object =
-            |key: &str| key != RESTORED && !lasting.iter().any(|it| key.starts_with(it));
+            |key: &str| !is_bookkeeping(key) && !lasting.iter().any(|it| key.starts_with(it));
         if transaction.catalog().scan("").any(|(key, _)| is_object(key)) {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
@@ -110,6 +110,11 @@ impl Database {
         };
         Ok(Tables { warnings, ..tables_of(transaction)? })
     }
+}
+
+/// Whether the entry tells of this system's own backups and restores, which concern no other.
+fn is_bookkeeping(key: &str) -> bool {
+    [RESTORED, LAST_BACKUP].contains(&key) || key.starts_with(RESTORING)
 }
 
 pub(super) fn named_table(relation: catalog::Relation) -> Result<NamedTable> {

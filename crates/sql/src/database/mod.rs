@@ -2,6 +2,7 @@
 
 mod image;
 mod one_table;
+mod point_in_time;
 mod review;
 
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use understudy_transaction::Coordinator;
 use understudy_values::{Result, SqlState};
 
 pub use one_table::TableChoice;
+pub use point_in_time::table_in_entry;
 
 use crate::access::{Account, Actor, RoleId};
 use crate::activity::{CancelKey, Report, SessionRegistry, process_id};

@@ -45,8 +45,9 @@ impl TableView {
         let shape = self.shape().clone();
         let mut sums = BTreeMap::new();
         let (store, snapshot) = (&self.reader.store, self.reader.snapshot);
-        let archived = self.archive.as_ref().map(|it| it.late_at(store, snapshot)).transpose()?;
-        let archived = archived.iter().flatten().map(|late| Unfolded {
+        let archived = self.archive.as_ref().map(|it| it.late_between(store, snapshot, snapshot));
+        let archived = archived.transpose()?;
+        let archived = archived.iter().flatten().map(|(_, late)| Unfolded {
             addition: &late.addition,
             row: &late.row,
             is_on_newest: false,
@@ -132,7 +133,7 @@ impl TableView {
         learned.chain(others.map(|(addition, row)| Unfolded { addition, row, is_on_newest: false }))
     }
 
-    fn additions_in<'v>(
+    pub(super) fn additions_in<'v>(
         &'v self,
         journal: &'v UndoJournal,
         before: Option<Statement>,

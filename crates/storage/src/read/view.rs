@@ -53,6 +53,7 @@ pub struct TableView {
     /// The rows that the reader sees with additions which their stored versions lack.
     pub(super) sums: Option<Arc<Part>>,
     horizon: Timestamp,
+    history_horizon: Timestamp,
     latest_resolved: Timestamp,
     watched: Vec<(TransactionId, Arc<UndoJournal>)>,
 }
@@ -167,6 +168,7 @@ impl TableView {
         // Zero stands for a time that was never looked up.
         let earliest = || state.history_horizon_of(shape.id).max(Timestamp(1));
         as_of.map_or(Ok(()), |it| check_horizon(it, earliest()))?;
+        let history_horizon = as_of.map_or(snapshot, |_| earliest());
         let archive = as_of.and(tablet).map(|tablet| Box::new(tablet.archive.clone()));
         let snapshot = as_of.map_or(snapshot, |as_of| as_of.min(snapshot));
         let parts = tablet.map(|tablet| tablet.parts.clone()).unwrap_or_default();
@@ -186,6 +188,7 @@ impl TableView {
             archive,
             sums: None,
             horizon: state.horizon,
+            history_horizon,
             latest_resolved,
             watched: Vec::new(),
         })
@@ -265,6 +268,11 @@ impl TableView {
         self.reader.learned.iter().map(|(at, _)| *at).fold(self.latest_resolved, Timestamp::max)
     }
 
+    /// The first timestamp from which it can give the table's [versions](Self::versions).
+    pub fn earliest(&self) -> Timestamp {
+        self.history_horizon.min(self.reader.snapshot)
+    }
+
     /// The parts that may hold rows that pass `filter`. It reads no segment.
     pub fn parts(&self, filter: &Filter) -> Vec<PartView> {
         self.parts_for(&self.query(&[], filter))
@@ -298,11 +306,17 @@ impl TableView {
     }
 
     pub(super) fn parts_for(&self, query: &ScanPlan) -> Vec<PartView> {
+        self.parts_since(query, self.reader.snapshot)
+    }
+
+    /// With the archived parts that any snapshot from `earliest` on may see.
+    pub(super) fn parts_since(&self, query: &ScanPlan, earliest: Timestamp) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
-        let archived =
-            self.archive.iter().flat_map(|archive| &archive.parts).filter(|(_, part)| {
-                part.newest_change() > self.reader.snapshot && query.may_match(part)
-            });
+        let archived = self
+            .archive
+            .iter()
+            .flat_map(|archive| &archive.parts)
+            .filter(|(_, part)| part.newest_change() > earliest && query.may_match(part));
         possible
             .chain(archived.map(|(id, part)| (*id, part, false)))
             .chain(self.sums.iter().map(|sums| (SUMS, sums, false)))
@@ -432,6 +446,11 @@ impl PartView {
             .examines_at_least(&self.part, rows)
     }
 
+    /// A view of just these versions, whichever of them the reader sees.
+    pub(super) fn showing(&self, versions: Arc<RoaringBitmap>) -> PartView {
+        PartView { only: Some(versions), ..self.clone() }
+    }
+
     /// Whether its file must be read to find out which rows are visible.
     fn needs_stamps(&self) -> bool {
         self.part.has_stamps_after(self.reader.snapshot)
@@ -501,7 +520,7 @@ pub(super) struct Scope<'s> {
 
 /// The combined effect on a part of the commits later than `after` and no later than `upto`, from
 /// its history, its retired commits and its file's stamps. It is right only within `scope`.
-fn commits_between(
+pub(super) fn commits_between(
     store: &Arc<Store>,
     part: &Arc<Part>,
     scope: &Scope<'_>,

@@ -477,6 +477,16 @@ fn a_row_that_never_leaves_escrow_is_flushed_compacted_and_restored_like_any_oth
         let mut rows = view.rows(&Filter::default()).unwrap();
         rows.sort();
         assert_eq!((rows.len(), &rows[7]), (200, &row([7, 0, amount])));
+
+        let shape = TableShape { as_of: Some(u64::MAX), ..TableShape::clone(&sales.shape) };
+        let mut view = sales.rows.view(shape.into(), Timestamp(snapshot), None, |_| false).unwrap();
+        view.add_amounts(&[Filter::default()]).unwrap();
+        let (versions, mut alive) = (view.versions(Timestamp(50), false).unwrap(), Vec::new());
+        for (batch, lifetimes) in versions.batches().map(Result::unwrap) {
+            let all = rows_of(&batch).unwrap().into_iter().zip(lifetimes);
+            alive.extend(all.filter(|it| it.1.contains(&Timestamp(snapshot))).map(|it| it.0));
+        }
+        assert_eq!(alive, [row([7, 0, amount])]);
     }
     // No stored version has this amount, but a reader at 200 saw it, and it has changed since.
     let test = Test::one_of(vec![Integer(10_199)]);

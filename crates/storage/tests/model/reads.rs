@@ -123,6 +123,27 @@ impl History {
         rows.retain(|row| filter.passes(&self.shape, row));
         assert_eq!(sorted(view.rows(&filter).unwrap()), rows, "{filter:?} as of {as_of}");
         check_few(&view, &filter, &[], &rows);
+
+        // The versions since any earlier time lead to the same rows.
+        let after = Timestamp(earliest.midpoint(as_of));
+        let table = self.oracle.table_at(after);
+        let first = Vec::from_iter(table.values().flatten().map(|it| row_of(&self.shape, it)));
+        for with_unchanged in [false, true] {
+            let mut latest = view_at(u64::MAX).unwrap();
+            latest.add_amounts(&[Filter::default()]).unwrap();
+            let versions = latest.versions(after, with_unchanged).unwrap();
+            assert_eq!(versions.rows_before, first.len() as u64);
+            let mut replayed = if with_unchanged { Vec::new() } else { first.clone() };
+            for (batch, lifetimes) in versions.batches().map(Result::unwrap) {
+                for (row, lifetime) in rows_of(&batch).unwrap().into_iter().zip(lifetimes) {
+                    if !with_unchanged && lifetime.start == Timestamp(0) {
+                        replayed.swap_remove(replayed.iter().position(|it| *it == row).unwrap());
+                    }
+                    replayed.extend(lifetime.contains(&Timestamp(as_of)).then_some(row));
+                }
+            }
+            assert_eq!(sorted(replayed), sorted(view.rows(&Filter::default()).unwrap()));
+        }
     }
 
     /// Rows are compared in order, since a cached sum of floats or a first row depends on it.

@@ -1,14 +1,18 @@
 //! `understudy backup` and `understudy restore`: start the job on a gateway, and show how it is
-//! going.
+//! going. Verifying and pruning need no system, and are done by the command itself.
 
 use std::io::IsTerminal;
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use understudy_files::Location;
 use understudy_host::{HUNG_AFTER, Host};
-use understudy_jobs::backup::Progress;
+use understudy_jobs::backup::{self, Progress, Verified, show_coverage, show_time};
 use understudy_placement::NodeId;
+use understudy_sql::entry_of_unnumbered_backup;
+use understudy_values::{Context, SqlState, calendar_text};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Error, Result};
@@ -18,18 +22,63 @@ use crate::system::System;
 const REFRESH: Duration = Duration::from_millis(200);
 /// Between lines of progress, where they go to a file.
 const LINE_GAP: Duration = Duration::from_secs(10);
+/// How long a job that has lost its gateway waits for another, and how many it may lose.
+const GATEWAY_WAIT: Duration = Duration::from_secs(60);
+const MAX_LOST_GATEWAYS: usize = 5;
 
 pub async fn run(system: &System, job: Job) -> Result<()> {
     let (host, started) = (system.operator()?, Instant::now());
-    let gateway = a_gateway(system, &host).await?;
+    let (mut gateway, mut lost) = (a_gateway(system, &host).await?, 0);
+    let mut can_resume = matches!(job, Job::IncrementalBackup { .. });
+    let (progress, warnings) = loop {
+        if let Some(Reply::Finished(outcome)) = attempt(&host, gateway, &job, &mut can_resume).await
+        {
+            break outcome.map_err(Error::Job)?;
+        }
+        lost += 1;
+        if !can_resume || lost > MAX_LOST_GATEWAYS {
+            return Err(Error::JobLost(gateway));
+        }
+        eprintln!("{gateway} stopped answering; the work goes on as soon as a gateway does");
+        let next = async {
+            loop {
+                tokio::time::sleep(REFRESH).await;
+                if let Ok(next) = a_gateway(system, &host).await {
+                    return next;
+                }
+            }
+        };
+        gateway =
+            tokio::time::timeout(GATEWAY_WAIT, next).await.map_err(|_| Error::JobLost(gateway))?;
+    };
+    let seconds = started.elapsed().as_secs_f64();
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    let what = format!("{} tables ({})", progress.tables, amount(progress));
+    match job {
+        Job::Backup(to) | Job::IncrementalBackup { to, .. } => {
+            println!("Backed up {what} to {to} in {seconds:.1} s.")
+        }
+        Job::Restore { from, at, .. } => {
+            let when = at.map(|time| format!(" as of {}", show_time(time))).unwrap_or_default();
+            println!("Restored {what} from {from}{when} in {seconds:.1} s.")
+        }
+        Job::DiscardRestores => println!("Discarded the rows of {} tables.", progress.tables),
+    }
+    progress.covers.iter().for_each(|span| println!("It covers {}.", show_coverage(&[*span])));
+    Ok(())
+}
+
+/// `None` if the gateway was lost.
+async fn attempt(host: &Host, gateway: NodeId, job: &Job, can_resume: &mut bool) -> Option<Reply> {
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} files, {msg}, {eta} left");
     let bar = ProgressBar::new(0).with_style(style.expect("the template is valid"));
     let watch = async {
         let mut last_line = Instant::now();
         // The death of the gateway breaks the connection. Its pause is waited out.
         while let Some(Reply::Progress(progress)) =
-            admin::ask(&host, gateway, Request::Progress, HUNG_AFTER).await
+            admin::ask(host, gateway, Request::Progress, HUNG_AFTER).await
         {
+            *can_resume |= progress.can_resume;
             bar.set_length(progress.total_files);
             bar.set_position(progress.files);
             bar.set_message(amount(progress));
@@ -46,27 +95,53 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
         }
     };
     let reply = tokio::select! {
-        reply = admin::ask(&host, gateway, Request::Run(job.clone()), Duration::MAX) => reply,
+        reply = admin::ask(host, gateway, Request::Run(job.clone()), Duration::MAX) => reply,
         () = watch => None,
     };
     bar.finish_and_clear();
-    let Some(Reply::Finished(outcome)) = reply else { return Err(Error::JobLost(gateway)) };
-    let ((progress, warnings), seconds) =
-        (outcome.map_err(Error::Job)?, started.elapsed().as_secs_f64());
-    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-    let what = format!("{} tables ({})", progress.tables, amount(progress));
-    match job {
-        Job::Backup(to) => println!("Backed up {what} to {to} in {seconds:.1} s."),
-        Job::Restore(from, _) => {
-            println!("Restored {what} from {from} in {seconds:.1} s.")
-        }
+    reply
+}
+
+pub async fn verify(path: &Location) -> Result<()> {
+    let mut damaged = 0;
+    let report = |Verified { number, begins_chain, covers, amount, flaws }| {
+        let name = number.map_or("A full backup".to_owned(), |it| format!("Backup {it}"));
+        let chain = if begins_chain { " (begins a chain)" } else { "" };
+        let covers = covers.map(|it| format!(", covers {}", show_coverage(&[it])));
+        let (files, bytes) = (amount.files, ByteSize(amount.bytes));
+        println!("{name}{chain}: {files} files, {bytes}{}", covers.unwrap_or_default());
+        flaws.iter().for_each(|flaw| eprintln!("{}", flaw.message));
+        damaged += usize::from(!flaws.is_empty());
+    };
+    let numbered = |key: &str, bytes: Vec<u8>| entry_of_unnumbered_backup(key, bytes.into());
+    backup::verify(path, numbered, report).await.map_err(Error::Job)?;
+    if damaged > 0 {
+        let message =
+            format!("{damaged} of the backups in {path} cannot be read as they were written");
+        return Err(Error::Job(SqlState::DATA_CORRUPTED.error(message)));
     }
+    println!("Every file matches its checksum.");
     Ok(())
+}
+
+pub async fn prune(path: &Location, chains: NonZeroUsize) -> Result<()> {
+    let (backups, bytes) = backup::prune(path, chains).await.map_err(Error::Job)?;
+    println!("Removed {backups} backups and {} from {path}.", ByteSize(bytes));
+    Ok(())
+}
+
+/// In microseconds since 1970.
+pub fn parse_time(text: &str) -> std::result::Result<i64, String> {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+    let parsed =
+        calendar_text::parse_instant(text.as_bytes(), Context { now, ..Context::default() });
+    parsed.map(|instant| instant.0).map_err(|error| error.message)
 }
 
 fn amount(progress: Progress) -> String {
     let stage = if progress.is_reviewing { ", committed, checking keys" } else { "" };
-    format!("{} rows, {}{stage}", HumanCount(progress.rows), ByteSize(progress.bytes))
+    let unit = if progress.can_resume { "versions of rows" } else { "rows" };
+    format!("{} {unit}, {}{stage}", HumanCount(progress.rows), ByteSize(progress.bytes))
 }
 
 /// One on this machine if possible, since the path was typed here.
@@ -75,7 +150,7 @@ async fn a_gateway(system: &System, host: &Host) -> Result<NodeId> {
     locations.retain(|location| matches!(location.node, NodeId::Gateway(_)));
     locations.sort_by_key(|location| !system.is_local(location));
     for location in locations {
-        if let Some(Reply::Gateway) =
+        if let Some(Reply::Gateway { .. }) =
             admin::ask(host, location.node, Request::Status, SILENCE_LIMIT).await
         {
             return Ok(location.node);

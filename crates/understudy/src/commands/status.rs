@@ -18,9 +18,11 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     for (node, location) in statuses.nodes.iter_mut().zip(system.locations()) {
         node.version = programs.versions.get(&location.node).cloned();
     }
+    let backup_age = crate::polling::backup_age_seconds(&statuses.nodes);
     if json {
         let mut report = serde_json::json!(statuses);
         report["other_release"] = programs.other_release().map(|it| it.to_string()).into();
+        report["backup_age_seconds"] = backup_age.into();
         println!("{report:#}");
         return Ok(());
     }
@@ -44,6 +46,9 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
         statuses.sql.join(" "),
         statuses.console
     );
+    if let Some(age) = backup_age.map(std::time::Duration::from_secs) {
+        println!("Backup:   {} ago", humantime::format_duration(age));
+    }
     programs.lines().iter().for_each(|line| println!("{line}"));
     statuses.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
     statuses.rack_warnings.iter().for_each(|warning| println!("Warning:  {warning}"));

@@ -18,6 +18,11 @@ use crate::usage::Usage;
 
 pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usage)]) -> String {
     let mut registry = Registry::with_prefix("understudy");
+    if let Some(seconds) = crate::polling::backup_age_seconds(&status.nodes) {
+        let age = Gauge::<i64>::default();
+        age.set(seconds as i64);
+        registry.register("backup_age_seconds", "Since the last complete backup began", age);
+    }
     let mut gauge = |name: &str,
                      help: &str,
                      label: &'static str,

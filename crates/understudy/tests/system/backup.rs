@@ -29,19 +29,19 @@ const SHOP: &str = "
 const ROLES: &str = "CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON total TO ann";
 const ODD_ROWS: &str = "SELECT * FROM \"odd/../name\" ORDER BY flag";
 
-fn backup(system: &System, to: &Path) -> Command {
+pub fn backup(system: &System, to: &Path) -> Command {
     let mut command = system.command("backup");
     command.arg("--to").arg(to);
     command
 }
 
-fn restore(system: &System, from: &Path) -> Command {
+pub fn restore(system: &System, from: &Path) -> Command {
     let mut command = system.command("restore");
     command.arg("--from").arg(from);
     command
 }
 
-async fn succeed_aside(mut command: Command) -> String {
+pub async fn succeed_aside(mut command: Command) -> String {
     tokio::task::spawn_blocking(move || succeed(&mut command)).await.unwrap()
 }
 

@@ -488,13 +488,17 @@ impl ObjectStore {
         store
     }
 
-    fn system(&self, secret: &str, workers: &str, folder: &str) -> System {
-        let environment = [
+    fn environment(&self, secret: &str) -> [(&'static str, String); 4] {
+        [
             ("AWS_ENDPOINT", format!("http://127.0.0.1:{}", self.ports[0])),
             ("AWS_ALLOW_HTTP", "true".to_owned()),
             ("AWS_ACCESS_KEY_ID", ACCESS_KEY.to_owned()),
             ("AWS_SECRET_ACCESS_KEY", secret.to_owned()),
-        ];
+        ]
+    }
+
+    fn system(&self, secret: &str, workers: &str, folder: &str) -> System {
+        let environment = self.environment(secret);
         let setting = format!("file_locations=s3://lake/shop,{folder}");
         System::start_in(&environment, &["--workers", workers, "--set", &setting])
     }
@@ -549,6 +553,25 @@ async fn an_object_store_takes_exports_loads_and_backups() {
     let other = store.system(SECRET_KEY, "2", path);
     succeed(&mut job(&other, "restore", "--from"));
     assert_eq!(rows(&other.connect().await, TOTALS).await, [ALL_SALES]);
+
+    let series = "s3://lake/backups/series";
+    succeed(system.command("backup").args(["--to", series, "--incremental"]));
+    succeed(system.command("backup").args(["--to", series, "--incremental", "--new-chain"]));
+    rows(&client, "DELETE FROM sale WHERE id % 100 = 0").await;
+    succeed(system.command("backup").args(["--to", series, "--incremental"]));
+    let pruned = succeed(
+        system
+            .command("backup")
+            .envs(store.environment(SECRET_KEY))
+            .args(["--prune", series, "--keep", "1"]),
+    );
+    assert!(pruned.contains("Removed 1 backups"), "{pruned}");
+    succeed(
+        system.command("backup").envs(store.environment(SECRET_KEY)).args(["--verify", series]),
+    );
+    succeed(other.command("restore").args(["--from", series, "--table", "sale", "--as", "fewer"]));
+    let fewer = rows(&other.connect().await, "SELECT count(*), sum(id) FROM fewer").await;
+    assert_eq!(fewer, rows(&client, "SELECT count(*), sum(id) FROM sale").await);
 
     let stranger = store.system("guess-of-the-test", "2", path);
     let sql = format!("{SALE}; COPY sale FROM 's3://lake/shop/one.csv'");

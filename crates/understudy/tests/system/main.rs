@@ -25,6 +25,7 @@ mod healing;
 mod history;
 mod hung_disks;
 mod identity;
+mod incremental_backup;
 mod isolation;
 mod layouts;
 mod listings;

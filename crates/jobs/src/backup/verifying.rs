@@ -1,0 +1,71 @@
+//! Reading a backup, or every backup of a series, and comparing each file with its checksum.
+
+use std::path::PathBuf;
+
+use futures::{StreamExt, stream};
+use understudy_files::{Location, aside};
+use understudy_values::{SqlError, SqlState};
+
+use super::manifest::{Manifest, REQUESTS_AT_ONCE, within};
+use super::old_formats::Numbering;
+use super::series::Series;
+use super::{Progress, Result, Summary, damaged};
+
+/// What was found of one backup.
+#[derive(Default)]
+pub struct Verified {
+    /// In a series.
+    pub number: Option<u64>,
+    pub begins_chain: bool,
+    pub covers: Option<(i64, i64)>,
+    pub amount: Progress,
+    pub flaws: Vec<SqlError>,
+}
+
+/// Reports each backup as soon as it has been read. It needs no system.
+pub async fn verify(
+    root: &Location,
+    numbered: Numbering,
+    mut report: impl FnMut(Verified),
+) -> Result<()> {
+    let Some(series) = Series::find(root).await? else {
+        let path = root.clone();
+        let manifest = aside(move || Manifest::read(&path, numbered)).await?;
+        report(verify_files(root, manifest.files()).await);
+        return Ok(());
+    };
+    let mut before = None;
+    for &number in &series.numbers {
+        let listed = series.clone();
+        let verified = match aside(move || listed.read(number)).await {
+            Err(flaw) => Verified { flaws: vec![flaw], ..Verified::default() },
+            Ok(backup) => {
+                let mut found = verify_files(root, backup.files()).await;
+                found.flaws.extend(series.check_link(before.as_ref(), &backup).err());
+                (found.begins_chain, found.covers) = (backup.begins_chain(), Some(backup.covers));
+                before = Some(backup);
+                found
+            }
+        };
+        report(Verified { number: Some(number), ..verified });
+    }
+    Ok(())
+}
+
+async fn verify_files(root: &Location, files: Vec<(PathBuf, Summary)>) -> Verified {
+    let mut amount = Progress::default();
+    files.iter().for_each(|(_, summary)| amount.count([summary]));
+    let check = |(file, expected): (PathBuf, Summary)| {
+        let path = within(root, &file);
+        aside(move || match path.open() {
+            Err(error) if error.state == SqlState::UNDEFINED_FILE => {
+                Err(damaged(&path, "is missing"))
+            }
+            opened => expected.check(opened?, &path),
+        })
+    };
+    let outcomes: Vec<_> =
+        stream::iter(files).map(check).buffered(REQUESTS_AT_ONCE).collect().await;
+    let flaws = outcomes.into_iter().filter_map(Result::err).collect();
+    Verified { amount, flaws, ..Verified::default() }
+}

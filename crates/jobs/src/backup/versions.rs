@@ -1,0 +1,165 @@
+//! The files of an incremental backup: the versions that a slice's rows had, with their lifetimes.
+//!
+//! A file has every stored column, named by its id, and then two timestamps. A version that began
+//! before its layer has a start of zero. Outside a base that makes it a *removal*, of which only
+//! the key is kept, since an earlier layer has the row.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array};
+use arrow::compute::{filter_record_batch, nullif, take};
+use arrow::datatypes::Int64Type;
+use arrow::error::ArrowError;
+use serde::{Deserialize, Serialize};
+use understudy_host::SystemId;
+use understudy_placement::{SliceId, Timestamp};
+use understudy_rows::{Column, ColumnId, ColumnType, TableId, TableShape, Value, array_of};
+use understudy_storage::{Lifetime, StorageError, TableView, Versions};
+use understudy_transaction::BulkAction;
+use understudy_values::{Result, SqlError};
+
+use super::checksum::Summary;
+use super::image::NamedTable;
+
+/// A receipt is named after the first file of its layer, with this added.
+pub const RECEIPT_ENDING: &str = ".json";
+
+/// The columns that a table had when a layer was written.
+pub type Columns = Vec<(ColumnId, ColumnType)>;
+
+/// What happened to one slice of a stored table between two timestamps.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Layer {
+    pub slice: SliceId,
+    pub after: Timestamp,
+    pub end: LayerEnd,
+    /// It has the rows that did not change too, and so needs no earlier layer.
+    pub is_base: bool,
+    pub has_removals: bool,
+    /// By their names in their backup's folder.
+    pub files: Vec<(String, Summary)>,
+}
+
+/// Where the next layer must begin.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LayerEnd {
+    pub at: Timestamp,
+    pub rows: u64,
+}
+
+/// Lies beside a finished layer, so that another attempt at the same backup can use it.
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    pub system: SystemId,
+    pub table: TableId,
+    pub columns: Columns,
+    pub layer: Layer,
+}
+
+/// The changes since `previous` if the slice still knows them all, and otherwise a base. The layer
+/// has no files yet.
+pub fn next_layer(
+    view: &TableView,
+    slice: SliceId,
+    previous: Option<LayerEnd>,
+    snapshot: Timestamp,
+) -> Result<(Layer, Versions), StorageError> {
+    let layer = |after, is_base, versions: Versions| {
+        let end = LayerEnd { at: snapshot, rows: versions.rows_after };
+        (Layer { slice, after, end, is_base, has_removals: false, files: Vec::new() }, versions)
+    };
+    if let Some(LayerEnd { at, rows }) = previous
+        && view.earliest().min(view.latest_commit()) <= at
+        && let changes = view.versions(at, false)?
+        // A salvage may have given up commits that the earlier layers have.
+        && changes.rows_before == rows
+    {
+        return Ok(layer(at, false, changes));
+    }
+    Ok(layer(view.earliest(), true, view.versions(view.earliest(), true)?))
+}
+
+impl NamedTable {
+    pub(super) fn columns(&self) -> Columns {
+        self.shape.columns.iter().map(|column| (column.id, column.column_type)).collect()
+    }
+
+    /// Describes a file of this table's versions, as if that were a table.
+    pub(super) fn of_versions(&self, columns: &Columns) -> NamedTable {
+        let names = columns.iter().map(|(id, _)| format!("column_{}", id.0));
+        let saved = names.chain(["start", "end"].map(str::to_owned)).enumerate().collect();
+        let stamps = [u32::MAX, u32::MAX - 1].map(|id| (ColumnId(id), ColumnType::Int64));
+        let column = |&(id, column_type): &_| Column { id, column_type, missing: Value::Null };
+        let columns = columns.iter().chain(&stamps).map(column).collect();
+        let shape = Arc::new(TableShape { columns, ..TableShape::clone(&self.shape) });
+        NamedTable { shape, saved, ..self.clone() }
+    }
+}
+
+impl Layer {
+    /// The columns with which these versions are written.
+    pub fn stamp(
+        &mut self,
+        shape: &TableShape,
+        rows: &RecordBatch,
+        lifetimes: &[Lifetime],
+    ) -> Result<Vec<ArrayRef>, ArrowError> {
+        let mut arrays = rows.columns().to_vec();
+        let is_removal = |it: &Lifetime| it.start == Timestamp(0);
+        if !self.is_base && lifetimes.iter().any(is_removal) {
+            self.has_removals = true;
+            let removals = BooleanArray::from(Vec::from_iter(lifetimes.iter().map(is_removal)));
+            for position in (0..arrays.len()).filter(|it| !shape.key.contains(it)) {
+                arrays[position] = nullif(&arrays[position], &removals)?;
+            }
+        }
+        let starts = Int64Array::from_iter_values(lifetimes.iter().map(|it| it.start.0 as i64));
+        let ends = Int64Array::from_iter_values(lifetimes.iter().map(|it| it.end.0 as i64));
+        arrays.extend([Arc::new(starts) as ArrayRef, Arc::new(ends)]);
+        Ok(arrays)
+    }
+}
+
+/// Which of a file's versions a restore wants, and what it does with them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Selection {
+    pub columns: Columns,
+    pub is_base: bool,
+    pub at: Timestamp,
+    /// The commits whose rows are left out. They only inserted, as did all after them.
+    pub without: Vec<Timestamp>,
+    /// `Delete` takes the removals, and `Insert` the other versions.
+    pub action: BulkAction,
+}
+
+impl Selection {
+    /// What a bulk writer of `shape` is to be given for these rows of the file.
+    pub fn apply(&self, versions: &RecordBatch, shape: &TableShape) -> Result<RecordBatch> {
+        let [starts, ends] = [0, 1].map(|nth| {
+            let stamps = versions.column(self.columns.len() + nth).as_primitive::<Int64Type>();
+            stamps.values().iter().map(|&stamp| Timestamp(stamp as u64))
+        });
+        let deletes = self.action == BulkAction::Delete;
+        let is_wanted = |(start, end)| match !self.is_base && start == Timestamp(0) {
+            true => deletes && end <= self.at,
+            false => !deletes && (start..end).contains(&self.at) && !self.without.contains(&start),
+        };
+        let wanted = BooleanArray::from(Vec::from_iter(starts.zip(ends).map(is_wanted)));
+        let rows = filter_record_batch(versions, &wanted).map_err(SqlError::internal)?;
+        let positions =
+            if deletes { shape.key.clone() } else { Vec::from_iter(0..shape.columns.len()) };
+        let array = |&position: &usize| {
+            let Column { id, column_type, missing } = &shape.columns[position];
+            match self.columns.iter().position(|stored| *stored == (*id, *column_type)) {
+                Some(index) => Ok(rows.column(index).clone()),
+                None => {
+                    let first = UInt32Array::from_value(0, rows.num_rows());
+                    let value = array_of(*column_type, [missing])?;
+                    take(&value, &first, None).map_err(SqlError::internal)
+                }
+            }
+        };
+        let arrays = positions.iter().map(array).collect::<Result<_>>()?;
+        RecordBatch::try_new(shape.schema_of(positions), arrays).map_err(SqlError::internal)
+    }
+}
