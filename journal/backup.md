@@ -34,7 +34,6 @@ price is that the format's number must change whenever an entry's does.
 | restore into 5 healthy workers | 1.7 |
 
 **What is given up.** The path must be shared by all machines, unless it is in an [object
-store](files.md). [Incremental backups](incremental-backup.md) came later.
-If a worker is lost during a restore, the whole
-table is loaded again, since a bulk write can only be undone by statement. Progress moves a file at
-a time.
+store](files.md). [Incremental backups](incremental-backup.md) came later. If a worker is lost
+during a restore, the whole table is loaded again, since a bulk write can only be undone by
+statement. Progress moves a file at a time.

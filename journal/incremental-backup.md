@@ -26,6 +26,22 @@ time means what it meant to `AS OF`. Lifetimes are cut where a late addition beg
   The mark cannot own its staged table, because the council drops a table with the entry that
   owned it.
 
+**Figures.** One table of 10 million sales with six columns, on four workers and four cores. It was
+a development build on a busy machine, so the processor times are steadier than the others. The
+third row is three increments in turn, and the rest are one run each.
+
+| | bytes | seconds | processor seconds |
+| --- | --- | --- | --- |
+| a full backup | 70.4 MB | 2.5 | 4.4 |
+| the first of a series | 70.5 MB | 2.4 | 5.1 |
+| after 1% more rows | 1.7% | 0.18 to 0.28 | 0.13 to 0.23 |
+| after 1% were updated and 0.1% deleted, all over the table | 2.0% | 0.38 | 0.57 |
+| restoring the full one | | 5.7 | 9.9 |
+| restoring a time within the fifth of the series | | 6.1 | 9.5 |
+
+The floor is 1% of each. Small files compress less well, probably because of their dictionaries.
+The time, at 8 to 12% of the first, includes starting the command.
+
 **What is given up.** History must reach the last backup. Only whole chains can be pruned, so
 everything is stored again for each. A restore replays every layer of its chain. The simulator does
 not run backups; the storage model replays the versions against its oracle.

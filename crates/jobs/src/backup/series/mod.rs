@@ -25,7 +25,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use understudy_council::PastTimes;
-use understudy_files::Location;
+use understudy_files::{Location, aside};
 use understudy_host::SystemId;
 use understudy_placement::Timestamp;
 use understudy_rows::{TableId, Value};
