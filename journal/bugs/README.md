@@ -150,6 +150,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [Three rare results differed from PostgreSQL's](three-rare-results.md) |
 | [An aggregate whose ORDER BY repeated a key ignored its last key](aggregate-order-repeats-a-key.md) |
 | [ARRAY(SELECT .. unnest) took time in the square of its rows](arrays-of-many-groups-are-slow.md) |
 | [Three statements got answers that the binder had guessed at](binder-guesses-at-types-and-groups.md) |

@@ -1,6 +1,7 @@
 //! The Rust types that functions take and give, and how each is read from and gathered into an
 //! Arrow array.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -140,6 +141,7 @@ macro_rules! built {
 built! {
     bool: SqlType::Bool, BooleanBuilder, std::convert::identity, |_| 0;
     &str: SqlType::Text, StringViewBuilder, std::convert::identity, |text| text.len();
+    Cow<'_, str>: SqlType::Text, StringViewBuilder, std::convert::identity, |text| text.len();
     String: SqlType::Text, StringViewBuilder, std::convert::identity, String::len;
     Vec<u8>: SqlType::Bytea, BinaryViewBuilder, std::convert::identity, Vec::len;
 }
@@ -237,5 +239,24 @@ impl<'a> Input<'a> for TimeZone {
     fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
         let zone = TimeZone::parse(array.as_string_view().value(0))?;
         Ok(move |_| zone)
+    }
+}
+
+/// A zone's name that the user gives. A constant is looked up only once.
+pub struct ZoneName<'a>(&'a str, Option<TimeZone>);
+
+impl ZoneName<'_> {
+    #[inline]
+    pub fn zone(&self) -> Result<TimeZone> {
+        self.1.map_or_else(|| TimeZone::named(self.0), Ok)
+    }
+}
+
+impl<'a> Input<'a> for ZoneName<'a> {
+    const TYPE: SqlType = SqlType::Text;
+    fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
+        let name = <&str>::reader(array)?;
+        let constant = (array.len() == 1).then(|| TimeZone::named(name(0)).ok()).flatten();
+        Ok(move |index| ZoneName(name(index), constant))
     }
 }

@@ -11,6 +11,7 @@ use understudy_values::calendar::{
 use understudy_values::interval::{Interval, Unit};
 use understudy_values::{Result, SqlError, SqlType, TimeZone};
 
+use super::columns::ZoneName;
 use super::{Call, Kernel, Library, Returns};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,9 +149,9 @@ pub(super) fn declare(library: &mut Library) {
         call.rows(|row| truncate_instant(instant(row), unit(row)?, zone(row)).map(Some))
     });
     functions! { library;
-        "date_trunc"(unit: &str, instant: Instant, zone: &str) -> Instant {
+        "date_trunc"(unit: &str, instant: Instant, name: ZoneName) -> Instant {
             truncate_instant(instant, parse_unit(unit, SqlType::TimestampTz)?,
-                TimeZone::named(zone)?)?
+                name.zone()?.place())?
         }
         "date_trunc"(unit: &str, span: Interval) -> Interval {
             span.truncate(parse_unit(unit, SqlType::Interval)?)

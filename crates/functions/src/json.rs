@@ -1,9 +1,12 @@
 //! Looking into `json` and `jsonb` values, and building them.
 
+use std::borrow::Cow;
+
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use understudy_values::json::{
-    as_text, at_path, contains, element, elements, kind, member, normalized, pairs, quoted,
+    as_text, at_path, contains, element, elements, kind, member, members_named, normalized, pairs,
+    quoted, text_within,
 };
 use understudy_values::json_edits::{
     Edit, edited, joined, pretty, sort_key, without, without_nulls,
@@ -24,7 +27,7 @@ macro_rules! held_as_text {
             }
         }
 
-        impl<T: AsRef<str>> Output for $name<T> {
+        impl<T: Output> Output for $name<T> {
             const TYPE: SqlType = SqlType::$name;
 
             fn collect(
@@ -32,8 +35,7 @@ macro_rules! held_as_text {
                 data_type: &DataType,
                 mut compute: impl FnMut(usize) -> Result<Option<Self>>,
             ) -> Result<ArrayRef> {
-                String::collect(length, data_type,
-                    |row| Ok(compute(row)?.map(|json| json.0.as_ref().to_owned())))
+                T::collect(length, data_type, |row| Ok(compute(row)?.map(|json| json.0)))
             }
         }
     )*};
@@ -48,27 +50,31 @@ fn element_of<'j, T: Input<'j>>(json: &'j str, index: i32) -> Option<&'j str> {
     if is_own { Some(json) } else { element(json, index) }
 }
 
+fn member_of<'j, T: Input<'j>>(json: &'j str, name: &str) -> Option<&'j str> {
+    if T::TYPE == SqlType::Jsonb { members_named(json, name).next() } else { member(json, name) }
+}
+
 macro_rules! for_either {
     ($library:ident, $type:ident, $typeof:literal, $length:literal, $elements:literal,
         $texts:literal) => {
         functions! { $library;
             "json_part"(json: $type<&str>, name: &str) -> $type<&str> {
-                member(json.0, name).map($type)
+                member_of::<$type<&str>>(json.0, name).map($type)
             }
             "json_part"(json: $type<&str>, index: i32) -> $type<&str> {
                 element_of::<$type<&str>>(json.0, index).map($type)
             }
-            "json_part_text"(json: $type<&str>, name: &str) -> String {
-                member(json.0, name).and_then(as_text)
+            "json_part_text"(json: $type<&str>, name: &str) -> Cow<str> {
+                member_of::<$type<&str>>(json.0, name).and_then(text_within)
             }
-            "json_part_text"(json: $type<&str>, index: i32) -> String {
-                element_of::<$type<&str>>(json.0, index).and_then(as_text)
+            "json_part_text"(json: $type<&str>, index: i32) -> Cow<str> {
+                element_of::<$type<&str>>(json.0, index).and_then(text_within)
             }
             "json_path"(json: $type<&str>, path: Texts) -> $type<&str> {
                 at_path(json.0, &path.0).map($type)
             }
-            "json_path_text"(json: $type<&str>, path: Texts) -> String {
-                at_path(json.0, &path.0).and_then(as_text)
+            "json_path_text"(json: $type<&str>, path: Texts) -> Cow<str> {
+                at_path(json.0, &path.0).and_then(text_within)
             }
             $typeof(json: $type<&str>) -> &str { kind(json.0) }
             $length(json: $type<&str>) -> i32 { array(json.0)?.len() as i32 }

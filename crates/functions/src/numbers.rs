@@ -257,7 +257,7 @@ fn lcm(left: i128, right: i128) -> i128 {
     (left * right).abs() / gcd(left, right).max(1)
 }
 
-fn flip_negative(bits: i64) -> i64 {
+pub(super) fn flip_negative(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 

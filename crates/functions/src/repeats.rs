@@ -13,7 +13,7 @@ use foldhash::{HashMap, HashMapExt};
 /// How the names begin of the functions that take several times as long as a hash lookup.
 const COSTLY: &str = "age_ date_trunc exp_numeric format_texts ilike_any initcap json like_any \
     ln_numeric log_numeric md5 power_numeric regex replace reverse sha similar sqrt_numeric \
-    substring_text_text text_of timezone to_char to_date to_number to_timestamp_text translate \
+    substring_text_text text_of to_char to_date to_number to_timestamp_text translate \
     value_of_text";
 
 const MIN_ROWS: usize = 16;

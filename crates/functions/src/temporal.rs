@@ -8,6 +8,7 @@ use understudy_values::interval::{Interval, Unit};
 use understudy_values::{Result, SqlError, TimeZone, calendar_input};
 
 use super::Library;
+use super::columns::ZoneName;
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
@@ -99,12 +100,8 @@ pub(super) fn declare(library: &mut Library) {
         "isfinite"(date: Date) -> bool { date.is_finite() }
         "isfinite"(local: Timestamp) -> bool { local.is_finite() }
         "isfinite"(instant: Instant) -> bool { Timestamp(instant.0).is_finite() }
-        "timezone"(zone: &str, local: Timestamp) -> Instant {
-            TimeZone::named(zone)?.instant(local)
-        }
-        "timezone"(zone: &str, instant: Instant) -> Timestamp {
-            TimeZone::named(zone)?.local(instant)
-        }
+        "timezone"(name: ZoneName, local: Timestamp) -> Instant { name.zone()?.instant(local) }
+        "timezone"(name: ZoneName, instant: Instant) -> Timestamp { name.zone()?.local(instant) }
         "date_bin"(stride: Interval, local: Timestamp, origin: Timestamp) -> Timestamp {
             bin(stride, local, origin)?
         }

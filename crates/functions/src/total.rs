@@ -22,6 +22,7 @@ use understudy_values::decimal::within_38_digits;
 use understudy_values::interval::Interval;
 use understudy_values::{Numeric, Result, SqlError, SqlState};
 
+use super::frames::{Folded, OverFrames};
 use super::moments::Moments;
 use super::numbers::check_float;
 use super::{Input, Output};
@@ -98,6 +99,16 @@ macro_rules! with_fold {
     };
 }
 
+/// Gives `None` unless the function is one of these.
+pub(super) fn fold_over_frames(
+    function: &AggregateUDF,
+    result: &DataType,
+    slides: bool,
+) -> Option<Box<dyn OverFrames>> {
+    let name = function.inner().downcast_ref::<Folding>()?.name;
+    Some(with_fold!(name, result, F => Folded::<F>::new(result, slides)))
+}
+
 impl AggregateUDFImpl for Folding {
     fn name(&self) -> &str {
         self.name
@@ -153,7 +164,7 @@ impl AggregateUDFImpl for Folding {
     }
 }
 
-trait Fold: Debug + 'static {
+pub(super) trait Fold: Debug + 'static {
     type Value: for<'a> Input<'a> + Output + Clone + Debug + Send + Sync;
     /// Whether the order in which values are combined can change the last digits.
     const ROUNDS: bool = false;
@@ -416,7 +427,7 @@ impl<F: Fold> Accumulator for Totals<F> {
 
 /// The values in a moving window frame, folded in constant amortized time as a queue of two stacks.
 #[derive(Debug)]
-struct Frame<F: Fold> {
+pub(super) struct Frame<F: Fold> {
     data_type: DataType,
     values: VecDeque<F::Value>,
     /// For the oldest values: the last entry is the total of all of them, and each earlier entry
@@ -428,11 +439,32 @@ struct Frame<F: Fold> {
 }
 
 impl<F: Fold> Frame<F> {
-    fn new(data_type: DataType) -> Frame<F> {
+    pub fn new(data_type: DataType) -> Frame<F> {
         Frame { data_type, values: VecDeque::new(), older: None, newer: None, counted: 0 }
     }
 
-    fn total(&mut self) -> Result<Option<F::Value>> {
+    #[inline]
+    pub fn push(&mut self, value: F::Value) {
+        self.values.push_back(value);
+    }
+
+    #[inline]
+    pub fn drop_oldest(&mut self, leaving: usize) {
+        (0..leaving).for_each(|_| drop(self.values.pop_front()));
+        self.counted = self.counted.saturating_sub(leaving);
+        match &mut self.older {
+            Some(older) if leaving <= older.len() => older.truncate(older.len() - leaving),
+            older => *older = None,
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let entries = self.values.capacity() + self.older.as_ref().map_or(0, Vec::capacity);
+        entries * size_of::<F::Value>()
+    }
+
+    #[inline]
+    pub fn total(&mut self) -> Result<Option<F::Value>> {
         understudy_values::checkpoint()?;
         let mut total = None;
         if F::ROUNDS && self.values.len() <= MAX_ROWS_IN_ORDER {
@@ -476,12 +508,7 @@ impl<F: Fold> Accumulator for Frame<F> {
     fn retract_batch(&mut self, values: &[ArrayRef]) -> EngineResult<()> {
         let leaving =
             values[0].len() - absent(values, None).map_or(0, |absent| absent.null_count());
-        self.values.drain(..leaving);
-        self.counted = self.counted.saturating_sub(leaving);
-        match &mut self.older {
-            Some(older) if leaving <= older.len() => older.truncate(older.len() - leaving),
-            older => *older = None,
-        }
+        self.drop_oldest(leaving);
         Ok(())
     }
 
@@ -498,7 +525,6 @@ impl<F: Fold> Accumulator for Frame<F> {
     }
 
     fn size(&self) -> usize {
-        let entries = self.values.capacity() + self.older.as_ref().map_or(0, Vec::capacity);
-        size_of::<Self>() + entries * size_of::<F::Value>()
+        size_of::<Self>() + self.memory_bytes()
     }
 }

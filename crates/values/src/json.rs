@@ -1,13 +1,14 @@
 //! `json` is held as it was written, and `jsonb` as the one text that PostgreSQL prints for it. Any
 //! part of such a text is again one, so the same functions look into both. They take valid text.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use understudy_budget::{catch_stop, or_unwind, reserve};
 
+use crate::json_parts::{Parts, unquoted};
 use crate::{Numeric, Result, SqlState};
 
 const MAX_DEPTH: usize = 200;
@@ -42,7 +43,7 @@ pub fn checked(text: &str) -> Result<&str> {
 }
 
 pub fn kind(json: &str) -> &'static str {
-    match json.trim_start().as_bytes().first() {
+    match json.trim_ascii_start().as_bytes().first() {
         Some(b'{') => "object",
         Some(b'[') => "array",
         Some(b'"') => "string",
@@ -54,59 +55,66 @@ pub fn kind(json: &str) -> &'static str {
 
 /// Of several members with one name the last counts.
 pub fn members(json: &str) -> Option<BTreeMap<String, &str>> {
-    before_taking_apart(json);
-    let members: BTreeMap<String, &RawValue> = serde_json::from_str(json).ok()?;
-    Some(members.into_iter().map(|(name, value)| (name, value.get())).collect())
+    let mut members = BTreeMap::new();
+    members.extend(pairs(json)?);
+    Some(members)
 }
 
 /// The members as they were written: in order, and with any that share a name.
 pub fn pairs(json: &str) -> Option<Vec<(String, &str)>> {
-    struct Pairs;
-
-    impl<'j> Visitor<'j> for Pairs {
-        type Value = Vec<(String, &'j str)>;
-
-        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-            formatter.write_str("an object")
-        }
-
-        fn visit_map<M: MapAccess<'j>>(self, mut map: M) -> Result<Self::Value, M::Error> {
-            let entries = std::iter::from_fn(|| map.next_entry::<String, &RawValue>().transpose());
-            entries.map(|entry| entry.map(|(name, value)| (name, value.get()))).collect()
-        }
-    }
     before_taking_apart(json);
-    serde_json::Deserializer::from_str(json).deserialize_map(Pairs).ok()
+    let pairs = Parts::within(json, '{')?.in_pairs();
+    pairs.map(|(name, value)| Some((unquoted(name)?.into_owned(), value))).collect()
 }
 
 pub fn elements(json: &str) -> Option<Vec<&str>> {
     before_taking_apart(json);
-    Some(
-        serde_json::from_str::<Vec<&RawValue>>(json).ok()?.into_iter().map(RawValue::get).collect(),
-    )
+    Some(Parts::within(json, '[')?.collect())
+}
+
+/// The values of the members with this name. The last counts, and `jsonb` has at most one.
+#[inline]
+pub fn members_named<'j>(json: &'j str, name: &str) -> impl Iterator<Item = &'j str> {
+    let mut pairs = Parts::within(json, '{').map(Parts::in_pairs);
+    // An escape is longer than what it stands for.
+    let is_named =
+        move |it: &str| it.len() >= name.len() + 2 && unquoted(it).is_some_and(|it| it == name);
+    std::iter::from_fn(move || Some(pairs.as_mut()?.find(|(it, _)| is_named(it))?.1))
 }
 
 pub fn member<'j>(json: &'j str, name: &str) -> Option<&'j str> {
-    members(json)?.remove(name)
+    members_named(json, name).last()
 }
 
 /// A negative index counts from the end.
 pub fn element(json: &str, index: i32) -> Option<&str> {
-    let elements = elements(json)?;
-    let from = if index < 0 { elements.len() } else { 0 };
-    elements.get(from.checked_add_signed(index as isize)?).copied()
+    let mut elements = Parts::within(json, '[')?;
+    let from = if index < 0 { elements.clone().count() } else { 0 };
+    elements.nth(from.checked_add_signed(index as isize)?)
 }
 
 pub fn at_path<'j>(json: &'j str, path: &[Option<String>]) -> Option<&'j str> {
-    path.iter().try_fold(json.trim(), |json, step| match (kind(json), step.as_deref()?) {
-        ("array", index) => element(json, index.parse().ok()?),
-        (_, name) => member(json, name),
+    // PostgreSQL keeps the space before a scalar that is the whole text.
+    let is_container = matches!(kind(json), "object" | "array");
+    let whole = if is_container { json.trim() } else { json.trim_end() };
+    path.iter().try_fold(whole, |json, step| {
+        crate::error::checkpoint_or_unwind();
+        match (kind(json), step.as_deref()?) {
+            ("array", index) => element(json, index.parse().ok()?),
+            (_, name) => member(json, name),
+        }
     })
 }
 
 /// A string without its quotes, no text for null, and anything else as it is.
+#[inline]
+pub fn text_within(json: &str) -> Option<Cow<'_, str>> {
+    (json.trim_ascii() != "null").then(|| unquoted(json).unwrap_or(Cow::Borrowed(json)))
+}
+
+/// A copy of [`text_within`].
 pub fn as_text(json: &str) -> Option<String> {
-    serde_json::from_str(json).unwrap_or_else(|_| Some(json.to_owned()))
+    text_within(json).map(Cow::into_owned)
 }
 
 pub fn quoted(text: &str) -> String {
@@ -165,27 +173,25 @@ pub fn contains(whole: &str, part: &str) -> bool {
 }
 
 fn holds(whole: &str, part: &str) -> bool {
-    crate::error::checkpoint_or_unwind();
-    let number = |text: &str| {
+    fn number(text: &str) -> &str {
         if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }
-            .to_owned()
+    }
+    let both = |bracket| {
+        let both = Parts::within(whole, bracket).zip(Parts::within(part, bracket));
+        both.inspect(|_| crate::error::keep_stack_or_unwind(MIN_FREE_STACK_BYTES))
     };
-    match (kind(whole), kind(part)) {
-        ("object", "object") => {
-            let ours = members(whole).unwrap_or_default();
-            members(part)
-                .into_iter()
-                .flatten()
-                .all(|(name, part)| ours.get(&name).is_some_and(|whole| holds(whole, part)))
-        }
-        ("array", "array") => {
-            let ours = elements(whole).unwrap_or_default();
-            elements(part)
-                .into_iter()
-                .flatten()
-                .all(|part| ours.iter().any(|whole| holds(whole, part)))
-        }
-        ("number", "number") => number(whole) == number(part),
-        _ => whole == part,
+    if let Some((ours, theirs)) = both('{') {
+        // Both have their names in the same order, and spell them alike.
+        let mut ours = ours.in_pairs();
+        theirs.in_pairs().all(|(name, part)| {
+            ours.find(|(own, _)| *own == name).is_some_and(|(_, whole)| holds(whole, part))
+        })
+    } else if let Some((ours, mut theirs)) = both('[') {
+        theirs.all(|part| {
+            crate::error::checkpoint_or_unwind();
+            ours.clone().any(|whole| holds(whole, part))
+        })
+    } else {
+        whole == part || [kind(whole), kind(part)] == ["number"; 2] && number(whole) == number(part)
     }
 }

@@ -8,6 +8,7 @@ pub mod error;
 pub mod foreign;
 pub mod json;
 pub mod json_edits;
+mod json_parts;
 mod names;
 pub mod numeric;
 mod numeric_bytes;

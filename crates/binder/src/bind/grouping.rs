@@ -109,13 +109,51 @@ fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::AggregateFunction(_))
 }
 
+fn has_sets(items: &[ast::Expr]) -> bool {
+    use ast::Expr::{Cube, GroupingSets, Rollup};
+    items.iter().any(|item| matches!(item, Cube(_) | GroupingSets(_) | Rollup(_)))
+}
+
+/// The same value, as an expression that equals only one with the same number.
+fn marked(Typed { expr, sql_type }: Typed, number: usize) -> Typed {
+    let arguments = vec![expr, lit(number as u64)];
+    Typed::new(understudy_functions::named("unchanged").unfolded(arguments), sql_type)
+}
+
+fn unmarked(expr: &Expr) -> &Expr {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == "unchanged" => &call.args[0],
+        other => other,
+    }
+}
+
+/// Which result is a constant key. Constants are computed as they are bound, so only their
+/// spelling tells `1 + 1` from `2`.
+fn result_for(
+    key: &ast::Expr,
+    value: &Typed,
+    results: &[Output],
+    select: &ast::Select,
+) -> Option<usize> {
+    let spelling = |expr| unparenthesized(expr).to_string().to_lowercase();
+    let written = select.projection.iter().map(|item| match item {
+        ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => {
+            Some(expr)
+        }
+        _ => None,
+    });
+    // A `*` before the item puts its result further on.
+    let item = written.map(|it| it.map(spelling)).position(|it| it == Some(spelling(key)))?;
+    (item..results.len()).find(|&at| *unmarked(&results[at].value.expr) == value.expr)
+}
+
 impl Binder<'_> {
     pub(super) fn group_by(
         &mut self,
-        clause: &ast::GroupByExpr,
+        select: &ast::Select,
         results: &[Output],
     ) -> Result<Option<Grouping>> {
-        let items = match clause {
+        let items = match &select.group_by {
             ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
             other => return Err(SqlError::unsupported(other)),
         };
@@ -126,7 +164,14 @@ impl Binder<'_> {
         let (mut grouping, mut sets) = (Grouping::default(), vec![Vec::new()]);
         for item in items {
             let mut positions = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Vec<usize>>> {
-                let mut position = |expr| Ok(grouping.position(self.group_key(expr, results)?));
+                let mut position = |expr| {
+                    let mut key = self.group_key(expr, results)?;
+                    if has_sets(items) && key.expr.as_literal().is_some() {
+                        let at = result_for(expr, &key, results, select);
+                        key = marked(key, at.unwrap_or(results.len()));
+                    }
+                    Ok(grouping.position(key))
+                };
                 lists
                     .iter()
                     .map(|list| flattened(list).into_iter().map(&mut position).collect())
@@ -172,19 +217,22 @@ impl Binder<'_> {
 
     /// Two results with the same value are two keys if grouping sets name both, and one may then be
     /// null where the other is not. So each but the first is given an expression of its own.
+    /// So is a constant that they name, since an equal constant elsewhere never becomes null.
     pub(super) fn separate_twin_keys(
         &mut self,
-        clause: &ast::GroupByExpr,
+        select: &ast::Select,
         results: &mut [Output],
     ) -> Result<()> {
         use ast::Expr::{Cube, GroupingSets, Nested, Rollup, Tuple};
-        let ast::GroupByExpr::Expressions(items, _) = clause else { return Ok(()) };
+        let ast::GroupByExpr::Expressions(items, _) = &select.group_by else { return Ok(()) };
         let first_with = |results: &[Output], value: &Typed| {
             results.iter().position(|output| output.value == *value)
         };
-        if !items.iter().any(|item| matches!(item, Cube(_) | GroupingSets(_) | Rollup(_)))
-            || (0..results.len()).all(|at| first_with(results, &results[at].value) == Some(at))
-        {
+        let is_constant = |value: &Typed| value.expr.as_literal().is_some();
+        let is_plain = |(at, Output { value, .. }): (usize, &Output)| {
+            !is_constant(value) && first_with(results, value) == Some(at)
+        };
+        if !has_sets(items) || results.iter().enumerate().all(is_plain) {
             return Ok(());
         }
         let (mut unvisited, mut named) = (items.clone(), std::collections::BTreeSet::new());
@@ -209,17 +257,18 @@ impl Binder<'_> {
                             .iter()
                             .position(|output| output.name == understudy_values::identifier(name))
                     }
-                    _ => first_with(results, &self.group_key(&key, &[])?),
+                    _ => match self.group_key(&key, &[])? {
+                        value if is_constant(&value) => result_for(&key, &value, results, select),
+                        value => first_with(results, &value),
+                    },
                 }),
             }
         }
         named.retain(|&at| at < results.len());
         for &at in named.iter().rev() {
-            if named.range(..at).any(|&earlier| results[earlier].value == results[at].value) {
-                let Typed { expr, sql_type } = self.known(results[at].value.clone())?;
-                let marked =
-                    understudy_functions::named("unchanged").unfolded(vec![expr, lit(at as u64)]);
-                results[at].value = Typed::new(marked, sql_type);
+            let value = &results[at].value;
+            if is_constant(value) || named.range(..at).any(|&it| results[it].value == *value) {
+                results[at].value = marked(self.known(value.clone())?, at);
             }
         }
         Ok(())
@@ -508,6 +557,7 @@ fn match_grouping_arguments(aggregate: &mut Expr, keys: &[Expr], columns: &[Expr
         let position = keys
             .iter()
             .position(|key| key == argument)
+            .or_else(|| keys.iter().position(|key| unmarked(key) == argument))
             .ok_or_else(|| SqlState::GROUPING_ERROR.error(message))?;
         *argument = columns[position].clone();
     }

@@ -222,7 +222,7 @@ impl Binder<'_> {
             plan = self.restrict(plan, condition)?;
         }
         plan = self.sorted_again(plan, &keys)?;
-        self.separate_twin_keys(&select.group_by, &mut columns)?;
+        self.separate_twin_keys(select, &mut columns)?;
         let having = select.having.as_ref().map(|having| {
             self.in_clause(Clause::Having, |binder| binder.condition(having, "HAVING"))
         });
@@ -232,7 +232,7 @@ impl Binder<'_> {
             .iter()
             .map(|item| self.result_or_input(&item.expr, &columns, "ORDER BY"))
             .collect::<Result<Vec<_>>>()?;
-        let grouping = self.group_by(&select.group_by, &columns)?;
+        let grouping = self.group_by(select, &columns)?;
         let distinct_on = match &select.distinct {
             Some(ast::Distinct::On(exprs)) if exprs.len() > nodes::MAX_SORT_KEYS => {
                 let message = format!("DISTINCT ON can have at most {} keys", nodes::MAX_SORT_KEYS);

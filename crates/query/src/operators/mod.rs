@@ -14,16 +14,18 @@ mod joins;
 mod lightness;
 mod measured;
 mod order;
+mod packed_sort;
 pub(crate) mod parameters;
 mod reading;
 mod shipping;
 mod streak;
+mod windows;
 mod writing;
 
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeIterator, TreeNodeRecursion};
@@ -243,6 +245,11 @@ pub(crate) fn relabel(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBa
     let (_, columns, rows) = batch.into_parts();
     let options = datafusion::arrow::array::RecordBatchOptions::new().with_row_count(Some(rows));
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+}
+
+/// The values of the expressions for a batch's rows.
+fn columns_for(expressions: &[Expression], batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    expressions.iter().map(|it| it.evaluate(batch)?.into_array(batch.num_rows())).collect()
 }
 
 /// `plan`'s top node over other inputs.

@@ -450,14 +450,19 @@ async fn hundreds_of_window_aggregates_are_planned() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_window_over_one_partition_stops() {
     let (system, _client, nodes) = start().await;
-    // Each function walks the whole partition, and all of them are computed in one call.
+    // Each function walks the whole partition, and all of them are computed in one call. That is
+    // DataFusion's operator, which gets the ranges of floats.
     let statements = ["count", "max", "last_value"].map(|function| {
         let frame = |nth| format!("RANGE BETWEEN {nth} PRECEDING AND UNBOUNDED FOLLOWING");
-        let call = |nth| format!("{function}(i) OVER (ORDER BY i {})", frame(nth));
+        let call = |nth| format!("{function}(i) OVER (ORDER BY i::float8 {})", frame(nth));
         let sum = Vec::from_iter((1..100).map(call)).join(" + ");
         format!("SELECT max(s) FROM (SELECT {sum} s FROM r WHERE i < 300000) x")
     });
     all_stop(&system, &nodes, "", &statements).await;
+    // Our own adds up a short frame of floats afresh for each row.
+    let call = |nth| format!("sum(i::float8 + {nth}) OVER (ORDER BY i ROWS 399 PRECEDING)");
+    let sum = Vec::from_iter((1..100).map(call)).join(" + ");
+    all_stop(&system, &nodes, "", &[format!("SELECT max(s) FROM (SELECT {sum} s FROM r) x")]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

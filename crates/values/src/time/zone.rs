@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use tz::{LocalTimeType, TimeZoneRef};
 
@@ -14,6 +14,8 @@ use crate::{Result, SqlError};
 
 const MAX_OFFSET_HOURS: i32 = 167;
 const MAX_LABEL_BYTES: usize = 10;
+/// From 1970 to 2100. A yearly rule is slow to apply, so its changes in these years are listed.
+const LISTED_SECONDS: std::ops::Range<i64> = 0..4_102_444_800;
 
 /// A session's time zone. The default is UTC.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -34,12 +36,45 @@ enum Rule {
 struct NamedZone {
     name: &'static str,
     rules: &'static TimeZoneRef<'static>,
+    /// From which second on it had which offset, within [`LISTED_SECONDS`].
+    offsets: OnceLock<Vec<(i64, i32)>>,
 }
 
 impl NamedZone {
     fn at(&self, Instant(moment): Instant) -> &'static LocalTimeType {
         let found = self.rules.find_local_time_type(moment.div_euclid(SECOND));
         found.unwrap_or(&self.rules.local_time_types()[0])
+    }
+
+    fn offset_at(&self, instant: Instant) -> i32 {
+        let second = instant.0.div_euclid(SECOND);
+        if !LISTED_SECONDS.contains(&second) {
+            return self.at(instant).ut_offset();
+        }
+        let offsets = self.offsets.get_or_init(|| understudy_budget::uncounted(|| self.list()));
+        offsets[offsets.partition_point(|&(since, _)| since <= second) - 1].1
+    }
+
+    /// The premise is that a yearly rule never changes the offset twice in a week.
+    fn list(&self) -> Vec<(i64, i32)> {
+        let offset = |second| self.at(Instant(second * SECOND)).ut_offset();
+        let recorded = self.rules.transitions().iter().map(|change| change.unix_leap_time());
+        let recorded = recorded.filter(|second| LISTED_SECONDS.contains(second));
+        let starts = [LISTED_SECONDS.start].into_iter().chain(recorded);
+        let mut offsets = Vec::from_iter(starts.map(|second| (second, offset(second))));
+        let (mut second, mut current) = offsets[offsets.len() - 1];
+        while second < LISTED_SECONDS.end {
+            let mut step = 7 * DAY / SECOND;
+            while step > 1 && offset(second + step) != current {
+                step /= 2;
+            }
+            second += step;
+            if step == 1 && offset(second) != current {
+                current = offset(second);
+                offsets.push((second, current));
+            }
+        }
+        offsets
     }
 }
 
@@ -50,7 +85,8 @@ fn ignoring_case(one: &str, other: &str) -> Ordering {
 
 static PLACES: LazyLock<Vec<NamedZone>> = LazyLock::new(|| {
     let place = |&name: &&'static str| {
-        Some(NamedZone { name, rules: tzdb_data::find_tz(name.as_bytes())? })
+        let rules = tzdb_data::find_tz(name.as_bytes())?;
+        Some(NamedZone { name, rules, offsets: OnceLock::new() })
     };
     let mut places = Vec::from_iter(tzdb_data::TZ_NAMES.iter().filter_map(place));
     places.sort_by(|one, other| ignoring_case(one.name, other.name));
@@ -181,6 +217,15 @@ impl TimeZone {
         TimeZone(Rule::Fixed(offset, padded))
     }
 
+    /// The place of an abbreviation whose offset has changed, which is what `date_trunc` takes it
+    /// for. Any other zone is itself.
+    pub fn place(self) -> TimeZone {
+        match self.0 {
+            Rule::Abbreviation(position) => ABBREVIATIONS[usize::from(position)].place,
+            _ => self,
+        }
+    }
+
     /// Whether its offset has never changed.
     pub fn is_fixed(self) -> bool {
         match self.0 {
@@ -195,7 +240,7 @@ impl TimeZone {
         let seconds = match self.0 {
             Rule::Utc => 0,
             Rule::Fixed(offset, _) => offset,
-            Rule::NamedZone(place) => PLACES[usize::from(place)].at(instant).ut_offset(),
+            Rule::NamedZone(place) => PLACES[usize::from(place)].offset_at(instant),
             Rule::Abbreviation(position) => {
                 let meanings = &ABBREVIATIONS[usize::from(position)].meanings;
                 meanings
@@ -291,6 +336,23 @@ impl fmt::Display for TimeZone {
             Rule::NamedZone(place) => formatter.write_str(PLACES[usize::from(place)].name),
             Rule::Abbreviation(position) => {
                 formatter.write_str(ABBREVIATIONS[usize::from(position)].name)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_listed_offsets_are_those_of_each_places_rules() {
+        for place in PLACES.iter() {
+            let changes = place.list().into_iter().flat_map(|(second, _)| [second - 1, second]);
+            for second in changes.chain(LISTED_SECONDS.step_by(5_000_000)) {
+                let instant = Instant(second * SECOND + SECOND - 1);
+                let expected = place.at(instant).ut_offset();
+                assert_eq!(place.offset_at(instant), expected, "{} at {second}", place.name);
             }
         }
     }

@@ -15,6 +15,7 @@ use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
@@ -26,6 +27,7 @@ use understudy_values::held_bytes;
 use super::kept_values::{array_keys, limit_kept_values};
 use crate::batches::{Batches, compact};
 use crate::node::{Node, provided};
+use crate::operators::packed_sort::sorted;
 use crate::operators::{Given, Operation, Plan, with_like_inputs};
 
 /// A batch takes at most this part of the pool. A merge holds about four for each run.
@@ -33,6 +35,8 @@ const BATCH_SHARE: usize = 512;
 const MIN_BATCH_ROWS: usize = 32;
 /// A group may be far wider than its rows, since its accumulators take room of their own.
 const MIN_GROUP_BYTES: usize = 256;
+/// With a greater limit, it is quicker to sort all the rows than to keep a heap of the best.
+const MAX_HEAP_ROWS: usize = 10_000;
 
 /// For a plan that is about to be run.
 pub(crate) fn with_sized_batches(plan: &Plan) -> Result<Plan> {
@@ -60,17 +64,41 @@ impl Operation for SizedSort {
         _: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let (input, limit) = (inputs[0].clone(), self.0.fetch());
-        if limit.is_some() && !Budget::current().is_some_and(|budget| budget.is_frugal()) {
+        let (input, limit, order) = (inputs[0].clone(), self.0.fetch(), self.sort().expr().clone());
+        // Rows that are in order already pass straight through DataFusion's sort.
+        if is_frugal()
+            || limit.is_some_and(|limit| limit <= MAX_HEAP_ROWS)
+            || input.properties().output_ordering().is_some()
+            || order.iter().any(|key| is_volatile(&key.expr))
+        {
+            return self.by_datafusion(input, context);
+        }
+        sorted(input, order, limit, context, move |input, context| {
+            self.by_datafusion(input, context)
+        })
+    }
+}
+
+impl SizedSort {
+    fn sort(&self) -> &SortExec {
+        self.0.downcast_ref().expect("it stands for a sort")
+    }
+
+    fn by_datafusion(self: Arc<Self>, input: Plan, context: Arc<TaskContext>) -> Result<Batches> {
+        let limit = self.0.fetch();
+        if limit.is_some() && !is_frugal() {
             return Ok(with_like_inputs(&self.0, vec![input])?.execute(0, context)?.boxed());
         }
         in_sized_batches(input, MIN_BATCH_ROWS, 1, context, move |given, context| {
-            let sort = self.0.downcast_ref::<SortExec>().expect("it stands for a sort");
-            let unlimited: Plan = Arc::new(sort.with_fetch(None));
+            let unlimited: Plan = Arc::new(self.sort().with_fetch(None));
             GlobalLimitExec::new(with_like_inputs(&unlimited, vec![given])?, 0, limit)
                 .execute(0, context)
         })
     }
+}
+
+fn is_frugal() -> bool {
+    Budget::current().is_some_and(|budget| budget.is_frugal())
 }
 
 /// Runs a node. A grouping that spills merges its runs as a sort does, so in a frugal attempt its
@@ -82,7 +110,7 @@ pub(crate) fn run_within_share(plan: &Plan, context: Arc<TaskContext>) -> Result
     let grouping = plan.downcast_ref::<AggregateExec>().filter(|it| {
         !it.group_expr().is_empty() && it.input().properties().partitioning.partition_count() == 1
     });
-    let is_frugal = Budget::current().is_some_and(|budget| budget.is_frugal());
+    let is_frugal = is_frugal();
     let (input, min_rows) = match grouping {
         Some(grouping) if !array_keys(grouping).is_empty() => (grouping.input().clone(), 1),
         Some(grouping) if is_frugal => (grouping.input().clone(), MIN_BATCH_ROWS),

@@ -1,4 +1,5 @@
-//! Bounds on DataFusion's windows, which take memory without asking the pool.
+//! Bounds on DataFusion's windows, which take memory without asking the pool. They compute what
+//! [our own](SortedWindow) cannot, such as `EXCLUDE` and `array_agg`.
 //!
 //! A window keeps rows until it can answer for them, and one over whole partitions keeps its entire
 //! input. It also gives each row its own copy of its answer.
@@ -24,6 +25,7 @@ use parking_lot::Mutex;
 use super::repetition::widest_value;
 use super::window_checkpoints::stoppable;
 use crate::batches::Batches;
+use crate::operators::windows::SortedWindow;
 use crate::operators::{Expression, Given, Operation, Plan, with_like_inputs};
 
 /// Whole partitions are computed as soon as they make this many rows.
@@ -32,7 +34,9 @@ const ROWS_AT_A_TIME: usize = 8192;
 /// For a plan that is about to be run.
 pub(crate) fn within_memory(plan: &Plan) -> Result<Plan> {
     let inputs = plan.children().into_iter().map(within_memory).collect::<Result<Vec<_>>>()?;
-    if plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
+    if let Some(window) = SortedWindow::standing_in_for(plan) {
+        return Ok(window.in_place_of(plan, inputs));
+    } else if plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
         return Ok(Window(plan.clone()).in_place_of(plan, inputs));
     }
     let is_unchanged =

@@ -1,0 +1,184 @@
+//! Window functions over sorted batches, with nothing boxed for a value or for a partition.
+//!
+//! Rows are numbered as they come. A batch waits until the frames of its last row are complete, and
+//! then leaves with a column for each call. So a ranking or a running total holds a batch or two
+//! however large its partition is, and only a frame that ends with its partition holds all of that.
+//!
+//! The premise is that the rows come sorted by the partition's keys and then by the order's. A node
+//! with a call that is not known here is [left to DataFusion](super::bounds::window_memory).
+
+mod calls;
+mod framing;
+mod places;
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::{InputOrderMode, WindowExpr};
+use futures::{StreamExt, TryStreamExt, stream};
+use understudy_values::{checkpoint, held_bytes};
+
+use super::{Operation, Plan, columns_for};
+use crate::batches::Batches;
+use calls::{Call, Function};
+use framing::{Bound, Framing};
+use places::Places;
+
+#[derive(Debug)]
+pub(super) struct SortedWindow(Vec<Arc<dyn WindowExpr>>);
+
+impl SortedWindow {
+    pub fn standing_in_for(plan: &Plan) -> Option<SortedWindow> {
+        let calls = match plan.downcast_ref::<BoundedWindowAggExec>() {
+            Some(it) if it.input_order_mode == InputOrderMode::Sorted => it.window_expr(),
+            _ => plan.downcast_ref::<WindowAggExec>()?.window_expr(),
+        };
+        let keys = (calls.first()?.partition_by(), calls.first()?.order_by());
+        let share_keys = calls.iter().all(|it| (it.partition_by(), it.order_by()) == keys);
+        Some(SortedWindow(calls.to_vec()))
+            .filter(|window| share_keys && window.calls(&plan.children()[0].schema()).is_some())
+    }
+
+    fn calls(&self, input: &Schema) -> Option<Vec<Call>> {
+        self.0.iter().map(|call| Call::of(&**call, input)).collect()
+    }
+}
+
+impl Operation for SortedWindow {
+    const NAME: &str = "SortedWindow";
+
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let changed = || internal_datafusion_err!("a window's input has changed its types");
+        let calls = self.calls(&inputs[0].schema()).ok_or_else(changed)?;
+        let (order, mut framings) = (self.0[0].order_by(), Vec::<Framing>::new());
+        for call in &calls {
+            if framings.iter().all(|known| known.bounds != call.bounds) {
+                framings.push(Framing::new(call.bounds, order));
+            }
+        }
+        let has_peers = calls.iter().any(Call::asks_about_peers);
+        let peer_keys = order.iter().filter(|_| has_peers).map(|key| key.expr.clone());
+        let running = Running {
+            places: Places::new(self.0[0].partition_by(), peer_keys),
+            memory: MemoryConsumer::new(Self::NAME).register(context.memory_pool()),
+            input: Some(inputs[0].execute(0, context)?),
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            calls,
+            framings,
+            schema,
+        };
+        let next = async |mut running: Running| Ok(running.next().await?.map(|it| (it, running)));
+        Ok(stream::try_unfold(running, next).boxed())
+    }
+}
+
+impl fmt::Display for SortedWindow {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}
+
+struct Running {
+    /// `None` once it has ended.
+    input: Option<Batches>,
+    schema: SchemaRef,
+    calls: Vec<Call>,
+    framings: Vec<Framing>,
+    places: Places,
+    /// The batches that have not been answered, each with its bytes and those of its arguments.
+    waiting: VecDeque<(std::ops::Range<usize>, RecordBatch, usize)>,
+    waiting_bytes: usize,
+    memory: MemoryReservation,
+}
+
+impl Running {
+    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            let answered = self.answer()?;
+            self.memory.try_resize(self.memory_bytes())?;
+            let (None, Some(input)) = (&answered, &mut self.input) else { return Ok(answered) };
+            match input.try_next().await? {
+                Some(batch) if batch.num_rows() == 0 => {}
+                Some(batch) => self.take_in(batch)?,
+                None => {
+                    self.input = None;
+                    self.places.close();
+                }
+            }
+        }
+    }
+
+    fn take_in(&mut self, batch: RecordBatch) -> Result<()> {
+        let rows = self.places.rows..self.places.rows + batch.num_rows();
+        let mut bytes = batch.columns().iter().map(|column| held_bytes(column)).sum();
+        self.places.push(&batch)?;
+        self.framings.iter_mut().try_for_each(|framing| framing.push(&batch))?;
+        for Call { function, arguments, .. } in &mut self.calls {
+            let Function::OfFrame(function) = function else { continue };
+            checkpoint()?;
+            let values = columns_for(arguments, &batch)?;
+            let computed = values.iter().zip(&*arguments).filter(|(_, it)| !it.is::<Column>());
+            bytes += computed.map(|(values, _)| held_bytes(values)).sum::<usize>();
+            function.push(values);
+        }
+        self.waiting_bytes += bytes;
+        self.waiting.push_back((rows, batch, bytes));
+        Ok(())
+    }
+
+    /// The oldest batch with its answers, if they are known.
+    fn answer(&mut self) -> Result<Option<RecordBatch>> {
+        let (places, framings) = (&self.places, &mut self.framings);
+        let is_settled = |place| framings.iter().all(|it| it.is_settled(place, places));
+        let Some((rows, batch, bytes)) = (self.waiting)
+            .pop_front_if(|(rows, ..)| places.of(rows.end - 1..rows.end).all(is_settled))
+        else {
+            return Ok(None);
+        };
+        let (mut answers, mut kept_groups) = (vec![None; self.calls.len()], 0);
+        for framing in framings {
+            let frames = framing.frames(rows.clone(), places);
+            let calls = self.calls.iter_mut().zip(&mut answers);
+            for (call, answer) in calls.filter(|(call, _)| call.bounds == framing.bounds) {
+                checkpoint()?;
+                *answer = Some(match &mut call.function {
+                    Function::OfPlace(ranking) => ranking.answer(rows.clone(), places),
+                    Function::OfFrame(function) => function.answer(&frames)?,
+                });
+            }
+            for bound in framing.bounds {
+                if let Bound::Groups(offset @ ..0) = bound {
+                    kept_groups = offset.unsigned_abs().max(kept_groups);
+                }
+            }
+        }
+        self.places.forget_before(rows.end - 1, kept_groups);
+        self.waiting_bytes -= bytes;
+        let columns = batch.columns().iter().cloned().chain(answers.into_iter().flatten());
+        Ok(Some(RecordBatch::try_new(self.schema.clone(), columns.collect())?))
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let of_call = |call: &Call| match &call.function {
+            Function::OfPlace(_) => 0,
+            Function::OfFrame(function) => function.memory_bytes(),
+        };
+        let of_framings = self.framings.iter().map(Framing::memory_bytes);
+        let kept: usize = self.calls.iter().map(of_call).chain(of_framings).sum();
+        self.waiting_bytes + self.places.memory_bytes() + kept
+    }
+}
