@@ -25,18 +25,22 @@ use super::{Call, Input, Library, Output, Returns};
 const MIN_PART_BYTES: usize = 2 * size_of::<String>();
 
 /// A `text[]`.
-pub struct Texts(pub Vec<Option<String>>);
+pub struct Texts<T = String>(pub Vec<Option<T>>);
+
+impl<'t, T: From<&'t str>> Texts<T> {
+    /// Gives up before the parts of a long text have filled the memory.
+    pub fn of(parts: impl IntoIterator<Item = &'t str>) -> Result<Texts<T>> {
+        let mut texts = Vec::with_capacity(8);
+        for part in parts {
+            check_batch(texts.len() * MIN_PART_BYTES)?;
+            understudy_values::checkpoint()?;
+            texts.push(Some(part.into()));
+        }
+        Ok(Texts(texts))
+    }
+}
 
 impl Texts {
-    /// Gives up before the parts of a long text have filled the memory.
-    pub fn of<'t>(parts: impl IntoIterator<Item = &'t str>) -> Result<Texts> {
-        let owned = |(count, part): (usize, &str)| {
-            check_batch(count * MIN_PART_BYTES)?;
-            understudy_values::checkpoint().map(|()| Some(part.to_owned()))
-        };
-        parts.into_iter().enumerate().map(owned).collect::<Result<_>>().map(Texts)
-    }
-
     /// As an array is written.
     pub fn literal(&self) -> String {
         let quoted =
@@ -51,10 +55,11 @@ fn padded(text: &str, width: usize) -> String {
     text.chars().chain(std::iter::repeat(' ')).take(width).collect()
 }
 
-fn split(text: &str, delimiter: &str) -> Result<Texts> {
+fn split<'t>(text: &'t str, delimiter: &str) -> Result<Texts<&'t str>> {
     match (text, delimiter) {
         ("", _) => Texts::of([]),
         (_, "") => Texts::of([text]),
+        _ if let Ok(character) = delimiter.parse::<char>() => Texts::of(text.split([character])),
         _ => Texts::of(text.split(delimiter)),
     }
 }
@@ -78,7 +83,7 @@ impl<'a> Input<'a> for Texts {
     }
 }
 
-impl Output for Texts {
+impl<T: AsRef<str>> Output for Texts<T> {
     const TYPE: SqlType = SqlType::TEXT_ARRAY;
     fn collect(
         length: usize,
@@ -91,7 +96,7 @@ impl Output for Texts {
             bytes += texts
                 .iter()
                 .flatten()
-                .map(|text| size_of::<u128>() + text.as_ref().map_or(0, String::len))
+                .map(|text| size_of::<u128>() + text.as_ref().map_or(0, |it| it.as_ref().len()))
                 .sum::<usize>();
             check_batch(bytes)?;
             builder.append_option(texts);
@@ -102,7 +107,7 @@ impl Output for Texts {
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
-        "string_to_array"(text: &str, delimiter: &str) -> Texts { split(text, delimiter)? }
+        "string_to_array"(text: &str, delimiter: &str) -> Texts<&str> { split(text, delimiter)? }
         "option_names "(options: Texts) -> Texts {
             let name = |option: String| option.split('=').next().map(str::to_owned);
             Texts(options.0.into_iter().map(|option| name(option?)).collect())

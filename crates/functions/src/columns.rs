@@ -15,7 +15,9 @@ use arrow::datatypes::{
 use understudy_values::calendar::{Date, Instant, Time, Timestamp};
 use understudy_values::error::checkpoint_or_unwind;
 use understudy_values::interval::Interval;
-use understudy_values::{Numeric, NumericColumn, Result, SqlState, SqlType, TimeZone, reserve};
+use understudy_values::{
+    Numeric, NumericBatch, NumericColumn, Result, SqlState, SqlType, TimeZone, reserve,
+};
 
 pub trait Input<'a>: Sized {
     const TYPE: SqlType;
@@ -207,12 +209,16 @@ impl<'a> Input<'a> for Numeric {
             Int4(&'a [i32]),
             Int8(&'a [i64]),
             Decimal(&'a [i128], u32),
+            Packed(&'a [i128]),
             Held(&'a BinaryViewArray),
         }
         let source = match *array.data_type() {
             DataType::Int16 => Source::Int2(array.as_primitive::<Int16Type>().values()),
             DataType::Int32 => Source::Int4(array.as_primitive::<Int32Type>().values()),
             DataType::Int64 => Source::Int8(array.as_primitive::<Int64Type>().values()),
+            _ if *array.data_type() == NumericBatch::PACKED => {
+                Source::Packed(array.as_primitive::<Decimal128Type>().values())
+            }
             DataType::Decimal128(_, scale) => {
                 Source::Decimal(array.as_primitive::<Decimal128Type>().values(), scale as u32)
             }
@@ -225,9 +231,8 @@ impl<'a> Input<'a> for Numeric {
                 Source::Int4(values) => Numeric::new(values[index], 0),
                 Source::Int8(values) => Numeric::new(values[index], 0),
                 Source::Decimal(values, scale) => Numeric::new(values[index], scale),
-                Source::Held(values) => {
-                    checkpoint_if_long(Numeric::from_bytes(values.value(index)))
-                }
+                Source::Packed(values) => NumericBatch::unpacked(values[index]),
+                Source::Held(values) => checkpoint_if_long(Numeric::at(values, index)),
             },
         )
     }

@@ -78,11 +78,11 @@ macro_rules! for_either {
             }
             $typeof(json: $type<&str>) -> &str { kind(json.0) }
             $length(json: $type<&str>) -> i32 { array(json.0)?.len() as i32 }
-            $elements(json: $type<&str>) -> Texts {
-                Texts(array(json.0)?.into_iter().map(|json| Some(json.to_owned())).collect())
+            $elements(json: $type<&str>) -> Texts<&str> {
+                Texts(array(json.0)?.into_iter().map(Some).collect())
             }
-            $texts(json: $type<&str>) -> Texts {
-                Texts(array(json.0)?.into_iter().map(as_text).collect())
+            $texts(json: $type<&str>) -> Texts<Cow<str>> {
+                Texts(array(json.0)?.into_iter().map(text_within).collect())
             }
             "json_as_object "(json: $type<&str>) -> $type<&str> { object(json.0).map(|_| json)? }
             "json_names "(json: $type<&str>) -> Texts {

@@ -21,6 +21,9 @@ use super::row_format::encoded_rows;
 /// So many words are sorted in a few milliseconds, and so need no checkpoint.
 const MAX_SORTED_AT_ONCE: usize = 1 << 19;
 
+/// The ends of so many buckets, as a power of two, stay in the cache while they are filled.
+const MAX_BUCKET_BITS: u32 = 13;
+
 /// What a distinct text takes while it is ranked: an entry in a hash table, and one in a list.
 const BYTES_PER_RANK: usize = 96;
 
@@ -34,8 +37,12 @@ pub fn sorted_positions(
     if rows > 1 {
         keys.into_iter().try_for_each(|(key, options)| words.add_key(&key, options))?;
     }
-    let mut entries = Vec::from_iter(0..u64::from(rows));
-    sort_by_words(&mut entries, &words.each, position_bits)?;
+    let Some(first) = words.each.first() else { return Ok((0..rows).collect()) };
+    let (mut entries, ends) = in_buckets(first, position_bits);
+    for bucket in ends.windows(2).filter(|ends| ends[1] - ends[0] > 1) {
+        let bucket = &mut entries[bucket[0] as usize..bucket[1] as usize];
+        sort_by_words(bucket, &words.each, position_bits)?;
+    }
     Ok(entries.iter().map(|entry| (entry & mask(position_bits)) as u32).collect())
 }
 
@@ -47,13 +54,30 @@ fn mask(bits: u32) -> u64 {
     (1 << bits) - 1
 }
 
-/// Each entry has a row's position in its lowest bits.
+/// One pass of a radix sort by the words' highest bits. Gives an entry for each row, which is its
+/// word and then its position, and where the buckets begin and end.
+fn in_buckets(words: &[u64], position_bits: u32) -> (Vec<u64>, Vec<u32>) {
+    let bucket_bits = position_bits.saturating_sub(4).min(MAX_BUCKET_BITS);
+    let word_bits = bits_of(words.iter().fold(0, |all, word| all | word).into());
+    let bucket = |word: u64| (word >> word_bits.saturating_sub(bucket_bits)) as usize;
+    let (mut entries, mut ends) = (vec![0; words.len()], vec![0_u32; (1 << bucket_bits) + 2]);
+    words.iter().for_each(|&word| ends[bucket(word) + 2] += 1);
+    (1..ends.len()).for_each(|at| ends[at] += ends[at - 1]);
+    for (position, &word) in (0..).zip(words) {
+        let end = &mut ends[bucket(word) + 1];
+        entries[*end as usize] = word << position_bits | position;
+        *end += 1;
+    }
+    (entries, ends)
+}
+
+/// The entries have their first words.
 fn sort_by_words(entries: &mut [u64], words: &[Vec<u64>], position_bits: u32) -> Result<()> {
     // Ranges of the entries whose words tie, each with how many words that is.
-    let mut ties = Vec::from_iter((!words.is_empty()).then_some((0..entries.len(), 0)));
+    let mut ties = vec![(0..entries.len(), 0)];
     while let Some((range, depth)) = ties.pop() {
         let (mut start, tied, word) = (range.start, &mut entries[range], &words[depth][..]);
-        for entry in &mut *tied {
+        for entry in tied.iter_mut().take_while(|_| depth > 0) {
             let position = *entry & mask(position_bits);
             *entry = word[position as usize] << position_bits | position;
         }

@@ -36,6 +36,42 @@ pub struct SortedLists {
     groups: usize,
     bytes: usize,
     deduplicated_bytes: usize,
+    known: KnownTexts,
+}
+
+/// The first texts that were kept, each followed by its group's number. A repeat of one of these is
+/// dropped before it is copied. Any other repeat is found later.
+#[derive(Debug, Default)]
+struct KnownTexts {
+    entries: foldhash::HashSet<Box<[u8]>>,
+    bytes: usize,
+    sought: Vec<u8>,
+}
+
+impl KnownTexts {
+    const MAX_BYTES: usize = 2 << 20;
+    const MAX_TEXT_BYTES: usize = 1 << 10;
+    const BYTES_PER_ENTRY: usize = 48;
+
+    fn is_repeat(&mut self, text: &[u8], group: usize) -> bool {
+        if text.len() > Self::MAX_TEXT_BYTES {
+            return false;
+        }
+        text.clone_into(&mut self.sought);
+        self.sought.extend_from_slice(&group.to_le_bytes());
+        let is_repeat = self.entries.contains(&self.sought[..]);
+        if !is_repeat && self.bytes < Self::MAX_BYTES {
+            self.bytes += text.len() + Self::BYTES_PER_ENTRY;
+            self.entries.insert(self.sought[..].into());
+        }
+        is_repeat
+    }
+}
+
+/// The bytes of a column whose values are equal just if those are.
+fn as_bytes(column: &ArrayRef) -> Option<BinaryViewArray> {
+    let texts = column.as_string_view_opt().map(|texts| texts.clone().to_binary_view());
+    texts.or_else(|| column.as_binary_view_opt().cloned())
 }
 
 /// Copies the texts too, so that the rows do not keep the larger buffers that they came from.
@@ -90,6 +126,24 @@ impl SortedLists {
         Ok(())
     }
 
+    /// Keeps rows that have just come.
+    fn take_in(
+        &mut self,
+        columns: &[ArrayRef],
+        rows: impl Iterator<Item = (usize, usize)>,
+    ) -> Result<()> {
+        let texts = as_bytes(&columns[0]).filter(|_| self.is_distinct);
+        let mut known = std::mem::take(&mut self.known);
+        let may_be_new = |&(row, group): &(usize, usize)| {
+            texts
+                .as_ref()
+                .is_none_or(|it| it.is_null(row) || !known.is_repeat(it.value(row), group))
+        };
+        self.keep(columns, rows.filter(may_be_new))?;
+        self.known = known;
+        self.deduplicate_past(MIN_DEDUPLICATED_BYTES.max(2 * self.deduplicated_bytes))
+    }
+
     /// Removes all the rows, and gives them with their groups.
     fn drain(&mut self) -> Result<(Vec<ArrayRef>, Vec<u32>)> {
         let batches = std::mem::take(&mut self.batches);
@@ -105,19 +159,20 @@ impl SortedLists {
     fn deduplicate_past(&mut self, bytes: usize) -> Result<()> {
         if self.is_distinct && self.bytes >= bytes {
             let (columns, groups) = self.drain()?;
-            let values = encoded(&columns[..1], &[SortOptions::default()])?;
+            let encode = || encoded(&columns[..1], &[SortOptions::default()]);
+            let values = as_bytes(&columns[0]).map_or_else(encode, Ok)?;
+            let value = |row| values.is_valid(row).then(|| values.value(row));
             let mut seen = foldhash::HashSet::default();
             let rows = groups.iter().map(|&group| group as usize).enumerate();
-            self.keep(
-                &columns,
-                rows.filter(|&(row, group)| seen.insert((group, values.value(row)))),
-            )?;
+            self.keep(&columns, rows.filter(|&(row, group)| seen.insert((group, value(row)))))?;
             self.deduplicated_bytes = self.bytes;
         }
         Ok(())
     }
 
     fn emit(&mut self, emit_to: EmitTo, is_final: bool) -> Result<Vec<ArrayRef>> {
+        // The groups that stay get other numbers.
+        self.known = KnownTexts::default();
         self.deduplicate_past(0)?;
         let count = if let EmitTo::First(count) = emit_to { count } else { self.groups };
         let (columns, groups) = self.drain()?;
@@ -171,11 +226,10 @@ impl GroupsAccumulator for SortedLists {
     ) -> Result<()> {
         self.groups = count;
         let (rows, rejected) = (groups.iter().copied().enumerate(), absent(&[], filter));
-        self.keep(
+        self.take_in(
             values,
             rows.filter(|&(row, _)| rejected.as_ref().is_none_or(|it| it.is_valid(row))),
-        )?;
-        self.deduplicate_past(MIN_DEDUPLICATED_BYTES.max(2 * self.deduplicated_bytes))
+        )
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
@@ -188,8 +242,7 @@ impl GroupsAccumulator for SortedLists {
         // A state that is null has no elements.
         let lengths = states[0].as_list::<i32>().offsets().lengths().zip(groups);
         let rows = lengths.flat_map(|(length, &group)| std::iter::repeat_n(group, length));
-        self.keep(&Vec::from_iter(states.iter().map(elements)), rows.enumerate())?;
-        self.deduplicate_past(MIN_DEDUPLICATED_BYTES.max(2 * self.deduplicated_bytes))
+        self.take_in(&Vec::from_iter(states.iter().map(elements)), rows.enumerate())
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {

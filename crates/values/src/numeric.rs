@@ -42,6 +42,14 @@ pub(super) fn overflow() -> SqlError {
     SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error("value overflows numeric format")
 }
 
+/// Enough for sixteen significant digits, by an estimate from the operands' leading groups of four,
+/// and no less than either operand's scale.
+#[inline(always)]
+pub(super) fn quotient_scale(dividend: (i32, u16), divisor: (i32, u16), least: u32) -> u32 {
+    let weight = dividend.0 - divisor.0 - i32::from(dividend.1 <= divisor.1);
+    (SIGNIFICANT_DIGITS - weight * 4).max(least as i32).min(MAX_CHOSEN_SCALE) as u32
+}
+
 fn quotient(dividend: &BigInt, divisor: &BigInt, rounding: Rounding) -> BigInt {
     let truncated = dividend / divisor;
     let remainder = dividend - &truncated * divisor;
@@ -309,15 +317,10 @@ impl Numeric {
         self.divide_to(divisor, self.quotient_scale(divisor), Rounding::HalfAwayFromZero)
     }
 
-    /// Enough for sixteen significant digits, by an estimate in groups of four, and no less than
-    /// either operand's scale.
     #[inline(always)]
     pub(super) fn quotient_scale(&self, divisor: &Numeric) -> u32 {
-        let ((our_weight, ours), (their_weight, theirs)) =
-            (self.leading_group(), divisor.leading_group());
-        let weight = our_weight - their_weight - i32::from(ours <= theirs);
-        let least = self.scale().max(divisor.scale()) as i32;
-        (SIGNIFICANT_DIGITS - weight * 4).max(least).min(MAX_CHOSEN_SCALE) as u32
+        let least = self.scale().max(divisor.scale());
+        quotient_scale(self.leading_group(), divisor.leading_group(), least)
     }
 
     #[inline(always)]

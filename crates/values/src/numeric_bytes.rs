@@ -10,7 +10,7 @@ use bytes::{BufMut, BytesMut};
 use num_bigint::{BigInt, BigUint, Sign};
 
 use super::numeric::{MAX_SCALE, Numeric, Rounding, power_of_ten};
-use super::numeric_short::{Short, shifted};
+use super::numeric_short::{POWERS_OF_TEN, Short, shifted};
 use crate::{Result, SqlState};
 
 const BASE: u16 = 10_000;
@@ -62,6 +62,37 @@ impl Short {
         let (before, after) = (groups.leading_zeros() / 16, groups.trailing_zeros() / 16);
         let weight = 7 - before as i32 - fraction_groups as i32;
         Some((weight, (8 - before - after) as usize, groups << (16 * before)))
+    }
+
+    /// Gives `None` for a null too.
+    #[inline(always)]
+    pub(crate) fn at(column: &BinaryViewArray, row: usize) -> Option<Short> {
+        match Short::from_view(column.views()[row]) {
+            None if column.is_valid(row) => Short::from_bytes(column.value(row)),
+            found => found,
+        }
+    }
+
+    /// Reads a value of one or two groups from its view, in registers. A second group that is
+    /// missing is the terminator, which reads as zero.
+    #[inline(always)]
+    fn from_view(view: u128) -> Option<Short> {
+        let (length, bytes) = (view as u32, view.swap_bytes());
+        if length | 2 != 11 {
+            return None;
+        }
+        let flip = -i64::from((bytes >> 88) as u8 == NEGATIVE);
+        let words = (bytes >> 40) as u64 ^ flip as u64;
+        let group = |word: u64| u32::from(word as u16).saturating_sub(1);
+        let digits = group(words >> 16) * 10_000 + group(words);
+        let weight = i32::from(((words >> 32) as u16 ^ 0x8000) as i16);
+        let scale = (bytes as u64 >> (96 - 8 * length)) as u16;
+        let zeros @ -7..=10 = i32::from(scale) + 4 * (weight - 1) else { return None };
+        let unit = POWERS_OF_TEN[(-zeros).max(0) as usize] as u32;
+        let magnitude = i64::from(digits / unit) * POWERS_OF_TEN[zeros.max(0) as usize] as i64;
+        // A key has no scale, and so may have digits beyond it.
+        Short::new(((magnitude ^ flip) - flip).into(), scale.into())
+            .filter(|_| digits.is_multiple_of(unit))
     }
 
     #[inline(always)]
@@ -274,6 +305,15 @@ impl Numeric {
         match Short::from_bytes(bytes) {
             Some(short) => Numeric::Short(short),
             None => Numeric::from_any_bytes(bytes),
+        }
+    }
+
+    /// The value of a row that is not null.
+    #[inline(always)]
+    pub fn at(column: &BinaryViewArray, row: usize) -> Numeric {
+        match Short::at(column, row) {
+            Some(short) => Numeric::Short(short),
+            None => Numeric::from_any_bytes(column.value(row)),
         }
     }
 

@@ -63,6 +63,12 @@ pub(crate) fn shifted(magnitude: u128, digits: u32) -> Option<u128> {
     magnitude.checked_mul(*POWERS_OF_TEN.get(digits as usize)? as u128)
 }
 
+/// One instruction, with no branch on a sign, if both factors fit in 64 bits.
+#[inline(always)]
+fn narrow_product(left: i128, right: i128) -> Option<i128> {
+    Some(i128::from(i64::try_from(left).ok()?) * i128::from(i64::try_from(right).ok()?))
+}
+
 /// A division of 64 bits is one instruction, and one of 128 is a call.
 #[inline(always)]
 fn truncated(dividend: u128, divisor: u128) -> u128 {
@@ -115,6 +121,11 @@ impl Short {
     #[inline(always)]
     pub(crate) fn aligned(self, other: Short) -> Option<(i128, i128, u32)> {
         let scale = self.scale.max(other.scale);
+        let widened =
+            |it: Short| narrow_product(it.unscaled, POWERS_OF_TEN[(scale - it.scale) as usize]);
+        if let (Some(left), Some(right)) = (widened(self), widened(other)) {
+            return Some((left, right, scale));
+        }
         let left = self.rescale(scale, Rounding::TowardZero)?;
         Some((left.unscaled, other.rescale(scale, Rounding::TowardZero)?.unscaled, scale))
     }
@@ -127,6 +138,9 @@ impl Short {
 
     #[inline(always)]
     pub(crate) fn times(self, other: Short) -> Option<Short> {
+        if let Some(product) = narrow_product(self.unscaled, other.unscaled) {
+            return Short::new(product, self.scale + other.scale);
+        }
         let magnitude = self.magnitude().checked_mul(other.magnitude())?;
         Short::signed(self.unscaled ^ other.unscaled < 0, magnitude, self.scale + other.scale)
     }

@@ -126,6 +126,11 @@ pub struct Coded {
 }
 
 impl Coded {
+    /// Each code is a position among the values.
+    pub fn new(codes: Codes, values: ArrayRef) -> Coded {
+        Coded { codes, values, are_all_used: false }
+    }
+
     /// The values, with any that no row has replaced by one that some row has. There must be a row.
     pub fn used_values(&self) -> ArrayRef {
         if self.are_all_used {

@@ -3,14 +3,17 @@
 //! A block's zone maps bound its values, and so they bound any such expression of them. If those
 //! bounds fit both 64 bits and the expression's type, no row can overflow. Otherwise the block is
 //! left to the functions themselves, which also raise any error.
+//!
+//! As nothing here can fail, every branch of a `CASE` is computed for every row.
 
-use datafusion::arrow::buffer::NullBuffer;
+use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column, Literal};
 use understudy_storage::{Narrow, vectorized};
 
+use super::choices::Choice;
 use super::rows::Rows;
 use crate::operators::Expression;
 
@@ -21,6 +24,10 @@ enum Operator {
     Add,
     Subtract,
     Multiply,
+    /// The first operand, or the second where that is null.
+    Coalesce,
+    /// The number of digits after the point.
+    Scale,
 }
 
 /// A node of an expression, with its operands and its type.
@@ -29,6 +36,13 @@ fn operation_of(expression: &Expression) -> Option<(Operator, &[Expression], &Da
         return Some((Operator::Convert, std::slice::from_ref(cast.expr()), cast.cast_type()));
     }
     let call = expression.downcast_ref::<ScalarFunctionExpr>()?;
+    match (call.name(), call.args()) {
+        ("first_present", both @ [_, _]) => {
+            return Some((Operator::Coalesce, both, call.return_type()));
+        }
+        ("scale_held", value) => return Some((Operator::Scale, value, call.return_type())),
+        _ => {}
+    }
     let of_integers = ["_int2_int2", "_int4_int4", "_int8_int8"];
     let of_integers = of_integers.iter().find_map(|types| call.name().strip_suffix(types));
     let (operator, operands) = match of_integers.or(call.name().strip_prefix("decimal_"))? {
@@ -68,6 +82,9 @@ fn is_arithmetic(expression: &Expression) -> bool {
         Some((_, operands, data_type)) => {
             scale_and_limit(data_type).is_some() && operands.iter().all(is_arithmetic)
         }
+        None if let Some(choice) = Choice::of(expression) => {
+            choice.results().flatten().all(is_arithmetic)
+        }
         None => expression.is::<Column>() || constant_of(expression).is_some(),
     }
 }
@@ -77,17 +94,18 @@ pub(super) fn evaluate(expression: &Expression, rows: &Rows) -> Result<Option<Na
     if let Some(column) = expression.downcast_ref::<Column>() {
         return rows.narrow(column.index());
     }
-    let Some((.., data_type)) = operation_of(expression).filter(|_| is_arithmetic(expression))
-    else {
+    let data_type = operation_of(expression).map(|(.., data_type)| data_type);
+    if !is_arithmetic(expression) {
         return Ok(None);
-    };
+    }
     Ok(term_of(expression, rows)?.and_then(|term| {
         let (of_value, mut narrow) = (term.of_value(), term.column?);
         if (term.factor, term.offset) != (1, 0) {
             let values = narrow.values.iter();
             narrow.values = vectorized(values.map(move |&value| of_value(value))).into();
         }
-        Some(Narrow { bounds: term.bounds, data_type: data_type.clone(), ..narrow })
+        let data_type = data_type.unwrap_or(&narrow.data_type).clone();
+        Some(Narrow { bounds: term.bounds, data_type, ..narrow })
     }))
 }
 
@@ -99,10 +117,31 @@ fn term_of(expression: &Expression, rows: &Rows) -> Result<Option<Term>> {
         }));
     }
     let Some((operator, operands, data_type)) = operation_of(expression) else {
-        return Ok(constant_of(expression));
+        return Choice::of(expression)
+            .map_or_else(|| Ok(constant_of(expression)), |it| term_of_choice(&it, rows));
     };
     let terms = operands.iter().map(|operand| term_of(operand, rows));
     Ok(terms.collect::<Result<Option<_>>>()?.and_then(|terms| apply(operator, terms, data_type)))
+}
+
+fn term_of_choice(choice: &Choice, rows: &Rows) -> Result<Option<Term>> {
+    let (mut terms, mut data_type) = (Vec::new(), None);
+    for result in choice.results() {
+        let Some(result) = result else {
+            terms.push(None);
+            continue;
+        };
+        let Some(term) = term_of(result, rows)? else { return Ok(None) };
+        // All the results have one type.
+        data_type = match (operation_of(result), result.downcast_ref::<Literal>()) {
+            (Some((.., own)), _) => Some(own.clone()),
+            (_, Some(constant)) => Some(constant.value().data_type()),
+            _ => term.column.as_ref().map(|column| column.data_type.clone()),
+        };
+        terms.push(Some(term));
+    }
+    let Some(data_type) = data_type else { return Ok(None) };
+    Ok(Term::chosen(&terms, &choice.branches(rows)?, data_type))
 }
 
 fn apply(operator: Operator, mut terms: Vec<Term>, data_type: &DataType) -> Option<Term> {
@@ -114,6 +153,20 @@ fn apply(operator: Operator, mut terms: Vec<Term>, data_type: &DataType) -> Opti
             terms.pop()?.with_scale(scale)?.plus(last.with_scale(scale)?.times_constant(-1)?)?
         }
         Operator::Multiply => terms.pop()?.times(last)?,
+        Operator::Scale => {
+            let digits = last.scale.into();
+            Term { factor: 0, offset: digits, bounds: [digits; 2], scale: 0, ..last }
+        }
+        Operator::Coalesce => {
+            let first = terms.pop()?;
+            match &first.column.as_ref()?.nulls {
+                Some(valid) => {
+                    let taken = Vec::from_iter(valid.iter().map(|it| u32::from(!it)));
+                    Term::chosen(&[Some(first), Some(last)], &taken, data_type.clone())?
+                }
+                None => first,
+            }
+        }
     };
     let fits = result.bounds.iter().all(|&bound| i128::from(bound).abs() <= limit);
     (fits && result.scale == scale).then_some(result)
@@ -133,6 +186,38 @@ impl Term {
     fn of_value(&self) -> impl Fn(i64) -> i64 + Copy + use<> {
         let Term { factor, offset, .. } = *self;
         move |value| value.wrapping_mul(factor).wrapping_add(offset)
+    }
+
+    /// For each row, the value of the term that it takes. `None` stands for null.
+    fn chosen(terms: &[Option<Term>], taken: &[u32], data_type: DataType) -> Option<Term> {
+        let (scale, _) = scale_and_limit(&data_type)?;
+        let (mut values, mut nulls) = (vec![0; taken.len()], None);
+        let mut bounds = [i64::MAX, i64::MIN];
+        for (nth, term) in (0..).zip(terms) {
+            let others = || BooleanBuffer::collect_bool(taken.len(), |row| taken[row] != nth);
+            let Some(term) = term else {
+                nulls = NullBuffer::union(nulls.as_ref(), Some(&others().into()));
+                continue;
+            };
+            (term.scale == scale).then_some(())?;
+            bounds = [bounds[0].min(term.bounds[0]), bounds[1].max(term.bounds[1])];
+            let (of_value, so_far) = (term.of_value(), values.iter().zip(taken));
+            let with =
+                move |(&old, &taken): (&i64, &u32), new: i64| old | new & -i64::from(taken == nth);
+            values = match &term.column {
+                Some(own) => vectorized(
+                    so_far.zip(&own.values[..]).map(move |(it, &new)| with(it, of_value(new))),
+                ),
+                None => vectorized(so_far.map(move |it| with(it, of_value(0)))),
+            };
+            if let Some(valid) = term.column.as_ref().and_then(|own| own.nulls.as_ref()) {
+                nulls =
+                    NullBuffer::union(nulls.as_ref(), Some(&(&others() | valid.inner()).into()));
+            }
+        }
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        let column = Some(Narrow { values: values.into(), nulls, bounds, data_type });
+        Some(Term { column, factor: 1, offset: 0, bounds, scale })
     }
 
     fn with_scale(self, scale: i8) -> Option<Term> {

@@ -2,6 +2,8 @@
 
 mod arithmetic;
 pub(super) mod best;
+mod choices;
+pub(super) mod numerics;
 pub(super) mod parallel;
 pub(super) mod queue;
 pub(super) mod ranking;

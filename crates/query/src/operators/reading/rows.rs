@@ -4,7 +4,8 @@
 //!
 //! 1. [Arithmetic](super::arithmetic) on exact numbers is done in 64 bits.
 //! 2. A function of one column is called once for each of its runs or dictionary values.
-//! 3. Its columns are decoded, and DataFusion computes it.
+//! 3. A [`CASE`](super::choices) among constants becomes codes for them.
+//! 4. Its columns are decoded, and DataFusion computes it, but for [plain `numeric`](numerics).
 //!
 //! No way computes it for a value that none of the rows has, so all raise the same errors. The
 //! premise of the second is that the expression is not volatile.
@@ -22,7 +23,8 @@ use understudy_placement::SliceId;
 use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone};
 use understudy_values::{held_bytes, reserve};
 
-use super::arithmetic;
+use super::choices::Choice;
+use super::{arithmetic, numerics};
 use crate::batches::MAX_EXPANDED_BYTES;
 use crate::failure::Failure;
 use crate::operators::{Expression, RunningTask};
@@ -196,8 +198,16 @@ impl Rows {
         {
             return Ok(Values::Coded(coded));
         }
+        if let Some(coded) = self.among_constants(expression)? {
+            return Ok(Values::Coded(coded));
+        }
         let arrays = columns_of(expression).into_iter().map(|it| Ok((it, self.array(it)?)));
         evaluate_over(expression, arrays.collect::<Result<_>>()?, self.len).map(Values::Array)
+    }
+
+    /// The values of a `CASE` whose results are all constants.
+    fn among_constants(&self, expression: &Expression) -> Result<Option<Coded>> {
+        Choice::of(expression).filter(|_| self.len > 0).map_or(Ok(None), |it| it.coded(self))
     }
 
     fn once_for_each_value(&self, expression: &Expression) -> Result<Option<Coded>> {
@@ -304,5 +314,5 @@ fn evaluate_over(
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     let batch = RecordBatch::try_new_with_options(schema, columns, &options)?;
-    expression.evaluate(&batch)?.into_array(rows)
+    numerics::fused(expression)?.evaluate(&batch)?.into_array(rows)
 }

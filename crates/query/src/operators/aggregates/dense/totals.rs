@@ -14,7 +14,7 @@ use datafusion::functions_aggregate::count::Count;
 use datafusion::functions_aggregate::min_max::{Max, Min};
 use datafusion::functions_aggregate::sum::Sum;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
-use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use understudy_functions::OrderStatistic;
@@ -26,6 +26,7 @@ use understudy_values::{SqlError, SqlType};
 use super::sums;
 use crate::failure::Failure;
 use crate::operators::reading::best::scanned_as;
+use crate::operators::reading::numerics::as_summand;
 use crate::operators::reading::ranking::{Ranking, is_ranked};
 use crate::operators::reading::rows::{Rows, Values};
 use crate::operators::reading::steps::scan_of_blocks;
@@ -96,6 +97,9 @@ impl Function {
                 && OrderStatistic::of(call.fun()).is_none();
             (is_small && call.groups_accumulator_supported()).then_some(Kind::Other)?
         };
+        if call.fun().name() == "exact_sum" {
+            arguments[0] = as_summand(&arguments[0]);
+        }
         Some(Function { kind, call: call.clone(), arguments, filter })
     }
 
@@ -165,7 +169,11 @@ impl Total {
             ids = Cow::Owned(ids.narrowed(&passing));
         }
         let arrays = || -> Result<Vec<_>> {
-            function.arguments.iter().map(|it| rows.evaluate(it)?.into_array()).collect()
+            let values = |it: &Expression| match it.is::<CaseExpr>() {
+                true => rows.evaluate_as_number(it),
+                false => rows.evaluate(it),
+            };
+            function.arguments.iter().map(|it| values(it)?.into_array()).collect()
         };
         let (zone, is_empty) = (rows.zone(), rows.len() == 0);
         match self {
