@@ -6,7 +6,6 @@ overlap in the catalog and the documents, so apply one at a time, with `git appl
 
 | patch | what it holds |
 | --- | --- |
-| [windows and kernels](trials/windows-and-kernels.patch) | Fixes for three wrong results. Windows, sorts, plain numerics and `CASE` on whole batches. With the last two, the fuzzer found 32 differences, and their fix is untested. |
 | [late heartbeats](trials/late-heartbeats.patch) | Part of a cure for eviction on a slow network, described below. |
 | [admission by shape](trials/admission-by-shape.patch) | A line for each shape of short query. Cached aggregates shared between ranges. |
 | [incremental views](trials/incremental-views.patch) | Groups kept with each segment, and their use by the planner. |

@@ -462,7 +462,8 @@ async fn a_window_over_one_partition_stops() {
     // Our own adds up a short frame of floats afresh for each row.
     let call = |nth| format!("sum(i::float8 + {nth}) OVER (ORDER BY i ROWS 399 PRECEDING)");
     let sum = Vec::from_iter((1..100).map(call)).join(" + ");
-    all_stop(&system, &nodes, "", &[format!("SELECT max(s) FROM (SELECT {sum} s FROM r) x")]).await;
+    let statement = format!("SELECT max(s) FROM (SELECT {sum} s FROM r) x");
+    all_stop(&system, &nodes, "", &[&statement; 3]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
