@@ -19,7 +19,7 @@ Both are used: the first for floats in frames of up to 400 rows, and the second 
 replaced the subtracting frame of `exact_sum` too, with its count of the scales in the frame.
 Variances and regressions follow Youngs and Cramer, as PostgreSQL's do. `min` and `max` of intervals
 and the bitwise aggregates are three more operations of the same
-[fold](../crates/functions/src/total.rs).
+[fold](../crates/functions/src/total/mod.rs).
 
 Floats are slower for it. Arithmetic on `numeric(p, s)` does the same work as before.
 

@@ -2,8 +2,8 @@
 //!
 //! Each key becomes an unsigned number that orders as it does, of just as many bits as the range of
 //! its values needs. A text's number is its rank among the distinct texts. A row's numbers are
-//! joined into one string of bits, which is cut into *words* that leave room for the row's position.
-//! The rows are sorted by their first words, and only those that tie by their next.
+//! joined into one string of bits, which is cut into *words* that leave room for the row's
+//! position. The rows are sorted by their first words, and only those that tie by their next.
 //!
 //! The order is Arrow's, so floats are in their total order and texts in that of their bytes. Rows
 //! with equal keys stay in the order in which they came.

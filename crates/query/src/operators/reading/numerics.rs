@@ -1,5 +1,5 @@
-//! Expressions over plain `numeric`, computed [a batch at a time](NumericBatch) with nothing encoded
-//! between their steps.
+//! Expressions over plain `numeric`, computed [a batch at a time](NumericBatch) with nothing
+//! encoded between their steps.
 //!
 //! The premise is that the expression is not volatile, so that it can be computed again. That is
 //! done, by the functions themselves, for a batch in which any step fails or any value is long.

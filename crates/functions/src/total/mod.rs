@@ -4,6 +4,8 @@
 //! wrap around or become infinite, and over a moving frame it subtracts the rows that leave, which
 //! cannot undo a NaN or a rounding. Nothing here is ever subtracted.
 
+mod frames;
+
 use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::sync::{Arc, LazyLock};
@@ -22,10 +24,11 @@ use understudy_values::decimal::within_38_digits;
 use understudy_values::interval::Interval;
 use understudy_values::{Numeric, Result, SqlError, SqlState};
 
-use super::frames::{Folded, OverFrames};
 use super::moments::Moments;
 use super::numbers::check_float;
 use super::{Input, Output};
+use frames::Folded;
+pub use frames::{OverFrames, over_frames};
 
 /// A frame or a batch of up to so many floats is folded from its first value to its last, and so
 /// has exactly the digits that PostgreSQL gives. It covers a year of days.

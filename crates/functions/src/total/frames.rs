@@ -18,8 +18,8 @@ use datafusion_functions_aggregate::min_max::{Max, Min};
 use understudy_values::calendar::{Date, Time, Timestamp};
 use understudy_values::{Result, SqlError, SqlType, held_bytes, reserve};
 
-use super::total::{Fold, Frame, absent, fold_over_frames};
-use super::{Input, Output};
+use super::{Fold, Frame, absent, fold_over_frames};
+use crate::{Input, Output};
 
 /// One call of a function whose answer depends on the values in a frame.
 pub trait OverFrames: Send {
