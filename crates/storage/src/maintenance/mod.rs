@@ -9,6 +9,7 @@
 mod column_union;
 mod indexing;
 mod job;
+mod merging;
 mod policy;
 mod rewrite;
 

@@ -1,8 +1,8 @@
 //! The compaction policy, which is size-tiered. Its rules, in order of urgency, are:
 //!
 //! 1. **Flush** runs that are full, or the largest if all together are too large, to free memory.
-//! 2. **Merge** small segments of similar size, four at a time. A row is rewritten about twice
-//!    before it reaches a full segment.
+//! 2. **Merge** small segments that [overlap or are neighbours](super::merging). A row is rewritten
+//!    once or twice before it reaches a full segment.
 //! 3. **Clean** a segment that is a quarter garbage, or whose history takes too much memory.
 //! 4. **Index** the keys of many overlapping segments, by [rules of their own](super::indexing).
 //! 5. **Order** full segments that cover the same range, as they do after a load of unsorted rows.
@@ -29,6 +29,7 @@ use super::Job;
 use super::column_union::mergeable_sets;
 use super::indexing::{self, IndexJob, Need};
 use super::job::Kind;
+use super::merging::{self, FAN_IN, Small};
 use super::rewrite::Rewrite;
 use crate::key::Keys;
 use crate::part::Part;
@@ -38,7 +39,6 @@ use crate::slice::State;
 use crate::tablet::Tablet;
 use crate::{Settings, SliceRows, StateSnapshot};
 
-const FAN_IN: usize = 4;
 /// How many small parts of the archive are merged at once.
 const ARCHIVE_FAN_IN: usize = 12;
 /// The histories of a tablet's segments may take this many times the memory of the recent rows.
@@ -233,24 +233,19 @@ impl<'a> TabletPolicy<'a> {
     }
 
     fn merge(&self) -> Option<Vec<PartId>> {
-        let mut sets = self.classes.iter().flat_map(|class| {
-            let small = class.iter().filter(|candidate| self.is_small(candidate));
-            self.mergeable(small.map(|candidate| (candidate, candidate.segment)))
-        });
-        sets.find_map(|small| {
-            let mut tiers = BTreeMap::<u32, Vec<&Candidate<'_>>>::new();
-            for candidate in &small {
-                // The boundaries fall midway between the sizes that flushes and merges produce.
-                let tier =
-                    (self.settings.segment_rows / 2 / candidate.weight.max(1)).ilog(FAN_IN).min(2);
-                tiers.entry(tier).or_default().push(candidate);
+        self.classes.iter().find_map(|class| {
+            let (mut small, mut full_before) = (Vec::new(), 0);
+            for candidate @ &Candidate { id, weight, segment, .. } in class {
+                let quantiles = &segment.quantiles;
+                match self.is_small(candidate) {
+                    true => small.push((Small { id, weight, quantiles, full_before }, segment)),
+                    false => full_before += 1,
+                }
             }
-            let full_tier = tiers.into_values().rev().find(|tier| tier.len() >= FAN_IN);
-            let chosen =
-                full_tier.or_else(|| self.quiet.then(|| of_comparable_size(small)).flatten())?;
-            Some(
-                self.within_budget(chosen.iter().map(|candidate| (candidate.id, candidate.weight))),
-            )
+            let choose =
+                |set: Vec<_>| merging::choose(&set, full_before, self.settings, self.quiet);
+            let chosen = self.mergeable(small.into_iter()).find_map(choose)?;
+            Some(self.within_budget(chosen.iter().map(|it| (it.id, it.weight))))
         })
     }
 
@@ -313,22 +308,6 @@ impl<'a> TabletPolicy<'a> {
         };
         parts.take_while(has_room).map(|(id, _)| id).collect()
     }
-}
-
-/// The largest set of the smallest segments that can be merged without most of the work being a
-/// copy of the largest one.
-fn of_comparable_size<'c, 'a>(mut small: Vec<&'c Candidate<'a>>) -> Option<Vec<&'c Candidate<'a>>> {
-    small.sort_by_key(|candidate| candidate.weight);
-    while let [rest @ .., largest] = &small[..] {
-        if !rest.is_empty()
-            && rest.iter().map(|candidate| candidate.weight).sum::<usize>() * FAN_IN
-                >= largest.weight
-        {
-            return Some(small);
-        }
-        small.pop();
-    }
-    None
 }
 
 /// The number of segments over which a typical key's range is spread. It is one for segments that

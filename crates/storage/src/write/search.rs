@@ -25,7 +25,7 @@ use crate::recent::RunIndex;
 use crate::segment::{Hit, Segment};
 use crate::store::{CacheOnly, CacheOrDisk, ReadMode};
 use crate::tablet::Tablet;
-use crate::{Result, SliceRows, Store};
+use crate::{Result, Settings, SliceRows, Store};
 
 /// A search for more keys than this is made without the lock even if the segment is cached, so that
 /// the lock is never held for long.
@@ -145,12 +145,29 @@ impl Search {
 
     fn locate<R: ReadMode>(&mut self, store: &Store, tablet: &Tablet) -> Result<(), R::Failure> {
         let (index, mut keys) = (tablet.parts.index(), BTreeMap::<_, Vec<_>>::new());
-        for (id, key) in index.locate::<R>(store, self.keys.iter())? {
-            keys.entry(id).or_default().push(key);
+        let last_covered = index.last_covered().filter(|_| !self.is_compact(store, tablet));
+        if last_covered.is_some() {
+            for (id, key) in index.locate::<R>(store, self.keys.iter())? {
+                keys.entry(id).or_default().push(key);
+            }
         }
-        let instance = Some(tablet.instance.clone());
-        self.located = Located { instance, last_covered: index.last_covered(), keys };
+        self.located = Located { instance: Some(tablet.instance.clone()), last_covered, keys };
         Ok(())
+    }
+
+    /// Whether the keys are many, and zone maps leave few segments for them. Their hashes would
+    /// lead to pages all over the tablet index, so it is quicker to search those segments.
+    fn is_compact(&self, store: &Store, tablet: &Tablet) -> bool {
+        let Search { keys, bounds, .. } = self;
+        let parts = tablet
+            .parts
+            .in_groups_after(None, |group| bounds.may_overlap(|column| group.zone_map_of(column)));
+        let mut possible = parts.filter_map(|(_, part)| part.segment()).filter(|segment| {
+            bounds.may_overlap(|column| segment.zone_map_of(column))
+                && !segment.within_range(keys).is_empty()
+        });
+        let Settings { bulk_rows, index_segments, .. } = store.settings;
+        keys.len() >= bulk_rows && possible.nth(2 * index_segments).is_none()
     }
 
     /// Returns the parts that may hold some of the keys, in order, and notes those that are cold.
