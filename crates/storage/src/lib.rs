@@ -91,6 +91,7 @@ mod segment;
 mod settings;
 mod slice;
 mod snapshot;
+mod sorting;
 mod store;
 mod tablet;
 mod tablet_index;

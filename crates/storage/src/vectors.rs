@@ -8,6 +8,19 @@ pub fn with_vectors<T>(work: impl FnOnce() -> T) -> T {
     dispatch!(Level::new(), _ => work())
 }
 
+/// The least and the greatest of some values.
+#[inline]
+pub(crate) fn ends_of<T: Copy + Ord>(values: &[T]) -> Option<[T; 2]> {
+    let first = *values.first()?;
+    dispatch!(Level::new(), _ => {
+        let [mut least, mut greatest] = [first; 2];
+        for &value in values {
+            (least, greatest) = (least.min(value), greatest.max(value));
+        }
+        Some([least, greatest])
+    })
+}
+
 /// Collects `items` in that way. Its closures should take what they use by value, so that the
 /// compiler knows that writing the result changes none of it.
 #[inline]

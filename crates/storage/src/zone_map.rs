@@ -7,10 +7,12 @@
 use std::ops::Index;
 
 use arrow::array::Array;
+use arrow::buffer::NullBuffer;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_rows::{Test, Value};
 
 use crate::column::{Native, stored_value};
+use crate::vectors::ends_of;
 
 /// Longer bounds are not kept, because a segment's summary stays in memory and must not grow with
 /// the width of its rows.
@@ -142,11 +144,12 @@ impl ZoneMap {
 
     pub fn of(array: &dyn Array) -> ZoneMap {
         let has_nulls = array.null_count() > 0;
+        let nulls = array.nulls().filter(|_| has_nulls);
         let (ends, ascending) = match Native::of(array) {
-            Native::I16(values) if !has_nulls => measure(values, |n| Value::Integer(n.into())),
-            Native::I32(values) if !has_nulls => measure(values, |n| Value::Integer(n.into())),
-            Native::I64(values) if !has_nulls => measure(values, Value::Integer),
-            Native::I128(values) if !has_nulls => measure(values, Value::Numeric),
+            Native::I16(values) => measure_numbers(values, nulls, |n| Value::Integer(n.into())),
+            Native::I32(values) => measure_numbers(values, nulls, |n| Value::Integer(n.into())),
+            Native::I64(values) => measure_numbers(values, nulls, Value::Integer),
+            Native::I128(values) => measure_numbers(values, nulls, Value::Numeric),
             Native::Text(texts) => measure(&texts.iter().flatten().collect::<Vec<_>>(), |text| {
                 Value::Text(text.to_owned())
             }),
@@ -221,6 +224,17 @@ fn measure<T: Ord + Clone>(
         values.iter().cloned().min().zip(values.iter().cloned().max())
     };
     (ends.map(|(least, greatest)| (wrap(least), wrap(greatest))), ascending)
+}
+
+/// The same for those of some numbers that are not null.
+fn measure_numbers<T: Ord + Copy>(
+    values: &[T],
+    nulls: Option<&NullBuffer>,
+    wrap: impl Fn(T) -> Value,
+) -> (Option<(Value, Value)>, bool) {
+    let present = nulls.map(|it| Vec::from_iter(it.valid_indices().map(|row| values[row])));
+    let values = present.as_deref().unwrap_or(values);
+    (ends_of(values).map(|ends| ends.map(wrap).into()), values.is_sorted())
 }
 
 fn is_long(value: &Value) -> bool {

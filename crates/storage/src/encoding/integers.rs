@@ -12,6 +12,7 @@ use super::packing::{self, width_of};
 use crate::column::{bisect, bits, bits_of_runs};
 use crate::key::put_number;
 use crate::store::DecodeResult;
+use crate::vectors::{ends_of, with_vectors};
 
 const PACKED: usize = 0;
 const CODED: usize = 1;
@@ -54,7 +55,7 @@ impl Integers {
     pub(crate) fn write(values: &[i64], into: &mut Vec<u8>) {
         assert!(values.len() <= super::MAX_ROWS, "a block's rows are numbered in 16 bits");
         let pairs = || values.iter().zip(values.get(1..).unwrap_or_default());
-        let runs = 1 + pairs().filter(|(one, next)| one != next).count();
+        let runs = 1 + with_vectors(|| pairs().filter(|(one, next)| one != next).count());
         let (least, span) = extent(if runs == 1 { &values[..values.len().min(1)] } else { values });
         // Runs take longer to decode, so they must halve the values and save a quarter of the bits.
         let (rows, width) = (values.len(), width_of(span));
@@ -245,9 +246,7 @@ pub(crate) fn repeat<T: Copy>(
 
 /// The least value, and its distance from the greatest.
 fn extent(values: &[i64]) -> (i64, u64) {
-    let first = values.first().copied().unwrap_or_default();
-    let (least, greatest) =
-        values.iter().fold((first, first), |(low, high), &it| (low.min(it), high.max(it)));
+    let [least, greatest] = ends_of(values).unwrap_or_default();
     (least, greatest.abs_diff(least))
 }
 

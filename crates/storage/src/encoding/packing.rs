@@ -17,6 +17,7 @@ use super::packed::{Lane, Packed, VECTOR, Vectors, greatest_of, pack_vector};
 use crate::file::pad;
 use crate::key::put_number;
 use crate::store::DecodeResult;
+use crate::vectors::vectorized;
 
 /// The form is chosen from about this many values.
 const SAMPLE: usize = 96;
@@ -49,15 +50,15 @@ pub(super) fn width_of(value: u64) -> usize {
 }
 
 /// Appends `values`, of which none may exceed `greatest`. Their number is not stored.
-pub(super) fn write(values: impl Iterator<Item = u64>, greatest: u64, into: &mut Vec<u8>) {
+pub(super) fn write(values: impl ExactSizeIterator<Item = u64>, greatest: u64, into: &mut Vec<u8>) {
     let width = width_of(greatest);
     into.push(width as u8);
     match width {
         0 => {}
-        1..=8 => write_lanes::<u8>(&Vec::from_iter(values.map(Lane::truncate)), width, into),
-        9..=16 => write_lanes::<u16>(&Vec::from_iter(values.map(Lane::truncate)), width, into),
-        17..=32 => write_lanes::<u32>(&Vec::from_iter(values.map(Lane::truncate)), width, into),
-        _ => write_lanes(&Vec::from_iter(values), width, into),
+        1..=8 => write_lanes::<u8>(&vectorized(values.map(Lane::truncate)), width, into),
+        9..=16 => write_lanes::<u16>(&vectorized(values.map(Lane::truncate)), width, into),
+        17..=32 => write_lanes::<u32>(&vectorized(values.map(Lane::truncate)), width, into),
+        _ => write_lanes(&vectorized(values), width, into),
     }
 }
 

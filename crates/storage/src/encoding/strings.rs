@@ -52,20 +52,32 @@ impl StringWriter {
         StringWriter { blocks, trained: None }
     }
 
-    pub fn write(&mut self, array: &BinaryViewArray, into: &mut Vec<u8>) {
+    /// As [`ColumnWriter::write`](super::ColumnWriter::write).
+    pub fn write(&mut self, array: &BinaryViewArray, into: &mut Vec<u8>) -> Option<Vec<u32>> {
         let (most, rows) = (array.len() / 2, || (0..array.len()).filter(|&it| array.is_valid(it)));
         // A short value lies within its view, which is quicker to hash.
-        if array.lengths().all(|length| length <= MAX_INLINE_VIEW_LEN) {
-            if let Some((codes, views)) = dictionary_of(rows().map(|it| array.views()[it]), most) {
-                let views = Vec::from_iter(views.into_iter().map(u128::to_le_bytes));
-                let distinct = views.iter().map(|view| &view[size_of::<u32>()..][..view[0].into()]);
-                return write_dictionary(codes, distinct.collect(), array.nulls(), into);
+        let codes = match array.lengths().all(|length| length <= MAX_INLINE_VIEW_LEN) {
+            true => dictionary_of(rows().map(|it| array.views()[it]), most).map(|it| it.0),
+            false => dictionary_of(rows().map(|it| array.value(it)), most).map(|it| it.0),
+        };
+        let Some(codes) = codes else {
+            self.compress(&Vec::from_iter(array.iter().map(Option::unwrap_or_default)), into);
+            return None;
+        };
+        let mut telling = Vec::new();
+        for (row, &code) in rows().zip(&codes) {
+            if code == telling.len() as i64 {
+                telling.push(row as u32);
             }
-        } else if let Some((codes, values)) = dictionary_of(rows().map(|it| array.value(it)), most)
-        {
-            return write_dictionary(codes, values, array.nulls(), into);
         }
-        self.compress(&Vec::from_iter(array.iter().map(Option::unwrap_or_default)), into)
+        let distinct = telling.iter().map(|&row| array.value(row as usize)).collect();
+        // Beside each value's first row, a zone map needs one that is out of order, and a null.
+        let descent = codes.windows(2).position(|pair| pair[0] > pair[1]);
+        telling.extend(descent.map(|nth| telling[codes[nth + 1] as usize]));
+        let null = array.nulls().and_then(|nulls| nulls.iter().position(|is_valid| !is_valid));
+        telling.extend(null.map(|row| row as u32));
+        write_dictionary(codes, distinct, array.nulls(), into);
+        Some(telling)
     }
 
     fn compress(&mut self, values: &[&[u8]], into: &mut Vec<u8>) {

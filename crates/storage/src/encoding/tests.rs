@@ -3,6 +3,7 @@ use arrow::compute::interleave;
 
 use super::fuzzing::{PATTERNS, TYPES, block, blocks, decode, encode, noise, sample};
 use super::*;
+use crate::zone_map::ZoneMap;
 
 fn ranges(rows: usize) -> impl Iterator<Item = Range<usize>> {
     let ends = [0, 1, 17, 64, 1000, 1024, 1030, 2048, 2060, rows].map(|end| end.min(rows));
@@ -139,5 +140,15 @@ fn damage_to_the_start_of_a_block_causes_no_panic() {
             block(&damaged);
             block(&bytes[..offset]);
         }
+    }
+}
+
+#[test]
+fn the_few_rows_that_a_writer_gives_have_the_zone_map_of_their_block() {
+    let texts = [None, Some(""), Some("b"), Some("a text that is too long for its view")];
+    for number in 0..4_usize.pow(5) {
+        let array = StringViewArray::from_iter((0..10).map(|row| texts[number >> (row & !1) & 3]));
+        let telling = ColumnWriter::new(1).write(&array, &mut Vec::new()).unwrap();
+        assert_eq!(ZoneMap::of(&take(&array, &telling.into())), ZoneMap::of(&array), "{array:?}");
     }
 }

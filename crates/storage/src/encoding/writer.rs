@@ -18,7 +18,8 @@ impl ColumnWriter {
     }
 
     /// Appends a block. Its piece must begin at an [aligned](crate::file::pad) place in `into`.
-    pub fn write(&mut self, array: &dyn Array, into: &mut Vec<u8>) {
+    /// It may give a few rows that have the same zone map as the whole block.
+    pub fn write(&mut self, array: &dyn Array, into: &mut Vec<u8>) -> Option<Vec<u32>> {
         let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
         into.push(nulls.is_some().into());
         if let Some(nulls) = nulls {
@@ -40,8 +41,8 @@ impl ColumnWriter {
                     write(values.iter().map(|&value| (value >> 64) as i64).collect(), into);
                 }
             }
-            (Native::Text(texts), _) => self.0.write(&texts.clone().to_binary_view(), into),
-            (Native::Bytes(values), _) => self.0.write(values, into),
+            (Native::Text(texts), _) => return self.0.write(&texts.clone().to_binary_view(), into),
+            (Native::Bytes(values), _) => return self.0.write(values, into),
             (Native::Other, DataType::Boolean) => {
                 write(array.as_boolean().values().iter().map(i64::from).collect(), into)
             }
@@ -61,5 +62,6 @@ impl ColumnWriter {
                 write(high.collect(), into);
             }
         }
+        None
     }
 }

@@ -34,11 +34,12 @@ use super::column_union::mergeable_sets;
 use crate::archive::{Archive, write_late};
 use crate::change::paths;
 use crate::journal::{Commit, Effect, insert_all};
-use crate::key::{self, Keys};
+use crate::key;
 use crate::part::{Body, Part};
 use crate::part_id::PartId;
 use crate::read::{ScanPlan, Visible};
 use crate::segment::{self, CREATED, REPLACED, Segment, Stamps, Unsorted};
+use crate::sorting::keys_in_order;
 use crate::tablet::Tablet;
 use crate::{Change, Result, Rewritten, SliceRows, StateSnapshot, Store};
 
@@ -212,8 +213,7 @@ impl Rewrite {
         stamps: &[Stamps],
     ) -> Result<(segment::Built, Vec<Arc<Segment>>)> {
         let key_arrays = key::index_columns(shape).into_iter().map(|position| &arrays[position]);
-        let keys = Keys::of_columns(key_arrays, stamps.len());
-        let mut by_key = keys.sort(0..stamps.len() as u32);
+        let (keys, mut by_key) = keys_in_order(&Vec::from_iter(key_arrays));
         for versions in
             by_key.chunk_by_mut(|&left, &right| keys.get(left as usize) == keys.get(right as usize))
         {

@@ -16,12 +16,13 @@ use super::filter::KeyFilter;
 use super::index_page::{Entry, Page};
 use super::{CREATED, Directory, Footer, KeyIndex, REPLACED, Segment};
 use crate::Result;
-use crate::column::{decoded_bytes, take};
+use crate::column::{decoded_bytes, stored_value, take};
 use crate::encoding::ColumnWriter;
 use crate::file::{HEADER_BYTES, Piece, append_footer};
 use crate::interned::intern;
 use crate::key::{self, Keys};
 use crate::settings::weight;
+use crate::sorting::sorted_by;
 use crate::store::Store;
 use crate::zone_map::{SUMMARIZED_COLUMNS, ZoneMap, ZoneMaps};
 
@@ -70,13 +71,10 @@ pub(crate) struct Built {
 }
 
 pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Result<Built> {
-    let order_columns = rows.shape.order.iter().map(|&position| &rows.arrays[position]);
-    let (order_keys, sorted) = if rows.shape.order == key::index_columns(rows.shape) {
-        (Cow::Borrowed(rows.keys), Cow::Borrowed(rows.by_key))
-    } else {
-        let order_keys = Keys::of_columns(order_columns, rows.keys.len());
-        let sorted = order_keys.sort(rows.by_key.iter().copied());
-        (Cow::Owned(order_keys), Cow::Owned(sorted))
+    let order = Vec::from_iter(rows.shape.order.iter().map(|&position| &rows.arrays[position]));
+    let sorted = match key::index_columns(rows.shape).starts_with(&rows.shape.order) {
+        true => Cow::Borrowed(rows.by_key),
+        false => Cow::Owned(sorted_by(&order, rows.by_key)),
     };
     let mut offsets = vec![u32::MAX; rows.keys.len()];
     for (offset, &row) in sorted.iter().enumerate() {
@@ -89,15 +87,22 @@ pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Resul
     let rows_each = sorted.len().div_ceil(count).max(1);
     let mut indexes = Vec::from_iter((0..count).map(|_| Vec::with_capacity(rows_each)));
     for &row in rows.by_key {
-        let offset = offsets[row as usize] as usize;
-        indexes[offset / rows_each].push((row, (offset % rows_each) as u32));
+        let (offset, rows_each) = (offsets[row as usize], rows_each as u32);
+        indexes[(offset / rows_each) as usize].push((row, offset % rows_each));
     }
 
     let write = |(sorted, index): (&[u32], &Vec<(u32, u32)>)| {
-        SegmentBuilder { store, rows, order_keys: &order_keys, sorted, index }.write(slice)
+        SegmentBuilder { store, rows, sorted, index }.write(slice)
     };
     let segments = sorted.chunks(rows_each).zip(&indexes).map(write).collect::<Result<_>>()?;
     Ok(Built { segments, offsets })
+}
+
+/// Some rows of an array. Those that came in order are not copied.
+fn pick(array: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
+    let pairs = rows.values().iter().zip(&rows.values()[1..]);
+    let follow = pairs.fold(true, |all, (&row, &next)| all & (row.wrapping_add(1) == next));
+    if follow { array.slice(rows.value(0) as usize, rows.len()) } else { take(array, rows) }
 }
 
 /// A short key that is not greater than `key`.
@@ -137,13 +142,13 @@ impl FileBuilder {
         let (mut writer, mut whole) = (ColumnWriter::new(self.rows.len()), None::<ZoneMap>);
         for (rows, block) in self.rows.iter().zip(&mut self.blocks) {
             let array = values_of(rows);
-            let zone_map = ZoneMap::of(&array);
+            let mut telling = None;
+            let piece = Piece::append(&mut self.bytes, |into| telling = writer.write(&array, into));
+            let zone_map =
+                ZoneMap::of(&telling.map_or(array.clone(), |it| take(&array, &it.into())));
             whole = Some(whole.map_or_else(|| zone_map.clone(), |it| it.followed_by(&zone_map)));
             self.decoded_bytes += decoded_bytes(&array);
-            block.push((
-                Piece::append(&mut self.bytes, |into| writer.write(&array, into)),
-                zone_map,
-            ));
+            block.push((piece, zone_map));
         }
         self.zone_maps.extend(whole);
     }
@@ -153,7 +158,6 @@ impl FileBuilder {
 struct SegmentBuilder<'a> {
     store: &'a Store,
     rows: &'a Unsorted<'a>,
-    order_keys: &'a Keys,
     /// The rows in the order of the file.
     sorted: &'a [u32],
     /// The rows in the order of the index, each with its position in the file.
@@ -172,7 +176,7 @@ impl SegmentBuilder<'_> {
         let block_rows = self.store.settings.block_rows;
         let mut file = FileBuilder::new(self.sorted, block_rows);
         for array in self.rows.arrays {
-            file.add_column(|rows| take(array, rows));
+            file.add_column(|rows| pick(array, rows));
         }
         let both: [fn(Stamps) -> Timestamp; 2] = [|it| it.created, |it| it.replaced];
         for stamp in both.into_iter().filter(|_| stamped) {
@@ -230,7 +234,7 @@ impl SegmentBuilder<'_> {
         for page in self.index.chunks(settings.index_page_keys) {
             let rows = UInt32Array::from_iter_values(page.iter().map(|&(row, _)| row));
             let entries = Vec::from_iter(page.iter().map(|&(row, at)| self.entry(row, at)));
-            let key = key.iter().map(|&position| take(&arrays[position], &rows));
+            let key = key.iter().map(|&position| pick(&arrays[position], &rows));
             pages.push(Piece::append(file, |into| Page::write(key, &entries, into)));
             last_key_of_page.push(self.key_of(page[page.len() - 1].0));
         }
@@ -279,10 +283,14 @@ impl SegmentBuilder<'_> {
     /// Takes each key from the middle of an equal share of the rows, so that a few outliers at
     /// either end do not count.
     fn quantiles(&self) -> Keys {
-        let mut quantiles = Keys::default();
+        let (Unsorted { shape, arrays, .. }, mut quantiles) = (self.rows, Keys::default());
         for share in 0..QUANTILES {
             let row = self.sorted[(2 * share + 1) * self.sorted.len() / (2 * QUANTILES)];
-            let parts = [self.order_keys.get(row as usize), self.key_of(row)];
+            let mut order_key = Vec::new();
+            for &position in &shape.order {
+                key::encode(&stored_value(&arrays[position], row as usize), &mut order_key);
+            }
+            let parts = [&order_key[..], self.key_of(row)];
             quantiles.push(cut_down(&parts.map(cut_down).concat()));
         }
         quantiles

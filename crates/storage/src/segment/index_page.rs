@@ -31,7 +31,7 @@ impl Page {
     pub fn write(key: impl Iterator<Item = ArrayRef>, entries: &[Entry], into: &mut Vec<u8>) {
         put_number(entries.len() as u64, into);
         // With no blocks to share the cost, nothing is trained.
-        key.for_each(|array| ColumnWriter::new(0).write(&array, into));
+        key.for_each(|array| _ = ColumnWriter::new(0).write(&array, into));
         Integers::write(&Vec::from_iter(entries.iter().map(|it| it.position.into())), into);
         Integers::write(&Vec::from_iter(entries.iter().map(|it| it.replaced.into())), into);
         Integers::write(&Vec::from_iter(entries.iter().map(|it| it.stamp.0 as i64)), into);

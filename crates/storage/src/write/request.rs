@@ -20,6 +20,7 @@ use crate::key::{self, Keys};
 use crate::recent::SharedRow;
 use crate::segment::{self, Segment, Unsorted};
 use crate::settings::weight;
+use crate::sorting::keys_in_order;
 use crate::{Result, StorageError, Store};
 
 /// A change to one row, which is identified by its primary key.
@@ -143,11 +144,10 @@ impl Write {
             &arrays[given.iter().position(|given| given == position).expect("a key column")]
         };
         let key_arrays: Vec<ArrayRef> = shape.key.iter().map(array_of).cloned().collect();
-        let keys =
-            Keys::of_columns(key::index_columns(&shape).iter().map(array_of), arrays[0].len());
+        let index_arrays = Vec::from_iter(key::index_columns(&shape).iter().map(array_of));
+        let (keys, sorted) = keys_in_order(&index_arrays);
 
         let (mut distinct, mut by_key) = (Keys::default(), Vec::with_capacity(keys.len()));
-        let sorted = keys.sort(0..keys.len() as u32);
         for same in
             sorted.chunk_by(|&left, &right| keys.get(left as usize) == keys.get(right as usize))
         {
