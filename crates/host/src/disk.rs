@@ -69,6 +69,9 @@ pub trait File: Send + Sync {
     /// A hint that these bytes will soon be read. It does not wait for them.
     fn prefetch(&self, _offset: u64, _length: usize) {}
 
+    /// A hint that reads through this handle should fetch only what they ask for.
+    fn forgo_read_ahead(&self) {}
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     fn truncate(&self, size: u64) -> io::Result<()>;

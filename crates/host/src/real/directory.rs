@@ -179,6 +179,12 @@ impl File for OpenFile {
         _ = self.calls.timed(|| advise().map_err(io::Error::from));
     }
 
+    #[cfg(target_os = "linux")]
+    fn forgo_read_ahead(&self) {
+        use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_RANDOM, posix_fadvise};
+        _ = posix_fadvise(&*self.file, 0, 0, POSIX_FADV_RANDOM);
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.calls.timed(|| self.file.write_all_at(bytes, offset))
     }

@@ -89,7 +89,11 @@ impl SegmentReader {
         let (OpenSegment { store, segment, directory, .. }, mut state) = (open, self.state.lock());
         let State { file, windows, held_bytes, missed_bytes } =
             &mut **state.get_or_insert_default();
-        windows.resize_with(segment.columns.len(), Window::default);
+        if windows.is_empty() {
+            // The kernel would read on past the end of a column, through all the others.
+            file.open(store, segment.file)?.forgo_read_ahead();
+            windows.resize_with(segment.columns.len(), Window::default);
+        }
         let (window, piece) = (&mut windows[column], &directory.blocks[block][column].0);
         *missed_bytes += piece.length as u64;
         let is_scan = match window.last_miss.replace(block) {
