@@ -137,6 +137,7 @@ pub enum Kind {
         query: Deferred,
         uses: Vec<Oid>,
         is_populated: bool,
+        is_incremental: bool,
         /// When its rows were those of its query, in microseconds since 1970.
         rows_as_of: Option<i64>,
     },

@@ -26,6 +26,9 @@ impl Inventory {
                 let elements = Vec::from_iter(columns.chain(constraints)).join(",\n    ");
                 format!("CREATE {temporary}TABLE {name} (\n    {elements}\n){layout};")
             }
+            Kind::MaterializedView { query, is_incremental: true, .. } => {
+                format!("CREATE MATERIALIZED VIEW {name} WITH (incremental) AS\n{query};")
+            }
             Kind::MaterializedView { query, .. } => {
                 format!("CREATE MATERIALIZED VIEW {name}{layout} AS\n{query};")
             }

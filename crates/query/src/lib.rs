@@ -65,7 +65,9 @@ pub use gateway::{
 pub use memory::Setbacks;
 pub use node::Settings;
 pub use operators::{Output, exported_files, exporting};
-pub use planner::{BoundPlan, GenericPlan, StoredTable, Tuning, filter_of, reads};
+pub use planner::{
+    BoundPlan, GenericPlan, IncrementalView, StoredTable, Tuning, Views, filter_of, reads,
+};
 pub use row_functions::{new_row_id, require, required_value, row_ids};
 pub use spill::KeptOnDisk;
 pub use spool::Spool;

@@ -39,6 +39,10 @@ pub fn added_with<'de, D: Deserializer<'de>>(
     changed_in(Format(8), from, |()| Vec::new())
 }
 
+pub fn is_incremental<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    changed_in(Format(9), from, |()| false)
+}
+
 /// Backups of formats 3, 5 and 8 do not say which they are. They differ only in how many fields end
 /// a table's entry, so just one of the three reads such an entry to its last byte. Returns `None`
 /// if none does.

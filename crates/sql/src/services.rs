@@ -14,9 +14,9 @@ use understudy_files::Locations;
 use understudy_files::progress::Meters;
 use understudy_host::Host;
 use understudy_jobs::Workers;
-use understudy_query::Engine;
+use understudy_query::{Engine, IncrementalView};
 use understudy_transaction::Coordinator;
-use understudy_values::{Result, SqlError};
+use understudy_values::{Result, SqlError, TimeZone};
 
 use crate::monitor::LiveSystem;
 use crate::sequences::Counters;
@@ -43,7 +43,12 @@ struct Shared {
     all_workers_bytes: u64,
     file_locations: Locations,
     meters: Meters,
+    incremental_views: ViewCache,
 }
+
+/// What incremental views keep, by the entries of the table and the view, and the time zone.
+type ViewCache = quick_cache::sync::Cache<(Vec<u8>, Vec<u8>, TimeZone), Arc<IncrementalView>>;
+const VIEWS_REMEMBERED: usize = 256;
 
 impl Services {
     /// `threads` is the number of cores, of which planning may use half.
@@ -59,6 +64,7 @@ impl Services {
         let planners = Semaphore::new(threads.div_ceil(2));
         Services(Arc::new(Shared {
             meters: Meters::serve(coordinator.host()),
+            incremental_views: ViewCache::new(VIEWS_REMEMBERED),
             file_locations,
             coordinator,
             engine,
@@ -88,6 +94,10 @@ impl Services {
 
     pub fn host(&self) -> &Host {
         self.0.coordinator.host()
+    }
+
+    pub fn incremental_views(&self) -> &ViewCache {
+        &self.0.incremental_views
     }
 
     pub fn engine(&self) -> &Engine {

@@ -1,10 +1,10 @@
-//! Derived files: what a worker computes from a segment and keeps on its own disk. So far those are
-//! only secondary indexes.
+//! Derived files: what a worker computes from a segment and keeps on its own disk. Those are
+//! secondary indexes, and the groups of incremental views.
 //!
 //! They are no part of any slice's state. They are never synced, copied or repaired, since a reader
 //! that finds one missing or damaged makes it again, or does without.
 //!
-//! Making one costs far more than one scan of its segment, and a query pays for that. So there is
+//! An index costs far more than one scan of its segment, and a query pays for that. So there is
 //! an *allowance* of rows. A table within it is indexed by its first lookup. A larger one is
 //! indexed a share at a time, so that no lookup takes many times as long as a scan would.
 
@@ -15,7 +15,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use understudy_host::{Disk, File};
+use understudy_rows::TableId;
 
 use crate::Settings;
 use crate::file::FileId;
@@ -26,6 +28,23 @@ const REQUESTS_PER_FILE: u64 = 16;
 /// Bulk writes are refused below two reserves of free space, which these files must not cause.
 const RESERVES_TO_WRITE: u64 = 4;
 const RESERVES_TO_KEEP: u64 = 3;
+
+/// Which of a segment's files is meant.
+#[derive(Clone, Copy)]
+pub(crate) enum Derived {
+    /// With the position of its column.
+    Index(usize),
+    Groups(GroupsName),
+}
+
+/// Tells one kind of groups from every other.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GroupsName {
+    /// The files are deleted once this has been dropped.
+    pub view: TableId,
+    /// Stands for all that decides the groups of given rows, and their encoding.
+    pub fingerprint: u128,
+}
 
 pub(crate) struct DerivedFiles {
     disk: Arc<dyn Disk>,
@@ -62,8 +81,8 @@ impl DerivedFiles {
         }
     }
 
-    pub fn open(&self, segment: FileId, number: usize) -> io::Result<Arc<dyn File>> {
-        self.disk.open(&path_of(segment, number))
+    pub fn open(&self, segment: FileId, which: Derived) -> io::Result<Arc<dyn File>> {
+        self.disk.open(&path_of(segment, which))
     }
 
     /// Notes that the file of a segment of so many `rows` is wanted, whether or not it exists.
@@ -74,11 +93,11 @@ impl DerivedFiles {
     }
 
     /// `None` if the file for a segment of so many `rows` cannot or should not be written now.
-    pub fn begin(&self, segment: FileId, number: usize, rows: u64) -> Option<NewFile<'_>> {
+    pub fn begin(&self, segment: FileId, which: Derived, rows: u64) -> Option<NewFile<'_>> {
         if !self.has_room(RESERVES_TO_WRITE) {
             return None;
         }
-        let (path, mut state) = (path_of(segment, number), self.state.lock());
+        let (path, mut state) = (path_of(segment, which), self.state.lock());
         if self.allowance.load(Relaxed) < rows || !state.being_written.insert(path.clone()) {
             return None;
         }
@@ -93,8 +112,12 @@ impl DerivedFiles {
     }
 
     /// Deletes the files of all segments but those `in_use`, and those too if the disk is short of
-    /// room. It also renews the allowance.
-    pub fn sweep(&self, in_use: impl FnOnce() -> Vec<FileId>) {
+    /// room or they are of a view that `is_dropped`. It also renews the allowance.
+    pub fn sweep(
+        &self,
+        in_use: impl FnOnce() -> Vec<FileId>,
+        is_dropped: impl Fn(TableId) -> bool,
+    ) {
         self.state.lock().may_exist = false;
         let listed = self.disk.list(FOLDER);
         let mut kept = HashSet::new();
@@ -102,8 +125,11 @@ impl DerivedFiles {
             kept.extend(in_use().into_iter().map(stem));
         }
         let mut some_remain = listed.is_err();
+        let is_needed = |(stem, extension): (&str, &str)| {
+            kept.contains(stem) && !view_of(extension).is_some_and(&is_dropped)
+        };
         for name in listed.unwrap_or_default() {
-            some_remain |= name.rsplit_once('.').is_some_and(|(stem, _)| kept.contains(stem))
+            some_remain |= name.rsplit_once('.').is_some_and(is_needed)
                 || self.disk.remove(&format!("{FOLDER}/{name}")).is_err();
         }
         let mut state = self.state.lock();
@@ -116,8 +142,17 @@ impl DerivedFiles {
     }
 }
 
-fn path_of(segment: FileId, number: usize) -> String {
-    format!("{FOLDER}/{}.{number}", stem(segment))
+fn path_of(segment: FileId, which: Derived) -> String {
+    let extension = match which {
+        Derived::Index(column) => column.to_string(),
+        Derived::Groups(name) => format!("view-{}-{:x}", name.view.0, name.fingerprint as u64),
+    };
+    format!("{FOLDER}/{}.{extension}", stem(segment))
+}
+
+/// The view whose groups are in a file with this extension.
+fn view_of(extension: &str) -> Option<TableId> {
+    extension.strip_prefix("view-")?.split_once('-')?.0.parse().ok().map(TableId)
 }
 
 fn stem(segment: FileId) -> String {

@@ -102,6 +102,7 @@ mod write;
 mod zone_map;
 
 pub use change::{Change, Indexed, Rewritten, Written};
+pub use derived::GroupsName;
 pub use encoding::{Integers, Lanes, Packed, Shape, StoredColumn};
 pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};

@@ -222,13 +222,14 @@ impl Store {
         self.derived.may_exist()
     }
 
-    /// Deletes the secondary indexes of segments that are no longer in use, or all of them if the
-    /// disk is short of room. It visits every file, so call it seldom.
-    pub fn sweep_derived_files(&self) {
-        self.derived.sweep(|| {
+    /// Deletes the derived files of segments that are no longer in use and of dropped views, or all
+    /// of them if the disk is short of room. It visits every file, so call it seldom.
+    pub fn sweep_derived_files(&self, is_dropped: impl Fn(understudy_rows::TableId) -> bool) {
+        let in_use = || {
             let users = Vec::from_iter(self.users.lock().values().flatten().cloned());
             users.iter().filter_map(|user| Some(user.upgrade()?.file())).collect()
-        })
+        };
+        self.derived.sweep(in_use, is_dropped)
     }
 
     /// The capacity that the cache should have beside the rest of the process, if that is far from

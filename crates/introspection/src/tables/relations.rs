@@ -90,6 +90,9 @@ fn classes() -> Arc<dyn SystemTable> {
         .column("relacl", Text.array(), |class| class.acl.clone())
         .column("reloptions", Text.array(), |class| match &class.kind {
             Kind::View { options, .. } if !options.is_empty() => Some(options.clone()),
+            Kind::MaterializedView { is_incremental: true, .. } => {
+                Some(vec!["incremental=true".to_owned()])
+            }
             // This is where `psql` shows it and `pg_dump` copies it. A table with the default
             // layout has no option, so that its dump can still be restored in PostgreSQL.
             _ => (class.layout.as_ref().filter(|layout| !layout.is_default))

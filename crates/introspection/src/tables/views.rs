@@ -72,6 +72,9 @@ fn times_of_views() -> Arc<dyn SystemTable> {
         Kind::MaterializedView { rows_as_of, .. } => rows_as_of.map(shown_time),
         _ => None,
     })
+    .column("is_incremental", Bool, |view| {
+        matches!(view.kind, Kind::MaterializedView { is_incremental: true, .. })
+    })
     .finish()
 }
 

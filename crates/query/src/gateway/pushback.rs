@@ -74,7 +74,8 @@ impl Pushback {
             && nodes_of(&fragment.plan)
                 .all(|node| suits_gateway(node) && is_light(node) && !has_one_producer(node));
         let scans = Vec::from_iter(nodes_of(&fragment.plan).filter_map(Scan::of));
-        if !is_promising || scans.is_empty() {
+        // Workers would look at the rows, which are far more than the groups that were estimated.
+        if !is_promising || scans.is_empty() || scans.iter().any(|it| it.groups.is_some()) {
             return None;
         }
         let (view, scans) = (attempt.view.clone(), codec::encode(&scans));

@@ -264,6 +264,7 @@ impl Query {
             let logical = self.plan.logical()?;
             let materializations =
                 Materializations::compute(&logical, &estimator, &attempt.context, &attempt).await?;
+            let logical = crate::planner::with_views(&logical, &estimator, &context.layout)?;
             let plan = materializations.physical_plan(&logical, node.state()).await?;
             let plan = arrange(plan, &estimator, &attempt.context.tuning)?;
             distribute(&plan, sink, &estimator, &attempt.context, &attempt).await

@@ -93,7 +93,7 @@ fn whole_columns(scan: &Scan) -> Scan {
     let mut projection = Vec::from_iter(scan.projection.iter().copied().chain(tested));
     projection.sort_unstable();
     projection.dedup();
-    Scan { projection, filter: Filter::default(), is_large: false, ..scan.clone() }
+    Scan { projection, filter: Filter::default(), is_large: false, groups: None, ..scan.clone() }
 }
 
 fn fingerprint_of(whole: &Scan) -> u128 {

@@ -52,6 +52,7 @@ pub(crate) use writing::restarts::Restarts;
 
 pub(crate) use aggregates::part_cache::PartCache;
 pub(crate) use aggregates::per_part::PerPart;
+pub(crate) use aggregates::view_groups::{MIN_ROWS_PER_GROUP, ViewGroups, WEIGHT};
 use control::given::Given;
 pub(crate) use control::materialize::{Location, Materialize, MaterializedScan, Partition};
 pub(crate) use control::recursion::LastRound;

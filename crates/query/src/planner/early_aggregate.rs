@@ -7,10 +7,11 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType::Decimal128;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
-use datafusion::physical_expr::expressions::{CastExpr, Column, Literal};
+use datafusion::physical_expr::expressions::{CaseExpr, CastExpr, Column, IsNullExpr, Literal};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::joins::HashJoinExec;
@@ -214,10 +215,16 @@ fn inlined_nodes(projections: &[&ProjectionExec]) -> Result<usize> {
 
 /// An argument will now be computed also for rows that the join would have dropped.
 fn cannot_fail(argument: &Expression, input: &Plan) -> bool {
+    if argument.is::<CaseExpr>() || argument.is::<IsNullExpr>() {
+        return argument.children().into_iter().all(|part| cannot_fail(part, input));
+    }
     let Some(cast) = argument.downcast_ref::<CastExpr>() else {
         return argument.is::<Column>() || argument.is::<Literal>();
     };
     let widens =
-        cast.expr().data_type(&input.schema()).is_ok_and(|from| cast.is_bigger_cast(&from));
+        cast.expr().data_type(&input.schema()).is_ok_and(|from| match (&from, cast.cast_type()) {
+            (Decimal128(digits, scale), Decimal128(more, same)) => digits <= more && scale == same,
+            _ => cast.is_bigger_cast(&from),
+        });
     widens && cannot_fail(cast.expr(), input)
 }

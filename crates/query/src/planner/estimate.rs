@@ -19,7 +19,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::{StatisticsArgs, StatisticsContext};
 use parking_lot::Mutex;
 use understudy_functions::{LIKE_FUNCTIONS, quick_form};
-use understudy_rows::{Filter, TableId, TableShape, Test, Value};
+use understudy_rows::{ColumnId, Filter, TableId, TableShape, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
 use super::statistics::{ColumnSize, TableSize, magnitude};
@@ -106,6 +106,12 @@ impl Estimator {
 
     pub(super) fn table_rows(&self, table: TableId) -> f64 {
         self.tables.get(&table).map_or(UNSAMPLED_ROWS, |size| size.rows)
+    }
+
+    /// About how many values a column has.
+    pub(super) fn distinct(&self, table: TableId, column: ColumnId) -> f64 {
+        let size = self.tables.get(&table).and_then(|size| size.columns.get(&column));
+        size.map_or(self.table_rows(table), |it| it.distinct)
     }
 
     pub(super) fn observe(&self, plan: &Plan, rows: f64) {
@@ -234,7 +240,8 @@ impl Estimator {
             let tests = scan.filter.conditions.iter().filter(|condition| condition.column == id);
             tests.map(|condition| share(&condition.test, column(id))).product::<f64>()
         };
-        let rows = self.rows_passing(&scan.table, &scan.filter);
+        let left_by_view = scan.view.as_ref().map_or(1.0, |(_, share)| *share);
+        let rows = self.rows_passing(&scan.table, &scan.filter) * left_by_view;
         let domain = |&position: &usize| {
             let id = scan.table.columns[position].id;
             Domain { distinct: (column(id).distinct * passing(id)).max(1.0), table_rows }

@@ -136,7 +136,9 @@ impl BoundPlan {
             reads.iter_mut().for_each(|(_, filter)| filter.conditions.sort_by_key(|it| it.column));
             reads
         };
-        reads(self) == reads(other) && joins(self) == joins(other)
+        // A parameter does not match the constant in a view's expression.
+        let views = |bound: &BoundPlan| super::views::count_matches(bound.outline());
+        reads(self) == reads(other) && joins(self) == joins(other) && views(self) >= views(other)
     }
 
     /// The plan with its placeholders, for what does not depend on their values.

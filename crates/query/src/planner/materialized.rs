@@ -45,8 +45,9 @@ impl Materializations {
     ) -> Result<Self> {
         let mut computed = Materializations::default();
         for table in Materialization::all_in(plan) {
+            let logical = super::with_views(table.plan(), estimator, &context.layout)?;
             let plan = arrange(
-                computed.physical_plan(table.plan(), context.node.state()).await?,
+                computed.physical_plan(&logical, context.node.state()).await?,
                 estimator,
                 &context.tuning,
             )?;

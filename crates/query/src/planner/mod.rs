@@ -1,7 +1,8 @@
 //! The distributed planner: greedy join ordering, and cost-based placement of exchanges.
 //!
-//! DataFusion first makes the physical plan that one thread would run if it had all the rows. These
-//! passes then rewrite it, guided by the row counts of `estimate`:
+//! First `views` lets aggregates use incremental views. DataFusion then makes the physical plan that
+//! one thread would run if it had all the rows. These passes rewrite it,
+//! guided by the row counts of `estimate`:
 //!
 //! 1. `semi_joins` moves each `IN` down to the table that it tests.
 //! 2. `join_order` orders the joins, and chooses the side of each that is hashed.
@@ -42,6 +43,7 @@ mod statistics;
 mod table;
 mod table_cache;
 mod tuning;
+mod views;
 
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
@@ -67,6 +69,8 @@ pub(crate) use statistics::{TableSize, extrapolate};
 pub use table::{StoredTable, reads};
 pub(crate) use table_cache::{BroadcastRows, CacheDependency, TableCache};
 pub use tuning::Tuning;
+pub(crate) use views::with_views;
+pub use views::{IncrementalView, Views};
 
 use crate::operators::{Concat, InTurn, Operation, PerPart, Plan, with_inputs};
 

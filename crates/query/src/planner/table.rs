@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -13,10 +13,11 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_plan::ExecutionPlan;
 use understudy_rewrite::{has_parameter, with_any_values, within_subplans};
-use understudy_rows::{Column, ColumnId, Filter, TableShape};
+use understudy_rows::{Column, ColumnId, Filter, TableShape, Value};
 
 use super::conditions::{Translation, filter_of, translate};
 use super::materialized::with_materializations;
+use super::views::{IncrementalView, Views};
 use crate::operators::{Operation, Scan, ScanOrigin};
 
 /// A table whose rows are on the workers. It holds no snapshot, so plans over it can be kept and
@@ -27,6 +28,9 @@ pub struct StoredTable {
     shape: Arc<TableShape>,
     schema: SchemaRef,
     indexed: Vec<ColumnId>,
+    pub(super) views: Views,
+    /// In a copy whose scan may give a view's groups: that view, and the share of the rows left.
+    grouped_by: Option<(Arc<IncrementalView>, f64)>,
     /// Present in a copy that stands for one of a query's reads.
     pub(super) read: Option<usize>,
 }
@@ -37,7 +41,30 @@ impl StoredTable {
     pub fn new(name: impl Into<String>, shape: Arc<TableShape>, schema: SchemaRef) -> StoredTable {
         let stored = shape.columns.iter().map(|column| column.column_type.arrow());
         assert!(stored.eq(schema.fields().iter().map(|field| field.data_type().clone())));
-        StoredTable { name: name.into(), shape, schema, indexed: Vec::new(), read: None }
+        let (indexed, views, grouped_by, read) = Default::default();
+        StoredTable { name: name.into(), shape, schema, indexed, views, grouped_by, read }
+    }
+
+    /// Aggregates of the table may be answered from these.
+    pub fn with_views(self, views: Views) -> StoredTable {
+        StoredTable { views, ..self }
+    }
+
+    /// The table with a column more for each of the view's totals.
+    pub(super) fn giving_groups_of(&self, view: &Arc<IncrementalView>, share: f64) -> StoredTable {
+        let (mut shape, mut fields) =
+            (TableShape::clone(&self.shape), self.schema.fields().to_vec());
+        for (nth, &column_type) in view.totals_types.iter().enumerate() {
+            let id = IncrementalView::column_of_total(nth);
+            shape.columns.push(Column { id, column_type, missing: Value::Null });
+            let mut name = if nth == 0 { "group_rows".into() } else { format!("group_total{nth}") };
+            while self.column_named(&name).is_some() {
+                name.push('_');
+            }
+            fields.push(Field::new(name, column_type.arrow(), true).into());
+        }
+        let (shape, schema) = (Arc::new(shape), Arc::new(Schema::new(fields)));
+        StoredTable { shape, schema, grouped_by: Some((view.clone(), share)), ..self.clone() }
     }
 
     /// Scans look up values of these columns in secondary indexes.
@@ -115,6 +142,8 @@ impl TableProvider for StoredTable {
             filter: filter_of(self, conditions),
             indexed: self.indexed.clone(),
             is_large: false,
+            groups: self.grouped_by.as_ref().map(|(view, _)| view.groups.clone()),
+            view: self.grouped_by.as_ref().map(|(view, share)| (view.name.clone(), *share)),
             names,
             origin: ScanOrigin { read: self.read, restrictions: Vec::new() },
         };

@@ -7,6 +7,7 @@
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
 //! | `function/S.F/N` | the [`Oid`] of the function of that name that has N parameters |
 //! | `use/OID/USER` | nothing: a view, or a function made with `RETURN`, needs the relation |
+//! | `grouped/OID/VIEW` | nothing: the table has this incremental view |
 //! | `index/S.I/OID` | nothing: the table has an index or a primary key of that name |
 //! | `owned/OID/SEQUENCE` | nothing: the sequence belongs to a column of the table |
 //! | `drawn/SEQUENCE/OID` | nothing: a default of the table names the sequence |
@@ -112,6 +113,10 @@ fn uses_prefix(used: Oid) -> String {
     format!("use/{}/", used.0)
 }
 
+fn grouped_prefix(table: Oid) -> String {
+    format!("grouped/{}/", table.0)
+}
+
 fn owned_prefix(table: Oid) -> String {
     format!("owned/{}/", table.0)
 }
@@ -169,6 +174,13 @@ pub fn temporary_relations(
 /// [keep it](FunctionReads).
 pub fn dependents_of(catalog: &Catalog, used: Oid) -> Result<Vec<Relation>> {
     pointed_to(catalog, &uses_prefix(used))
+}
+
+/// The entries of a table's incremental views. The read is not recorded.
+pub fn incremental_views_of(catalog: &Catalog, table: Oid) -> Vec<Encoded> {
+    let prefix = grouped_prefix(table);
+    let views = catalog.scan(&prefix).filter_map(|(key, _)| key[prefix.len()..].parse().ok());
+    views.filter_map(|view| catalog.read(relation_key(Oid(view)))).collect()
 }
 
 /// The sequences that belong to a table's columns.
@@ -336,7 +348,9 @@ fn set_function_name(transaction: &mut Transaction, relation: &Relation, to: Opt
 /// The keys of the pointers to a relation.
 pub fn pointers(relation: &Relation) -> BTreeSet<String> {
     let bindings = relation.view().into_iter().flat_map(|view| &view.bindings);
-    let uses = bindings.map(|binding| uses_prefix(binding.oid));
+    let grouped = bindings.clone().filter(|it| relation.is_incremental() && it.is_read());
+    let grouped = grouped.map(|binding| grouped_prefix(binding.oid));
+    let uses = bindings.map(|binding| uses_prefix(binding.oid)).chain(grouped);
     let indexes = relation.index_names().map(|name| index_prefix(&relation.schema, name));
     let owner = relation.sequence().and_then(|it| it.owner).map(|(table, _)| owned_prefix(table));
     let columns = relation.table().into_iter().flat_map(|table| &table.columns);

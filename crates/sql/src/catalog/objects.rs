@@ -72,6 +72,9 @@ pub struct TableDefinition {
     /// For the columns whose `missing` no longer says what they were added with.
     #[serde(deserialize_with = "crate::old_formats::added_with")]
     pub added_with: Vec<(ColumnId, AddedWith)>,
+    /// Marks a materialized view that is read through its query, and never has rows under its `id`.
+    #[serde(deserialize_with = "crate::old_formats::is_incremental")]
+    pub is_incremental: bool,
 }
 
 /// What `AS OF` shows in a column for the time before it was added.
@@ -197,6 +200,15 @@ impl Relation {
 
     pub fn view(&self) -> Option<&ViewDefinition> {
         if let Body::View(view) = &self.body { Some(view) } else { self.table()?.query.as_ref() }
+    }
+
+    pub fn is_incremental(&self) -> bool {
+        self.table().is_some_and(|table| table.is_incremental)
+    }
+
+    /// The query that is run whenever the relation is read.
+    pub fn live_view(&self) -> Option<&ViewDefinition> {
+        self.view().filter(|_| self.table().is_none_or(|table| table.is_incremental))
     }
 
     pub fn sequence(&self) -> Option<&SequenceDefinition> {

@@ -7,7 +7,7 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::TableSource;
 use understudy_binder::{RelationColumn, RowTable, with_built_ins_qualified};
 use understudy_parser::{SqlText, ast};
-use understudy_query::StoredTable;
+use understudy_query::{StoredTable, Views};
 use understudy_rows::{Column, ColumnId, TableShape, Value};
 use understudy_transaction::TransactionError;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, TimeZone, display_value};
@@ -75,12 +75,16 @@ impl Table {
     }
 
     pub fn source(&self) -> Arc<dyn TableSource> {
+        self.source_with(Views::default())
+    }
+
+    pub fn source_with(&self, views: Views) -> Arc<dyn TableSource> {
         let field = |column: &RelationColumn| {
             Field::new(&column.name, column.sql_type.packed().arrow(), true)
         };
         let schema = Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()));
         let keys = self.definition.indexes.iter().flat_map(|index| &index.keys);
-        let table = StoredTable::new(&self.name, self.shape.clone(), schema);
+        let table = StoredTable::new(&self.name, self.shape.clone(), schema).with_views(views);
         provider_as_source(Arc::new(table.indexed_by(keys.filter_map(IndexKey::column).collect())))
     }
 

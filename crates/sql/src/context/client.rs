@@ -82,6 +82,9 @@ impl ClientState {
             time_zone: self.variables.time_zone,
             is_day_first: self.variables.is_day_first,
             forbids_optional_rules: self.variables.is_on("forbid_optional_rules"),
+            view_use: crate::scope::ViewUse::of_setting(
+                self.variables.changed("use_incremental_views"),
+            ),
             prepared_in: self.prepared_in,
         }
     }

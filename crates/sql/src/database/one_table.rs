@@ -50,7 +50,7 @@ impl Saved {
     fn table(&self, (schema, name): &(String, String)) -> Result<Relation> {
         let oid = self.decoded(catalog::name_key(schema, name))?;
         let found = oid.map_or(Ok(None), |oid| self.relation(oid))?;
-        found.filter(|relation| relation.table().is_some()).ok_or_else(|| {
+        found.filter(|it| it.table().is_some() && !it.is_incremental()).ok_or_else(|| {
             SqlState::UNDEFINED_TABLE.error(format!("the backup has no table {schema}.{name}"))
         })
     }

@@ -45,7 +45,7 @@ impl Select {
         let relation = compiler.scope.require(&name)?;
         let table = Table::new(relation.clone())?;
         compiler.scope.may_read(&relation)?;
-        if !table.definition.is_populated {
+        if !table.definition.is_populated || table.definition.is_incremental {
             return Ok(None);
         }
         // A parameter takes its type from its first use, and the list comes before the condition.

@@ -7,7 +7,7 @@ use understudy_values::{Result, SqlError, SqlState};
 use super::Scope;
 use crate::access::{Actor, Object, Role, RoleId, denied};
 use crate::catalog::{
-    BUILT_IN_SCHEMAS, Body, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
+    BUILT_IN_SCHEMAS, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
 };
 use crate::syntax::{Definition, Kind, Privileges};
 
@@ -111,7 +111,7 @@ impl Scope {
                 return Err(denied_for(relation));
             }
             // What a view needs beneath it does not depend on the path by which it was reached.
-            if !matches!(relation.body, Body::View(_)) || !seen.insert(relation.oid) {
+            if relation.live_view().is_none() || !seen.insert(relation.oid) {
                 return Ok(());
             }
             let is_invoker = ViewOptions::of(self, relation.oid)?.security_invoker == Some(true);
@@ -225,7 +225,7 @@ impl Scope {
 /// What a view reads, last first. These may form a circle even if the view can be bound, since they
 /// include what its functions read when it was made.
 pub(super) fn read_by(relation: &Relation) -> impl Iterator<Item = Oid> {
-    let bindings = if let Body::View(view) = &relation.body { &view.bindings[..] } else { &[] };
+    let bindings = relation.live_view().map_or(&[][..], |view| &view.bindings);
     bindings.iter().rev().filter(|binding| binding.is_read()).map(|binding| binding.oid)
 }
 

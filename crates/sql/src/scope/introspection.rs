@@ -241,6 +241,7 @@ impl Scope {
                         query: self.shown_query(view.clone()),
                         uses: uses(&view.bindings),
                         is_populated: table.is_populated,
+                        is_incremental: table.is_incremental,
                         rows_as_of: catalog::time_of_rows(&self.catalog, oid).ok().flatten(),
                     }
                 });

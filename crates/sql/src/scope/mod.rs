@@ -11,6 +11,7 @@ mod checks;
 mod column_uses;
 mod functions;
 mod history;
+mod incremental;
 mod introspection;
 mod live;
 mod namesakes;
@@ -41,6 +42,7 @@ use understudy_values::{Context, Result, SqlError, SqlState, TimeZone};
 
 pub use checks::OWN_NAMES;
 pub use history::PastTimes;
+pub use incremental::ViewUse;
 use sequence_functions::LastSequenceValues;
 pub use sequence_functions::{LastDraw, SequenceUses};
 pub use stored_sql::next_value_of;
@@ -111,6 +113,7 @@ pub struct Environment {
     pub time_zone: TimeZone,
     pub is_day_first: bool,
     pub forbids_optional_rules: bool,
+    pub view_use: ViewUse,
     /// When and in which zone the statement was prepared, if its literals would now be read
     /// otherwise.
     pub prepared_in: Option<Context>,
@@ -121,6 +124,8 @@ pub struct Environment {
 pub struct Dependencies {
     entries: HashMap<String, Option<Encoded>>,
     temporary_tables: Vec<TableId>,
+    /// The entries of each table's incremental views, on which a transaction does not rely.
+    views: HashMap<Oid, Vec<Encoded>>,
     /// Whether the plan holds the time, or a fact about the session, as a constant, and so must not
     /// be used again.
     pub is_single_use: bool,
@@ -189,7 +194,12 @@ pub enum Needed {
 impl Dependencies {
     /// Whether the transaction sees the same entries. Looking them up also adds them to its reads.
     pub fn are_valid_in(&self, transaction: &Transaction) -> bool {
-        !self.is_single_use && self.are_unchanged_in(transaction)
+        let has_same_views = |(&table, views): (&Oid, &Vec<Encoded>)| {
+            catalog::incremental_views_of(transaction.catalog(), table) == *views
+        };
+        !self.is_single_use
+            && self.are_unchanged_in(transaction)
+            && self.views.iter().all(has_same_views)
     }
 
     pub fn are_unchanged_in(&self, transaction: &Transaction) -> bool {

@@ -21,7 +21,9 @@ use super::column_uses::outline;
 use super::sql_functions::{BodyScope, called_name};
 use super::{Concealment, Needed, Scope, computed};
 use crate::access::RoleId;
-use crate::catalog::{Binding, Body, Oid, Relation, Table, ViewDefinition, ViewOptions, as_known};
+use crate::catalog::{
+    Binding, Body, Oid, Relation, Table, TableDefinition, ViewDefinition, ViewOptions, as_known,
+};
 
 /// This limit also stops a view that was replaced by one that selects from itself.
 const MAX_VIEW_DEPTH: usize = 24;
@@ -39,7 +41,8 @@ impl Scope {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
         match &relation.body {
             Body::View(_) | Body::Table(_) if self.is_outlining() => outline(relation, known),
-            Body::View(view) => {
+            Body::View(view)
+            | Body::Table(TableDefinition { query: Some(view), is_incremental: true, .. }) => {
                 let within = [owners, &[self.owner_of(&relation)?]].concat();
                 // The owners count too: one may have put a function over this view for another user
                 // to run.
@@ -90,7 +93,8 @@ impl Scope {
                 if let Some(timestamp) = as_of {
                     return self.table_as_of(&table, columns, timestamp);
                 }
-                Ok(binder::Relation::Table { source: table.source(), columns, primary_key })
+                let source = table.source_with(self.views_of(table.oid)?);
+                Ok(binder::Relation::Table { source, columns, primary_key })
             }
         }
     }

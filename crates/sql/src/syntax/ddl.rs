@@ -91,20 +91,20 @@ impl Reader<'_> {
     }
 
     fn view_options(&mut self) -> Result<Vec<(String, Option<bool>)>> {
-        let option = |reader: &mut Self| {
-            reader.refuse(&["CHECK_OPTION"], "a view's options")?;
-            let name = reader.identifier()?;
-            let value =
-                if reader.take_token(Token::Eq) { reader.value()? } else { "true".to_owned() };
-            let invalid = || {
-                SqlError::invalid_parameter(format!(
-                    "invalid value for boolean option \"{name}\": {value}"
-                ))
-            };
-            let value = crate::variables::boolean(&value).ok_or_else(invalid)?;
-            Ok((name, Some(value)))
+        self.parenthesized(|reader| reader.list(Self::boolean_option))
+    }
+
+    fn boolean_option(&mut self) -> Result<(String, Option<bool>)> {
+        self.refuse(&["CHECK_OPTION"], "a view's options")?;
+        let name = self.identifier()?;
+        let value = if self.take_token(Token::Eq) { self.value()? } else { "true".to_owned() };
+        let invalid = || {
+            SqlError::invalid_parameter(format!(
+                "invalid value for boolean option \"{name}\": {value}"
+            ))
         };
-        self.parenthesized(|reader| reader.list(option))
+        let value = crate::variables::boolean(&value).ok_or_else(invalid)?;
+        Ok((name, Some(value)))
     }
 
     fn kind(&mut self, but: &[Kind], statement: &str) -> Result<Kind> {
@@ -174,6 +174,9 @@ impl Reader<'_> {
             table.with_no_data =
                 self.take_any(&["WITH DATA", "WITH NO DATA"]) == Some("WITH NO DATA");
             self.layout(&mut table)?;
+        }
+        if table.is_incremental && !is_view {
+            return Err(SqlError::invalid_parameter("only a materialized view can be incremental"));
         }
         Ok(table)
     }
@@ -282,6 +285,10 @@ impl Reader<'_> {
     /// `pgbench -i` cannot be told to leave `fillfactor` out. `layout` is the form in which
     /// `pg_dump` writes `DISTRIBUTED` and `ORDER BY`.
     fn storage_parameter(&mut self, table: &mut NewTable) -> Result<()> {
+        if self.sees("INCREMENTAL") {
+            table.is_incremental = self.boolean_option()?.1 == Some(true);
+            return Ok(());
+        }
         let name = self.take_any(&["FILLFACTOR", "LAYOUT"]);
         let name = name.ok_or_else(|| self.unsupported("storage parameter"))?;
         self.expect_token(Token::Eq)?;

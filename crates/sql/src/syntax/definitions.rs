@@ -99,6 +99,7 @@ pub struct NewTable {
     /// Empty for the default.
     pub order_by: Vec<String>,
     pub has_fill_factor: bool,
+    pub is_incremental: bool,
     pub is_unlogged: bool,
     pub drops_on_commit: bool,
     /// The query of a materialized view, in place of `query`.

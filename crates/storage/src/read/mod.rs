@@ -8,6 +8,7 @@ mod block;
 mod chosen;
 mod coded;
 mod few;
+mod kept_groups;
 mod narrow;
 mod scan;
 mod select;

@@ -65,6 +65,11 @@ impl Selection {
         self.len() * ROWS_FOR_EACH_CHOSEN < rows || self.len() < SOME_ROWS.min(rows / 4)
     }
 
+    /// Which of the table's columns is at this position of the projection.
+    pub fn column_id(&self, nth: usize) -> understudy_rows::ColumnId {
+        self.query.projection[nth].id
+    }
+
     /// That of its whole block.
     pub fn zone(&self) -> Zone<'_> {
         Zone { query: &self.query, of: Of::Block(self.block(), None) }

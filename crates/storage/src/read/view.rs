@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
-use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
+use understudy_rows::{Column, ColumnId, Condition, Filter, Row, TableShape, Test, Value, rows_of};
 
 use super::{Scan, ScanPlan, Selector, Visible};
 use crate::archive::Archive;
@@ -36,6 +36,7 @@ use crate::part_id::PartId;
 use crate::parts::Parts;
 use crate::segment::{CREATED, REPLACED};
 use crate::slice::{State, check_horizon};
+use crate::zone_map::Passing;
 use crate::{Result, SliceRows, Store};
 
 /// The id under which a view shows its sums. No tablet has such a part.
@@ -88,7 +89,13 @@ pub struct PartView {
 
 /// Which rows of a part some reader saw. It holds the positions of the others.
 #[derive(Clone)]
-pub struct Seen(Arc<RoaringBitmap>);
+pub struct Seen(pub(super) Arc<RoaringBitmap>);
+
+impl PartialEq for Seen {
+    fn eq(&self, other: &Seen) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.0 == other.0
+    }
+}
 
 impl Seen {
     /// An estimate.
@@ -365,6 +372,22 @@ impl PartView {
         Some(PartIdentity(Identity::Chunk(chunk.serial, chunk.hash_of(&hidden))))
     }
 
+    /// Its [identity for any rows](PartIdentity::of_any_rows), if it shows all that its reader sees
+    /// of a segment.
+    pub fn whole_segment(&self) -> Option<PartIdentity> {
+        let is_whole = self.only.is_none() && self.positions == (0..self.part.rows());
+        let segment = self.part.segment().filter(|_| is_whole)?;
+        Some(PartIdentity(Identity::Segment(segment.file, 0)))
+    }
+
+    /// Whether a segment's zone map shows that every row meets the condition.
+    pub fn passes_all(&self, condition: &Condition) -> bool {
+        let shape = &self.reader.shape;
+        let column = shape.position_of(condition.column).map(|it| &shape.columns[it]);
+        let zone_map = self.part.segment().zip(column).and_then(|(it, of)| it.zone_map_of(of));
+        zone_map.is_some_and(|it| it.passing(&condition.test) == Passing::All)
+    }
+
     /// Views that between them show the same rows. A run as a whole changes with every commit, but
     /// its older chunks seldom do. So each of at least `min_rows` gets a view, and an identity, of
     /// its own. That is not done if the run's rows are often replaced.
@@ -459,6 +482,10 @@ impl PartView {
     /// Whether the reader has much to undo in it.
     pub(super) fn is_far_behind(&self) -> bool {
         self.part.is_far_ahead_of(self.reader.snapshot)
+    }
+
+    pub(super) fn store(&self) -> &Store {
+        &self.reader.store
     }
 
     pub(super) fn part(&self) -> &Arc<Part> {

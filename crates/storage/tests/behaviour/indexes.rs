@@ -70,10 +70,10 @@ fn a_large_table_is_indexed_a_share_at_a_time() {
 fn an_index_goes_with_its_segment_and_takes_no_room_that_rows_need() {
     let mut sales = Sales::with_amounts(Settings::tiny());
     sales.check_lookup(MIDDLE);
-    sales.store.sweep_derived_files();
+    sales.store.sweep_derived_files(|_| false);
     assert_eq!(sales.derived_files().len(), 16);
     sales.rows.apply(&Change::DropTable(sales.shape.id));
-    sales.store.sweep_derived_files();
+    sales.store.sweep_derived_files(|_| false);
     assert!(sales.derived_files().is_empty() && !sales.store.may_have_derived_files());
 
     let cramped = Sales::with_amounts(Settings { disk_reserve: u64::MAX, ..Settings::tiny() });

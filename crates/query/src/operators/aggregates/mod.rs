@@ -5,3 +5,4 @@ pub(super) mod overflow;
 pub(super) mod part_cache;
 pub(super) mod per_part;
 mod retraction;
+pub(super) mod view_groups;

@@ -49,7 +49,7 @@ impl Covered {
     }
 }
 
-pub(super) struct Entry {
+pub(crate) struct Entry {
     pub states: Vec<RecordBatch>,
     /// The rows that they are of, for each part in turn.
     pub rows: Vec<(PartIdentity, Option<Seen>)>,
@@ -107,10 +107,20 @@ impl PartCache {
     ) -> Result<Arc<Entry>> {
         let seen = |it: &Named| if it.identity.is_lasting() { it.part.seen() } else { None };
         let rows = parts.iter().map(|named| (named.identity, seen(named))).collect();
+        self.keep_under((fingerprint, Covered::of(parts)), rows, states)
+    }
+
+    /// The same, for one who knows which `rows` they are of.
+    pub(super) fn keep_under(
+        &self,
+        key: EntryKey,
+        rows: Vec<(PartIdentity, Option<Seen>)>,
+        states: &[RecordBatch],
+    ) -> Result<Arc<Entry>> {
         let entry =
             Arc::new(Entry { states: states.iter().map(compact).collect::<Result<_>>()?, rows });
         if entry.bytes() <= MAX_ENTRY_BYTES {
-            self.entries.insert((fingerprint, Covered::of(parts)), entry.clone());
+            self.entries.insert(key, entry.clone());
         }
         Ok(entry)
     }

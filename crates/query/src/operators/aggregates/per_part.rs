@@ -24,6 +24,7 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use understudy_storage::{PartView, Seen};
 
 use super::part_cache::{Covered, Entry, Named};
 use super::retraction::Retraction;
@@ -287,17 +288,24 @@ fn changes(entry: &Entry, parts: &[Named]) -> Option<[Parts; 2]> {
         if identity == old_identity {
             continue;
         }
-        let (old, new) = (old.as_ref()?, &part.seen()?);
-        for (found, (rows, count)) in
-            changes.iter_mut().zip([part.difference(new, old), part.difference(old, new)])
+        for (found, rows) in
+            changes.iter_mut().zip(differences(part, &part.seen()?, old.as_ref()?)?)
         {
-            if count * ROWS_PER_CHANGE > part.stored_rows() {
-                return None;
-            }
-            found.extend((count > 0).then_some((*slice, rows)));
+            found.extend(rows.map(|rows| (*slice, rows)));
         }
     }
     Some(changes)
+}
+
+/// The rows of a part that are only among the `new`, and only among the `old`, if they are few.
+pub(super) fn differences(
+    part: &PartView,
+    new: &Seen,
+    old: &Seen,
+) -> Option<[Option<PartView>; 2]> {
+    let both = [part.difference(new, old), part.difference(old, new)];
+    let are_few = both.iter().all(|(_, count)| count * ROWS_PER_CHANGE <= part.stored_rows());
+    are_few.then(|| both.map(|(rows, count)| (count > 0).then_some(rows)))
 }
 
 impl Operation for PerPart {

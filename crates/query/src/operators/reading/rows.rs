@@ -17,7 +17,9 @@ use datafusion::arrow::array::{Array, ArrayRef, NullArray, RecordBatch, RecordBa
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
-use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CaseExpr, CastExpr, Column, IsNullExpr, Literal,
+};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use understudy_placement::SliceId;
 use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone};
@@ -27,7 +29,7 @@ use super::choices::Choice;
 use super::{arithmetic, numerics};
 use crate::batches::MAX_EXPANDED_BYTES;
 use crate::failure::Failure;
-use crate::operators::{Expression, RunningTask};
+use crate::operators::{Expression, RunningTask, WEIGHT};
 
 /// Some rows of one stored block, or a batch.
 #[derive(Clone)]
@@ -158,6 +160,7 @@ impl Rows {
     /// Adds an exact sum's argument to the totals of the rows' groups, if it is a stored column
     /// that need not be widened for that.
     pub fn add_up(&self, argument: &Expression, ids: &Codes, totals: &mut [i128]) -> Result<bool> {
+        let argument = self.without_groups(argument);
         let cast = argument.downcast_ref::<CastExpr>();
         let column = cast.map_or(argument, CastExpr::expr).downcast_ref::<Column>();
         let Some(&Held::Stored(nth)) = column.map(|it| &self.columns[it.index()]) else {
@@ -181,6 +184,7 @@ impl Rows {
 
     /// Computes an expression, in 64 bits if it can be.
     pub fn evaluate_as_number(&self, expression: &Expression) -> Result<Values> {
+        let expression = self.without_groups(expression);
         if self.stored.is_some()
             && let Some(narrow) = arithmetic::evaluate(expression, self)?
         {
@@ -189,7 +193,22 @@ impl Rows {
         self.evaluate(expression)
     }
 
+    /// The `x` of `CASE WHEN weight IS NULL THEN x ..`, if these are stored rows. No such row has a
+    /// [weight](WEIGHT).
+    fn without_groups<'e>(&self, expression: &'e Expression) -> &'e Expression {
+        let of_rows = || {
+            let selection = &self.stored.as_ref()?.selection;
+            let case = expression.downcast_ref::<CaseExpr>().filter(|it| it.expr().is_none())?;
+            let (test, value) = case.when_then_expr().first()?;
+            let tested = test.downcast_ref::<IsNullExpr>()?.arg().downcast_ref::<Column>()?;
+            let Held::Stored(nth) = self.columns[tested.index()] else { return None };
+            (selection.column_id(nth) == WEIGHT).then_some(value)
+        };
+        of_rows().unwrap_or(expression)
+    }
+
     pub fn evaluate(&self, expression: &Expression) -> Result<Values> {
+        let expression = self.without_groups(expression);
         if let Some(column) = expression.downcast_ref::<Column>() {
             return self.array(column.index()).map(Values::Array);
         }

@@ -23,7 +23,7 @@ use understudy_worker::Worker;
 use super::source::Source;
 use crate::batches::Batches;
 use crate::failure::Failure;
-use crate::operators::{Operation, Plan, RunningTask};
+use crate::operators::{Operation, Plan, RunningTask, ViewGroups};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Scan {
@@ -34,6 +34,11 @@ pub(crate) struct Scan {
     pub indexed: Vec<ColumnId>,
     /// Whether it is expected to give enough rows to keep several threads busy.
     pub is_large: bool,
+    /// Present if it may give an incremental view's groups in place of rows.
+    pub groups: Option<Arc<ViewGroups>>,
+    /// That view's name, and about what share of the rows is left with it.
+    #[serde(skip)]
+    pub view: Option<(String, f64)>,
     /// The table's name and schema, for `EXPLAIN`. Workers have no use for them.
     #[serde(skip)]
     pub names: Option<(String, SchemaRef)>,
@@ -71,6 +76,12 @@ impl fmt::Debug for Restriction {
 pub(crate) type Parts = Vec<(SliceId, PartView)>;
 
 impl Scan {
+    /// One that uses no index or view, and is none of a query's reads.
+    pub fn plain(table: Arc<TableShape>, projection: Vec<usize>, filter: Filter) -> Scan {
+        let (indexed, is_large, groups, view, names, origin) = Default::default();
+        Scan { table, projection, filter, indexed, is_large, groups, view, names, origin }
+    }
+
     /// A view of each slice, which is right for the rows that pass the filter. It takes the slices'
     /// locks, so it must not run at low priority.
     pub async fn open_views(
@@ -121,6 +132,9 @@ impl fmt::Display for Scan {
         let name = |position: usize| schema.field(position).name().as_str();
         let columns: Vec<_> = self.projection.iter().map(|&position| name(position)).collect();
         write!(formatter, "Scan {table} ({})", columns.join(", "))?;
+        if let Some((view, _)) = &self.view {
+            write!(formatter, " using incremental view {view}")?;
+        }
         for (nth, condition) in self.filter.conditions.iter().enumerate() {
             let position = self.table.position_of(condition.column).ok_or(fmt::Error)?;
             let test = describe(&condition.test, self.table.columns[position].column_type);

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -19,6 +20,8 @@ use super::rows::{Rows, Stored, read};
 use super::steps::{Change, Step, scan_of_blocks, steps_up_to};
 use crate::batches::Batches;
 use crate::node::provided;
+use crate::operators::aggregates::part_cache::Entry;
+use crate::operators::aggregates::view_groups::Grouped;
 use crate::operators::{Operation, Plan, RunningTask, Scan};
 use crate::pools::{processor_time, yielding};
 use crate::transport::Count;
@@ -54,10 +57,11 @@ impl Source {
         Ok(Source { steps, ..Source::of_scan(scan, &context)? })
     }
 
-    pub(super) fn of_scan(scan: Arc<Scan>, context: &TaskContext) -> Result<Source> {
+    pub(super) fn of_scan(scan: Arc<Scan>, context: &Arc<TaskContext>) -> Result<Source> {
         let (running, shared) = (provided::<RunningTask>(context)?, Shared::of(&scan, context));
         let blocks = Blocks {
             opening: Some(open(scan.clone(), running.clone(), shared.clone()).boxed()),
+            groups: scan.groups.is_some().then(|| Groups::new(&scan, context)),
             scan,
             running,
             shared,
@@ -95,6 +99,7 @@ impl Source {
                     blocks.opening = None;
                     opened?;
                 }
+                ready!(blocks.poll_groups(task))?;
                 checkpoint()?;
                 let turn = blocks.turn(&mut |zone| {
                     let counted = std::cell::OnceCell::new();
@@ -185,11 +190,69 @@ struct Blocks {
     /// Where few rows of each block pass, they are decoded and put together, so that what is
     /// computed from them has its fixed cost once.
     sparse: Concatenator,
+    groups: Option<Groups>,
+}
+
+/// What one thread has in hand of a scan that may give the [groups of a view](Grouped).
+struct Groups {
+    context: Arc<TaskContext>,
+    schema: SchemaRef,
+    fetching: Option<BoxFuture<'static, (Grouped, Option<Arc<Entry>>)>>,
+    ready: Vec<RecordBatch>,
+}
+
+impl Groups {
+    fn new(scan: &Scan, context: &Arc<TaskContext>) -> Groups {
+        let schema = scan.table.schema_of(scan.projection.iter().copied());
+        Groups { context: context.clone(), schema, fetching: None, ready: Vec::new() }
+    }
 }
 
 impl Blocks {
+    /// Waits for the groups that are being fetched, if any are.
+    fn poll_groups(&mut self, task: &mut Context<'_>) -> Poll<Result<()>> {
+        let Some(Groups { fetching, .. }) = &mut self.groups else { return Poll::Ready(Ok(())) };
+        let Some(future) = fetching else { return Poll::Ready(Ok(())) };
+        let (grouped, entry) = ready!(future.poll_unpin(task));
+        *fetching = None;
+        Poll::Ready(self.take_groups(&grouped, entry))
+    }
+
+    fn ask_for_groups(&mut self, grouped: Grouped) -> Result<()> {
+        if let Some(entry) = grouped.at_hand(&self.running) {
+            return self.take_groups(&grouped, Some(entry));
+        }
+        let groups = self.groups.as_mut().expect("the scan has a view");
+        let (running, context) = (self.running.clone(), groups.context.clone());
+        groups.fetching = Some(Box::pin(async move {
+            let entry = grouped.fetch(&running, &context).await;
+            (grouped, entry)
+        }));
+        Ok(())
+    }
+
+    /// Goes on with a segment's groups, or with its rows if it has none.
+    fn take_groups(&mut self, grouped: &Grouped, entry: Option<Arc<Entry>>) -> Result<()> {
+        let groups = self.groups.as_mut().expect("the scan has a view");
+        let rows = entry.map(|entry| grouped.rows(&entry, &self.scan, &groups.schema));
+        if let Some(rows) = rows.transpose()?.flatten() {
+            groups.ready = rows;
+        } else if let (Some(selector), (slice, part)) = (&mut self.selector, grouped.part()) {
+            read(&self.running, slice, || selector.open(part, None))?;
+            self.slice = Some(slice);
+        }
+        Ok(())
+    }
+
     /// Goes on to the next block that has rows, or to the end of a part.
     fn turn(&mut self, settle: &mut dyn FnMut(&Zone<'_>) -> bool) -> Result<Turn> {
+        if let Some(batch) = self.groups.as_mut().and_then(|it| it.ready.pop()) {
+            return Ok(self
+                .sparse
+                .push(batch)?
+                .map(Rows::of_batch)
+                .map_or(Turn::Nothing, Turn::Rows));
+        }
         let leaders = self.shared.leaders.lock();
         let (ranking, threshold) = (leaders.ranking.clone(), leaders.threshold.clone());
         drop(leaders);
@@ -240,15 +303,19 @@ impl Blocks {
         let reads_ahead = order.is_none() && selector.has_read_disk();
         let ahead: Vec<PartView> = if reads_ahead { queue.next_to_prefetch() } else { Vec::new() };
         drop(locked);
-        read(running, slice, || {
+        let grouped = read(running, slice, || {
             selector.close();
             ahead.iter().for_each(|part| selector.prefetch(part));
             if !skips(&selector.zone_of(&part)) {
+                if let Some(grouped) = Grouped::of(&self.scan, slice, &part) {
+                    return Ok(Some(grouped));
+                }
                 let first_key = order.and_then(|order| order.keys.first());
                 selector.open(&part, first_key.map(|(nth, options)| (*nth, options.descending)))?;
                 self.slice = Some(slice);
             }
-            Ok(true)
-        })
+            Ok(None)
+        })?;
+        grouped.map_or(Ok(()), |it| self.ask_for_groups(it)).map(|()| true)
     }
 }

@@ -456,6 +456,9 @@ async fn set_layout(
     distribution: Option<&Distribution>,
     order_by: Option<&[String]>,
 ) -> Result<()> {
+    if relation.is_incremental() {
+        return Err(understudy_query::IncrementalView::refusal("a layout of its own"));
+    }
     let old = Table::new(relation.clone())?;
     let key = Vec::from_iter(old.shape.key.iter().map(|&at| old.columns[at].name.clone()));
     relation.table_mut()?.arrange(

@@ -34,6 +34,7 @@ impl TableDefinition {
             referrers: Vec::new(),
             query: None,
             is_populated: true,
+            is_incremental: false,
             spread: None,
             added_with: Vec::new(),
         }

@@ -89,7 +89,8 @@ pub(super) async fn create_table(
 
     let mut definition = TableDefinition::empty(new_table_id(context, &schema).await?);
     let oid = catalog::take_oid(context.transaction, definition.id.number());
-    if remembered.is_some() && !new.with_no_data {
+    definition.is_incremental = new.is_incremental;
+    if remembered.is_some() && !new.with_no_data && !new.is_incremental {
         context.transaction.begin_copy(definition.id);
     }
     fill_in(&mut definition, &context.scope(), (&schema, &name), &columns, layout)?;
@@ -97,8 +98,11 @@ pub(super) async fn create_table(
         copy_comments(context, like, oid, &definition)?;
     }
     (definition.is_populated, definition.query) =
-        (remembered.is_none() || !new.with_no_data, remembered);
+        (remembered.is_none() || !new.with_no_data || new.is_incremental, remembered);
     let mut relation = Relation { oid, schema, name, body: Body::Table(definition) };
+    if new.is_incremental {
+        super::incremental::check(context, new, &relation).await?;
+    }
     for column in &columns {
         let id = relation.table_mut()?.column_mut(&column.name)?.id;
         let default = default_for(context, &relation, id, column).await?;
@@ -119,6 +123,9 @@ pub(super) async fn create_table(
         }
     }
     match planned.filter(|_| !new.with_no_data) {
+        Some(_) if new.is_incremental => {
+            super::incremental::build(context, &relation).await.map(Some)
+        }
         Some(planned) if new.remembered.is_some() => {
             fill_view(context, &relation, planned.plan).await.map(Some)
         }

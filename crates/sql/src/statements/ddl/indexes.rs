@@ -30,6 +30,9 @@ pub(super) async fn create_index(
     if_not_exists: bool,
 ) -> Result<()> {
     let mut relation = context.scope().require(table)?;
+    if relation.is_incremental() {
+        return Err(understudy_query::IncrementalView::refusal("an index"));
+    }
     if let Some(Err(taken)) =
         spec.name.as_ref().map(|name| ensure_free(context, &relation.schema, name))
     {

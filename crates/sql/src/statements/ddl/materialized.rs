@@ -49,6 +49,9 @@ pub(super) async fn await_turn(
 pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> Result<()> {
     let mut relation = context.scope().require(name)?;
     relation.expect_kind(Kind::MaterializedView)?;
+    if relation.is_incremental() {
+        return super::incremental::build(context, &relation).await.map(drop);
+    }
     let (view, own) =
         (relation.view().expect("the kind was checked").clone(), relation.name.clone());
     let rows_id = context.transaction.create_table().await.map_err(failed)?;

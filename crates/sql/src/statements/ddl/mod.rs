@@ -11,6 +11,7 @@ mod comment;
 mod create;
 mod drop;
 mod functions;
+mod incremental;
 mod indexes;
 mod like;
 mod materialized;

@@ -1,0 +1,283 @@
+//! A scan that gives an incremental view's groups in place of a segment's rows.
+//!
+//! Such a scan has extra columns that no table stores: a [`WEIGHT`], and one for each of the view's
+//! totals. So they are null in an ordinary row. A *group's row* has its count and totals there. In
+//! the columns from which the view's keys and filter are computed it has the values of one of the
+//! group's rows, and it is null in the rest. The [planner](crate::planner) puts above the scan only
+//! what gives the same result for a group's row as for the rows themselves.
+//!
+//! It is therefore always right to give the rows. That is done for recent rows, for a segment whose
+//! groups are too many or cannot be computed, and for one that the filter cuts through its groups.
+//!
+//! A segment's groups are computed by the first scan that wants them, and are kept in the
+//! [cache](super::part_cache) and in a file, together with which rows they are of. A reader who
+//! sees other rows, as after its own deletions, adds or [retracts](super::retraction) the
+//! difference.
+
+use std::cmp::Ordering;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::slice::from_ref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::arrow::array::{AsArray, BooleanArray, RecordBatch, new_null_array};
+use datafusion::arrow::compute::filter_record_batch;
+use datafusion::arrow::datatypes::{Int64Type, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use understudy_placement::SliceId;
+use understudy_rows::{ColumnId, Condition, Filter, Test, Value};
+use understudy_storage::{GroupsName, PartView, Seen, passing};
+
+use super::part_cache::{Covered, Entry, Named};
+use super::per_part::differences;
+use super::retraction::Retraction;
+use crate::batches::Batches;
+use crate::failure::Failure;
+use crate::operators::Codec;
+use crate::operators::reading::queue::Shared;
+use crate::operators::{
+    Given, Operation, Plan, RunningTask, Scan, for_running, nodes_of, with_like_inputs,
+};
+use crate::pools::leave_caller;
+use crate::transport::{decode_batches, encode_batches};
+
+/// How many rows a group's row stands for. The view's other totals have the ids that follow, and no
+/// table has had so many columns.
+pub(crate) const WEIGHT: ColumnId = ColumnId(1 << 31);
+
+/// A group's row costs about as much to aggregate as this many stored rows, which stay packed.
+pub(crate) const MIN_ROWS_PER_GROUP: usize = 8;
+/// So few groups cost less than opening their segment does.
+const FEW_GROUPS: usize = 64;
+/// The groups of a smaller segment are computed about as quickly as a file is read.
+const MIN_ROWS_FOR_FILE: usize = 4096;
+
+/// What a worker must know of an incremental view.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ViewGroups {
+    pub name: GroupsName,
+    /// An encoded plan: a merging aggregate, over a partial one, over one scan.
+    pub plan: Bytes,
+    /// The filter of that scan.
+    pub filter: Filter,
+    /// For each of the plan's columns, the one that it fills in a group's row, if any.
+    pub columns: Vec<Option<ColumnId>>,
+    /// So many of the first have the same value in all of a group's rows.
+    pub plain_keys: usize,
+}
+
+impl ViewGroups {
+    fn position_of(&self, column: ColumnId) -> Option<usize> {
+        self.columns.iter().position(|it| *it == Some(column))
+    }
+
+    pub fn position_of_key(&self, column: ColumnId) -> Option<usize> {
+        self.position_of(column).filter(|&position| position < self.plain_keys)
+    }
+
+    /// Whether the groups have every row that passes `filter`, and each passes it whole or not at
+    /// all. `passes_all` says that of a condition which every row is known to meet.
+    pub fn can_answer(&self, filter: &Filter, passes_all: impl Fn(&Condition) -> bool) -> bool {
+        let keeps_groups_whole = |it: &Condition| {
+            self.position_of_key(it.column).is_some() || implies(&self.filter, it) || passes_all(it)
+        };
+        self.filter.conditions.iter().all(|it| implies(filter, it))
+            && filter.conditions.iter().all(keeps_groups_whole)
+    }
+}
+
+/// Whether every row that passes the filter is sure to meet the condition.
+fn implies(filter: &Filter, condition: &Condition) -> bool {
+    let is_within = |ours: &Bound<Value>, theirs: &Bound<Value>, inside| match (ours, theirs) {
+        (_, Unbounded) => true,
+        (Unbounded, _) => false,
+        (Included(ours), Excluded(theirs)) => ours.cmp(theirs) == inside,
+        (Included(ours) | Excluded(ours), Included(theirs) | Excluded(theirs)) => {
+            ours == theirs || ours.cmp(theirs) == inside
+        }
+    };
+    let mut on_column = filter.conditions.iter().filter(|it| it.column == condition.column);
+    on_column.any(|known| match (&known.test, &condition.test) {
+        (Test::OneOf(values), test) => values.iter().all(|value| test.passes(value)),
+        (Test::Between(low, high), Test::Between(least, greatest)) => {
+            is_within(low, least, Ordering::Greater) && is_within(high, greatest, Ordering::Less)
+        }
+        (Test::Between(..), Test::OneOf(_)) => false,
+    })
+}
+
+/// One segment whose groups a scan can use.
+pub(crate) struct Grouped {
+    view: Arc<ViewGroups>,
+    segment: Named,
+    seen: Seen,
+}
+
+impl Grouped {
+    /// The filter is tested here, since a reused plan gets a new one for each run.
+    pub fn of(scan: &Scan, slice: SliceId, part: &PartView) -> Option<Grouped> {
+        let (view, identity) = (scan.groups.as_ref()?, part.whole_segment()?);
+        if !view.can_answer(&scan.filter, |condition| part.passes_all(condition)) {
+            return None;
+        }
+        let segment = Named { slice, part: part.clone(), identity };
+        Some(Grouped { view: view.clone(), segment, seen: part.seen()? })
+    }
+
+    pub fn part(&self) -> (SliceId, &PartView) {
+        (self.segment.slice, &self.segment.part)
+    }
+
+    fn in_cache(&self, running: &RunningTask) -> Option<Arc<Entry>> {
+        running.cache.get(&(self.view.name.fingerprint, Covered::of(from_ref(&self.segment))))
+    }
+
+    /// Its entry, if that needs no work.
+    pub fn at_hand(&self, running: &RunningTask) -> Option<Arc<Entry>> {
+        self.in_cache(running).filter(|it| rows_of(it).is_none_or(|seen| *seen == self.seen))
+    }
+
+    /// Finds or makes its entry. A failure is left for the scan of the rows, which may not meet it.
+    pub async fn fetch(
+        &self,
+        running: &RunningTask,
+        context: &Arc<TaskContext>,
+    ) -> Option<Arc<Entry>> {
+        leave_caller().await;
+        let groups = match self.groups(running, context).await.map_err(Failure::from) {
+            Ok(groups) => groups,
+            // A value that the view's expressions reject would be met again each time.
+            Err(Failure::Sql(error)) if error.state.code().starts_with("22") => None,
+            Err(_) => return None,
+        };
+        let rows = vec![(self.segment.identity, groups.as_ref().map(|_| self.seen.clone()))];
+        let key = (self.view.name.fingerprint, Covered::of(from_ref(&self.segment)));
+        running.cache.keep_under(key, rows, &groups.unwrap_or_default()).ok()
+    }
+
+    /// `None` if they are too many to be of use.
+    async fn groups(
+        &self,
+        running: &RunningTask,
+        context: &Arc<TaskContext>,
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        let (part, name) = (&self.segment.part, self.view.name);
+        let cached = self.in_cache(running);
+        let mut known = cached.and_then(|it| Some((rows_of(&it)?.clone(), it.states.clone())));
+        let has_file = part.stored_rows() >= MIN_ROWS_FOR_FILE;
+        if has_file
+            && known.is_none()
+            && let Some((seen, bytes)) = part.read_groups(name)
+        {
+            let [KEPT, encoded @ ..] = &bytes[..] else { return Ok(None) };
+            known = decode_batches(encoded).ok().map(|groups| (seen, groups));
+        }
+        if let Some((_, groups)) = known.take_if(|(seen, _)| *seen == self.seen) {
+            return Ok(Some(groups));
+        }
+        let merging = Codec::Whole.read(&self.view.plan, running.caller.node.functions())?;
+        let grouping = Grouping { merging, slice: self.segment.slice, context };
+        if let Some((seen, groups)) = known
+            && let Some(changes) = differences(part, &self.seen, &seen)
+            && let Some(corrected) = grouping.correct(groups, changes).await?
+        {
+            return Ok(Some(corrected));
+        }
+        let groups = grouping.of(part.clone(), Vec::new()).await?;
+        let most = FEW_GROUPS.max(part.stored_rows() / MIN_ROWS_PER_GROUP);
+        let are_few = groups.iter().map(RecordBatch::num_rows).sum::<usize>() <= most;
+        if has_file && are_few {
+            part.write_groups(name, &self.seen, &[&[KEPT], &*encode_batches(&groups)?].concat());
+        } else if has_file {
+            part.write_groups(name, &self.seen, &[]);
+        }
+        Ok(are_few.then_some(groups))
+    }
+
+    /// What `scan` gives for the groups of this segment's entry, or `None` if it has none.
+    pub fn rows(
+        &self,
+        entry: &Entry,
+        scan: &Scan,
+        schema: &SchemaRef,
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        if rows_of(entry).is_none() {
+            return Ok(None);
+        }
+        let view = &self.view;
+        let open = scan.filter.conditions.iter().filter(|it| !self.segment.part.passes_all(it));
+        let tests = open.filter_map(|it| Some((view.position_of_key(it.column)?, &it.test)));
+        let (tests, mut batches) = (Vec::from_iter(tests), Vec::new());
+        for mut groups in entry.states.iter().cloned() {
+            let passes = tests.iter().map(|&(key, test)| passing(groups.column(key), test));
+            if let Some(passes) = passes.reduce(|all, one| &all & &one) {
+                groups = filter_record_batch(&groups, &BooleanArray::from(passes))?;
+            }
+            // With no keys there is a group even for no rows.
+            let is_empty_total = |weights: &[i64]| weights == [0];
+            if groups.num_rows() == 0
+                || (view.position_of(WEIGHT) == Some(0)
+                    && is_empty_total(groups.column(0).as_primitive::<Int64Type>().values()))
+            {
+                continue;
+            }
+            let columns = scan.projection.iter().map(|&position| {
+                let column = &scan.table.columns[position];
+                match view.position_of(column.id) {
+                    Some(position) => groups.column(position).clone(),
+                    None => new_null_array(&column.column_type.arrow(), groups.num_rows()),
+                }
+            });
+            batches.push(RecordBatch::try_new(schema.clone(), columns.collect())?);
+        }
+        Ok(Some(batches))
+    }
+}
+
+/// Begins the bytes of a file that has groups. One without says that they are too many.
+const KEPT: u8 = 1;
+
+/// The rows that an entry's groups are of, or `None` if it says that the segment gets no groups.
+fn rows_of(entry: &Entry) -> Option<&Seen> {
+    entry.rows.first()?.1.as_ref()
+}
+
+/// Runs a view's plan over some rows of one segment.
+struct Grouping<'c> {
+    merging: Plan,
+    slice: SliceId,
+    context: &'c Arc<TaskContext>,
+}
+
+impl Grouping<'_> {
+    /// The groups of `rows`, merged with `others`.
+    async fn of(&self, rows: PartView, others: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
+        let garbled = || internal_datafusion_err!("a view's plan has no scan");
+        let partial = self.merging.children().pop().ok_or_else(garbled)?;
+        let scan = nodes_of(partial).find(|it| Scan::of(it).is_some()).ok_or_else(garbled)?;
+        let context = Shared::new(scan, Some(vec![(self.slice, rows)])).provide(self.context)?;
+        let new: Batches = for_running(partial)?.execute(0, context.clone())?;
+        let all = Given::once(stream::iter(others).map(Ok).chain(new).boxed());
+        let merging = with_like_inputs(&self.merging, vec![all.in_place_of(partial, Vec::new())])?;
+        for_running(&merging)?.execute(0, context)?.try_collect().await
+    }
+
+    /// `groups` with some rows more and some less, if that can be told without the rest.
+    async fn correct(
+        &self,
+        mut groups: Vec<RecordBatch>,
+        [added, deleted]: [Option<PartView>; 2],
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        if let Some(added) = added {
+            groups = self.of(added, groups).await?;
+        }
+        let Some(deleted) = deleted else { return Ok(Some(groups)) };
+        let Some(retraction) = self.merging.children().pop().and_then(Retraction::of) else {
+            return Ok(None);
+        };
+        Ok(retraction.apply(&groups, &self.of(deleted, Vec::new()).await?))
+    }
+}
