@@ -14,6 +14,7 @@
 mod definitions;
 mod expression;
 mod frames;
+mod incremental;
 mod invariants;
 mod pipelines;
 mod repeats;
@@ -160,7 +161,7 @@ impl Pair {
             let started = Instant::now();
             Ok((Answer::of(client, text, ordered).await?, started.elapsed()))
         };
-        let their_text = pipelines::for_postgres(text);
+        let their_text = incremental::for_postgres(&pipelines::for_postgres(text));
         let both =
             futures::future::try_join(timed(&self.0[0], text), timed(&self.0[1], &their_text));
         let answers =
@@ -196,7 +197,9 @@ impl Pair {
             ("with a compiled plan", "force_plan_shape", "compiled", shape),
             ("with a compiled plan that workers have kept", "force_plan_shape", "compiled", shape),
         ];
-        for (variant, setting, value, usual) in variants {
+        let from_rows = ("without incremental views", "use_incremental_views", "off", "always");
+        let from_rows = statement.text.contains(incremental::TABLE).then_some(from_rows);
+        for (variant, setting, value, usual) in variants.into_iter().chain(from_rows) {
             self.set_up([&format!("SET {setting} = {value}"), ""]).await?;
             let again = Answer::of(&self.0[0], &statement.text, statement.ordered);
             let again = tokio::time::timeout(TIMEOUT, again).await;
@@ -254,8 +257,10 @@ async fn run_round(
     let shape = PLAN_SHAPES[round as usize % PLAN_SHAPES.len()];
     // A gateway that has cached a small table answers by itself, and the workers go untested.
     let forbids_caching = if round.is_multiple_of(2) { "on" } else { "off" };
-    let settings =
-        format!("SET force_plan_shape = {shape}; SET forbid_result_reuse = {forbids_caching}");
+    let settings = format!(
+        "SET force_plan_shape = {shape}; SET forbid_result_reuse = {forbids_caching}; \
+         SET use_incremental_views = always"
+    );
     for pair in &pairs {
         pair.set_up(["SET TimeZone = 'UTC'"; 2]).await?;
     }

@@ -114,6 +114,7 @@ impl Generator {
         (self.subqueries_left, self.aliases) = (self.pick(&[0, 1, 2, 3]), 0);
         let statement = match self.random.below(100) {
             0..2 => return self.definition_and_use(),
+            99 if self.random.chance(0.3) => return self.incremental_view(),
             2..15 => self.change(),
             15..27 => return vec![self.invariant()],
             27..35 => return vec![self.framed_window()],

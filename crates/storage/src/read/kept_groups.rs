@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::{PartView, Seen};
 use crate::derived::{Derived, GroupsName};
 use crate::segment::Segment;
+use crate::store::FileUser;
 
 impl PartView {
     /// What was last [written](Self::write_groups) for this segment, unless it is lost or damaged.
@@ -45,7 +46,7 @@ impl PartView {
 
 /// It covers the source and the name too, so no file passes for another.
 fn checksum_of(segment: &Segment, name: GroupsName, body: &[u8]) -> [u8; 8] {
-    let mut hasher = Xxh3::with_seed(segment.directory.checksum);
+    let mut hasher = Xxh3::with_seed(segment.root().checksum);
     hasher.update(&name.fingerprint.to_le_bytes());
     hasher.update(body);
     hasher.digest().to_le_bytes()

@@ -26,6 +26,7 @@ mod history;
 mod hung_disks;
 mod identity;
 mod incremental_backup;
+mod incremental_views;
 mod isolation;
 mod layouts;
 mod listings;

@@ -56,7 +56,7 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    pub fn is_for(&self, parts: &[Named]) -> bool {
+    pub(super) fn is_for(&self, parts: &[Named]) -> bool {
         self.rows.iter().map(|(identity, _)| identity).eq(parts.iter().map(|it| &it.identity))
     }
 

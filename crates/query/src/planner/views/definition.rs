@@ -69,6 +69,10 @@ impl Total {
             _ if clauses.distinct => {
                 return Err(IncrementalView::refusal("an aggregate of DISTINCT values"));
             }
+            // The binder chooses with these among a key's spellings, such as `0` and `-0`.
+            _ if name == "first_value" || function == *understudy_functions::ANY_ARRAY => {
+                return Err(IncrementalView::refusal("groups of floats, intervals or arrays"));
+            }
             [argument] if is_known => argument.clone(),
             _ => {
                 return Err(IncrementalView::refusal(
