@@ -71,7 +71,9 @@ const TESTS: &[&str] = &[
 
 pub fn for_postgres(text: &str) -> String {
     match text.contains(" WITH (incremental)") {
-        true => text.replace("MATERIALIZED ", "").replace(" WITH (incremental)", ""),
+        true => ["MATERIALIZED ", " WITH (incremental)", " WITH NO DATA"]
+            .iter()
+            .fold(text.to_owned(), |text, words| text.replace(words, "")),
         false => text.split_once(" /* layout */").map_or(text, |(plain, _)| plain).to_owned(),
     }
 }
@@ -94,7 +96,7 @@ impl Generator {
                  FROM {table}, generate_series(1, 250) i"
             )),
             defines(format!(
-                "CREATE MATERIALIZED VIEW {table}_view WITH (incremental) AS {}",
+                "CREATE MATERIALIZED VIEW {table}_view WITH (incremental) AS {} WITH NO DATA",
                 grouped(&keys, &totals, &format!("{table} WHERE {test}"), "")
             )),
         ];
