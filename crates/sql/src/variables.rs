@@ -129,9 +129,9 @@ const VARIABLES: &[Variable] = &[
     Variable("TimeZone", "UTC", true, Rule::TimeZone),
     Variable("transaction_isolation", "serializable", false, LEVELS),
     Variable("transaction_read_only", "off", false, Rule::Boolean),
-    // `always` skips the estimate of whether a view is quicker than its table. It is not the default
-    // because a scan of few rows is quicker as it is. Use it in tests, or where correlated keys make
-    // the groups seem too many. See journal/incremental-views.md.
+    // `always` skips the estimate of whether a view is quicker than its table. It is not the
+    // default because a scan of few rows is quicker as it is. Use it in tests, or where correlated
+    // keys make the groups seem too many. See journal/incremental-views.md.
     Variable("use_incremental_views", "on", false, Rule::OneOf(&["on", "off", "always"])),
 ];
 

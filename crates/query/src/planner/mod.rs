@@ -1,8 +1,8 @@
 //! The distributed planner: greedy join ordering, and cost-based placement of exchanges.
 //!
-//! First `views` lets aggregates use incremental views. DataFusion then makes the physical plan that
-//! one thread would run if it had all the rows. These passes rewrite it,
-//! guided by the row counts of `estimate`:
+//! First `views` lets aggregates use incremental views. DataFusion then makes the physical plan
+//! that one thread would run if it had all the rows. These passes rewrite it, guided by the row
+//! counts of `estimate`:
 //!
 //! 1. `semi_joins` moves each `IN` down to the table that it tests.
 //! 2. `join_order` orders the joins, and chooses the side of each that is hashed.

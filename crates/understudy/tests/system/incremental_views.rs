@@ -30,7 +30,8 @@ const COVERED: [&str; 10] = [
     "SELECT region, count(*), sum(amount) FROM sale JOIN store USING (store) GROUP BY 1",
     "SELECT region, sum(units) FROM sale LEFT JOIN store USING (store) GROUP BY 1",
     "SELECT sold_on, store, sum(amount) FROM sale GROUP BY ROLLUP (1, 2)",
-    "SELECT sum(amount) FILTER (WHERE store > 3) FROM sale WHERE store IN (SELECT store FROM store)",
+    "SELECT sum(amount) FILTER (WHERE store > 3) FROM sale
+        WHERE store IN (SELECT store FROM store)",
 ];
 
 async fn start(workers: &str) -> (System, Client) {
@@ -128,7 +129,8 @@ async fn a_view_may_have_a_filter_and_computed_groups() {
     }
     // One plan serves values that the view covers, and values that it does not.
     let prepare = "SET plan_cache_mode = force_generic_plan; PREPARE days(int) AS
-        SELECT date_trunc('day', at), count(*) FROM sale WHERE units > $1 AND note <> 'n1' GROUP BY 1";
+        SELECT date_trunc('day', at), count(*) FROM sale
+        WHERE units > $1 AND note <> 'n1' GROUP BY 1";
     rows(&client, prepare).await;
     for units in [0, 0, 0, -1, 1] {
         let query = format!("EXECUTE days({units})");
@@ -212,7 +214,7 @@ async fn what_cannot_be_incremental_is_refused_with_the_reason() {
         ("SELECT store, count(*) FROM sale GROUP BY ROLLUP (store)", "grouping sets"),
         ("SELECT store, count(*) FROM sale GROUP BY 1 LIMIT 3", "LIMIT"),
         ("SELECT rank() OVER (ORDER BY count(*)) FROM sale GROUP BY store", "a window"),
-        ("SELECT weight, count(*) FROM sale GROUP BY 1", "floats"),
+        ("SELECT weight, count(*) FROM sale GROUP BY 1", "floating-point"),
         ("SELECT sum(random()) FROM sale", "can change"),
         ("SELECT count(*) FROM sale WHERE at < now()", "the time"),
         ("SELECT sum(sales) FROM takings", "a materialized view among its sources"),
