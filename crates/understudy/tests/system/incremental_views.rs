@@ -111,8 +111,23 @@ async fn queries_use_a_view_only_where_it_covers_them_and_pays() {
 }
 
 #[tokio::test]
+async fn a_worker_merges_its_segments_groups_without_the_keys_that_a_query_does_not_use() {
+    let (_system, client) = start("3").await;
+    rows(&client, "SET forbid_result_reuse = on").await;
+    let by_store = "SELECT store, sum(amount) FROM sale GROUP BY 1";
+    // A worker that is late has its slices read elsewhere, so any one run may miss the bundles.
+    let mut scans = Vec::new();
+    while !scans.last().is_some_and(|scan: &String| scan.contains("rows=21,")) {
+        assert!(scans.len() < 200, "three workers should give seven groups each: {scans:?}");
+        scans.push(scan_of_view(&client, "always", &format!("ANALYZE {by_store}")).await.unwrap());
+    }
+    compare(&client, by_store, true).await;
+    compare_all(&client).await;
+}
+
+#[tokio::test]
 async fn a_view_may_have_a_filter_and_computed_groups() {
-    let (_system, client) = start("2").await;
+    let (_system, client) = start("3").await;
     let query = |units| {
         format!(
             "SELECT date_trunc('day', at), count(*), avg(12 / units) FROM sale \
@@ -152,8 +167,12 @@ async fn a_row_on_which_a_view_fails_does_not_fail_other_queries() {
 
 #[tokio::test]
 async fn a_view_equals_its_query_in_every_transaction() {
-    let (system, client) = start("2").await;
+    let (system, client) = start("3").await;
     let (old, other) = (system.connect().await, system.connect().await);
+    // Without cached aggregates, these two share each worker's bundles and see other rows in them.
+    for session in [&client, &old] {
+        rows(session, "SET forbid_result_reuse = on").await;
+    }
     rows(&old, "BEGIN").await;
     let before = with_views(&old, "always", COVERED[0]).await;
     let then = rows(&client, "SELECT now()").await.remove(0);

@@ -5,4 +5,6 @@ pub(super) mod overflow;
 pub(super) mod part_cache;
 pub(super) mod per_part;
 mod retraction;
+pub(super) mod view_bundles;
+mod view_grouping;
 pub(super) mod view_groups;

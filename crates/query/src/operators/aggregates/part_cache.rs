@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::batches::compact;
 use crate::transport::QueryId;
 
-const MAX_ENTRY_BYTES: usize = 1 << 20;
+pub(super) const MAX_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
 
 /// A part whose visible rows have a name.
@@ -60,7 +60,7 @@ impl Entry {
         self.rows.iter().map(|(identity, _)| identity).eq(parts.iter().map(|it| &it.identity))
     }
 
-    fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         let of_states = self.states.iter().map(RecordBatch::get_array_memory_size);
         let of_rows = self.rows.iter().flat_map(|(_, seen)| seen).map(Seen::memory_bytes);
         size_of::<Entry>() + size_of_val(&self.rows[..]) + of_states.chain(of_rows).sum::<usize>()
@@ -70,6 +70,8 @@ impl Entry {
 pub(crate) struct PartCache {
     /// The first query to run each plan. That may have several tasks on this worker.
     seen: Cache<u128, QueryId>,
+    /// Likewise for each stretch of segments that could have a [bundle](super::view_bundles).
+    stretches: Cache<u128, QueryId>,
     entries: Cache<EntryKey, Arc<Entry>, ByBytes>,
 }
 
@@ -82,16 +84,30 @@ impl Weighter<EntryKey, Arc<Entry>> for ByBytes {
     }
 }
 
+fn is_repeated(first_users: &Cache<u128, QueryId>, name: u128, query: QueryId) -> bool {
+    let Ok(first) = first_users.get_or_insert_with(&name, || Ok::<_, Infallible>(query));
+    first != query
+}
+
 impl PartCache {
     pub fn new(bytes: usize) -> PartCache {
         let entries = Cache::with_weighter(bytes / (16 << 10), bytes as u64, ByBytes);
-        PartCache { seen: Cache::new(PLANS_REMEMBERED), entries }
+        let [seen, stretches] = [PLANS_REMEMBERED; 2].map(Cache::new);
+        PartCache { seen, stretches, entries }
     }
 
     /// Whether another query has run this plan here.
     pub(super) fn is_repeated(&self, fingerprint: u128, query: QueryId) -> bool {
-        let Ok(first) = self.seen.get_or_insert_with(&fingerprint, || Ok::<_, Infallible>(query));
-        first != query
+        is_repeated(&self.seen, fingerprint, query)
+    }
+
+    pub(super) fn is_stretch_repeated(&self, name: u128, query: QueryId) -> bool {
+        is_repeated(&self.stretches, name, query)
+    }
+
+    /// Unlike `get`, it does not help the entry to stay.
+    pub(super) fn peek(&self, key: &EntryKey) -> Option<Arc<Entry>> {
+        self.entries.peek(key)
     }
 
     pub(super) fn get(&self, key: &EntryKey) -> Option<Arc<Entry>> {

@@ -15,6 +15,7 @@
 //! difference.
 
 use std::cmp::Ordering;
+use std::hash::Hash;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::slice::from_ref;
 use std::sync::Arc;
@@ -22,25 +23,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use datafusion::arrow::array::{AsArray, BooleanArray, RecordBatch, new_null_array};
 use datafusion::arrow::compute::filter_record_batch;
-use datafusion::arrow::datatypes::{Int64Type, SchemaRef};
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::arrow::datatypes::Int64Type;
+use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use understudy_placement::SliceId;
 use understudy_rows::{ColumnId, Condition, Filter, Test, Value};
-use understudy_storage::{GroupsName, PartView, Seen, passing};
+use understudy_storage::{GroupsName, PartIdentity, PartView, Seen, passing};
+use xxhash_rust::xxh3::Xxh3;
 
-use super::part_cache::{Covered, Entry, Named};
+use super::part_cache::{Covered, Entry, EntryKey, Named};
 use super::per_part::differences;
-use super::retraction::Retraction;
-use crate::batches::Batches;
+use super::view_grouping::Grouping;
 use crate::failure::Failure;
-use crate::operators::Codec;
-use crate::operators::reading::queue::Shared;
-use crate::operators::{
-    Given, Operation, Plan, RunningTask, Scan, for_running, nodes_of, with_like_inputs,
-};
+use crate::operators::reading::scan::Parts;
+use crate::operators::{RunningTask, Scan};
 use crate::pools::leave_caller;
 use crate::transport::{decode_batches, encode_batches};
 
@@ -67,6 +64,8 @@ pub(crate) struct ViewGroups {
     pub columns: Vec<Option<ColumnId>>,
     /// So many of the first have the same value in all of a group's rows.
     pub plain_keys: usize,
+    /// The table's columns that each key is computed from. The plan's columns begin with the keys.
+    pub key_sources: Vec<Vec<ColumnId>>,
 }
 
 impl ViewGroups {
@@ -86,6 +85,47 @@ impl ViewGroups {
         };
         self.filter.conditions.iter().all(|it| implies(filter, it))
             && filter.conditions.iter().all(keeps_groups_whole)
+    }
+
+    /// The positions of the keys that cannot be computed from these columns.
+    pub(super) fn keys_beyond(&self, columns: &[ColumnId]) -> Vec<usize> {
+        let is_beyond = |&key: &usize| self.key_sources[key].iter().any(|it| !columns.contains(it));
+        (0..self.key_sources.len()).filter(is_beyond).collect()
+    }
+
+    /// What `scan` gives for some groups. Of its conditions, only the `open` ones can fail.
+    pub(super) fn rows(
+        &self,
+        groups: &[RecordBatch],
+        open: &[&Condition],
+        scan: &Scan,
+    ) -> Result<Vec<RecordBatch>> {
+        let schema = scan.table.schema_of(scan.projection.iter().copied());
+        let tests = open.iter().filter_map(|it| Some((self.position_of_key(it.column)?, &it.test)));
+        let (tests, mut batches) = (Vec::from_iter(tests), Vec::new());
+        for mut groups in groups.iter().cloned() {
+            let passes = tests.iter().map(|&(key, test)| passing(groups.column(key), test));
+            if let Some(passes) = passes.reduce(|all, one| &all & &one) {
+                groups = filter_record_batch(&groups, &BooleanArray::from(passes))?;
+            }
+            // With no keys there is a group even for no rows.
+            let is_empty_total = |weights: &[i64]| weights == [0];
+            if groups.num_rows() == 0
+                || (self.key_sources.is_empty()
+                    && is_empty_total(groups.column(0).as_primitive::<Int64Type>().values()))
+            {
+                continue;
+            }
+            let columns = scan.projection.iter().map(|&position| {
+                let column = &scan.table.columns[position];
+                match self.position_of(column.id) {
+                    Some(position) => groups.column(position).clone(),
+                    None => new_null_array(&column.column_type.arrow(), groups.num_rows()),
+                }
+            });
+            batches.push(RecordBatch::try_new(schema.clone(), columns.collect())?);
+        }
+        Ok(batches)
     }
 }
 
@@ -114,6 +154,8 @@ pub(crate) struct Grouped {
     view: Arc<ViewGroups>,
     segment: Named,
     seen: Seen,
+    /// Stands for the segment, whichever of its rows are seen.
+    pub(super) hash: u128,
 }
 
 impl Grouped {
@@ -124,15 +166,29 @@ impl Grouped {
             return None;
         }
         let segment = Named { slice, part: part.clone(), identity };
-        Some(Grouped { view: view.clone(), segment, seen: part.seen()? })
+        let mut hasher = Xxh3::new();
+        (slice, identity).hash(&mut hasher);
+        Some(Grouped { view: view.clone(), segment, seen: part.seen()?, hash: hasher.digest128() })
     }
 
     pub fn part(&self) -> (SliceId, &PartView) {
         (self.segment.slice, &self.segment.part)
     }
 
+    pub(super) fn rows_seen(&self) -> (PartIdentity, Option<Seen>) {
+        (self.segment.identity, Some(self.seen.clone()))
+    }
+
+    fn key(&self) -> EntryKey {
+        (self.view.name.fingerprint, Covered::of(from_ref(&self.segment)))
+    }
+
     fn in_cache(&self, running: &RunningTask) -> Option<Arc<Entry>> {
-        running.cache.get(&(self.view.name.fingerprint, Covered::of(from_ref(&self.segment))))
+        running.cache.get(&self.key())
+    }
+
+    pub(super) fn may_have_groups(&self, running: &RunningTask) -> bool {
+        running.cache.peek(&self.key()).is_none_or(|it| has_groups(&it))
     }
 
     /// Its entry, if that needs no work.
@@ -146,6 +202,9 @@ impl Grouped {
         running: &RunningTask,
         context: &Arc<TaskContext>,
     ) -> Option<Arc<Entry>> {
+        if let Some(entry) = self.at_hand(running) {
+            return Some(entry);
+        }
         leave_caller().await;
         let groups = match self.groups(running, context).await.map_err(Failure::from) {
             Ok(groups) => groups,
@@ -153,9 +212,8 @@ impl Grouped {
             Err(Failure::Sql(error)) if error.state.code().starts_with("22") => None,
             Err(_) => return None,
         };
-        let rows = vec![(self.segment.identity, groups.as_ref().map(|_| self.seen.clone()))];
-        let key = (self.view.name.fingerprint, Covered::of(from_ref(&self.segment)));
-        running.cache.keep_under(key, rows, &groups.unwrap_or_default()).ok()
+        let rows = Vec::from_iter(groups.is_some().then(|| self.rows_seen()));
+        running.cache.keep_under(self.key(), rows, &groups.unwrap_or_default()).ok()
     }
 
     /// `None` if they are too many to be of use.
@@ -178,15 +236,14 @@ impl Grouped {
         if let Some((_, groups)) = known.take_if(|(seen, _)| *seen == self.seen) {
             return Ok(Some(groups));
         }
-        let merging = Codec::Whole.read(&self.view.plan, running.caller.node.functions())?;
-        let grouping = Grouping { merging, slice: self.segment.slice, context };
+        let grouping = Grouping::new(&self.view, &[], running, context)?;
         if let Some((seen, groups)) = known
-            && let Some(changes) = differences(part, &self.seen, &seen)
+            && let Some(changes) = changes_since([(self, &seen)])
             && let Some(corrected) = grouping.correct(groups, changes).await?
         {
             return Ok(Some(corrected));
         }
-        let groups = grouping.of(part.clone(), Vec::new()).await?;
+        let groups = grouping.of(vec![(self.segment.slice, part.clone())], Vec::new()).await?;
         let most = FEW_GROUPS.max(part.stored_rows() / MIN_ROWS_PER_GROUP);
         let are_few = groups.iter().map(RecordBatch::num_rows).sum::<usize>() <= most;
         if has_file && are_few {
@@ -198,43 +255,30 @@ impl Grouped {
     }
 
     /// What `scan` gives for the groups of this segment's entry, or `None` if it has none.
-    pub fn rows(
-        &self,
-        entry: &Entry,
-        scan: &Scan,
-        schema: &SchemaRef,
-    ) -> Result<Option<Vec<RecordBatch>>> {
-        if rows_of(entry).is_none() {
-            return Ok(None);
-        }
-        let view = &self.view;
+    pub fn rows(&self, entry: &Entry, scan: &Scan) -> Result<Option<Vec<RecordBatch>>> {
         let open = scan.filter.conditions.iter().filter(|it| !self.segment.part.passes_all(it));
-        let tests = open.filter_map(|it| Some((view.position_of_key(it.column)?, &it.test)));
-        let (tests, mut batches) = (Vec::from_iter(tests), Vec::new());
-        for mut groups in entry.states.iter().cloned() {
-            let passes = tests.iter().map(|&(key, test)| passing(groups.column(key), test));
-            if let Some(passes) = passes.reduce(|all, one| &all & &one) {
-                groups = filter_record_batch(&groups, &BooleanArray::from(passes))?;
-            }
-            // With no keys there is a group even for no rows.
-            let is_empty_total = |weights: &[i64]| weights == [0];
-            if groups.num_rows() == 0
-                || (view.position_of(WEIGHT) == Some(0)
-                    && is_empty_total(groups.column(0).as_primitive::<Int64Type>().values()))
-            {
-                continue;
-            }
-            let columns = scan.projection.iter().map(|&position| {
-                let column = &scan.table.columns[position];
-                match view.position_of(column.id) {
-                    Some(position) => groups.column(position).clone(),
-                    None => new_null_array(&column.column_type.arrow(), groups.num_rows()),
-                }
-            });
-            batches.push(RecordBatch::try_new(schema.clone(), columns.collect())?);
-        }
-        Ok(Some(batches))
+        let rows = || self.view.rows(&entry.states, &Vec::from_iter(open), scan);
+        has_groups(entry).then(rows).transpose()
     }
+}
+
+/// The rows of these segments that their reader sees and an earlier one did not, and the reverse,
+/// if they are few.
+pub(super) fn changes_since<'s>(
+    segments: impl IntoIterator<Item = (&'s Grouped, &'s Seen)>,
+) -> Option<[Parts; 2]> {
+    let mut changes = [Parts::new(), Parts::new()];
+    for (now, earlier) in segments.into_iter().filter(|(now, earlier)| now.seen != **earlier) {
+        let (slice, part) = now.part();
+        for (all, rows) in changes.iter_mut().zip(differences(part, &now.seen, earlier)?) {
+            all.extend(rows.map(|rows| (slice, rows)));
+        }
+    }
+    Some(changes)
+}
+
+pub(super) fn has_groups(entry: &Entry) -> bool {
+    rows_of(entry).is_some()
 }
 
 /// Begins the bytes of a file that has groups. One without says that they are too many.
@@ -243,41 +287,4 @@ const KEPT: u8 = 1;
 /// The rows that an entry's groups are of, or `None` if it says that the segment gets no groups.
 fn rows_of(entry: &Entry) -> Option<&Seen> {
     entry.rows.first()?.1.as_ref()
-}
-
-/// Runs a view's plan over some rows of one segment.
-struct Grouping<'c> {
-    merging: Plan,
-    slice: SliceId,
-    context: &'c Arc<TaskContext>,
-}
-
-impl Grouping<'_> {
-    /// The groups of `rows`, merged with `others`.
-    async fn of(&self, rows: PartView, others: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
-        let garbled = || internal_datafusion_err!("a view's plan has no scan");
-        let partial = self.merging.children().pop().ok_or_else(garbled)?;
-        let scan = nodes_of(partial).find(|it| Scan::of(it).is_some()).ok_or_else(garbled)?;
-        let context = Shared::new(scan, Some(vec![(self.slice, rows)])).provide(self.context)?;
-        let new: Batches = for_running(partial)?.execute(0, context.clone())?;
-        let all = Given::once(stream::iter(others).map(Ok).chain(new).boxed());
-        let merging = with_like_inputs(&self.merging, vec![all.in_place_of(partial, Vec::new())])?;
-        for_running(&merging)?.execute(0, context)?.try_collect().await
-    }
-
-    /// `groups` with some rows more and some less, if that can be told without the rest.
-    async fn correct(
-        &self,
-        mut groups: Vec<RecordBatch>,
-        [added, deleted]: [Option<PartView>; 2],
-    ) -> Result<Option<Vec<RecordBatch>>> {
-        if let Some(added) = added {
-            groups = self.of(added, groups).await?;
-        }
-        let Some(deleted) = deleted else { return Ok(Some(groups)) };
-        let Some(retraction) = self.merging.children().pop().and_then(Retraction::of) else {
-            return Ok(None);
-        };
-        Ok(retraction.apply(&groups, &self.of(deleted, Vec::new()).await?))
-    }
 }

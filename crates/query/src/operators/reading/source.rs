@@ -21,6 +21,7 @@ use super::steps::{Change, Step, scan_of_blocks, steps_up_to};
 use crate::batches::Batches;
 use crate::node::provided;
 use crate::operators::aggregates::part_cache::Entry;
+use crate::operators::aggregates::view_bundles::bundled;
 use crate::operators::aggregates::view_groups::Grouped;
 use crate::operators::{Operation, Plan, RunningTask, Scan};
 use crate::pools::{processor_time, yielding};
@@ -60,8 +61,10 @@ impl Source {
     pub(super) fn of_scan(scan: Arc<Scan>, context: &Arc<TaskContext>) -> Result<Source> {
         let (running, shared) = (provided::<RunningTask>(context)?, Shared::of(&scan, context));
         let blocks = Blocks {
-            opening: Some(open(scan.clone(), running.clone(), shared.clone()).boxed()),
-            groups: scan.groups.is_some().then(|| Groups::new(&scan, context)),
+            opening: Some(
+                open(scan.clone(), running.clone(), shared.clone(), context.clone()).boxed(),
+            ),
+            groups: scan.groups.is_some().then(|| Groups::new(context)),
             scan,
             running,
             shared,
@@ -97,7 +100,10 @@ impl Source {
                 if let Some(opening) = &mut blocks.opening {
                     let opened = ready!(opening.poll_unpin(task));
                     blocks.opening = None;
-                    opened?;
+                    let bundles = opened?;
+                    if let Some(groups) = &mut blocks.groups {
+                        groups.ready = bundles;
+                    }
                 }
                 ready!(blocks.poll_groups(task))?;
                 checkpoint()?;
@@ -164,17 +170,25 @@ impl Turn {
     }
 }
 
-/// Fills the queue, unless that has been done. No second thread is started until then.
-async fn open(scan: Arc<Scan>, running: Arc<RunningTask>, shared: Arc<Shared>) -> Result<()> {
+/// Fills the queue, unless that has been done. No second thread is started until then. It gives
+/// the groups that stand for any parts that it has left out.
+async fn open(
+    scan: Arc<Scan>,
+    running: Arc<RunningTask>,
+    shared: Arc<Shared>,
+    context: Arc<TaskContext>,
+) -> Result<Vec<RecordBatch>> {
+    let mut groups = Vec::new();
     if shared.queue.lock().is_none() {
-        let parts = scan.parts(&running).await?;
+        let mut parts = scan.parts(&running).await?;
+        (groups, parts) = bundled(&scan, parts, &running, &context).await?;
         *shared.queue.lock() = Some(Queue::new(parts));
         if scan.is_large {
             // This lets the other threads be started at once.
             tokio::task::yield_now().await;
         }
     }
-    Ok(())
+    Ok(groups)
 }
 
 /// One thread's share of a scan.
@@ -182,7 +196,7 @@ struct Blocks {
     scan: Arc<Scan>,
     running: Arc<RunningTask>,
     shared: Arc<Shared>,
-    opening: Option<BoxFuture<'static, Result<()>>>,
+    opening: Option<BoxFuture<'static, Result<Vec<RecordBatch>>>>,
     preferred: Option<Arc<Ranking>>,
     selector: Option<Selector>,
     /// That of the part which the selector has open.
@@ -196,15 +210,13 @@ struct Blocks {
 /// What one thread has in hand of a scan that may give the [groups of a view](Grouped).
 struct Groups {
     context: Arc<TaskContext>,
-    schema: SchemaRef,
     fetching: Option<BoxFuture<'static, (Grouped, Option<Arc<Entry>>)>>,
     ready: Vec<RecordBatch>,
 }
 
 impl Groups {
-    fn new(scan: &Scan, context: &Arc<TaskContext>) -> Groups {
-        let schema = scan.table.schema_of(scan.projection.iter().copied());
-        Groups { context: context.clone(), schema, fetching: None, ready: Vec::new() }
+    fn new(context: &Arc<TaskContext>) -> Groups {
+        Groups { context: context.clone(), fetching: None, ready: Vec::new() }
     }
 }
 
@@ -234,7 +246,7 @@ impl Blocks {
     /// Goes on with a segment's groups, or with its rows if it has none.
     fn take_groups(&mut self, grouped: &Grouped, entry: Option<Arc<Entry>>) -> Result<()> {
         let groups = self.groups.as_mut().expect("the scan has a view");
-        let rows = entry.map(|entry| grouped.rows(&entry, &self.scan, &groups.schema));
+        let rows = entry.map(|entry| grouped.rows(&entry, &self.scan));
         if let Some(rows) = rows.transpose()?.flatten() {
             groups.ready = rows;
         } else if let (Some(selector), (slice, part)) = (&mut self.selector, grouped.part()) {

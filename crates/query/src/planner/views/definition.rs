@@ -173,6 +173,7 @@ impl IncrementalView {
             filter,
             columns: of_keys.chain(of_calls.map(Some)).collect(),
             plain_keys: plain.len(),
+            key_sources: keys.iter().map(columns_of).collect(),
         });
         Ok(IncrementalView { name, keys, tests: route.tests, totals, totals_types, groups })
     }
