@@ -22,7 +22,7 @@ use crate::connection::{Connection, Server};
 use crate::error::{BenchError, Failure};
 use crate::feed::{FIRST_RECEIPT, Stream};
 use crate::grocery::calendar::{Day, PROVISIONAL, TODAY, date};
-use crate::grocery::schema::{Layout, MARKER, Table};
+use crate::grocery::schema::{Layout, MARKER, Table, create_summaries, drop_summaries};
 use crate::grocery::sums::DataSet;
 use crate::grocery::{CATEGORIES, REGIONS, region};
 use crate::parallel;
@@ -68,6 +68,9 @@ pub async fn load(
 ) -> Result<Loaded, BenchError> {
     let mut connection = server.connect().await?;
     let existing = existing_tables(&mut connection).await?;
+    for statement in drop_summaries().iter().filter(|_| existing.contains(&Table::SaleLine)) {
+        connection.set_up(statement).await?;
+    }
     let kept =
         if loading.reuse { restore(&mut connection, data, &existing).await? } else { Vec::new() };
     let is_replaced = |table: &Table| !kept.contains(table);
@@ -105,6 +108,9 @@ pub async fn load(
     bar.set_message("indexing");
     for statement in loading.tables.iter().flat_map(|table| table.finish(server.engine)) {
         connection.set_up(&statement).await?;
+    }
+    for statement in create_summaries().iter().filter(|_| loading.layout.has_summaries) {
+        connection.set_up(statement).await?;
     }
     bar.finish_and_clear();
     Ok(Loaded {

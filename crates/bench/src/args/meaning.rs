@@ -234,6 +234,7 @@ impl Options {
             reuse: self.data.reuse,
             layout: Layout {
                 stock_by_store: self.data.stock_by_store,
+                has_summaries: self.data.summaries,
                 workers_per_store: self.data.workers_per_store,
             },
             quiet: self.output.quiet,

@@ -139,6 +139,9 @@ struct DataOptions {
     #[arg(long, value_name = "N", conflicts_with = "postgres")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     workers_per_store: Option<u32>,
+    /// Keep three incremental views of the sales. This is not the standard schema.
+    #[arg(long, conflicts_with = "postgres")]
+    summaries: bool,
 }
 
 #[derive(Debug, clap::Args)]

@@ -13,6 +13,28 @@ pub const MARKER: &str = "grocery_bench";
 pub struct Layout {
     pub stock_by_store: bool,
     pub workers_per_store: Option<u32>,
+    pub has_summaries: bool,
+}
+
+/// The incremental views of `--summaries`, and their groups.
+const SUMMARIES: [(&str, &str); 3] = [
+    ("sales_by_day_and_store", "sold_on, store_id"),
+    ("sales_by_store", "store_id"),
+    ("sales_by_product", "sku"),
+];
+
+pub fn drop_summaries() -> [String; 3] {
+    SUMMARIES.map(|(name, _)| format!("DROP MATERIALIZED VIEW IF EXISTS {name}"))
+}
+
+pub fn create_summaries() -> [String; 3] {
+    SUMMARIES.map(|(name, groups)| {
+        format!(
+            "CREATE MATERIALIZED VIEW {name} WITH (incremental) AS SELECT {groups}, \
+             count(*) AS line_count, sum(quantity) AS quantity, sum(amount) AS amount \
+             FROM sale_line GROUP BY {groups}"
+        )
+    })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
