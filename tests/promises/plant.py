@@ -119,6 +119,22 @@ def tear_a_summary(txns):
     a_summary(txns).facts["snapshot"][0] = final(txns).facts["snapshot"][0]
 
 
+def miscount_a_tally(kind):
+    """A view still has a row that has been deleted."""
+
+    def answers(t):
+        return [got for anomaly, got, _ in t.claims if anomaly == "view-wrong"]
+
+    def plant(txns):
+        answers(middle(txns, kind, having=answers))[0][0][1] += 1
+
+    return plant
+
+
+def keep_a_tally(txns):
+    delay(middle(txns, "read"), txns)
+
+
 def lose_the_moves(txns):
     final(txns).facts["saw"] = [(k, 0) for k, _ in final(txns).facts["saw"]]
 
@@ -219,6 +235,10 @@ PLANTS = [("requests", *plant) for plant in REQUEST_PLANTS] + [
     ("summaries", "P86", "summaries", "a summary is torn", tear_a_summary),
     ("summaries", "P87", "summaries", "a rebuild gets 40001", refuse_the_first("rebuild", "40001")),
     ("summaries", "P87", "summaries", "a sale gets 40001", refuse_the_first("sale", "40001")),
+    ("tallies", "P110", "tallies", "a view has a deleted row", miscount_a_tally("read")),
+    ("tallies", "P110", "tallies", "a view lacks one's own write", miscount_a_tally("sale")),
+    ("tallies", "P110", "tallies", "a view is stale", keep_a_tally),
+    ("tallies", "P111", "tallies", "a sale gets 40001", refuse_the_first("sale", "40001")),
     ("healed", "P93", "probe", "a read is refused", refuse_the_first("read", "58000")),
     ("half-healed", "P95", "append", "an append is lost", lose_an_append),
     ("beyond-memory", "P96", "hoard", "a join does not spill", refuse_the_first("join", "53200")),

@@ -327,6 +327,13 @@ PROMISES = [
         workloads="summaries",
     ),
     Promise(
+        "P110",
+        "An incremental view equals its query in every transaction",
+        {"view-wrong", "view-unused"},
+        workloads="tallies",
+    ),
+    Promise("P111", "It makes no writer fail", ERRORS, workloads="tallies"),
+    Promise(
         "P93",
         "A silent machine's nodes are made again elsewhere, and no request fails",
         WRONG | ERRORS | STUCK | {"machine-shared"},

@@ -227,6 +227,16 @@ SCENARIOS = {
         ("torment", 15),
         shape=Shape(workloads="probe catalog past summaries"),
     ),
+    "tallies": scenario(
+        "kill_workers",
+        ("kill_workers", "empty"),
+        "pause_workers",
+        "kill_gateway",
+        "cut_off",
+        ("cut_all_power", "is empty"),
+        ("torment", 15),
+        shape=Shape(workloads="probe tallies"),
+    ),
     "racks": scenario(
         *[("lose_rack", how) for how in ("power cut", "cut off", "destroy", "pause")],
         shape=Shape((1, 1, 1, 1, 2), cluster_size=3, racks="ababc"),
