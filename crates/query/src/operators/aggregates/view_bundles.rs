@@ -10,7 +10,7 @@
 //! stretch gets a bundle when a second query has it, and only in the cache.
 //!
 //! The premise is that of a group's row: nothing above the scan can tell apart rows that agree in
-//! the keys that it reads. A bundle says which rows it is of, and is corrected for any other reader.
+//! the keys that it reads. A bundle says which rows it is of, and is corrected for other readers.
 
 use std::hash::Hash;
 use std::sync::Arc;
@@ -166,7 +166,7 @@ impl Bundler<'_> {
             };
             let Some(entry) = entry.filter(|it| has_groups(it)) else { return Ok(None) };
             groups.extend(entry.states.iter().cloned());
-            // Merging on the way bounds the memory, and the work that is lost if they prove too many.
+            // Merging on the way bounds the memory, and the work that may be lost.
             if nth + 1 == pieces.len() || bytes_of(&groups) > 4 * MAX_ENTRY_BYTES {
                 groups = grouping.of(Parts::new(), groups).await?;
                 if bytes_of(&groups) > MAX_ENTRY_BYTES {
