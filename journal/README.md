@@ -58,6 +58,7 @@ the chosen option was built, so that no measurement decided it.
 | [When does work give up, and where do long jobs live?](retries-and-jobs.md) | One policy with no I/O, and one crate | Four rules for giving up became one; 52 more lines | Yes |
 | [How are copies kept in different racks?](racks.md) | Line the workers up by rack and deal them to the clusters; store the result | Rows with both copies in one of 20 racks: all before, none after, with the same 3 peer machines | Yes |
 | [How does a dead machine get its second copies back?](healing.md) | The council moves its nodes, and keeps their old directories until they are whole | Rows lost in 9 of 20 seeds without those, and in none of 160 with them | Yes |
+| [How are machines added and removed in service?](resizing.md) | Whole workers move, and their files are copied while they serve | One copy for seconds, where a worker of 375 GB would take 19 minutes to rebuild | Yes |
 
 ## Storage
 

@@ -9,7 +9,6 @@ overlap in the catalog and the documents, so apply one at a time, with `git appl
 | [late heartbeats](trials/late-heartbeats.patch) | Part of a cure for eviction on a slow network, described below. |
 | [admission by shape](trials/admission-by-shape.patch) | A line for each shape of short query. Cached aggregates shared between ranges. |
 | [roles and policies](trials/roles-and-policies.patch) | Client encodings, `SET ROLE`, default privileges, delegation, privileges on columns, and row-level policies. |
-| [resize](trials/resize.patch) | Moving whole workers. It does not compile, and its new field in `Seats` has no conversion. |
 
 ## Eviction on a slow network
 

@@ -357,4 +357,10 @@ PROMISES = [
         WRONG | ERRORS | STUCK | {"hang", "crash"},
         "beyond-memory",
     ),
+    Promise(
+        "P102",
+        "A resize fails no request, and costs no row whatever is lost at any step",
+        WRONG | ERRORS | STUCK | {"never-resized", "machine-shared", "refused-after-healing"},
+        "resized resized-source resized-destination resized-peer resized-everything",
+    ),
 ]

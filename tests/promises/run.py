@@ -9,9 +9,9 @@ import time
 from pathlib import Path
 
 import scenarios
-from healing import Director
 from machines import System, wait_until
 from record import Client, Writer, now
+from resizing import Director
 from suite import WORKLOADS
 
 RESTORED = """

@@ -20,6 +20,7 @@ WIDE = Shape(
     (8, 8, 8, 8, 8), settings=(("worker_memory", "256MiB"),), pace=0.3
 )  # Plans differ above 32 workers.
 HEALING = Shape(members=3, settings=(("heal_after", "5s"),))
+RESIZING, STEPS = Shape((2, 2, 2, 2, 0)), ("copy", "switch", "catch-up", "deletion")
 SCENARIOS = {
     "calm": scenario(("rest", 20, 20)),
     "workers": scenario(
@@ -260,6 +261,11 @@ SCENARIOS = {
         ("interrupt_healing", "cut off", "lose a peer", False, 0.3),
         shape=HEALING,
     ),
+    "resized": scenario("resize", *(("resize", "command", it) for it in STEPS), shape=RESIZING),
+    **{
+        f"resized-{victim}": scenario(*(("resize", victim, it) for it in STEPS), shape=RESIZING)
+        for victim in ("source", "destination", "peer", "everything")
+    },
     "half-healed-leader": scenario(
         ("interrupt_healing", "cut off", "lose a peer", True), shape=HEALING
     ),

@@ -44,6 +44,10 @@ pub struct Room {
     pub directories: BTreeSet<NodeId>,
     /// The size of each worker that it runs, which tells that of a silent peer.
     pub stored_bytes: BTreeMap<WorkerId, u64>,
+    /// The workers whose files it has been [told to copy](Instructions::seed).
+    pub seeds: BTreeMap<WorkerId, SeedProgress>,
+    /// The [command](Intent::command) for which it copies them.
+    pub command: Option<u64>,
 }
 
 /// The answer to an [`Attendance`].
@@ -53,6 +57,11 @@ pub struct Instructions {
     pub seats: Option<Seats>,
     /// Some node may soon need another machine.
     pub wants_room: bool,
+    /// The workers that are about to move to this machine, and whose files it is to copy.
+    pub seed: BTreeSet<WorkerId>,
+    /// The [command](Intent::command) that asks for this. Another begins afresh, since the operator
+    /// may have removed the cause of a failure.
+    pub command: Option<u64>,
 }
 
 /// What the leader has found. A new leader begins with nothing.
@@ -62,4 +71,51 @@ pub struct Findings {
     pub silent: BTreeMap<u32, Duration>,
     /// Each reason why healing needs an operator, as a sentence.
     pub alerts: Vec<String>,
+    /// What a running `resize` has yet to do. `None` if there is none.
+    pub moves: Option<Vec<(PlannedMove, Option<SeedProgress>)>>,
+}
+
+/// What a `resize` is about to do. The leader remembers it only for as long as it is repeated, so
+/// copying stops soon after the command does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intent {
+    /// A random number that tells one command from another.
+    pub command: u64,
+    /// Those that have yet to be made.
+    pub moves: Vec<PlannedMove>,
+}
+
+/// A move that a `resize` has yet to make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannedMove {
+    /// A worker, or a member of the council.
+    pub node: NodeId,
+    /// Its new machine.
+    pub to: u32,
+    /// It is the next of its cluster, so that machine is to copy its files.
+    pub is_next: bool,
+}
+
+/// The answer to an [`Intent`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prospects {
+    /// The leader's.
+    pub seats: Seats,
+    /// The machines whose supervisors attend.
+    pub attending: BTreeSet<u32>,
+    /// Of those that have been measured since the command began.
+    pub rooms: BTreeMap<u32, Room>,
+}
+
+/// How far a machine has come with copying the files of a worker that is to move there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeedProgress {
+    /// Of the files that the worker has now.
+    pub copied_bytes: u64,
+    /// The size of all those files.
+    pub total_bytes: u64,
+    /// So little is new that the worker would catch up there in seconds.
+    pub is_ready: bool,
+    /// Why the machine has given up.
+    pub failure: Option<String>,
 }

@@ -39,6 +39,7 @@ mod old_formats;
 mod protocol;
 mod quarantine;
 mod raft;
+mod roster;
 mod seats;
 mod state;
 
@@ -48,7 +49,9 @@ pub use catalog::{
 pub use client::{Client, Hold, system_of_worker};
 pub use error::CouncilError;
 pub use fair_cuts::{HistoryAccount, fair_cuts};
-pub use fleet::{Attendance, Findings, Fleet, Instructions, Room};
+pub use fleet::{
+    Attendance, Findings, Fleet, Instructions, Intent, PlannedMove, Prospects, Room, SeedProgress,
+};
 pub use indirect::Hearsay;
 pub use member::{
     Config, Seating, fuzzing, seats_of_member, serve, serve_seated, serve_with_history,
@@ -56,6 +59,7 @@ pub use member::{
 };
 pub use protocol::ClockReading;
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
+pub use roster::{Roster, RosterEntry, Standing};
 pub use seats::{FormerSeat, Move, Seat, Seats};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,

@@ -18,7 +18,7 @@ use understudy_rows::TableId;
 use crate::raft::Vote;
 use crate::state::updates::{Cursor, Subscription, Update};
 use crate::state::{Change, Command, GatewayProcess, Mark, Witness};
-use crate::{Attendance, CatalogVersion, CouncilError};
+use crate::{Attendance, CatalogVersion, CouncilError, Intent};
 
 /// How long the leader keeps a [`Question::Watch`] for which it has no update.
 pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(1_500);
@@ -120,6 +120,10 @@ pub(crate) enum Question {
     Attend(Attendance),
     /// Gives the [`Seats`](crate::Seats) and the [`Findings`](crate::Findings).
     Healing,
+    /// Gives the [`Prospects`](crate::Prospects), or `None` while another resize is running.
+    Intend(Intent),
+    /// If the first of these members leads, it hands over to the second. Gives `()`.
+    HandOver(CouncilId, CouncilId),
 }
 
 /// The council's clock, in microseconds since 1970.

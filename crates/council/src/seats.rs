@@ -19,18 +19,23 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use understudy_formats::{DecodeError, Encoded};
 use understudy_host::SystemId;
 use understudy_placement::{NodeId, SliceId};
+
+use crate::roster::Roster;
 
 /// The seats of all the nodes that have ever been moved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seats {
     /// Whose they are. It need not be known while there are none.
     pub system: Option<SystemId>,
-    /// Counts the moves and the releases.
+    /// Counts the moves, the releases and the changes of the roster.
     pub version: u64,
     /// Any other node is at home, in generation zero.
     pub moved: BTreeMap<NodeId, Seat>,
+    /// The machines, if they are no longer those of the topology that made the system.
+    pub roster: Option<Roster>,
 }
 
 /// Where one node runs.
@@ -72,6 +77,14 @@ pub struct Move {
 }
 
 impl Seats {
+    /// Builds of format 9 from before there were rosters stored only the other fields. Seats are
+    /// always the last thing in their bytes.
+    pub(crate) fn from_stored(bytes: &Encoded) -> Result<Seats, DecodeError> {
+        let ((system, version, moved), rest) = bytes.decode_first()?;
+        let roster = if rest.bytes().is_empty() { None } else { rest.decode()? };
+        Ok(Seats { system, version, moved, roster })
+    }
+
     /// The generation of the node's seat.
     pub fn generation(&self, node: NodeId) -> u64 {
         self.moved.get(&node).map_or(0, |seat| seat.generation)
@@ -102,6 +115,13 @@ impl Seats {
         self.moved.get(&node).is_some_and(|seat| {
             seat.machine != machine && seat.former.iter().all(|it| it.machine != machine)
         })
+    }
+
+    /// Whether some node has been given this port of `machine`, though it may not listen yet.
+    pub fn has_given_out(&self, machine: u32, port: u16) -> bool {
+        let entry = self.roster.as_ref().and_then(|it| it.machines.get(machine as usize));
+        self.moved.values().any(|seat| (seat.machine, seat.port) == (machine, port))
+            || entry.is_some_and(|it| it.homes.iter().any(|home| home.1 == port))
     }
 
     /// Whether this is a later list than `known`, and not another system's.

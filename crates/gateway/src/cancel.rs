@@ -11,7 +11,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use understudy_host::{Host, Service};
 use understudy_placement::{GatewayId, NodeId};
@@ -24,13 +25,23 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 /// A key, and what is dropped once it has been delivered or given up.
 type Waiting = (CancelKey, oneshot::Sender<()>);
 
-/// The queues to the other gateways. By default there are none.
-#[derive(Clone, Default)]
-pub struct CancelRelay(Arc<HashMap<GatewayId, mpsc::Sender<Waiting>>>);
+/// The queues to the other gateways.
+#[derive(Clone)]
+pub struct CancelRelay {
+    gateways: watch::Receiver<Vec<GatewayId>>,
+    queues: Arc<Mutex<HashMap<GatewayId, mpsc::Sender<Waiting>>>>,
+}
+
+/// That of a system with no other gateway.
+impl Default for CancelRelay {
+    fn default() -> CancelRelay {
+        CancelRelay { gateways: watch::channel(Vec::new()).1, queues: Arc::default() }
+    }
+}
 
 impl CancelRelay {
-    /// Also serves the requests that the others pass on. The system has so many `gateways`.
-    pub fn start(database: &Database, gateways: u32) -> CancelRelay {
+    /// Also serves the requests that the others pass on. `gateways` are all the system's.
+    pub fn start(database: &Database, gateways: watch::Receiver<Vec<GatewayId>>) -> CancelRelay {
         let (host, own) = (database.host(), database.clone());
         host.serve(Service::Cancel, move |_, keys: Vec<(i32, i32)>| {
             for (process_id, secret) in keys {
@@ -38,19 +49,25 @@ impl CancelRelay {
             }
             async {}
         });
-        let open = |gateway: GatewayId| {
+        CancelRelay { gateways, queues: Arc::default() }
+    }
+
+    /// `None` unless that is another of the system's gateways.
+    fn queue_to(&self, host: &Host, gateway: GatewayId) -> Option<mpsc::Sender<Waiting>> {
+        let open = || {
             let (sender, queue) = mpsc::channel(MAX_KEYS_IN_A_CALL);
             tokio::spawn(deliver(host.clone(), gateway.into(), queue));
-            (gateway, sender)
+            sender
         };
-        let others = (0..gateways).map(GatewayId).filter(|it| host.node != NodeId::from(*it));
-        CancelRelay(Arc::new(others.map(open).collect()))
+        let is_other = host.node != gateway.into() && self.gateways.borrow().contains(&gateway);
+        is_other.then(|| self.queues.lock().entry(gateway).or_insert_with(open).clone())
     }
 
     /// Returns only once the request has had its effect. A client waits for that before it sends
     /// its next statement, which a late request would cancel.
     pub(crate) async fn cancel(&self, database: &Database, key: CancelKey) {
-        let Some(queue) = gateway_of(key.process_id).and_then(|gateway| self.0.get(&gateway))
+        let Some(queue) =
+            gateway_of(key.process_id).and_then(|it| self.queue_to(database.host(), it))
         else {
             return database.cancel(key);
         };

@@ -98,6 +98,8 @@ pub enum Bug {
     ReleaseFormerSeatEarly,
     /// A moved worker becomes current for one of the two slices that it shares with a peer.
     PromoteHalfOfAPair,
+    /// A file that is copied ahead of a move has its name before it is complete.
+    SeedUnderFinalName,
     /// A commit does not wait for a copy that was evicted before its gateway heard of the decision.
     ExcuseByLaterMap,
     /// The council answers for a time of day although a commit may yet be dated before it.
@@ -112,7 +114,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 52] = [
+    pub const ALL: [Bug; 53] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -160,6 +162,7 @@ impl Bug {
         Bug::RegisterAtAnySeat,
         Bug::ReleaseFormerSeatEarly,
         Bug::PromoteHalfOfAPair,
+        Bug::SeedUnderFinalName,
         Bug::ExcuseByLaterMap,
         Bug::AnswerOpenTime,
         Bug::CorrectBeforeDeclaring,

@@ -5,6 +5,9 @@
 //! its processes run throughout. Each slice's log is reduced to a count of commits, and the third
 //! worker to the count from which its record begins. The [main model](crate) has the rest.
 //!
+//! A *planned* move is one of those, with two more things beside it. A copier fills the other
+//! directory first, and may die halfway. And the same resize may move the third worker.
+//!
 //! Left out: the choice of a machine, and the council's members. The simulator has them.
 
 use stateright::{Model, Property};
@@ -16,6 +19,7 @@ const DIRECTORIES: [usize; 2] = [0, 1];
 pub struct Seats {
     pub moves: u8,
     pub commits: u8,
+    pub is_planned: bool,
     pub without: Option<Rule>,
 }
 
@@ -33,6 +37,10 @@ pub enum Rule {
     KeepRecord,
     /// A moved worker becomes current for a slice only once it has the other of that pair too.
     PromoteInPairs,
+    /// A copier names a file only once it is whole, since catch-up takes it unread.
+    NameOnlyWholeSeeds,
+    /// No worker is moved on purpose while it is some slice's third worker.
+    LeaveThirdWorkers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +62,17 @@ pub struct State {
     is_rebuilding: bool,
     lost_peer: Option<usize>,
     moves: u8,
+    /// Of the second directory.
+    seed: Seed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Seed {
+    Absent,
+    Partial,
+    Whole,
+    /// Catch-up has taken a partial one for a whole one.
+    Trusted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -83,6 +102,9 @@ pub enum Step {
     Register(usize),
     DeleteFormer,
     DestroyPeer(usize),
+    BeginSeed,
+    FinishSeed,
+    MoveThirdWorker,
 }
 
 impl Slice {
@@ -99,6 +121,10 @@ impl Slice {
 impl State {
     fn has_peer(&self, slice: usize) -> bool {
         self.lost_peer != Some(slice / 2)
+    }
+
+    fn can_serve(&self, slice: &Slice, directory: usize) -> bool {
+        slice.can_be_served_from(directory) && (directory, self.seed) != (1, Seed::Trusted)
     }
 
     fn orphans(&self) -> impl Iterator<Item = &Slice> {
@@ -148,6 +174,10 @@ impl Seats {
                 if !self.keeps(Rule::KeepRecord) {
                     slice.record_from = Some(slice.committed);
                 }
+                let meets_partial = (state.registered, state.seed) == (Some(1), Seed::Partial);
+                if meets_partial && !self.keeps(Rule::NameOnlyWholeSeeds) {
+                    state.seed = Seed::Trusted;
+                }
             }
             Step::Promote(at) => {
                 let directory = state.registered?;
@@ -183,6 +213,21 @@ impl Seats {
                 state.slices.iter_mut().for_each(|slice| slice.copies[1 - state.seat] = None);
             }
             Step::DestroyPeer(peer) => require(state.lost_peer.replace(peer).is_none())?,
+            Step::BeginSeed => {
+                require(state.seed == Seed::Absent && state.moves == 0)?;
+                state.seed = Seed::Partial;
+            }
+            Step::FinishSeed => {
+                require(state.seed == Seed::Partial)?;
+                state.seed = Seed::Whole;
+            }
+            Step::MoveThirdWorker => {
+                // Its records stay behind, in a directory that is then deleted.
+                for slice in state.slices.iter_mut().filter(|it| it.record_from.is_some()) {
+                    require(!self.keeps(Rule::LeaveThirdWorkers))?;
+                    slice.record_from = Some(slice.committed);
+                }
+            }
         }
         Some(())
     }
@@ -216,7 +261,15 @@ impl Model for Seats {
             record_from: None,
         };
         let (slices, registered) = ([slice; SLICES], Some(0));
-        vec![State { slices, seat: 0, registered, is_rebuilding: false, lost_peer: None, moves: 0 }]
+        vec![State {
+            slices,
+            seat: 0,
+            registered,
+            is_rebuilding: false,
+            lost_peer: None,
+            moves: 0,
+            seed: Seed::Absent,
+        }]
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
@@ -227,6 +280,9 @@ impl Model for Seats {
         steps.extend(DIRECTORIES.map(Step::Register));
         // The peers are alike, and the commits of one that is never lost are never at risk.
         steps.extend([Step::DestroyPeer(0), Step::Commit(0), Step::Commit(1)]);
+        if self.is_planned {
+            steps.extend([Step::BeginSeed, Step::FinishSeed, Step::MoveThirdWorker]);
+        }
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -239,10 +295,10 @@ impl Model for Seats {
             Property::always(Guarantee::NoRowLost.name(), |_, state: &State| {
                 state
                     .orphans()
-                    .all(|slice| DIRECTORIES.iter().any(|&it| slice.can_be_served_from(it)))
+                    .all(|slice| DIRECTORIES.iter().any(|&it| state.can_serve(slice, it)))
             }),
             Property::always(Guarantee::ServiceReturns.name(), |model: &Seats, state: &State| {
-                let suffices = |it| state.orphans().all(|slice| slice.can_be_served_from(it));
+                let suffices = |it| state.orphans().all(|slice| state.can_serve(slice, it));
                 suffices(state.seat) || suffices(1 - state.seat) && model.may_move(state)
             }),
             Property::always(

@@ -7,11 +7,21 @@ use std::collections::BTreeSet;
 use stateright::{Checker, HasDiscoveries, Model};
 use understudy_model::seats::{Guarantee, Rule, Seats};
 
-const DESIGN: Seats = Seats { moves: 2, commits: 2, without: None };
+const DESIGN: Seats = Seats { moves: 2, commits: 2, is_planned: false, without: None };
+const PLANNED: Seats = Seats { commits: 1, is_planned: true, ..DESIGN };
 
 #[test]
 fn two_moves_keep_every_guarantee() {
-    let checker = DESIGN.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    keeps_every_guarantee(DESIGN);
+}
+
+#[test]
+fn a_planned_move_and_a_retreat_keep_every_guarantee() {
+    keeps_every_guarantee(PLANNED);
+}
+
+fn keeps_every_guarantee(model: Seats) {
+    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     for guarantee in Guarantee::ALL {
         let race = checker.discovery(guarantee.name()).map(|path| path.into_actions());
@@ -30,10 +40,13 @@ fn every_rule_is_needed() {
         (KeepFormerDirectory, NoRowLost),
         (KeepRecord, ServiceReturns),
         (PromoteInPairs, ServiceReturns),
+        (NameOnlyWholeSeeds, NoRowLost),
+        (LeaveThirdWorkers, NoRowLost),
     ];
     for (rule, guarantee) in races {
         let broken = HasDiscoveries::AnyOf(BTreeSet::from([guarantee.name()]));
-        let model = Seats { without: Some(rule), ..DESIGN };
+        let is_planned = matches!(rule, NameOnlyWholeSeeds | LeaveThirdWorkers);
+        let model = Seats { without: Some(rule), ..if is_planned { PLANNED } else { DESIGN } };
         let checker = model.checker().finish_when(broken).spawn_bfs().join();
         let race =
             checker.discovery(guarantee.name()).unwrap_or_else(|| panic!("{rule:?} is not needed"));

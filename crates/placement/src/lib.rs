@@ -16,6 +16,7 @@ mod hash;
 mod ids;
 mod layout;
 mod map;
+pub mod moves;
 mod partitioning;
 pub mod sites;
 mod watermark;

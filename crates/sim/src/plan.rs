@@ -33,6 +33,10 @@ pub enum Regime {
     Healing,
     /// More goes wrong while a machine is healed. No row may be lost.
     InterruptedHealing,
+    /// Workers are moved on purpose. Nothing may be lost or refused.
+    Resizing,
+    /// More goes wrong while a worker is moved. No row may be lost.
+    InterruptedResizing,
 }
 
 /// A family of transactions that is good at exposing one kind of anomaly.
@@ -95,6 +99,10 @@ pub const FIRST_WEAK_THIRD_COPY_SEED: u64 = 50_000_000_000;
 pub const FIRST_HEALING_SEED: u64 = 60_000_000_000;
 /// From this one up, it does so amid other faults.
 pub const FIRST_INTERRUPTED_HEALING_SEED: u64 = 65_000_000_000;
+/// From this one up, workers are moved on purpose.
+pub const FIRST_RESIZING_SEED: u64 = 66_000_000_000;
+/// From this one up, they are moved amid other faults.
+pub const FIRST_INTERRUPTED_RESIZING_SEED: u64 = 67_000_000_000;
 
 const SPARE_MACHINES: u32 = 2;
 
@@ -135,9 +143,14 @@ impl Plan {
         if seed >= FIRST_HEALING_SEED {
             let (workers, cluster_size, machines, council_members) =
                 dice.pick(&[(3, 3, 3, 3), (4, 4, 4, 3), (6, 3, 3, 3), (6, 3, 6, 5), (4, 2, 4, 3)]);
-            let is_interrupted = seed >= FIRST_INTERRUPTED_HEALING_SEED;
+            let regime = match seed {
+                FIRST_INTERRUPTED_RESIZING_SEED.. => Regime::InterruptedResizing,
+                FIRST_RESIZING_SEED.. => Regime::Resizing,
+                FIRST_INTERRUPTED_HEALING_SEED.. => Regime::InterruptedHealing,
+                _ => Regime::Healing,
+            };
             return Plan {
-                regime: if is_interrupted { Regime::InterruptedHealing } else { Regime::Healing },
+                regime,
                 workers,
                 cluster_size,
                 machines,
@@ -217,7 +230,13 @@ impl Plan {
 
     /// It has no machines unless the run heals. Gateways are left out, as if they had their own.
     pub fn fleet(&self) -> Fleet {
-        if !matches!(self.regime, Regime::Healing | Regime::InterruptedHealing) {
+        if !matches!(
+            self.regime,
+            Regime::Healing
+                | Regime::InterruptedHealing
+                | Regime::Resizing
+                | Regime::InterruptedResizing
+        ) {
             return Fleet::default();
         }
         let machine = |it| (it, (format!("machine-{it}"), Site::on_machine(it)));

@@ -1,7 +1,8 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
 use understudy_sim::{
-    Bug, FIRST_DAMAGE_SEED, FIRST_HEALING_SEED, FIRST_INTERRUPTED_HEALING_SEED, FIRST_LOSSY_SEED,
+    Bug, FIRST_DAMAGE_SEED, FIRST_HEALING_SEED, FIRST_INTERRUPTED_HEALING_SEED,
+    FIRST_INTERRUPTED_RESIZING_SEED, FIRST_LOSSY_SEED, FIRST_RESIZING_SEED,
     FIRST_SMALL_BUDGET_SEED, FIRST_WEAK_THIRD_COPY_SEED, FIRST_WRONG_EVICTION_SEED, Violation,
     simulate, specimens, sweep,
 };
@@ -381,4 +382,23 @@ fn catches_deleting_a_former_directory_before_the_rebuild_has_ended() {
 #[test]
 fn catches_promoting_one_rebuilt_copy_of_a_pair() {
     catches_as(FIRST_INTERRUPTED_HEALING_SEED, Bug::PromoteHalfOfAPair, is_never_served_again);
+}
+
+#[test]
+fn a_planned_move_costs_no_request_and_no_row_whatever_fails() {
+    for (first, path) in [
+        (FIRST_RESIZING_SEED, "faults: a copier dies"),
+        (FIRST_INTERRUPTED_RESIZING_SEED, "faults: a peer of a moved worker is destroyed"),
+    ] {
+        let totals = sweep(first..first + 16, cores(), None, |_| true);
+        assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+        for path in [path, "probes: catch-up takes seeded files"] {
+            assert!(totals.counts.contains_key(path), "no seed reached {path}");
+        }
+    }
+}
+
+#[test]
+fn catches_a_copier_that_names_a_file_before_it_is_complete() {
+    catches_as(FIRST_INTERRUPTED_RESIZING_SEED, Bug::SeedUnderFinalName, is_unreadable);
 }

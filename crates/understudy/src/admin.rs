@@ -22,6 +22,7 @@ use understudy_worker::{SalvageOffer, Worker};
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::settings::{Changes, Settings};
+use crate::system::System;
 use crate::topology::Machine;
 use crate::usage::Usage;
 use crate::{program, reconfiguration};
@@ -66,6 +67,16 @@ pub enum Request {
     Version,
     /// Asks any node whether the program that is installed on its machine could take its place.
     CheckInstalled,
+    /// Asks any node for all that a machine needs to find the others.
+    Whereabouts,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub machines: Vec<Machine>,
+    pub seats: Arc<Seats>,
+    /// `None` until the system has been founded.
+    pub layout: Option<Layout>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +116,7 @@ pub enum Reply {
     PendingChanges(Result<Changes, String>),
     Usage(Usage),
     Version(String),
+    Whereabouts(Whereabouts),
 }
 
 pub async fn ask(host: &Host, node: NodeId, request: Request, limit: Duration) -> Option<Reply> {
@@ -157,10 +169,11 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                 Request::Topology => {
                     let settings =
                         Settings::default().changes_to(&lifecycle.system.topology.settings);
-                    blocking(move || Ok(lifecycle.machines()))
+                    blocking(move || Ok(lifecycle.latest().topology.machines))
                         .await
                         .map_or(Reply::Nothing, |machines| Reply::Topology(machines, settings))
                 }
+                Request::Whereabouts => whereabouts(move || lifecycle.latest()).await,
                 Request::Version => Reply::Version(program::VERSION.clone()),
                 Request::CheckInstalled => Reply::Done(blocking(program::check_installed).await),
                 Request::Usage => blocking(move || Ok(Usage::measure(&*disk)))
@@ -177,6 +190,15 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
             }
         }
     });
+}
+
+pub async fn whereabouts(latest: impl FnOnce() -> System + Send + 'static) -> Reply {
+    let read = move || {
+        let system = latest();
+        let (layout, seats) = (system.known_layout()?, system.seats);
+        Ok(Whereabouts { machines: system.topology.machines, seats, layout })
+    };
+    blocking(read).await.map_or(Reply::Nothing, Reply::Whereabouts)
 }
 
 /// Runs work that touches files, away from the threads that carry commits.

@@ -1,5 +1,5 @@
-//! A supervisor's dealings with the council: it follows the seats, offers the machine's room, and
-//! deletes the directories that their nodes have given up.
+//! A supervisor's dealings with the council: it follows the seats, offers the machine's room,
+//! copies the files of workers that are to come, and deletes the directories that are given up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpListener;
@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
-use understudy_council::{Attendance, Client, Instructions, Room, Seats};
+use understudy_council::{Attendance, Client, Instructions, Room, Seats, Standing};
 use understudy_host::Host;
 use understudy_host::real::{self, AddressBook};
 use understudy_placement::NodeId;
@@ -20,6 +20,7 @@ use understudy_placement::NodeId;
 use crate::admin::{self, Reply, Request};
 use crate::error::{Context, Result};
 use crate::joining;
+use crate::seeding::{self, Seeding};
 use crate::settings::Settings;
 use crate::system::System;
 
@@ -44,6 +45,7 @@ pub struct Attendant {
     needed: BTreeSet<NodeId>,
     /// Those of the council's members, as last heard while this machine had no node.
     heard_settings: Option<Settings>,
+    seeding: Seeding,
 }
 
 impl Attendant {
@@ -53,10 +55,20 @@ impl Attendant {
         let addresses = AddressBook::from(system.peers()?);
         let host = real::operator(&system.directory, addresses.clone())?;
         let council = Client::new(&host, system.council_config()?);
-        let (kept, needed, heard_settings) = Default::default();
-        Ok(Attendant { system: latest, host, addresses, council, kept, needed, heard_settings })
+        let (kept, needed, heard_settings, seeding) = Default::default();
+        Ok(Attendant {
+            system: latest,
+            host,
+            addresses,
+            council,
+            kept,
+            needed,
+            heard_settings,
+            seeding,
+        })
     }
 
+    /// Returns once a resize has removed this machine, and nothing here may be needed.
     pub async fn run(mut self) {
         let (mut known, mut room, mut topology_due) = (None, None, Instant::now());
         loop {
@@ -65,7 +77,8 @@ impl Attendant {
             }
             let host = self.system.borrow().machine.host.clone();
             let attending = self.council.attend(Attendance { host, known, room: room.take() });
-            let Ok(Ok(Instructions { seats, wants_room })) = timeout(ANSWER_LIMIT, attending).await
+            let Ok(Ok(Instructions { seats, wants_room, seed, command })) =
+                timeout(ANSWER_LIMIT, attending).await
             else {
                 let heard = joining::with_latest_seats(&self.system(), &self.host).await;
                 self.adopt(heard.seats).await;
@@ -75,6 +88,7 @@ impl Attendant {
             if let Some(seats) = seats {
                 let version = seats.version;
                 known = self.adopt(Arc::new(seats)).await.then_some(version);
+                block_in_place(|| seeding::discard_unless_resizing(&self.system()));
             }
             if known != Some(self.system.borrow().seats.version) {
                 sleep(RETRY_PAUSE).await;
@@ -85,6 +99,14 @@ impl Attendant {
                 let unneeded = self.unneeded_directories().await;
                 block_in_place(|| self.delete_directories(unneeded));
             }
+            let system = self.system();
+            if !system.is_enrolled() && system.local_nodes().is_empty() && self.needed.is_empty() {
+                return;
+            }
+            // A former directory that is about to be deleted is not in a copier's way for long.
+            let seed = seed.into_iter().filter(|&it| !self.needed.contains(&it.into())).collect();
+            self.seeding.begin(command);
+            self.seeding.follow(seed, &system, &self.host, &self.council);
             if wants_room {
                 room = self.measure().await.ok();
             }
@@ -128,7 +150,11 @@ impl Attendant {
         }
         let follow = || -> Result<System> {
             let saved = System::open(&system.directory)?.topology;
-            let machines = heard.as_ref().map_or(&saved.machines, |(machines, _)| machines);
+            let (own, told) = (&system.topology.machines, heard.as_ref().map(|it| &it.0));
+            let told = told.unwrap_or(&saved.machines);
+            // Other shares are those of a roster, which comes with the seats.
+            let is_news = system.seats.roster.is_none() && system.has_shares_of(told);
+            let machines = if is_news { told } else { own };
             let mut latest = system.with_machines(machines.clone())?;
             latest.topology.settings = match (&self.heard_settings, &heard) {
                 (Some(before), Some((_, now))) if before != now => {
@@ -136,7 +162,8 @@ impl Attendant {
                 }
                 _ => saved.settings.clone(),
             };
-            if *machines != saved.machines || latest.topology.settings != saved.settings {
+            if is_news && *machines != saved.machines || latest.topology.settings != saved.settings
+            {
                 latest.save()?;
             }
             if *machines != system.topology.machines {
@@ -196,6 +223,7 @@ impl Attendant {
                 }
                 Err(error) => tracing::warn!(%error, "the former directory of {node} stays"),
             }
+            self.seeding.forget(node);
             self.kept.extend(path.exists().then_some(node));
         }
     }
@@ -217,8 +245,13 @@ impl Attendant {
         };
         let sizes = join_all(system.local_nodes().into_iter().map(size)).await;
         let is_free = |port: &u16| TcpListener::bind(machine.node_address(*port)).is_ok();
-        let ports = machine.spare_ports().take(PORTS_TRIED).filter(is_free).take(PORTS_OFFERED);
+        let ports = system.spare_ports().take(PORTS_TRIED).filter(is_free).take(PORTS_OFFERED);
+        // Healing must give nothing to a machine that is being emptied.
+        let stays = system.standing_of(system.place() as u32) == Standing::Joined;
+        let free_bytes = if stays { free_bytes } else { 0 };
         Ok(Room {
+            seeds: self.seeding.progress(),
+            command: self.seeding.command,
             free_bytes: free_bytes.saturating_sub(2 * settings.disk_reserve_bytes()),
             max_workers: settings.max_workers(system.planned_workers()),
             ports: ports.collect(),

@@ -9,8 +9,8 @@ use understudy_placement::NodeId;
 use understudy_sql::TableChoice;
 
 use crate::commands::{
-    Directory, backup, check, convert, demo, down, plan, replace, restart, salvage, start, status,
-    up, vouch,
+    Directory, backup, check, convert, demo, down, plan, replace, resize, restart, salvage, start,
+    status, up, vouch,
 };
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
@@ -70,6 +70,14 @@ enum Command {
         #[command(flatten)]
         directory: Directory,
         /// The system's topology, with the new machine in the old one's place
+        #[arg(long, value_name = "FILE")]
+        topology: PathBuf,
+    },
+    /// Add or remove machines while the system serves, by moving whole workers
+    Resize {
+        #[command(flatten)]
+        directory: Directory,
+        /// The machines that the system is to have. Run `up` with it on each new one first
         #[arg(long, value_name = "FILE")]
         topology: PathBuf,
     },
@@ -201,6 +209,9 @@ impl Cli {
             }
             Command::Replace { directory, topology } => {
                 call_nodes(&directory, async |it| replace::run(it, &topology).await)
+            }
+            Command::Resize { directory, topology } => {
+                call_nodes(&directory, async |it| resize::run(it, &topology).await)
             }
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => call_nodes(&directory, async |it| check::run(it).await),

@@ -79,11 +79,26 @@ pub enum Error {
          their machines, which is all that a new machine lacks"
     )]
     NotTold(usize),
+    #[error("the system cannot take this topology, and nothing was changed: {0}")]
+    NotAResize(Conflict),
+    #[error(
+        "the resize is not finished, because {0}. Nothing is lost. Run `understudy resize` again \
+         to go on, or with another topology"
+    )]
+    ResizeStopped(String),
+    #[error(
+        "nothing was started, because the system may exist already and these machines do not \
+         answer: {0}. Check that they can be reached, and that they have this release, and this \
+         topology's name and credentials"
+    )]
+    MayExist(String),
+    #[error("this machine has left the system, and can join again only while the others run")]
+    HasLeft,
     #[error("some rows are refused")]
     RowsRefused,
     #[error(
         "{key} has changed in {}, and a restart takes only settings. Change it back, or use \
-         `understudy replace` for a dead machine, or `down` and `up`",
+         `understudy resize`, or `understudy replace` for a dead machine, or `down` and `up`",
         file.display()
     )]
     NotASetting { key: String, file: PathBuf },

@@ -1,7 +1,10 @@
-//! What an operator is shown of the council's healing.
+//! What an operator is shown of the council's healing, and of a resize.
 
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
 use serde::Serialize;
-use understudy_council::{Findings, Seat};
+use understudy_council::{Findings, PlannedMove, Seat, SeedProgress};
 use understudy_placement::NodeId;
 
 use crate::system::System;
@@ -11,6 +14,8 @@ pub struct Healing {
     /// The machines none of whose nodes answer, and that still have workers or members.
     pub silent: Vec<SilentMachine>,
     pub rebuilds: Vec<Rebuild>,
+    /// What a running `resize` has yet to do.
+    pub moves: Vec<PendingMove>,
     /// Each reason why healing needs an operator.
     pub alerts: Vec<String>,
 }
@@ -31,8 +36,18 @@ pub struct Rebuild {
     pub to: String,
 }
 
+#[derive(Clone, Debug, Serialize)]
+pub struct PendingMove {
+    pub node: String,
+    pub from: String,
+    pub to: String,
+    /// Both are zero until its turn comes.
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+}
+
 impl Healing {
-    pub fn of(system: &System, Findings { silent, alerts }: Findings) -> Healing {
+    pub fn of(system: &System, Findings { silent, mut alerts, moves }: Findings) -> Healing {
         let host = |place: u32| {
             let machine = system.topology.machines.get(place as usize);
             machine.map(|machine| machine.host.clone()).unwrap_or_default()
@@ -48,7 +63,23 @@ impl Healing {
             Some(Rebuild { node: node.to_string(), from, to: host(seat.machine) })
         };
         let rebuilds = system.seats.rebuilding().filter_map(rebuild).collect();
-        Healing { silent: silent.collect(), rebuilds, alerts }
+        if moves.is_none() && system.seats.roster.as_ref().is_some_and(|it| it.is_resizing) {
+            alerts.push("a resize is not finished; run `understudy resize` again".to_owned());
+        }
+        let places = BTreeMap::from_iter(system.locations().iter().map(|it| (it.node, it.place)));
+        let pending = |(PlannedMove { node, to, .. }, seed): (_, Option<SeedProgress>)| {
+            let SeedProgress { copied_bytes, total_bytes, .. } = seed.unwrap_or_default();
+            let from = host(*places.get(&node).filter(|place| **place != to)?);
+            Some(PendingMove {
+                node: node.to_string(),
+                from,
+                to: host(to),
+                copied_bytes,
+                total_bytes,
+            })
+        };
+        let moves = moves.into_iter().flatten().filter_map(pending).collect();
+        Healing { silent: silent.collect(), rebuilds, moves, alerts }
     }
 
     /// For the foot of `status`.
@@ -64,6 +95,14 @@ impl Healing {
         let rebuilds = (self.rebuilds.iter())
             .map(|Rebuild { node, from, to }| format!("Rebuild:  {node}, from {from} to {to}"));
         let alerts = self.alerts.iter().map(|alert| format!("Alert:    {alert}"));
-        silent.chain(rebuilds).chain(alerts).collect()
+        let begun = Vec::from_iter(self.moves.iter().filter(|it| it.total_bytes > 0));
+        let queued = Some(self.moves.len() - begun.len()).filter(|count| *count > 0);
+        let queued = queued.map(|count| format!("Move:     {count} not yet begun"));
+        let moves =
+            begun.iter().map(|PendingMove { node, from, to, copied_bytes, total_bytes }| {
+                let (copied, total) = (ByteSize(*copied_bytes), ByteSize(*total_bytes));
+                format!("Move:     {node}, from {from} to {to}, {copied} of {total}")
+            });
+        silent.chain(rebuilds).chain(moves).chain(queued).chain(alerts).collect()
     }
 }

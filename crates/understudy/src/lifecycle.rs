@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use understudy_council::{Client, Fleet, Seating};
 use understudy_host::real::AddressBook;
-use understudy_placement::{NodeId, Site};
+use understudy_placement::{GatewayId, NodeId, Site};
 
 use crate::error::{Context, Result};
 use crate::system::System;
@@ -32,11 +32,12 @@ pub struct Lifecycle {
     /// As it was when this process started.
     pub system: System,
     node: NodeId,
-    /// With the latest machines and seats, from which the next three follow.
+    /// With the latest machines and seats, from which the next four follow.
     latest: Mutex<System>,
     pub addresses: AddressBook,
     pub seating: Seating,
     pub worker_sites: watch::Sender<Vec<Site>>,
+    pub gateways: watch::Sender<Vec<GatewayId>>,
     departing: AtomicBool,
     farewell: Notify,
 }
@@ -54,6 +55,7 @@ impl Lifecycle {
                 fleet: watch::Sender::new(fleet_for(node, system)),
             },
             worker_sites: watch::Sender::new(system.worker_sites()),
+            gateways: watch::Sender::new(gateways_of(system)),
             departing,
             farewell: Notify::new(),
         }))
@@ -84,8 +86,8 @@ impl Lifecycle {
         });
     }
 
-    pub fn machines(&self) -> Vec<Machine> {
-        self.latest.lock().topology.machines.clone()
+    pub fn latest(&self) -> System {
+        self.latest.lock().clone()
     }
 
     pub fn adopt(&self, machines: Vec<Machine>) -> Result<()> {
@@ -126,6 +128,10 @@ impl Lifecycle {
             let take = move || {
                 let mut latest = lifecycle.latest.lock();
                 *latest = latest.with_seats(seats);
+                if latest.local_seat(lifecycle.node).is_err() {
+                    tracing::info!("leaving, since a resize has removed this node");
+                    std::process::exit(0);
+                }
                 lifecycle.publish(&latest)
             };
             if let Ok(Err(error)) = tokio::task::spawn_blocking(take).await {
@@ -138,9 +144,15 @@ impl Lifecycle {
     fn publish(&self, system: &System) -> Result<()> {
         self.addresses.replace(system.peers()?);
         self.worker_sites.send_replace(system.worker_sites());
+        self.gateways.send_replace(gateways_of(system));
         self.seating.fleet.send_replace(fleet_for(self.node, system));
         Ok(())
     }
+}
+
+fn gateways_of(system: &System) -> Vec<GatewayId> {
+    let nodes = system.locations().into_iter().map(|location| location.node);
+    nodes.filter_map(|node| if let NodeId::Gateway(id) = node { Some(id) } else { None }).collect()
 }
 
 /// Only a member has a use for it.

@@ -108,7 +108,7 @@ async fn start_worker(
     settings.fallback.is_crowded = crate::runtimes::is_crowded(system);
     settings.fallback.missed_change_budget = chosen.missed_change_budget_bytes();
     settings.fallback.disk_reserve = chosen.disk_reserve_bytes();
-    settings.fallback.sites = system.topology.sites(|machine| machine.workers);
+    settings.fallback.sites = system.home_sites();
     settings.fallback.present_sites = Some(lifecycle.worker_sites.subscribe());
     settings.fallback.rebuild_bytes_per_second = chosen.rebuild_bytes_per_second();
     settings.generation = system.seats.generation(location.node);
@@ -178,7 +178,7 @@ async fn start_gateway(
     let workers: u64 =
         system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
     let memory_bytes = system.topology.settings.gateway_memory_bytes(system.machine.gateways);
-    limit_statements(location.node, "gateway_memory", memory_bytes, system.machine.gateways);
+    limit_statements(location.node, "gateway_memory", memory_bytes, system.machine.gateways.max(1));
     let settings = understudy_sql::Settings {
         all_workers_bytes: workers
             * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
@@ -210,8 +210,7 @@ async fn start_gateway(
     monitor.database.get_or_init(|| database.clone());
     database.set_monitor(monitor);
     console.database.get_or_init(|| database.clone());
-    let gateways = system.topology.machines.iter().map(|machine| machine.gateways).sum();
-    let relay = CancelRelay::start(&database, gateways);
+    let relay = CancelRelay::start(&database, lifecycle.gateways.subscribe());
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,
         limits(pending_sql),

@@ -1,8 +1,10 @@
 //! A long command's view of a system whose nodes may move meanwhile.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use understudy_council::Seats;
 use understudy_host::Host;
 use understudy_host::real::{self, AddressBook};
 use understudy_placement::{Layout, NodeId};
@@ -35,14 +37,27 @@ impl Observer {
         Ok(Observer { system: system.clone(), host, addresses, poller })
     }
 
+    /// Takes these seats, unless it has later ones.
+    pub fn adopt(&mut self, seats: Arc<Seats>) -> Result<()> {
+        if seats.supersedes(&self.system.seats) {
+            self.system = self.system.with_seats(seats);
+            self.addresses.replace(self.system.peers()?);
+        }
+        Ok(())
+    }
+
+    /// Asks the nodes for the seats, which needs no council.
+    pub async fn find_seats(&mut self) -> Result<()> {
+        self.adopt(joining::with_latest_seats(&self.system, &self.host).await.seats)
+    }
+
     pub async fn poll(&mut self) -> Result<Nodes> {
         self.wait_for(|_| false).await
     }
 
     /// Polls until the nodes that `is_awaited` names are serving.
     pub async fn wait_for(&mut self, is_awaited: impl Fn(NodeId) -> bool) -> Result<Nodes> {
-        self.system = joining::with_latest_seats(&self.system, &self.host).await;
-        self.addresses.replace(self.system.peers()?);
+        self.find_seats().await?;
         let locations = self.system.locations();
         let nodes = self.poller.wait_for_some(&locations, |node| Ok(is_awaited(node))).await?;
         Ok(locations.iter().map(|location| location.node).zip(nodes).collect())

@@ -26,7 +26,7 @@ pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
 pub const ASKED_AT_ONCE: usize = 128;
 
 /// How long nodes are waited for while none of them changes state or catches up any further.
-const STALL_LIMIT: Duration = Duration::from_secs(180);
+pub const STALL_LIMIT: Duration = Duration::from_secs(180);
 
 #[derive(Debug, Serialize)]
 pub struct NodeStatuses {

@@ -54,14 +54,19 @@ fn read_source(system: &System) -> Result<Option<(Source, Topology)>> {
 pub fn pending(running: &System) -> Result<Changes> {
     let saved = System::open(&running.directory)?;
     // Other machines may have been replaced since this node started.
-    let expected = running.with_machines(saved.topology.machines.clone())?;
+    let expected =
+        running.with_seats(saved.seats.clone()).with_machines(saved.topology.machines.clone())?;
     require_only_settings(
         &saved.topology,
         &[&expected.topology],
         saved.directory.join("topology.toml"),
     )?;
     let mut wanted = saved.topology.settings.clone();
-    if let Some((source, latest)) = read_source(running)? {
+    if let Some((source, mut latest)) = read_source(running)? {
+        // The roster has taken the place of every file's machines.
+        if saved.seats.roster.is_some() {
+            latest.machines = saved.topology.machines.clone();
+        }
         require_only_settings(&latest, &[&source.applied, &saved.topology], source.path)?;
         wanted = wanted.with(&source.applied.settings.changes_to(&latest.settings))?;
     }

@@ -10,9 +10,11 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::{SIGKILL, kill};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use understudy_placement::NodeId;
 
 use crate::attendance::Attendant;
+use crate::enrolment::signpost;
 use crate::error::{Context, Error, Result};
 use crate::system::{SUPERVISOR, System};
 use crate::waiting::within;
@@ -54,7 +56,7 @@ pub async fn run_detached(system: &System, restart: bool) -> Result<()> {
 }
 
 /// Runs until told to stop, and then stops the nodes; or, if they are not restarted, until all have
-/// died.
+/// died; or until a resize has removed the machine.
 pub async fn run(system: &System, restart: bool) -> Result<()> {
     let listen = |kind| signal(kind).doing("listen for signals");
     let (mut interrupt, mut terminate) =
@@ -63,9 +65,8 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
         (listen(SignalKind::user_defined1())?, listen(SignalKind::child())?);
     let _claim = system.claim(SUPERVISOR)?;
     let (publisher, mut latest) = watch::channel(system.clone());
-    if system.topology.machines.len() > 1 {
-        tokio::spawn(Attendant::new(publisher.clone())?.run());
-    }
+    let mut attending = JoinSet::new();
+    attending.spawn(attend(publisher.clone()));
     let (mut system, mut children) = (system.clone(), Vec::new());
     follow_seats(&system, &mut children).await;
     let mut memory_kills = crashes::MemoryKills::take_over(&system);
@@ -79,6 +80,11 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
         tokio::select! {
             _ = interrupt.recv() => break,
             _ = terminate.recv() => break,
+            Some(ended) = attending.join_next() => {
+                ended.map_err(std::io::Error::other).doing("follow the council")??;
+                tracing::info!("this machine has left the system");
+                break;
+            }
             _ = asked.recv() => {}
             _ = child_died.recv() => {}
             _ = latest.changed() => {
@@ -97,14 +103,33 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     stop_nodes(&system).await
 }
 
+/// A machine that is alone has nothing to hear from the council until another joins. Its own
+/// members then save the roster.
+async fn attend(latest: watch::Sender<System>) -> Result<()> {
+    while latest.borrow().topology.machines.len() == 1 {
+        tokio::time::sleep(IDLE_ROUND).await;
+        let saved = latest.borrow().with_saved_seats();
+        if saved.seats.roster.is_some() {
+            latest.send_replace(saved);
+        }
+    }
+    let mut beside = JoinSet::new();
+    beside.spawn(signpost::keep(latest.subscribe()));
+    Attendant::new(latest)?.run().await;
+    Ok(())
+}
+
 /// A machine with no nodes may yet be given some. A node that has been moved ends by itself, and
 /// may hear of the move before its supervisor does.
 async fn have_all_died(system: &System, children: &[Supervised]) -> Result<bool> {
     if children.is_empty() || children.iter().any(|it| it.child.is_some()) {
         return Ok(false);
     }
-    let seats = joining::with_latest_seats(system, &system.operator()?).await.seats;
-    Ok(children.iter().all(|it| it.generation == seats.generation(it.node)))
+    let latest = joining::with_latest_seats(system, &system.operator()?).await;
+    let (seated, seats) = (latest.local_nodes(), &latest.seats);
+    Ok(children
+        .iter()
+        .all(|it| seated.contains(&it.node) && it.generation == seats.generation(it.node)))
 }
 
 /// Ends the nodes that have lost their seats here, and takes on those that have gained one.

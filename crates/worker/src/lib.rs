@@ -31,6 +31,7 @@ use understudy_transaction::{
 pub use salvage::SalvageOffer;
 pub use settings::Settings;
 pub use status::Status;
+pub use understudy_fallback::Seeder;
 
 /// Why a worker could not start.
 #[derive(Debug, thiserror::Error)]
@@ -42,6 +43,13 @@ pub enum StartError {
     Council(#[from] CouncilError),
     #[error(transparent)]
     Fallback(#[from] understudy_fallback::StartError),
+}
+
+/// Runs `seeder` with the checks that a worker's files must pass.
+pub async fn seed(seeder: Seeder) {
+    let (incarnation, settings) = Default::default();
+    let store = Store::new(seeder.disk.clone(), seeder.worker, incarnation, settings);
+    seeder.run(Arc::new(move |file, path| store.verify(file, path).is_ok())).await
 }
 
 /// A running worker. Clones share everything.

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
+use understudy_placement::CouncilId;
 
 use super::Client;
 use crate::protocol::Question;
 use crate::state::Command;
-use crate::{Attendance, CouncilError, Findings, Instructions, Move, Seats};
+use crate::{
+    Attendance, CouncilError, Findings, Instructions, Intent, Move, Prospects, Roster, Seats,
+};
 
 impl Client {
     /// For a process that was started at the seat of this generation. Call it before
@@ -42,5 +45,31 @@ impl Client {
     /// only current copy of a slice, and for a member while another is being rebuilt.
     pub async fn reseat(&self, wanted: Move) -> Result<bool, CouncilError> {
         self.propose(Command::Reseat(wanted)).await
+    }
+
+    /// Like [`reseat`](Self::reseat), but a worker must have been drained, and the rest of its
+    /// cluster must be whole.
+    pub async fn relocate(&self, wanted: Move) -> Result<bool, CouncilError> {
+        self.propose(Command::Relocate(wanted)).await
+    }
+
+    /// Replaces the roster of which this is an edited copy. Gives false if that is not the latest,
+    /// which may be because this very request has been applied before.
+    pub async fn set_roster(&self, edited: Roster) -> Result<bool, CouncilError> {
+        self.propose(Command::SetRoster(Roster { revision: edited.revision + 1, ..edited })).await
+    }
+
+    /// Tells the leader what a resize is about to do. Gives `None` while another is running.
+    pub async fn intend(&self, intent: Intent) -> Result<Option<Prospects>, CouncilError> {
+        self.ask(Question::Intend(intent)).await
+    }
+
+    /// If `member` leads, it begins to hand the council over to `successor`.
+    pub async fn hand_over(
+        &self,
+        member: CouncilId,
+        successor: CouncilId,
+    ) -> Result<(), CouncilError> {
+        self.ask(Question::HandOver(member, successor)).await
     }
 }

@@ -312,6 +312,14 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&instructions))
             }
+            Question::Intend(ref intent) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&self.healer.intend(intent)))
+            }
+            Question::HandOver(member, successor) => {
+                self.healer.hand_over(member, successor).await;
+                Some(encode(&()))
+            }
             Question::Healing => {
                 self.confirmations.call(()).await?;
                 Some(encode(&self.healer.report()))

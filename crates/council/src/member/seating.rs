@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, watch};
-use understudy_formats::{seal, unseal};
+use understudy_formats::{Encoded, Format, seal, unseal_any};
 use understudy_host::{Bug, Disk, Host, probe};
 use understudy_placement::{CouncilId, NodeId};
 
@@ -32,7 +32,9 @@ pub struct Seating {
 
 /// The seats that a member has saved in its directory, if any.
 pub fn seats_of_member(disk: &dyn Disk) -> Option<Seats> {
-    unseal(&disk.read(FILE).ok()??).ok()
+    let sealed = disk.read(FILE).ok()??;
+    let (format, body) = unseal_any(&sealed).ok()?;
+    Seats::from_stored(&Encoded::in_format(Format(format), body.to_vec().into())).ok()
 }
 
 /// Those of the sender's seat and of the receiver's.

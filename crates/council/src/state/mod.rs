@@ -69,6 +69,7 @@ use self::usage::Usage;
 pub(crate) use self::usage::{MAX_RESOURCES, Reservation, forget_older_half};
 use crate::catalog::{Catalog, CatalogChange, Replacement};
 use crate::quarantine::Quarantine;
+use crate::roster::Roster;
 use crate::seats::{Move, Seats};
 use crate::{CouncilError, HistoryAccount};
 
@@ -157,6 +158,10 @@ pub(crate) enum Command {
         node: NodeId,
         generation: u64,
     },
+    /// A `Reseat` that nothing forces, and that is therefore refused at any risk.
+    Relocate(Move),
+    /// Gives whether it is the next revision, and so was taken.
+    SetRoster(Roster),
 }
 
 impl Command {
@@ -249,6 +254,10 @@ impl State {
                 return encode(&self.register(node, generation, process, previous, layout));
             }
             Command::Reseat(wanted) => return encode(&self.reseat(wanted)),
+            Command::Relocate(wanted) => {
+                return encode(&(self.is_free_to_move(wanted.node) && self.reseat(wanted)));
+            }
+            Command::SetRoster(roster) => return encode(&self.set_roster(roster)),
             Command::ReleaseFormerSeats { node, generation } => {
                 self.release_former_seats(node, generation)
             }

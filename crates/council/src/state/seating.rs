@@ -1,4 +1,4 @@
-//! The commands that change the [`Seats`](crate::Seats).
+//! The commands that change the [`Seats`].
 //!
 //! The leader decides on them from pings, which may be wrong or out of date. So whatever safety
 //! needs is tested here, against the map as it is when the command is applied.
@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use understudy_formats::{DecodeError, Encoded};
-use understudy_placement::{NodeId, Roles, SliceId};
+use understudy_placement::{Member, NodeId, Roles, SliceId, WorkerId};
 
 use super::State;
-use crate::seats::{FormerSeat, Move};
+use crate::roster::Roster;
+use crate::seats::{FormerSeat, Move, Seats};
 
 impl State {
     /// The seats follow the rest, and only if there are any, as there never were in a snapshot of
@@ -23,7 +24,7 @@ impl State {
     pub fn from_snapshot(snapshot: &Encoded) -> Result<State, DecodeError> {
         let (mut state, seats): (State, _) = snapshot.decode_first()?;
         if !seats.bytes().is_empty() {
-            state.seats = Arc::new(seats.decode()?);
+            state.seats = Arc::new(Seats::from_stored(&seats)?);
         }
         Ok(state)
     }
@@ -50,6 +51,39 @@ impl State {
         seat.former.push(FormerSeat { machine: from, slices });
         (seat.machine, seat.port, seat.generation) = (to, port, generation + 1);
         self.nodes.end_incarnation(node);
+        true
+    }
+
+    /// Whether a worker has been relieved of every role, even as a third worker, and is the only
+    /// one of its cluster that is not whole.
+    pub(super) fn is_free_to_move(&self, node: NodeId) -> bool {
+        let NodeId::Worker(worker) = node else { return true };
+        let layout = self.slices.layout();
+        let Some(cluster) = layout.clusters().iter().find(|it| it.contains(&worker)) else {
+            return false;
+        };
+        let is_whole = |&peer: &WorkerId| {
+            let is_current = |it: Member| it.worker == peer && self.nodes.is_newest(it);
+            !self.seats.is_rebuilding(peer.into())
+                && self.slices_of(peer.into()).all(|(_, roles)| roles.copies().any(is_current))
+        };
+        let roles = layout.slices().iter().filter_map(|slice| self.slices.roles(slice.id));
+        cluster.iter().filter(|it| **it != worker).all(is_whole)
+            && roles
+                .into_iter()
+                .all(|roles| roles.copies().chain(roles.third_worker).all(|it| it.worker != worker))
+    }
+
+    /// Gives whether it was taken. No machine may lose its place, since seats name it by that.
+    pub(super) fn set_roster(&mut self, roster: Roster) -> bool {
+        let last = self.seats.roster.as_ref();
+        let (revision, machines) = last.map_or((0, 0), |it| (it.revision, it.machines.len()));
+        if roster.revision != revision + 1 || roster.machines.len() < machines {
+            return false;
+        }
+        let seats = Arc::make_mut(&mut self.seats);
+        (seats.system, seats.version) = (self.lineage.system(), seats.version + 1);
+        seats.roster = Some(roster);
         true
     }
 

@@ -36,7 +36,7 @@ use understudy_placement::{Position, Roles};
 use crate::copy::{Following, SliceCopy};
 use crate::entry::Entry;
 use crate::error::FileError;
-use crate::files::{repair, transfer};
+use crate::files::{repair, seed, transfer};
 use crate::last_copy::{restart, takeover};
 use crate::machine::{FilePath, Machine, MachineError, Role};
 use crate::messages::{Admission, Backlog, Defect, Request, Session};
@@ -169,6 +169,7 @@ async fn catch_up<M: Machine>(
 async fn fetch_files_ahead<M: Machine>(copy: &SliceCopy<M>) -> Result<(), CatchUpError> {
     let mut sizes: BTreeMap<FilePath, u64> =
         copy.node.ask(copy.peer, copy.slice.id, Request::NamedFiles).await?;
+    seed::take_seeded(copy, sizes.keys().cloned().collect()).await?;
     sizes.retain(|file, _| !copy.is_complete(file));
     let bytes = sizes.values().sum();
     if sizes.is_empty() || !copy.node.has_room_for(bytes) {

@@ -14,5 +14,6 @@
 
 pub mod compare;
 pub mod repair;
+pub mod seed;
 pub mod sweep;
 pub mod transfer;

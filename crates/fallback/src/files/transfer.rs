@@ -30,10 +30,10 @@ use crate::machine::{FilePath, Machine, directory_of};
 use crate::messages::{BadSectors, Chunk, PullFailure, Request};
 use crate::node::Node;
 
-const CHUNK_BYTES: u64 = 1 << 20;
-const MAX_CONCURRENT_CHUNKS: usize = 3;
+pub(super) const CHUNK_BYTES: u64 = 1 << 20;
+pub(super) const MAX_CONCURRENT_CHUNKS: usize = 3;
 /// A large file is synced as it grows, so that no commit waits for the device behind all of it.
-const SYNC_EVERY_BYTES: u64 = 8 * CHUNK_BYTES;
+pub(super) const SYNC_EVERY_BYTES: u64 = 8 * CHUNK_BYTES;
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A standby that is well and yet cannot fetch a file this many times in a row fails the shipment.
 const SHIPPING_ATTEMPTS: u32 = 50;

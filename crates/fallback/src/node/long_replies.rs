@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use understudy_host::{NetworkError, Service};
+use understudy_host::{Host, NetworkError, Service};
 use understudy_placement::{SliceId, WorkerId};
 
 use crate::messages::{Reply, Request};
@@ -55,42 +55,41 @@ impl Node {
         }
         Some(piece)
     }
+}
 
-    pub(super) async fn fetch_reply(
-        &self,
-        worker: WorkerId,
-        slice: SliceId,
-        request: Request,
-    ) -> Result<Bytes, NetworkError> {
-        let call = |request| {
-            self.host.call::<_, Reply>(worker.into(), Service::Transfer, &(slice, request))
-        };
-        let (name, length) = match call(request).await? {
-            Reply::Whole(bytes) => return Ok(bytes),
-            Reply::Long { name, length } => (name, length),
-        };
-        let fetch = async {
-            let (mut whole, garbled) = (Vec::new(), || NetworkError::Garbled(worker.into()));
-            whole.try_reserve_exact(length).map_err(|_| garbled())?;
-            while whole.len() < length {
-                match call(Request::Piece { name, offset: Some(whole.len()) }).await? {
-                    Reply::Whole(piece) if !piece.is_empty() => whole.extend_from_slice(&piece),
-                    _ => return Err(garbled()),
-                }
+/// Sends a request to the `Transfer` service, and gives the whole of its reply.
+pub async fn fetch_reply(
+    host: &Host,
+    worker: WorkerId,
+    slice: SliceId,
+    request: Request,
+) -> Result<Bytes, NetworkError> {
+    let call = |request| host.call::<_, Reply>(worker.into(), Service::Transfer, &(slice, request));
+    let (name, length) = match call(request).await? {
+        Reply::Whole(bytes) => return Ok(bytes),
+        Reply::Long { name, length } => (name, length),
+    };
+    let fetch = async {
+        let (mut whole, garbled) = (Vec::new(), || NetworkError::Garbled(worker.into()));
+        whole.try_reserve_exact(length).map_err(|_| garbled())?;
+        while whole.len() < length {
+            match call(Request::Piece { name, offset: Some(whole.len()) }).await? {
+                Reply::Whole(piece) if !piece.is_empty() => whole.extend_from_slice(&piece),
+                _ => return Err(garbled()),
             }
-            Ok(whole.into())
-        };
-        let remind = async {
-            loop {
-                sleep(REMINDER_PERIOD).await;
-                // Its answer may be queued behind a piece.
-                _ = timeout(REMINDER_PERIOD, call(Request::Piece { name, offset: None })).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            whole = fetch => whole,
-            never = remind => never,
         }
+        Ok(whole.into())
+    };
+    let remind = async {
+        loop {
+            sleep(REMINDER_PERIOD).await;
+            // Its answer may be queued behind a piece.
+            _ = timeout(REMINDER_PERIOD, call(Request::Piece { name, offset: None })).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        whole = fetch => whole,
+        never = remind => never,
     }
 }

@@ -86,7 +86,7 @@ impl Node {
         tokio::select! {
             biased;
             () = unreachable => Err(NetworkError::Broken(worker.into())),
-            reply = self.fetch_reply(worker, slice, request) => {
+            reply = long_replies::fetch_reply(&self.host, worker, slice, request) => {
                 decode(&reply?).map_err(|_| NetworkError::Garbled(worker.into()))
             }
         }

@@ -22,8 +22,24 @@ pub struct Rebuild {
     pub copying: Mutex<BTreeSet<SliceId>>,
     /// Those of which it has a state and all its files, and so could take over.
     pub complete: Mutex<BTreeSet<SliceId>>,
-    /// When the bytes that have been fetched so far were due.
-    due: Mutex<Option<Instant>>,
+    pace: Pace,
+}
+
+/// When the bytes that some downloads have fetched so far were due.
+#[derive(Default)]
+pub struct Pace(Mutex<Option<Instant>>);
+
+impl Pace {
+    /// Call it after fetching `bytes`. The rate is in bytes a second.
+    pub async fn keep_to(&self, rate: u64, bytes: u64) {
+        let (time, now) = (Duration::from_secs_f64(bytes as f64 / rate as f64), Instant::now());
+        let due = {
+            let mut due = self.0.lock();
+            let next = due.map_or(now, |due| due.max(now)) + time;
+            *due.insert(next)
+        };
+        sleep_until(due).await;
+    }
 }
 
 impl Node {
@@ -34,14 +50,7 @@ impl Node {
     /// Call it after fetching `bytes` of one of the slice's files.
     pub async fn keep_to_rebuild_rate(&self, slice: SliceId, bytes: u64) {
         if self.is_rebuilding() && self.rebuild.copying.lock().contains(&slice) {
-            let rate = self.settings.rebuild_bytes_per_second;
-            let (time, now) = (Duration::from_secs_f64(bytes as f64 / rate as f64), Instant::now());
-            let due = {
-                let mut due = self.rebuild.due.lock();
-                let next = due.map_or(now, |due| due.max(now)) + time;
-                *due.insert(next)
-            };
-            sleep_until(due).await;
+            self.rebuild.pace.keep_to(self.settings.rebuild_bytes_per_second, bytes).await;
         }
     }
 

@@ -16,6 +16,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
+use understudy_placement::NodeId;
 
 use super::Peers;
 use super::frame::{
@@ -117,6 +118,13 @@ async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Re
     let frame::Greeting { from, to, .. } = greeting;
     if greeting.system != peers.system || network.is_foreign(&greeting) {
         return turn_away(sink, format!("{from} belongs to another system")).await;
+    } else if (from, to, to_relay) == (NodeId::Operator, NodeId::Operator, false) {
+        // A command that has only an address calls whichever node is there by its own name.
+        return Ok(Admitted {
+            requests,
+            sink,
+            greeting: frame::Greeting { to: network.node, ..greeting },
+        });
     } else if (to == network.node) == to_relay {
         return turn_away(sink, format!("{from} wanted {to}, and this is {}", network.node)).await;
     } else if greeting.seat != peers.seat_of(from) {

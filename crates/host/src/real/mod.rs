@@ -109,10 +109,27 @@ pub async fn open_divided(
 
 /// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
 pub fn operator(directory: &Path, peers: impl Into<AddressBook>) -> Result<Host, OpenError> {
+    Ok(operator_with_network(directory, peers.into())?.0)
+}
+
+/// Like [`operator`], but other commands can call it at `socket`, until the future is dropped.
+pub fn listening_operator(
+    directory: &Path,
+    peers: Peers,
+    socket: TcpListener,
+) -> Result<(Host, impl Future<Output = ()> + use<>), OpenError> {
+    let (host, network) = operator_with_network(directory, peers.into())?;
+    Ok((host, listener::accept_all(socket, network)))
+}
+
+fn operator_with_network(
+    directory: &Path,
+    book: AddressBook,
+) -> Result<(Host, Arc<TcpNetwork>), OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
     let threads = Threads::start(node, 1, false)?;
-    let network = TcpNetwork::new(node, peers.into(), threads.runtimes(Handle::current()));
-    Ok(Host::new(node, disk, network, Arc::new(threads), rand::random()))
+    let network = TcpNetwork::new(node, book, threads.runtimes(Handle::current()));
+    Ok((Host::new(node, disk, network.clone(), Arc::new(threads), rand::random()), network))
 }
 
 /// A directory by itself, for tests and benchmarks of code that needs nothing else from a host.

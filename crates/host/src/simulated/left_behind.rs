@@ -6,6 +6,7 @@ use understudy_placement::NodeId;
 
 use super::process::Process;
 use super::{SimulatedDisk, World};
+use crate::Disk;
 
 /// A node's former disk, and the process that ran on it. Nobody can call that process any more, but
 /// it still makes calls in the node's name.
@@ -22,9 +23,21 @@ impl LeftBehind {
     pub fn kill(&self) {
         self.process.iter().for_each(|process| process.kill());
     }
+
+    pub fn cut_power(&self) {
+        self.kill();
+        self.disk.lose_unsynced();
+    }
 }
 
 impl World {
+    /// An empty disk that the running process of `writer` can fill, for some node to take later.
+    pub fn spare_disk(&self, writer: NodeId) -> (LeftBehind, Arc<dyn Disk>) {
+        let disk = SimulatedDisk::new(self.dice.clone());
+        let mounted = disk.mount(self.process(writer).expect("the writer has been booted"));
+        (LeftBehind { disk, process: None }, mounted)
+    }
+
     /// Pauses the node's process, and leaves the node with none, and with an empty disk.
     pub fn leave_behind(&self, node: NodeId) -> LeftBehind {
         self.process(node).inspect(|process| process.leave_behind());

@@ -100,7 +100,10 @@ impl<'a> Case<'a> {
     fn was_out(&self, outage: Outage) -> bool {
         matches!(
             self.plan.regime,
-            Regime::Wild | Regime::UntimelyDamage | Regime::InterruptedHealing
+            Regime::Wild
+                | Regime::UntimelyDamage
+                | Regime::InterruptedHealing
+                | Regime::InterruptedResizing
         ) && self.outages.contains(&outage)
     }
 

@@ -75,7 +75,7 @@ impl Faults {
         self.demand_service().await
     }
 
-    async fn lose_machine(&self, machine: u32) {
+    pub(super) async fn lose_machine(&self, machine: u32) {
         if self.dice.percent(50) {
             return self.cut_machine_off(machine).await;
         }
@@ -98,13 +98,13 @@ impl Faults {
         self.work(100..=500).await;
     }
 
-    fn destroy(&self, node: NodeId) {
+    pub(super) fn destroy(&self, node: NodeId) {
         self.world.cut_power(node);
         self.world.disk(node).restore(DiskImage::default());
         self.system.note_outages();
     }
 
-    async fn until_vacated(&self, machine: u32) -> Result<(), Violation> {
+    pub(super) async fn until_vacated(&self, machine: u32) -> Result<(), Violation> {
         eventually(async || match &self.system.machines.nodes_on(machine)[..] {
             [] => Ok(()),
             nodes => Err(format!("{nodes:?} have not been moved")),
@@ -121,7 +121,7 @@ impl Faults {
         .await
     }
 
-    async fn end_healing(&self) -> Result<(), Violation> {
+    pub(super) async fn end_healing(&self) -> Result<(), Violation> {
         let machines = &self.system.machines;
         machines.fleet.machines.keys().for_each(|&machine| machines.bring_back(machine));
         self.end_faults().await;

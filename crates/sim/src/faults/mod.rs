@@ -10,6 +10,7 @@ mod damage;
 mod healing;
 mod lossy;
 mod races;
+mod resizing;
 mod storm;
 mod tolerated;
 mod weak_third_copy;
@@ -60,6 +61,8 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
             Regime::WeakThirdCopy => faults.weak_third_copy().await?,
             Regime::Healing => faults.machine_is_healed().await?,
             Regime::InterruptedHealing => faults.healing_is_interrupted().await?,
+            Regime::Resizing => faults.worker_is_moved().await?,
+            Regime::InterruptedResizing => faults.move_is_interrupted().await?,
             Regime::UntimelyDamage => faults.untimely_damage().await?,
         }
         faults.end_round(began).await?;

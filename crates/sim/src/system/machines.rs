@@ -39,6 +39,8 @@ struct State {
     away: BTreeSet<u32>,
     /// By machine and node.
     former: BTreeMap<(u32, NodeId), LeftBehind>,
+    /// The directories that have been filled ahead of a move, likewise.
+    seeded: BTreeMap<(u32, NodeId), LeftBehind>,
     /// Those whose directories count as deleted.
     given_up: Vec<LeftBehind>,
 }
@@ -64,6 +66,10 @@ impl Machines {
 
     pub fn nodes_on(&self, machine: u32) -> Vec<NodeId> {
         self.fleet.homes.keys().copied().filter(|&it| self.machine_of(it) == machine).collect()
+    }
+
+    pub fn keep_seeded(&self, machine: u32, node: NodeId, directory: LeftBehind) {
+        self.state.lock().seeded.insert((machine, node), directory);
     }
 
     pub fn take_away(&self, machine: u32) {
@@ -151,6 +157,8 @@ impl System {
             if let Some(former) = state.former.remove(&(to, node)) {
                 observer::count("healing: a node goes back to a former directory");
                 self.world.take_back(node, former);
+            } else if let Some(seeded) = state.seeded.remove(&(to, node)) {
+                self.world.take_back(node, seeded);
             }
             drop(state);
             self.world.place(node, MachineId(to.into()));

@@ -51,6 +51,7 @@ pub struct System {
     pub past_answers: Mutex<Vec<PastAnswer>>,
     /// An operator's line to the council.
     pub operator: Client,
+    pub operator_host: Host,
     start_clients: StartClients,
     workers: Mutex<BTreeMap<WorkerId, Worker>>,
     gateways: Mutex<BTreeMap<GatewayId, Coordinator>>,
@@ -61,6 +62,7 @@ pub struct System {
 impl System {
     pub fn start(world: World, plan: Plan, start_clients: StartClients) -> Arc<System> {
         world.set_scheduling(plan.scheduling.clone());
+        let operator_host = world.boot(NodeId::Operator);
         let system = Arc::new(System {
             dice: Dice::new(&world),
             layout: plan.council().layout,
@@ -71,7 +73,8 @@ impl System {
             unchanged: Mutex::default(),
             past_reads: Mutex::default(),
             past_answers: Mutex::default(),
-            operator: Client::new(&world.boot(NodeId::Operator), plan.council()),
+            operator: Client::new(&operator_host, plan.council()),
+            operator_host,
             workers: Mutex::default(),
             gateways: Mutex::default(),
             roles_seen: Mutex::default(),

@@ -7,6 +7,7 @@ pub mod demo;
 pub mod down;
 pub mod plan;
 pub mod replace;
+pub mod resize;
 pub mod restart;
 pub mod salvage;
 pub mod start;

@@ -2,12 +2,14 @@
 //! address.
 //!
 //! They cannot be restarted to learn it, because the dead machine's clusters have no worker to
-//! spare.
+//! spare. Once the system has been resized, they learn it from the council's roster.
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 
 use futures::future::join_all;
+use understudy_council::{Client, Roster, RosterEntry, Standing};
 use understudy_placement::{CouncilId, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
@@ -18,6 +20,9 @@ use crate::topology::{Machine, Topology, changes};
 
 pub async fn run(old: &System, topology: &Path) -> Result<()> {
     let machines = Topology::read(topology)?.machines;
+    if old.seats.roster.is_some() {
+        return replace_in_roster(old, &machines, topology).await;
+    }
     changes::require_same_places(&old.topology.machines, &machines)
         .map_err(|conflict| Error::NotAReplacement(conflict.to_string()))?;
     let new = old.with_machines(machines)?;
@@ -39,7 +44,53 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
         }
         failures += 1;
     }
-    for Machine { host, .. } in machines.iter().filter(|machine| is_new(machine)) {
+    advise(old, &new, topology)?;
+    if failures > 0 { Err(Error::NotTold(failures)) } else { Ok(()) }
+}
+
+async fn replace_in_roster(old: &System, machines: &[Machine], topology: &Path) -> Result<()> {
+    let roster = replaced(old.roster(), machines).map_err(Error::NotAReplacement)?;
+    require_successors(old, machines).await?;
+    let council = Client::new(&old.operator()?, old.council_config()?);
+    council.set_roster(roster.clone()).await?;
+    let new = old.with_seats(Arc::new(council.healing().await?.0));
+    if new.roster().machines != roster.machines {
+        return Err(Error::NotAReplacement("the machines have changed meanwhile".into()));
+    }
+    advise(old, &new, topology)
+}
+
+/// Each machine that the roster lacks takes the place of the first with its shares and ports that
+/// `machines` lacks.
+fn replaced(mut roster: Roster, machines: &[Machine]) -> std::result::Result<Roster, String> {
+    let is_missing = |entry: &RosterEntry| {
+        entry.standing == Standing::Joined && machines.iter().all(|it| it.host != entry.host)
+    };
+    for new in machines.iter().map(RosterEntry::from) {
+        let is_alike = |it: &RosterEntry| {
+            (it.share, it.ports, it.standing) == (new.share, new.ports, new.standing)
+        };
+        let vacant = || roster.machines.iter().position(|it| is_missing(it) && is_alike(it));
+        let place = roster.place_of(&new.host).or_else(vacant);
+        match place.map(|place| &mut roster.machines[place]).filter(|it| is_alike(it)) {
+            Some(entry) => *entry = RosterEntry { homes: entry.homes.clone(), ..new },
+            None => {
+                let host = new.host;
+                return Err(format!("{host} takes no machine's place, so use `understudy resize`"));
+            }
+        }
+    }
+    match roster.machines.iter().find(|it| is_missing(it) && it.share != [0; 3]) {
+        Some(RosterEntry { host, .. }) => {
+            Err(format!("no machine takes the place of {host}, so use `understudy resize`"))
+        }
+        None => Ok(roster),
+    }
+}
+
+fn advise(old: &System, new: &System, topology: &Path) -> Result<()> {
+    let is_new = |machine: &&Machine| !old.topology.machines.iter().any(|it| it.runs_as(machine));
+    for Machine { host, .. } in new.topology.machines.iter().filter(is_new) {
         println!(
             "On {host}, run:  understudy up --topology {} --machine {host}",
             topology.display()
@@ -48,7 +99,7 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
     for warning in new.rack_warnings(&new.layout()?) {
         eprintln!("warning: {warning}");
     }
-    if failures > 0 { Err(Error::NotTold(failures)) } else { Ok(()) }
+    Ok(())
 }
 
 /// A machine that is replaced is ignored from then on. So if it still runs, the machines that stay

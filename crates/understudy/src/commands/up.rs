@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
+use understudy_placement::Layout;
 
-use super::Directory;
+use super::{Directory, down};
 use crate::error::{Context, Error, Result};
-use crate::polling::{State, StatusPoller, not_serving, sql_url};
+use crate::polling::{STALL_LIMIT, State, StatusPoller, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology, changes};
 use crate::waiting::within;
-use crate::{joining, predecessor, reconfiguration, supervisor};
+use crate::{enrolment, joining, predecessor, reconfiguration, supervisor};
 
 const LOOPBACK: &str = "127.0.0.1";
 
@@ -61,7 +62,17 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let system = prepare(&options).await?;
+    loop {
+        let system = prepare(&options).await?;
+        tokio::select! {
+            ended = start(&system, &options) => return ended,
+            () = enrolment::until_mistaken(&system) => {}
+        }
+        down::run(&system).await?;
+    }
+}
+
+async fn start(system: &System, options: &Options) -> Result<()> {
     let announce = async || {
         if options.demo {
             println!(
@@ -72,18 +83,18 @@ pub async fn run(options: Options) -> Result<()> {
         for warning in system.rack_warnings(&system.layout()?) {
             eprintln!("warning: {warning}");
         }
-        print_addresses(&system);
+        print_addresses(system);
         Ok::<(), Error>(())
     };
     if options.detach {
-        detach(&system, options.no_restart).await?;
+        detach(system, options.no_restart).await?;
         return announce().await;
     }
     // Whatever goes wrong while nodes start is only reported. The supervisor keeps the others
     // running, and a service manager that saw this process end would restart them all.
     let starting = async {
         let started = async {
-            wait_until_serving(&system, || true).await?;
+            wait_until_serving(system, || true).await?;
             announce().await
         };
         if let Err(error) = started.await {
@@ -93,7 +104,7 @@ pub async fn run(options: Options) -> Result<()> {
     };
     tokio::select! {
         biased;
-        stopped = supervisor::run(&system, !options.no_restart) => stopped,
+        stopped = supervisor::run(system, !options.no_restart) => stopped,
         never = starting => never,
     }
 }
@@ -116,7 +127,9 @@ pub async fn detach(system: &System, no_restart: bool) -> Result<()> {
         .args(no_restart.then_some("--no-restart"))
         .spawn()
         .doing("launch the supervisor")?;
-    let is_supervised = || matches!(supervisor.try_wait(), Ok(None));
+    let mut is_supervised = || matches!(supervisor.try_wait(), Ok(None));
+    // A machine may have no nodes to wait for, and `down` must find its supervisor.
+    within(STALL_LIMIT, || system.pid_of(SUPERVISOR).is_some() || !is_supervised()).await;
     wait_until_serving(system, is_supervised).await
 }
 
@@ -137,12 +150,11 @@ pub async fn prepare(options: &Options) -> Result<System> {
         topology.credentials =
             Some(std::path::absolute(credentials).doing("find the credentials")?);
     }
-    let system = System::new(&directory, topology, &host)?;
-    system.peers()?;
+    let wanted = System::new(&directory, topology.clone(), &host)?;
+    wanted.peers()?;
     let existing = open_idle(&directory).await?;
-    if let Some(existing) = &existing {
-        require_same_layout(existing, &system)?;
-    }
+    let patience = if options.detach { STALL_LIMIT } else { Duration::MAX };
+    let (system, heard_layout) = reconcile(wanted, &topology, existing.as_ref(), patience).await?;
     // The nodes may have been moved while this machine was away.
     let system = joining::with_latest_seats(&system, &system.operator()?).await;
     system.require_own_directories()?;
@@ -159,17 +171,52 @@ pub async fn prepare(options: &Options) -> Result<System> {
     }
     // A machine with the whole council has nobody to ask whether the system is new.
     let has_council = system.machine.councils == system.topology.council_size();
-    let layout = if has_council { Some(system.layout()?) } else { system.known_layout()? };
-    system.save_layout(layout.as_ref())?;
-    system.save()?;
+    let may_choose = has_council && system.seats.roster.is_none() && heard_layout.is_none();
+    let layout = if may_choose { Some(system.layout()?) } else { system.known_layout()? };
+    system.save_layout(layout.or(heard_layout).as_ref())?;
+    // Without their roster, the machines of a resized system would number the nodes wrongly.
     if system.seats.version > 0 {
         system.save_seats()?;
     }
+    system.save()?;
     system.close_to_others();
     if let Some(file) = &options.topology {
         reconfiguration::record_source(&system, file)?;
     }
     Ok(system)
+}
+
+/// The system that this machine is to run, given `file`, what it ran last, and what the others say.
+/// It comes with their layout if their machines have taken the place of the file's.
+async fn reconcile(
+    wanted: System,
+    file: &Topology,
+    existing: Option<&System>,
+    patience: Duration,
+) -> Result<(System, Option<Layout>)> {
+    existing.map(|it| require_same_layout(it, file)).transpose()?;
+    let is_new = matches!(existing.unwrap_or(&wanted).known_layout(), Ok(None));
+    let found = enrolment::find(&wanted, is_new, patience).await?;
+    if found.is_none() && wanted.seats.roster.is_none() {
+        existing.map(|it| require_same_machines(it, &wanted)).transpose()?;
+        return Ok((wanted, None));
+    }
+    // A roster knows a machine by its host alone.
+    if let Some(existing) = existing.filter(|it| !is_new && it.machine.host != wanted.machine.host)
+    {
+        return Err(other_machine(existing, &wanted));
+    }
+    match found {
+        Some(found) => {
+            let layout = found.layout.clone();
+            Ok((enrolment::enrol(found, file).await?, Some(layout)))
+        }
+        None if !wanted.is_enrolled() => Err(Error::HasLeft),
+        None if file.machine(&wanted.machine.host)?.is_found_as(&wanted.machine) => {
+            Ok((wanted, None))
+        }
+        None => Err(Error::NotAResize(changes::Conflict::Readdressed(wanted.machine.host))),
+    }
 }
 
 /// The system in `directory`, if there is one. It must not be running.
@@ -248,8 +295,8 @@ fn free_ports(preferred: u32, count: u32, is_free: impl Fn(u16) -> bool) -> Resu
 }
 
 /// Rows stay where the first layout put them.
-fn require_same_layout(existing: &System, wanted: &System) -> Result<()> {
-    let (old, new) = (&existing.topology, &wanted.topology);
+fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
+    let old = &existing.topology;
     for (what, has, asked) in [
         ("the name", old.name.clone(), new.name.clone()),
         ("a worker count of", old.worker_count().to_string(), new.worker_count().to_string()),
@@ -266,17 +313,27 @@ fn require_same_layout(existing: &System, wanted: &System) -> Result<()> {
             });
         }
     }
+    Ok(())
+}
+
+/// Unless the council has a roster, the order of the machines numbers the nodes.
+fn require_same_machines(existing: &System, wanted: &System) -> Result<()> {
+    let (old, new) = (&existing.topology, &wanted.topology);
     let unfit = |conflict| Error::Unfit { directory: existing.directory.clone(), conflict };
     changes::require_same_places(&old.machines, &new.machines).map_err(unfit)?;
     if existing.place() != wanted.place() {
-        return Err(Error::Mismatch {
-            directory: existing.directory.clone(),
-            what: "the nodes of",
-            has: existing.machine.host.clone(),
-            asked: format!("those of {}", wanted.machine.host),
-        });
+        return Err(other_machine(existing, wanted));
     }
     changes::require_survivors(old, new, &existing.layout()?, wanted.place()).map_err(unfit)
+}
+
+fn other_machine(existing: &System, wanted: &System) -> Error {
+    Error::Mismatch {
+        directory: existing.directory.clone(),
+        what: "the nodes of",
+        has: existing.machine.host.clone(),
+        asked: format!("those of {}", wanted.machine.host),
+    }
 }
 
 /// Waits until each of this machine's nodes either serves or has failed to start. Each failure is

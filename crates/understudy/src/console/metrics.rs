@@ -46,10 +46,15 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
     ];
     let mut clusters = named.into_iter().map(|(name, cover)| (name.to_owned(), count(cover)));
     gauge("clusters", "Clusters, by the state of their worst slice", "cover", &mut clusters);
-    let Healing { silent, rebuilds, alerts } = &status.healing;
-    let counts = [("silent", silent.len()), ("rebuilds", rebuilds.len()), ("alerts", alerts.len())];
+    let Healing { silent, rebuilds, moves, alerts } = &status.healing;
+    let counts = [
+        ("silent", silent.len()),
+        ("rebuilds", rebuilds.len()),
+        ("moves", moves.len()),
+        ("alerts", alerts.len()),
+    ];
     let mut counts = counts.into_iter().map(|(kind, count)| (kind.to_owned(), count as u64));
-    gauge("healing", "Silent machines, rebuilds, and needs for an operator", "kind", &mut counts);
+    gauge("healing", "Silent machines, rebuilds, pending moves and alerts", "kind", &mut counts);
 
     let mut of_workers = |name, help, value: fn(&WorkerFacts) -> u64| {
         let alive = status.workers().filter(|(node, _)| node.state != State::Down);

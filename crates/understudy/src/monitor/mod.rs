@@ -36,7 +36,6 @@ pub struct Monitor {
     /// This gateway's, once it has started.
     pub database: OnceLock<Database>,
     host: Host,
-    gateways: Vec<NodeId>,
     poller: StatusPoller,
     seats: watch::Receiver<Arc<Seats>>,
     last: tokio::sync::Mutex<Option<Arc<SystemStatus>>>,
@@ -71,9 +70,7 @@ impl Monitor {
         host: &Host,
         seats: watch::Receiver<Arc<Seats>>,
     ) -> Result<Arc<Monitor>> {
-        let nodes = system.locations().into_iter().map(|location| location.node);
         Ok(Arc::new(Monitor {
-            gateways: nodes.filter(|node| matches!(node, NodeId::Gateway(_))).collect(),
             poller: StatusPoller::new(system, host.clone())?,
             system: system.clone(),
             seats,
@@ -81,6 +78,12 @@ impl Monitor {
             host: host.clone(),
             last: Default::default(),
         }))
+    }
+
+    /// A resize may add and remove some.
+    fn gateways(&self) -> Vec<NodeId> {
+        let nodes = self.host.network.nodes().into_iter();
+        nodes.filter(|node| matches!(node, NodeId::Gateway(_))).collect()
     }
 
     /// Those who ask together share one poll, and one that is no older than `tolerance` is used
@@ -141,7 +144,7 @@ impl Monitor {
                 _ => None,
             }
         };
-        join_all(self.gateways.iter().map(ask)).await.into_iter().flatten().collect()
+        join_all(self.gateways().iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// From the gateways that answer, the latest first. Each gives up to `most` of each class.
@@ -149,7 +152,7 @@ impl Monitor {
         let ask = |&gateway| {
             admin::ask(&self.host, gateway, Request::History(viewer.clone(), most), SILENCE_LIMIT)
         };
-        let replies = join_all(self.gateways.iter().map(ask)).await.into_iter();
+        let replies = join_all(self.gateways().iter().map(ask)).await.into_iter();
         let statements =
             |reply| if let Some(Reply::History(all)) = reply { all } else { Vec::new() };
         let mut all = Vec::from_iter(replies.flat_map(statements));
@@ -182,7 +185,7 @@ impl Monitor {
         request: Request,
     ) -> std::result::Result<Option<Reply>, SqlError> {
         let gateway =
-            gateway_of(process_id).map(NodeId::from).filter(|it| self.gateways.contains(it));
+            gateway_of(process_id).map(NodeId::from).filter(|it| self.gateways().contains(it));
         let Some(gateway) = gateway else { return Ok(None) };
         let reply = admin::ask(&self.host, gateway, request, SILENCE_LIMIT).await;
         reply
@@ -205,7 +208,8 @@ impl understudy_sql::SystemMonitor for Monitor {
 
     fn count_sessions_elsewhere(self: Arc<Self>, role: RoleId) -> BoxFuture<'static, usize> {
         async move {
-            let others = self.gateways.iter().filter(|&&gateway| gateway != self.host.node);
+            let gateways = self.gateways();
+            let others = gateways.iter().filter(|&&gateway| gateway != self.host.node);
             let ask = |&gateway| {
                 admin::ask(&self.host, gateway, Request::CountSessions(role.clone()), ANSWER_LIMIT)
             };

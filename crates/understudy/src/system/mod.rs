@@ -4,7 +4,7 @@
 //! topology.toml   the whole system
 //! topology-source.toml   where `up --topology` took that from
 //! clusters.json   the layout, or null until the machine has learned it
-//! seats.json      the nodes that the council has moved, as last heard
+//! seats.json      the nodes that the council has moved, and its roster, as last heard
 //! machine         which of its machines this is
 //! NODE/           all of one node's durable state
 //! logs/NAME.log
@@ -14,6 +14,7 @@
 //! Whether a process lives is asked of its lock and never of a recorded pid, which could have been
 //! reused.
 
+mod roster;
 mod seats;
 
 use std::fs::{self, File};
@@ -28,6 +29,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::unistd::Pid;
 use understudy_council::Seats;
+use understudy_fallback::SEED_PREFIX;
 use understudy_host::Host;
 use understudy_host::real::privacy;
 use understudy_host::real::{self, Peers};
@@ -70,13 +72,16 @@ impl System {
         let directory =
             std::path::absolute(directory).doing(format!("find {}", directory.display()))?;
         let seats = Arc::new(seats::saved_in(&directory).unwrap_or_default());
-        Ok(System { directory, machine: topology.machine(host)?.clone(), topology, seats })
+        let machine = topology.machine(host)?.clone();
+        Ok(System { directory, machine, topology, seats: Arc::default() }.with_seats(seats))
     }
 
     /// The same nodes, some of the other machines' at new addresses.
     pub fn with_machines(&self, machines: Vec<Machine>) -> Result<System> {
-        let share = |machine: &Machine| (machine.councils, machine.gateways, machine.workers);
-        if !machines.iter().map(share).eq(self.topology.machines.iter().map(share)) {
+        if self.seats.roster.is_some() && machines != self.topology.machines {
+            return Err(Error::NotAReplacement("the system has just been resized".into()));
+        }
+        if !self.has_shares_of(&machines) {
             return Err(Error::NotAReplacement(
                 "every machine must keep its place and its nodes".into(),
             ));
@@ -90,6 +95,11 @@ impl System {
         let topology = Topology { machines, ..self.topology.clone() };
         let system = System::new(&self.directory, topology, &self.machine.host)?;
         Ok(system.with_seats(self.seats.clone()))
+    }
+
+    pub fn has_shares_of(&self, machines: &[Machine]) -> bool {
+        let share = |machine: &Machine| (machine.councils, machine.gateways, machine.workers);
+        machines.iter().map(share).eq(self.topology.machines.iter().map(share))
     }
 
     /// Where this machine is in the topology's list.
@@ -121,9 +131,16 @@ impl System {
         Ok(())
     }
 
-    /// The nodes that have a directory here, whether or not they run here.
+    /// The nodes that have a directory here, whether or not they run here. One that holds only
+    /// files that were copied ahead of a move does not count.
     pub fn node_directories(&self) -> Vec<NodeId> {
-        nodes_named_in(&self.directory)
+        let mut nodes = nodes_named_in(&self.directory);
+        nodes.retain(|node| {
+            let contents = || Contents::of(&self.directory.join(node.to_string()));
+            let is_its_own = |it: Contents| it.has_been_opened || it.seeds.is_empty();
+            self.seats.roster.is_none() || is_its_own(contents())
+        });
+        nodes
     }
 
     /// Keeps other users out of whatever an earlier release, or an operator, has left open. The
@@ -306,7 +323,28 @@ impl System {
     }
 }
 
-fn nodes_named_in(directory: &Path) -> Vec<NodeId> {
+/// What a node's directory holds.
+#[derive(Default)]
+pub struct Contents {
+    /// A node has run in it, and has left the mark of its format.
+    pub has_been_opened: bool,
+    /// The folders of files that were copied ahead of a move.
+    pub seeds: Vec<PathBuf>,
+}
+
+impl Contents {
+    pub fn of(directory: &Path) -> Contents {
+        let mut contents = Contents::default();
+        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            contents.has_been_opened |= name.starts_with("format-");
+            contents.seeds.extend(name.starts_with(SEED_PREFIX).then(|| entry.path()));
+        }
+        contents
+    }
+}
+
+pub fn nodes_named_in(directory: &Path) -> Vec<NodeId> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     let mut nodes = Vec::from_iter(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()));
     nodes.sort();

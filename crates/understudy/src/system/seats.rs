@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use understudy_council::{Fleet, Seat, Seats, seats_of_member};
+use understudy_council::{Fleet, Roster, Seat, Seats, seats_of_member};
 use understudy_host::{SystemId, real};
 use understudy_placement::{Layout, NodeId, Site};
 
 use super::{System, nodes_named_in};
 use crate::error::Result;
-use crate::topology::{NodeLocation, racks};
+use crate::topology::{Machine, NodeLocation, racks};
 
 const FILE: &str = "seats.json";
 const REREAD_PERIOD: Duration = Duration::from_millis(200);
@@ -28,6 +28,7 @@ struct SavedSeats {
     system: Option<SystemId>,
     version: u64,
     moved: BTreeMap<String, Seat>,
+    roster: Option<Roster>,
 }
 
 /// A damaged file counts as a missing one, since the council has the seats too.
@@ -40,21 +41,28 @@ pub fn saved_in(directory: &Path) -> Option<Seats> {
 }
 
 fn in_file(directory: &Path) -> Option<Seats> {
-    let SavedSeats { system, version, moved } =
+    let SavedSeats { system, version, moved, roster } =
         serde_json::from_slice(&std::fs::read(directory.join(FILE)).ok()?).ok()?;
     let moved = moved.into_iter().map(|(name, seat)| Some((name.parse().ok()?, seat)));
-    Some(Seats { system, version, moved: moved.collect::<Option<_>>()? })
+    Some(Seats { system, version, moved: moved.collect::<Option<_>>()?, roster })
 }
 
 impl System {
     pub fn with_seats(&self, seats: Arc<Seats>) -> System {
-        System { seats, ..self.clone() }
+        let mut system = System { seats, ..self.clone() };
+        if let Some(roster) = &system.seats.roster {
+            system.topology.machines = roster.machines.iter().map(Machine::from).collect();
+            if let Ok(machine) = system.topology.machine(&system.machine.host) {
+                system.machine = machine.clone();
+            }
+        }
+        system
     }
 
     pub fn save_seats(&self) -> Result<()> {
-        let Seats { system, version, ref moved } = *self.seats;
+        let Seats { system, version, moved, roster } = Seats::clone(&self.seats);
         let moved = moved.iter().map(|(node, seat)| (node.to_string(), seat.clone())).collect();
-        let saved = serde_json::json!(SavedSeats { system, version, moved });
+        let saved = serde_json::json!(SavedSeats { system, version, moved, roster });
         self.write_file(FILE, &format!("{saved}\n"))
     }
 
@@ -62,18 +70,20 @@ impl System {
     pub async fn until_reseated(&self) -> System {
         loop {
             tokio::time::sleep(REREAD_PERIOD).await;
-            match saved_in(&self.directory) {
-                Some(saved) if saved.version != self.seats.version => {
-                    return self.with_seats(Arc::new(saved));
-                }
-                _ => {}
+            let saved = self.with_saved_seats();
+            if saved.seats.version != self.seats.version {
+                return saved;
             }
         }
     }
 
+    pub fn with_saved_seats(&self) -> System {
+        self.with_seats(saved_in(&self.directory).map_or(self.seats.clone(), Arc::new))
+    }
+
     /// Every node: council members, then gateways, then workers, each in order.
     pub fn locations(&self) -> Vec<NodeLocation<'_>> {
-        let mut locations = self.topology.homes();
+        let mut locations = self.homes();
         for home in &mut locations {
             if let Some(seat) = self.seats.moved.get(&home.node)
                 && let Some(machine) = self.topology.machines.get(seat.machine as usize)
@@ -87,6 +97,13 @@ impl System {
 
     pub fn addresses(&self) -> HashMap<NodeId, String> {
         self.locations().iter().map(|location| (location.node, location.address())).collect()
+    }
+
+    /// Where each worker began, which is the same for every process whenever it starts.
+    pub fn home_sites(&self) -> Vec<Site> {
+        let (machines, homes) = (self.topology.sites(|_| 1), self.homes().into_iter());
+        let workers = homes.filter(|home| matches!(home.node, NodeId::Worker(_)));
+        workers.map(|home| machines[home.place as usize]).collect()
     }
 
     pub fn worker_sites(&self) -> Vec<Site> {
@@ -110,9 +127,10 @@ impl System {
 
     pub fn fleet(&self) -> Fleet {
         let hosts = self.topology.machines.iter().map(|machine| machine.host.clone());
+        let machines = (0..).zip(hosts.zip(self.topology.sites(|_| 1)));
         Fleet {
-            machines: (0..).zip(hosts.zip(self.topology.sites(|_| 1))).collect(),
-            homes: self.topology.homes().iter().map(|home| (home.node, home.place)).collect(),
+            machines: machines.filter(|(place, _)| !self.has_left(*place)).collect(),
+            homes: self.homes().iter().map(|home| (home.node, home.place)).collect(),
             heal_after: self.topology.settings.heal_after(),
         }
     }

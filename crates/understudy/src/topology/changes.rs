@@ -4,7 +4,7 @@
 //! under its name starts empty. That is how a lost disk is replaced. But an edit that did it to
 //! every node would make a new, empty database.
 
-use understudy_placement::Layout;
+use understudy_placement::{Layout, even_clusters};
 
 use super::racks::first_few;
 use super::{Machine, Topology};
@@ -17,9 +17,9 @@ pub enum Conflict {
          nodes, so every machine must keep its place"
     )]
     Reordered { host: String, was: usize, is: usize },
-    #[error("the list had {was} machines, and now has {is}")]
+    #[error("the list had {was} machines, and now has {is}. Only `understudy resize` does that")]
     MachineCount { was: usize, is: usize },
-    #[error("{host} had {was} workers, and now has {is}")]
+    #[error("{host} had {was} workers, and now has {is}. Only `understudy resize` does that")]
     WorkerCount { host: String, was: u32, is: u32 },
     #[error(
         "most of the council's members are now on other machines, where they would start empty. \
@@ -31,6 +31,42 @@ pub enum Conflict {
          run `understudy replace` with this topology here first"
     )]
     Relocated { hosts: String, what: &'static str },
+    #[error("the system has {what} {was}, and the file has {is}")]
+    OtherNodes { what: &'static str, was: String, is: String },
+    #[error(
+        "{0} has not joined. Run `understudy up --topology FILE --machine {0} --detach` there \
+         first. If that was done while this system was stopped, it may have founded another: run \
+         `understudy down` there and give it an empty directory"
+    )]
+    NotJoined(String),
+    #[error(
+        "the file has none of the system's machines, so new ones cannot find the system from it. \
+         Start them with a file that also lists an old machine, with no nodes. Any that has \
+         founded a system of its own first needs `understudy down` and an empty directory"
+    )]
+    NoOldMachine,
+    #[error(
+        "the system has {0} with another directory, node_host or ports. To change those, replace \
+         the machine, or remove it and add it under another name"
+    )]
+    Readdressed(String),
+    #[error("the council's only member cannot be moved from {0}")]
+    OnlyMember(String),
+    #[error("the council's members run with different topologies. Start them all with one first")]
+    MembersDisagree,
+}
+
+/// Fails unless `new` has the workers and the members of `old`, on whatever machines.
+pub fn require_same_nodes(old: &Topology, layout: &Layout, new: &Topology) -> Result<(), Conflict> {
+    let clusters = even_clusters(new.worker_count(), new.cluster_size).map_or(0, |it| it.len());
+    let facts = [
+        ("the name", old.name.clone(), new.name.clone()),
+        ("a worker count of", old.worker_count().to_string(), new.worker_count().to_string()),
+        ("a council of", old.council_size().to_string(), new.council_size().to_string()),
+        ("a cluster count of", layout.clusters().len().to_string(), clusters.to_string()),
+    ];
+    let other = facts.into_iter().find(|(_, was, is)| was != is);
+    other.map_or(Ok(()), |(what, was, is)| Err(Conflict::OtherNodes { what, was, is }))
 }
 
 /// Fails unless `new` gives each worker the place that `old` did. Places are counted from 1.

@@ -2,7 +2,7 @@
 //!
 //! Nodes are numbered in the order of their machines, so a machine can change its address, and keep
 //! its nodes, by keeping its place in the file. A system on one machine has a topology too, which
-//! `up` writes.
+//! `up` writes. Once a machine has been added or removed, the council's roster numbers the nodes.
 
 pub mod changes;
 mod clusters;
@@ -116,6 +116,8 @@ pub struct NodeLocation<'t> {
     /// The machine's place in the topology.
     pub place: u32,
     pub port: u16,
+    /// For a gateway, how many of its machine's come before it.
+    nth_gateway: Option<u16>,
 }
 
 impl NodeLocation<'_> {
@@ -125,9 +127,7 @@ impl NodeLocation<'_> {
 
     /// For a gateway, where it listens for SQL clients and for browsers.
     pub fn client_addresses(&self) -> Option<(String, String)> {
-        let machine = self.machine;
-        let nth = matches!(self.node, NodeId::Gateway(_))
-            .then(|| self.port - machine.node_port - machine.councils as u16)?;
+        let (machine, nth) = (self.machine, self.nth_gateway?);
         Some((machine.address(machine.sql_port + nth), machine.address(machine.console_port + nth)))
     }
 }
@@ -157,6 +157,25 @@ impl Machine {
         Machine { rack: other.rack.clone(), ..self.clone() } == *other
     }
 
+    /// Whether nodes are found on it in the same way, whichever those are.
+    pub fn is_found_as(&self, other: &Machine) -> bool {
+        let Machine { councils, gateways, workers, .. } = *other;
+        Machine { councils, gateways, workers, ..self.clone() }.runs_as(other)
+    }
+
+    /// The locations of all the nodes whose home it is, from their ports.
+    pub fn locate(
+        &self,
+        place: u32,
+        homes: impl Iterator<Item = (NodeId, u16)>,
+    ) -> impl Iterator<Item = NodeLocation<'_>> {
+        let mut gateways = 0..;
+        homes.map(move |(node, port)| {
+            let nth_gateway = matches!(node, NodeId::Gateway(_)).then(|| gateways.next()).flatten();
+            NodeLocation { node, machine: self, place, port, nth_gateway }
+        })
+    }
+
     pub fn node_count(&self) -> u32 {
         self.councils.saturating_add(self.gateways).saturating_add(self.workers)
     }
@@ -169,14 +188,13 @@ impl Machine {
         join(self.node_host.as_ref().unwrap_or(&self.host), port)
     }
 
-    /// The ports for nodes that are moved here. They follow those of its own nodes.
-    pub fn spare_ports(&self) -> impl Iterator<Item = u16> {
+    /// The ports that its nodes may have, the lowest first.
+    pub fn node_ports(&self) -> impl Iterator<Item = u16> {
         let is_for_clients = |port: u16| {
             let nth = [self.sql_port, self.console_port].map(|first| port.wrapping_sub(first));
             nth.into_iter().any(|nth| u32::from(nth) < self.gateways)
         };
-        let ports = (self.node_port..=u16::MAX).skip(self.node_count() as usize);
-        ports.filter(move |port| !is_for_clients(*port))
+        (self.node_port..=u16::MAX).filter(move |port| !is_for_clients(*port))
     }
 
     pub fn is_loopback(&self) -> bool {
@@ -272,12 +290,7 @@ impl Topology {
                 .map(|n| NodeId::from(CouncilId(n))))
             .chain(gateways.by_ref().take(machine.gateways as usize).map(|n| GatewayId(n).into()))
             .chain(workers.by_ref().take(machine.workers as usize).map(|n| WorkerId(n).into()));
-            locations.extend(nodes.zip(0..).map(|(node, nth)| NodeLocation {
-                node,
-                machine,
-                place,
-                port: machine.node_port + nth,
-            }));
+            locations.extend(machine.locate(place, nodes.zip(machine.node_port..=u16::MAX)));
         }
         locations.sort_by_key(|location| location.node);
         locations

@@ -38,6 +38,7 @@ mod operating;
 mod plan_reuse;
 mod privacy;
 mod protocol;
+mod resizing;
 mod roles;
 mod saved_files;
 mod scans;

@@ -4,6 +4,9 @@
 //! *attends*, which is a long poll for the seats, and says what room the machine has. This module
 //! gathers both into a [`Survey`], and `policy` decides what follows from it.
 //!
+//! A `resize` reaches the supervisors the same way: the leader passes its [`Intent`] on to them,
+//! and their rooms back.
+//!
 //! Only the seats are in the log, so a new leader counts every silence from its own start.
 
 mod policy;
@@ -17,20 +20,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 use understudy_host::codec::decode;
 use understudy_host::{Bug, NetworkError, PING_TIMEOUT, Service, probe};
-use understudy_placement::NodeId;
+use understudy_placement::{CouncilId, NodeId};
 
 use self::policy::{Plan, Survey};
 use super::MemberContext;
 use crate::batcher::Batcher;
 use crate::protocol::ATTENDANCE_HOLD;
 use crate::state::Command;
-use crate::{Attendance, Findings, Fleet, Instructions, Move, Room, Seats};
+use crate::{
+    Attendance, Findings, Fleet, Instructions, Intent, Move, PlannedMove, Prospects, Room, Seats,
+};
 
 /// A supervisor that has not attended for this long is taken to be gone.
 const ABSENT_AFTER: Duration = ATTENDANCE_HOLD.saturating_mul(3);
+/// A resize that has not repeated its intent for this long is taken to have been interrupted.
+const INTENT_LASTS: Duration = Duration::from_secs(3);
 const SURVEYS_BEFORE_HEALING: u32 = 20;
 const MIN_PERIOD: Duration = Duration::from_millis(250);
 const MAX_PERIOD: Duration = Duration::from_secs(5);
@@ -41,6 +49,9 @@ pub(super) struct Healer {
     /// When each machine's supervisor last attended, and what it said.
     attendance: Mutex<BTreeMap<u32, (Instant, Option<Room>)>>,
     findings: Mutex<Findings>,
+    intent: Mutex<Option<(Instant, Intent)>>,
+    /// A resize is waiting for former seats to be released.
+    survey_wanted: Notify,
 }
 
 #[derive(PartialEq)]
@@ -52,11 +63,51 @@ enum Answer {
 
 impl Healer {
     pub fn new(context: Arc<MemberContext>, proposals: Arc<Batcher<Command, Bytes>>) -> Healer {
-        Healer { context, proposals, attendance: Mutex::default(), findings: Mutex::default() }
+        let (attendance, findings, intent, survey_wanted) = Default::default();
+        Healer { context, proposals, attendance, findings, intent, survey_wanted }
     }
 
     pub fn report(&self) -> (Seats, Findings) {
-        (self.seats(), self.findings.lock().clone())
+        let with_progress = |planned: PlannedMove| {
+            let NodeId::Worker(worker) = planned.node else { return (planned, None) };
+            let attendance = self.attendance.lock();
+            let room = attendance.get(&planned.to).and_then(|(_, room)| room.as_ref());
+            (planned, room.and_then(|room| room.seeds.get(&worker).cloned()))
+        };
+        let moves = self.intent().map(|it| it.moves.into_iter().map(with_progress).collect());
+        (self.seats(), Findings { moves, ..self.findings.lock().clone() })
+    }
+
+    fn intent(&self) -> Option<Intent> {
+        let intent = self.intent.lock();
+        intent.as_ref().filter(|(at, _)| at.elapsed() < INTENT_LASTS).map(|(_, it)| it.clone())
+    }
+
+    /// Two commands are kept apart only so that they do not undo each other's work. The log tests
+    /// each move for itself.
+    pub fn intend(&self, intent: &Intent) -> Option<Prospects> {
+        if self.intent().is_some_and(|other| other.command != intent.command) {
+            return None;
+        }
+        *self.intent.lock() = Some((Instant::now(), intent.clone()));
+        let seats = self.seats();
+        if seats.rebuilding().next().is_some() {
+            self.survey_wanted.notify_one();
+        }
+        let attendance = self.attendance.lock();
+        let attending = attendance.iter().filter(|(_, (at, _))| at.elapsed() < ABSENT_AFTER);
+        let rooms =
+            attending.clone().filter_map(|(&machine, (_, room))| Some((machine, room.clone()?)));
+        let rooms = rooms.filter(|(_, room)| room.command == Some(intent.command));
+        let attending = attending.map(|(&machine, _)| machine).collect();
+        Some(Prospects { seats, rooms: rooms.collect(), attending })
+    }
+
+    /// A leader that simply left would hold up every request until the others had missed it.
+    pub async fn hand_over(&self, member: CouncilId, successor: CouncilId) {
+        if let Some(raft) = self.context.raft.get().filter(|_| member == self.context.id) {
+            _ = raft.trigger().transfer_leader(successor.0).await;
+        }
     }
 
     fn seats(&self) -> Seats {
@@ -70,13 +121,22 @@ impl Healer {
         self.attendance.lock().extend(place.map(|it| (it, (Instant::now(), room.clone()))));
         let is_known = || Some(machine.state().seats.version) == *known;
         let mut cursor = machine.watch_cursor();
-        _ = timeout(ATTENDANCE_HOLD, async {
-            while is_known() && cursor.changed().await.is_ok() {}
-        })
-        .await;
+        let arriving = || {
+            let moves = self.intent().into_iter().flat_map(|intent| intent.moves);
+            let next = moves.filter(|it| it.is_next && Some(it.to) == place);
+            BTreeSet::from_iter(next.filter_map(|it| match it.node {
+                NodeId::Worker(worker) => Some(worker),
+                _ => None,
+            }))
+        };
+        let hold = if arriving().is_empty() { ATTENDANCE_HOLD } else { MIN_PERIOD };
+        _ = timeout(hold, async { while is_known() && cursor.changed().await.is_ok() {} }).await;
         let is_rebuilding = machine.state().seats.rebuilding().next().is_some();
-        let wants_room = is_rebuilding || !self.findings.lock().silent.is_empty();
-        Instructions { seats: (!is_known()).then(|| self.seats()), wants_room }
+        let command = self.intent().map(|intent| intent.command);
+        let wants_room =
+            is_rebuilding || command.is_some() || !self.findings.lock().silent.is_empty();
+        let seats = (!is_known()).then(|| self.seats());
+        Instructions { seats, wants_room, seed: arriving(), command }
     }
 
     /// Runs for as long as this member leads.
@@ -85,11 +145,11 @@ impl Healer {
         let (mut silent_since, mut was_stopped) = (BTreeMap::new(), false);
         let mut fleets = self.context.fleet.subscribe();
         while fleets.wait_for(|fleet| fleet.machines.len() > 1).await.is_ok() {
-            sleep(match fleet().heal_after {
+            let period = match fleet().heal_after {
                 Duration::ZERO => MAX_PERIOD,
                 after => (after / SURVEYS_BEFORE_HEALING).clamp(MIN_PERIOD, MAX_PERIOD),
-            })
-            .await;
+            };
+            _ = timeout(period, self.survey_wanted.notified()).await;
             let (fleet, seats) = (fleet(), self.context.machine.state().seats.clone());
             let survey = self.survey(&fleet, &seats, &mut silent_since).await;
             let Plan { moves, mut whole, alerts, is_stopped } = {
@@ -107,7 +167,7 @@ impl Healer {
             if self.context.host.planted(Bug::ReleaseFormerSeatEarly) {
                 whole.extend(seats.rebuilding().map(|(node, _)| node));
             }
-            self.publish(Findings { silent: survey.silent, alerts });
+            self.publish(Findings { silent: survey.silent, alerts, moves: None });
             join_all(moves.into_iter().map(|it| self.reseat(&fleet, it))).await;
             join_all(whole.into_iter().map(|it| self.release(it, seats.generation(it)))).await;
         }

@@ -213,10 +213,10 @@ impl Planner<'_> {
 
     /// The machine may have been measured before the nodes that it was last given had started.
     fn free_port(&self, machine: u32) -> Option<u16> {
-        let seated = self.state.seats.moved.values().map(|seat| (seat.machine, seat.port));
-        let taken = seated.chain(self.plan.moves.iter().map(|it| (it.to, it.port)));
+        let is_planned =
+            |port| self.plan.moves.iter().any(|it| (it.to, it.port) == (machine, port));
         let mut offered = self.room_on(machine)?.ports.iter().copied();
-        offered.find(|&port| taken.clone().all(|it| it != (machine, port)))
+        offered.find(|&port| !is_planned(port) && !self.state.seats.has_given_out(machine, port))
     }
 
     /// Whether some slice could not go on without what the worker's present directory holds.

@@ -140,3 +140,45 @@ fn the_log_refuses_a_move_that_is_repeated_or_would_take_a_last_copy() {
     assert_eq!(moved, [false, true, false, true, false]);
     assert_eq!(State::from_snapshot(&state.to_snapshot()).unwrap().seats, state.seats);
 }
+
+#[test]
+fn the_log_moves_a_worker_on_purpose_only_if_nothing_relies_on_it() {
+    let Scene { mut state, .. } = scene(&[0, 1, 2, 3]);
+    let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation::default() };
+    let drain = |state: &mut State, worker, third_worker: Option<u32>| {
+        for slice in Vec::from_iter(state.slices.layout().slices_on(WorkerId(worker)).copied()) {
+            let from = member(slice.peer_of(WorkerId(worker)).0);
+            let (before, third_worker) =
+                (state.slices.roles(slice.id).unwrap(), third_worker.map(member));
+            let roles = Roles { acting: from, standby: None, third_worker, ..before };
+            let change = Change { slice: slice.id, from_epoch: before.epoch, roles, claim: None };
+            state.apply_all(vec![Command::Reconfigure { from, changes: vec![change] }]);
+        }
+    };
+    let can_move = |state: &State, worker| {
+        let wanted = Move { node: WorkerId(worker).into(), generation: 0, from: 0, to: 3, port: 1 };
+        decode::<bool>(&state.clone().apply_all(vec![Command::Relocate(wanted)])[0]).unwrap()
+    };
+    assert!(!can_move(&state, 0), "it has not been drained");
+    drain(&mut state, 0, None);
+    assert!(can_move(&state, 0));
+    drain(&mut state, 3, Some(0));
+    assert!(!can_move(&state, 0), "it is a third worker");
+    assert!(can_move(&state, 3));
+    state.nodes.end_incarnation(WorkerId(4).into());
+    assert!(!can_move(&state, 3), "a peer has restarted");
+}
+
+#[test]
+fn a_snapshot_from_before_rosters_keeps_its_seats() {
+    let Scene { mut state, .. } = scene(&[0, 1, 2, 3]);
+    let wanted = Move { node: WorkerId(0).into(), generation: 0, from: 0, to: 3, port: 1 };
+    state.apply_all(vec![Command::Reseat(wanted)]);
+    let snapshot = state.to_snapshot();
+    let (no_roster, earlier) = snapshot.bytes().split_last().unwrap();
+    assert_eq!((*no_roster, state.seats.version), (0, 1));
+    assert_eq!(State::from_snapshot(&earlier.to_vec().into()).unwrap().seats, state.seats);
+
+    state.apply_all(vec![Command::SetRoster(crate::Roster { revision: 1, ..Default::default() })]);
+    assert!(State::from_snapshot(&state.to_snapshot()).unwrap().seats.roster.is_some());
+}
