@@ -86,6 +86,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Relays and spooling do; the next row replaces the library |
 | [Can a shuffle cost the same among many workers?](exchanges-between-machines.md) | Our own stages, whose relays pass parcels between machines undecoded | 10 million rows among 128 workers: 3.3 s of processor, against 11.9 | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
+| [How do joins on `OR` or ranges, skewed joins and distinct counts scale?](joins-and-distinct-counts.md) | Indexes from the condition; spread keys; a grouping for each count | Quadratic or `53200` before | Yes |
 | [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |
 | [How does a scan read and decode less?](computing-on-blocks.md) | Thresholds and zone maps; filters and aggregates on stored blocks | The latest ten of 24 million rows: 1,864 ms before, 7 to 11 after | Yes |
 | [What does a worker cost a short query?](pushback.md) | With few rows it sends them and runs no plan | 17 wake-ups on 16 workers, against 66 | Yes, but 0.15 ms for each misses 0.1 |

@@ -14,7 +14,7 @@ inputs keep the real one. Slices on its left side are copied, so that they are c
 themselves.
 
 **Test.** `a_join_without_an_equality_keeps_all_the_groups_of_an_outer_join` and
-`an_outer_join_without_an_equality_keeps_its_unmatched_rows_or_is_refused`, in `crates/query`.
+`an_outer_join_without_an_equality_keeps_its_unmatched_rows`, in `crates/query`.
 
 **Cost.** A join without an equality whose left side does not fit now always gets `53200`, as
 `docs/sql.md` says. Some of those used to be answered rightly.

@@ -125,6 +125,19 @@ fn is_mostly_unused(column: &ArrayRef) -> bool {
     unused > MAX_UNUSED_BYTES && unused > 8 * held_bytes(column)
 }
 
+/// A join is charged for all the buffers of each batch. Where batches are slices of one, as an
+/// aggregate's are, it would be refused rows that fit many times over.
+pub(crate) fn unshared(batch: RecordBatch) -> Result<RecordBatch> {
+    let own_bytes: usize = batch.columns().iter().map(|column| held_bytes(column)).sum();
+    if batch.get_array_memory_size() <= 2 * own_bytes {
+        return Ok(batch);
+    }
+    let copy = |column: &ArrayRef| make_array(copy_array_data(&column.to_data()));
+    let columns = batch.columns().iter().map(copy).collect();
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    compact(&RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
+}
+
 /// A few views can pin the buffers of a whole segment, and Arrow would send them all.
 pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
     // For this copy, and the one that encoding it makes.

@@ -13,6 +13,7 @@ pub mod logic;
 pub mod markers;
 pub mod materialization;
 pub mod nodes;
+pub mod null_safe_keys;
 pub mod optimizer;
 pub mod orderings;
 pub mod parameters;

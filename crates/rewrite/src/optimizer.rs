@@ -26,6 +26,7 @@ use crate::copied_predicates::copying_only_safe_tests;
 use crate::inlined_depth::LimitInlinedDepth;
 use crate::lists::keeping_lists_apart;
 use crate::logic::guarded;
+use crate::null_safe_keys::NullSafeKeys;
 use crate::parameters::test_both_sides;
 use crate::zeros::{node_with_equal_zeros, with_equal_zeros};
 
@@ -97,6 +98,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
             rules.insert(position, Arc::new(ForgetKeys));
         }
     }
+    rules.insert(0, Arc::new(NullSafeKeys));
     rules.insert(0, Arc::new(LimitInlinedDepth));
     rules.push(Arc::new(CountTextsInSmallSets));
     *rules = rules.drain(..).map(|rule| Arc::new(Stoppable(rule)) as _).collect();

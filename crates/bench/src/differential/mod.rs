@@ -16,6 +16,7 @@ mod expression;
 mod frames;
 mod incremental;
 mod invariants;
+mod joins;
 mod pipelines;
 mod repeats;
 mod spellings;
@@ -70,7 +71,7 @@ pub struct Options {
     /// Workers in the temporary system. Past 32, small tables are read from the gateway's cache.
     #[arg(long, value_name = "N", default_value_t = Profile::SMALL.workers, conflicts_with = "url")]
     workers: u32,
-    /// Send only chains of steps, over a large table, to nodes that have the least memory allowed.
+    /// Send only queries of a large table, to nodes that have the least memory allowed.
     #[arg(long, conflicts_with = "url")]
     little_memory: bool,
     /// A running PostgreSQL whose collation is C [default: a temporary one]
@@ -279,6 +280,7 @@ async fn run_round(
     let mut statements = Vec::new();
     while statements.len() < STATEMENTS_IN_ROUND as usize {
         statements.extend(match options.little_memory {
+            true if generator.random.chance(0.15) => vec![generator.large_join_or_count()],
             true => vec![generator.pipeline()],
             false => generator.statements(),
         });

@@ -121,6 +121,7 @@ impl Generator {
             35..43 => return vec![self.spelling()],
             43..48 => return self.dashboard(),
             48..58 => return vec![self.pipeline()],
+            92..100 => return vec![self.join_or_count()],
             _ => {
                 let (kinds, ordered) = (self.kinds(4), self.random.chance(0.3));
                 let text = self.top_query(&kinds);

@@ -16,7 +16,7 @@ use understudy_placement::{BUCKETS, Bucket, Layout};
 use understudy_values::{held_bytes, reserve};
 
 use crate::failure::Failure;
-use crate::transport::{ColumnWriter, Run, Shuffle, read_runs};
+use crate::transport::{ColumnWriter, Destination, Run, Shuffle, read_runs};
 
 /// Fewer than one row in this many has to look further than its cell for its range of buckets.
 const CELLS_PER_RANGE: usize = 16;
@@ -58,13 +58,19 @@ struct Sorter {
     shuffle: Shuffle,
     layout: Arc<Layout>,
     consumers: usize,
+    producer: usize,
     /// Equal cells of the buckets, each with the range in which it begins.
     cells: Vec<u32>,
 }
 
 impl Packer {
-    pub fn new(schema: SchemaRef, shuffle: Option<Shuffle>, layout: Arc<Layout>) -> Packer {
-        Packer { schema, sorter: shuffle.map(|shuffle| Sorter::new(shuffle, layout)) }
+    pub fn new(
+        schema: SchemaRef,
+        shuffle: Option<Shuffle>,
+        layout: Arc<Layout>,
+        producer: usize,
+    ) -> Packer {
+        Packer { schema, sorter: shuffle.map(|shuffle| Sorter::new(shuffle, layout, producer)) }
     }
 
     pub fn pack(&self, batch: &RecordBatch) -> Result<Bytes> {
@@ -93,9 +99,9 @@ impl Packer {
             Some(sorter) => {
                 let (sorted, ends) = sorter.sort(batch)?;
                 let (writer, mut start) = (ColumnWriter::new(&sorted), 0);
-                for (consumer, end) in ends.into_iter().enumerate() {
+                for (address, end) in (1..=sorter.consumers).chain([0]).zip(ends) {
                     if start < end {
-                        write(&writer, consumer + 1, start..end)?;
+                        write(&writer, address, start..end)?;
                     }
                     start = end;
                 }
@@ -106,7 +112,7 @@ impl Packer {
 }
 
 impl Sorter {
-    fn new(shuffle: Shuffle, layout: Arc<Layout>) -> Sorter {
+    fn new(shuffle: Shuffle, layout: Arc<Layout>, producer: usize) -> Sorter {
         let ranges = &shuffle.ranges;
         assert!(ranges.is_sorted() && ranges[0].0 == Bucket(0));
         let count = (ranges.len() * CELLS_PER_RANGE).next_power_of_two().min(BUCKETS as usize);
@@ -117,21 +123,31 @@ impl Sorter {
         });
         let cells = cells.collect();
         let consumers = ranges.iter().map(|(_, consumer)| consumer + 1).max().unwrap_or_default();
-        Sorter { shuffle, layout, consumers, cells }
+        Sorter { shuffle, layout, consumers, producer, cells }
     }
 
     /// The columns that are sent, with their rows in order of consumer, and where each one's end.
+    /// The rows that are for all of them come last.
     fn sort(&self, batch: &RecordBatch) -> Result<(Vec<ArrayRef>, Vec<usize>)> {
-        let Shuffle { keys, hashing, ranges, width } = &self.shuffle;
+        let Shuffle { keys, hashing, ranges, width, skew } = &self.shuffle;
         let keys = Vec::from_iter(keys.iter().map(|&key| batch.column(key).clone()));
         let buckets = self.layout.buckets_of(*hashing, &keys).map_err(Failure::internal)?;
         assert_eq!(buckets.len(), batch.num_rows(), "a shuffle has a key");
         let cell_bits = BUCKETS.ilog2() - self.cells.len().ilog2();
-        let consumers = Vec::from_iter(buckets.into_iter().map(|bucket| {
+        let mut consumers = Vec::from_iter(buckets.iter().map(|&bucket| {
             let earliest = self.cells[(bucket.0 >> cell_bits) as usize] as usize;
             ranges[range_of(bucket, ranges, earliest)].1 as u32
         }));
-        let (mut next, mut total) = (vec![0; self.consumers], 0);
+        if let Some(place) = self.place_of(skew.popular_go) {
+            let rows = (0..buckets.len()).filter(|&row| skew.popular.contains(&buckets[row]));
+            rows.for_each(|row| consumers[row] = place);
+        }
+        if let Some(place) = self.place_of(skew.nulls_go) {
+            for nulls in keys.iter().filter_map(|key| key.nulls()) {
+                (!nulls.inner()).set_indices().for_each(|row| consumers[row] = place);
+            }
+        }
+        let (mut next, mut total) = (vec![0; self.consumers + 2], 0);
         consumers.iter().for_each(|&consumer| next[consumer as usize] += 1);
         next.iter_mut().for_each(|count| total += std::mem::replace(count, total));
         let mut order = vec![0; consumers.len()];
@@ -140,7 +156,19 @@ impl Sorter {
             order[*place] = row;
             *place += 1;
         }
+        order.truncate(next[self.consumers]);
         Ok((take_arrays(&batch.columns()[..*width], &UInt32Array::from(order), None)?, next))
+    }
+
+    /// A consumer, or one of the two places after the last.
+    fn place_of(&self, destination: Destination) -> Option<u32> {
+        let place = match destination {
+            Destination::ByHash => return None,
+            Destination::Anywhere => self.producer % self.consumers,
+            Destination::Everywhere => self.consumers,
+            Destination::Nowhere => self.consumers + 1,
+        };
+        Some(place as u32)
     }
 }
 

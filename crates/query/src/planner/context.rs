@@ -1,5 +1,6 @@
 //! What the planner is told about an attempt, and the little that it may ask of the executor.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::Result;
@@ -57,6 +58,8 @@ pub(crate) struct PlanNotes {
     materializations: Vec<Plan>,
     /// Keeps deposited rows until the attempt ends, which may be long after its plan is dropped.
     pub(super) deposits: Vec<Location>,
+    /// The number and the location of the rows of each `ReadOften` so far, by its id.
+    pub(super) read_often: HashMap<u64, (usize, Location)>,
     pub(super) fetches: Vec<Fetch>,
     /// Whether the plan is right only for the rows that were fetched while it was made.
     pub(super) depends_on_rows: bool,

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
+use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Operator;
@@ -26,7 +27,7 @@ use super::statistics::{ColumnSize, TableSize, magnitude};
 use crate::operators::parameters::position_of;
 use crate::operators::{
     Exchange, Expression, GatewayBroadcast, Gather, MaterializedScan, Operation, Plan,
-    RuntimeFilter, Scan,
+    RuntimeFilter, Scan, nodes_of,
 };
 
 /// A stored table that could not be sampled is taken to be large, which is the cheaper mistake.
@@ -146,6 +147,23 @@ impl Estimator {
         self.of(plan).rows
     }
 
+    /// About how many rows all the scans of a plan give.
+    pub(super) fn rows_scanned(&self, plan: &Plan) -> f64 {
+        nodes_of(plan).filter(|node| Scan::of(node).is_some()).map(|scan| self.of(scan).rows).sum()
+    }
+
+    /// The values, perhaps null, that very many rows have in this column, each with its share.
+    pub(super) fn popular(&self, plan: &Plan, column: usize) -> &[(ArrayRef, f64)] {
+        if let Some((input, column)) = origin(plan, column) {
+            let is_grouped = plan.is::<AggregateExec>();
+            return if is_grouped { &[] } else { self.popular(plan.children()[input], column) };
+        }
+        let size = Scan::of(plan).and_then(|Scan { table, projection, .. }| {
+            self.tables.get(&table.id)?.columns.get(&table.columns[projection[column]].id)
+        });
+        size.map_or(&[], |size| &size.popular)
+    }
+
     fn predict(&self, plan: &Plan) -> Estimate {
         let beyond_edge = (Gather::of(plan).map(|it| &it.fragment.plan))
             .or(Exchange::of(plan).map(|it| &it.fragment.plan))
@@ -225,7 +243,7 @@ impl Estimator {
     pub(super) fn rows_passing(&self, table: &TableShape, filter: &Filter) -> f64 {
         let size = self.tables.get(&table.id);
         let table_rows = self.table_rows(table.id).max(1.0);
-        let unknown = ColumnSize { distinct: table_rows, commonest: 0.0, range: None };
+        let unknown = ColumnSize { distinct: table_rows, ..ColumnSize::default() };
         let column = |id| size.and_then(|size| size.columns.get(&id)).unwrap_or(&unknown);
         let shares = filter.conditions.iter().map(|it| share(&it.test, column(it.column)));
         table_rows * shares.product::<f64>()
@@ -234,7 +252,7 @@ impl Estimator {
     fn scan(&self, scan: &Scan) -> Estimate {
         let size = self.tables.get(&scan.table.id);
         let table_rows = size.map_or(UNSAMPLED_ROWS, |size| size.rows).max(1.0);
-        let unknown = ColumnSize { distinct: table_rows, commonest: 0.0, range: None };
+        let unknown = ColumnSize { distinct: table_rows, ..ColumnSize::default() };
         let column = |id| size.and_then(|size| size.columns.get(&id)).unwrap_or(&unknown);
         let passing = |id| {
             let tests = scan.filter.conditions.iter().filter(|condition| condition.column == id);

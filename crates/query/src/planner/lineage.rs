@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result};
+use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::physical_expr::expressions::{CastExpr, Column};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -17,6 +17,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
+use super::materialized::ReadOften;
 use crate::operators::{
     Barrier, CollectKeys, Expression, GatewayBroadcast, Operation, PerPart, Plan, RuntimeFilter,
     Scan, nodes_of, probes,
@@ -30,6 +31,8 @@ pub(crate) struct Join<'p> {
     pub on: &'p [(Expression, Expression)],
     /// `NOT IN`: one null on the right decides the fate of every row on the left.
     pub null_aware: bool,
+    /// Whether it has keys, and a row with a null in one matches nothing.
+    pub nulls_differ: bool,
     projection: Option<&'p [usize]>,
 }
 
@@ -40,6 +43,7 @@ impl<'p> Join<'p> {
             kind,
             on: &[],
             null_aware: false,
+            nulls_differ: false,
             projection: None,
         };
         if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
@@ -48,6 +52,7 @@ impl<'p> Join<'p> {
             Some(Join {
                 on,
                 null_aware,
+                nulls_differ: join.null_equality() == NullEquality::NullEqualsNothing,
                 projection,
                 ..plain(join.left(), join.right(), *join.join_type())
             })
@@ -124,6 +129,7 @@ pub(crate) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
         let passes = limits
             || is_ours
             || Barrier::of(plan).is_some()
+            || ReadOften::of(plan).is_some()
             || plan.is::<SortExec>()
             || plan.is::<CooperativeExec>();
         passes.then_some(column)?

@@ -6,9 +6,10 @@
 //!
 //! 1. `semi_joins` moves each `IN` down to the table that it tests.
 //! 2. `join_order` orders the joins, and chooses the side of each that is hashed.
-//! 3. `percentiles` adds a first pass for a percentile or a mode of very many values.
-//! 4. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
-//! 5. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
+//! 3. `distinct_aggregates` makes a grouping of each distinct count of many rows.
+//! 4. `percentiles` adds a first pass for a percentile or a mode of very many values.
+//! 5. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
+//! 6. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
 //!    fragments wherever rows must move.
 //!
 //! Planning is adaptive. The last pass may have a join's small side computed, through an
@@ -23,8 +24,10 @@
 //! histograms: sizes come from samples of a few workers. A plan names no workers either. Its tasks
 //! are routed when it runs, so that they can avoid a worker that has just failed.
 
+mod aggregation;
 mod conditions;
 mod context;
+mod distinct_aggregates;
 mod distribute;
 mod distributed_plans;
 mod early_aggregate;
@@ -77,7 +80,8 @@ use crate::operators::{Concat, InTurn, Operation, PerPart, Plan, with_inputs};
 /// The passes that do not depend on where the rows are.
 pub(crate) fn arrange(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Result<Plan> {
     let ordered = join_order::rewrite(&semi_joins::lower(plan)?, estimator)?;
-    let bounded = percentiles::rewrite(ordered, estimator, tuning.max_percentile_values)?;
+    let grouped = distinct_aggregates::rewrite(ordered, estimator, tuning.gather_rows)?;
+    let bounded = percentiles::rewrite(grouped, estimator, tuning.max_percentile_values)?;
     early_aggregate::rewrite(bounded, estimator)
 }
 

@@ -10,24 +10,17 @@
 
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::functions_aggregate::count::count_udaf;
-use datafusion::logical_expr::AggregateUDF;
-use datafusion::physical_expr::aggregate::AggregateExprBuilder;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::reset_plan_states;
-use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, PartitionMode};
-use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use understudy_functions::OrderStatistic;
 
+use super::aggregation::{Call, aggregate, beside_groups, call, group_by};
 use super::estimate::Estimator;
 use super::lineage::{column_of, is_deterministic, is_repeatable};
 use crate::operators::{Expression, Plan};
-
-/// An aggregate function with its `FILTER`.
-type Call = (Arc<AggregateFunctionExpr>, Option<Expression>);
 
 /// Adds the first pass wherever a group is expected to have more than `max_values` distinct values.
 pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_values: f64) -> Result<Plan> {
@@ -71,10 +64,10 @@ fn with_bounds(node: &Plan, estimator: &Estimator, max_values: f64) -> Result<Op
     let mut input = rows.clone();
     if !percentiles.is_empty() {
         let bounded = percentiles.iter().map(|&nth| &calls[nth]);
-        input = beside_bounds(input, percentile_bounds(rows, &keys, bounded)?, &keys)?;
+        input = beside_groups(input, percentile_bounds(rows, &keys, bounded)?, &keys)?;
     }
     for &nth in &modes {
-        input = beside_bounds(input, mode_bounds(rows, &keys, &calls[nth])?, &keys)?;
+        input = beside_groups(input, mode_bounds(rows, &keys, &calls[nth])?, &keys)?;
     }
     for (column, nth) in (rows.schema().fields().len()..).zip(percentiles.into_iter().chain(modes))
     {
@@ -111,47 +104,4 @@ fn mode_bounds(rows: &Plan, keys: &[Expression], (function, filter): &Call) -> R
     let arguments = [keys.split_off(keys.len() - 2), vec![descending.clone()]].concat();
     let bounds = call(OrderStatistic::ModeBounds.function(), arguments, "bounds", &counted)?;
     aggregate(counted, group_by(&keys), vec![(bounds, None)])
-}
-
-/// Every row of `rows`, followed by the bounds of its group.
-fn beside_bounds(rows: Plan, bounds: Plan, keys: &[Expression]) -> Result<Plan> {
-    let width = bounds.schema().fields().len();
-    let joined: Plan = if keys.is_empty() {
-        Arc::new(CrossJoinExec::new(bounds, rows))
-    } else {
-        let on = (0..keys.len()).map(|nth| (column_of(&bounds, nth), keys[nth].clone())).collect();
-        let (mode, nulls) = (PartitionMode::CollectLeft, NullEquality::NullEqualsNull);
-        let kind = &JoinType::Right;
-        Arc::new(HashJoinExec::try_new(bounds, rows, on, None, kind, None, mode, nulls, false)?)
-    };
-    let schema = joined.schema();
-    let columns = (width..schema.fields().len()).chain(keys.len()..width);
-    let columns = columns.map(|at| (column_of(&joined, at), schema.field(at).name().clone()));
-    Ok(Arc::new(ProjectionExec::try_new(columns, joined.clone())?))
-}
-
-fn group_by(keys: &[Expression]) -> PhysicalGroupBy {
-    let named = keys.iter().enumerate().map(|(nth, key)| (key.clone(), format!("key_{nth}")));
-    PhysicalGroupBy::new_single(named.collect())
-}
-
-fn call(
-    function: Arc<AggregateUDF>,
-    arguments: Vec<Expression>,
-    name: &str,
-    input: &Plan,
-) -> Result<Arc<AggregateFunctionExpr>> {
-    let builder = AggregateExprBuilder::new(function, arguments);
-    Ok(Arc::new(builder.schema(input.schema()).alias(name).build()?))
-}
-
-/// An aggregation in two steps, as DataFusion would have planned it.
-fn aggregate(input: Plan, groups: PhysicalGroupBy, calls: Vec<Call>) -> Result<Plan> {
-    let ((functions, filters), schema): ((Vec<_>, Vec<_>), _) =
-        (calls.into_iter().unzip(), input.schema());
-    let step = |mode, groups, input| -> Result<Plan> {
-        let (functions, filters, schema) = (functions.clone(), filters.clone(), schema.clone());
-        Ok(Arc::new(AggregateExec::try_new(mode, groups, functions, filters, input, schema)?))
-    };
-    step(AggregateMode::Final, groups.as_final(), step(AggregateMode::Partial, groups, input)?)
 }

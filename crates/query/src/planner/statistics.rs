@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 
-use understudy_rows::{ColumnId, ColumnType, Spread, TableShape, Value};
+use datafusion::arrow::array::ArrayRef;
+use understudy_rows::{ColumnId, ColumnType, Spread, TableShape, Value, array_of};
 
 use crate::transport::Sample;
 
@@ -16,11 +17,13 @@ pub(crate) struct TableSize {
     pub columns: HashMap<ColumnId, ColumnSize>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct ColumnSize {
     pub distinct: f64,
     /// The share of the rows that have its most common value, if that stands out.
     pub commonest: f64,
+    /// The values that stand out, each as an array of one, with its share of the rows.
+    pub popular: Vec<(ArrayRef, f64)>,
     pub range: Option<(f64, f64)>,
 }
 
@@ -56,7 +59,11 @@ pub(crate) fn extrapolate(
             let commonest = (seen * found.commonest as f64 / found.sampled as f64).min(1.0);
             return (
                 column.id,
-                ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range: None },
+                ColumnSize {
+                    distinct: distinct.min(rows).max(1.0),
+                    commonest,
+                    ..ColumnSize::default()
+                },
             );
         }
         let ranges = found().filter_map(|found| found.range.as_ref());
@@ -86,7 +93,15 @@ pub(crate) fn extrapolate(
             found.commonest >= MIN_COMMON && table.order.first() != Some(&position)
         });
         let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
-        (column.id, ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range })
+        let popular = skewed.into_iter().flat_map(|found| {
+            let common = found.popular.iter().filter(|(_, count)| *count >= MIN_COMMON);
+            common.filter_map(|(value, count)| {
+                let share = *count as f64 / found.sampled as f64;
+                Some((array_of(column.column_type, [value]).ok()?, share))
+            })
+        });
+        let (distinct, popular) = (distinct.min(rows).max(1.0), popular.collect());
+        (column.id, ColumnSize { distinct, commonest, popular, range })
     };
     let live_rows = counts.iter().map(|sample| sample.live_rows).sum::<u64>() as f64
         * all_slices as f64

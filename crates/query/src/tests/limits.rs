@@ -132,24 +132,18 @@ async fn a_join_without_an_equality_keeps_all_the_groups_of_an_outer_join() {
 
 /// Whatever the size of a batch, one of these ends with the batch that no longer fits.
 #[tokio::test]
-async fn an_outer_join_without_an_equality_keeps_its_unmatched_rows_or_is_refused() {
+async fn an_outer_join_without_an_equality_keeps_its_unmatched_rows() {
     let mut system = System::with_memory(2, 2, 2 << 20).await;
     let points = "SELECT value - 5 AS x FROM generate_series(1, 10000)";
     system.create_as("point", 1, &[0], points).await;
-    let mut refused = 0;
     for rows in (1..40).map(|batches| 8192 * batches) {
         let sql = format!(
             "SELECT count(*), count(low) FROM (SELECT x FROM point WHERE x + 0 <= 1) p LEFT JOIN \
              (SELECT g AS low, g + 1 AS high FROM generate_series(1, {rows}) g) r ON x >= low AND \
              x < high"
         );
-        match system.ask(&system.engine, &sql).await {
-            Ok(found) => assert_eq!(found, ["6|1"], "{sql}"),
-            Err(error) if error.state.code() == "53200" => refused += 1,
-            Err(error) => panic!("{sql}: {error}"),
-        }
+        assert_eq!(system.ask(&system.engine, &sql).await.unwrap(), ["6|1"], "{sql}");
     }
-    assert!((1..39).contains(&refused), "{refused} were refused");
 }
 
 #[tokio::test]

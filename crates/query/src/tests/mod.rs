@@ -8,6 +8,7 @@
 mod admission;
 mod answers;
 mod failures;
+mod joins;
 mod limits;
 mod long_queries;
 mod measure;

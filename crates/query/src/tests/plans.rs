@@ -6,7 +6,7 @@ use super::shop;
 use super::system::{System, exchanging};
 
 /// The rows that each edge of this kind moved.
-fn moved(plan: &str, edge: &str) -> Vec<u64> {
+pub(super) fn moved(plan: &str, edge: &str) -> Vec<u64> {
     let lines = plan.lines().filter(|line| line.trim_start().starts_with(edge));
     lines
         .map(|line| {

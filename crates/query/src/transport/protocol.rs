@@ -332,4 +332,6 @@ pub(crate) struct ColumnSample {
     pub different: usize,
     /// How many of those sampled had the most common value.
     pub commonest: usize,
+    /// The few most common values, if they are short, each with how many had it.
+    pub popular: Vec<(Value, usize)>,
 }

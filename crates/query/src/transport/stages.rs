@@ -87,6 +87,27 @@ pub(crate) struct Shuffle {
     pub ranges: Vec<(Bucket, usize)>,
     /// How many columns are sent. Any others were added above the fragment only to be hashed.
     pub width: usize,
+    pub skew: Skew,
+}
+
+/// The rows of a shuffle that do not go to the consumer of their bucket.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Skew {
+    /// For a row with a null in any key.
+    pub nulls_go: Destination,
+    pub popular: Vec<Bucket>,
+    pub popular_go: Destination,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Destination {
+    #[default]
+    ByHash,
+    Nowhere,
+    /// To one consumer, which depends only on the producer's number. A task that is run again must
+    /// send each consumer the same rows, in whatever order it then finds them.
+    Anywhere,
+    Everywhere,
 }
 
 /// Divides tasks into groups of consecutive ones. It has the number of each group's first, and then

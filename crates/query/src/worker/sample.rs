@@ -1,6 +1,7 @@
 //! A glance at a table, for the planner: how many rows, and about how many different values in each
 //! column.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -15,6 +16,8 @@ use crate::transport::{ColumnSample, Sample};
 
 const PARTS_SAMPLED: usize = 6;
 const ROWS_PER_PART: usize = 512;
+const MAX_POPULAR: usize = 16;
+const MAX_POPULAR_BYTES: usize = 128;
 
 pub(super) async fn take(
     worker: Worker,
@@ -59,12 +62,18 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
         let known = || values.iter().chain(bounds.clone()).filter(|value| !value.is_null());
         let mut counts = HashMap::new();
         values.iter().for_each(|value| *counts.entry(value).or_insert(0) += 1);
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_unstable_by_key(|&(_, count)| Reverse(count));
+        let popular = counts.iter().take(MAX_POPULAR).filter(|(value, count)| {
+            *count > 1 && understudy_host::codec::encode(value).len() <= MAX_POPULAR_BYTES
+        });
         samples.push(ColumnSample {
             column: column.id,
             range: known().min().cloned().zip(known().max().cloned()),
             sampled: values.len(),
             different: counts.len(),
-            commonest: counts.into_values().max().unwrap_or(0),
+            commonest: counts.first().map_or(0, |&(_, count)| count),
+            popular: popular.map(|&(value, count)| (value.clone(), count)).collect(),
         });
     }
     samples

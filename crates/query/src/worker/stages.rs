@@ -226,7 +226,8 @@ impl InstalledTask {
         if let Some(grant) = grant {
             config.set_extension(Arc::new(RenewedGrant(grant)));
         }
-        let packer = Packer::new(plan.schema(), shuffle, node.council.map().layout.clone());
+        let layout = node.council.map().layout.clone();
+        let packer = Packer::new(plan.schema(), shuffle, layout, self.share.task.number);
         let batches = in_safe_batches(ready.execute(0, node.context(config))?.boxed());
         let pieces = batches.map_ok(move |batch| {
             running.count(Count { rows_sent: batch.num_rows() as u64, ..Count::default() });

@@ -21,6 +21,7 @@ use crate::operators::{
     RuntimeFilter, Scan,
 };
 use crate::planner::{Join, origin};
+use crate::transport::{Destination, Skew};
 
 /// A computed column whose expression is longer than this goes by its alias.
 const MAX_NAME_BYTES: usize = 60;
@@ -95,7 +96,7 @@ pub(super) fn describe(node: &Plan, inputs: &[Names], qualifies: bool) -> Descri
         match &exchange.partitioning {
             RowPartitioning::Broadcast => ("Broadcast".to_owned(), String::new()),
             RowPartitioning::Shuffle(keys, _) => {
-                ("Shuffle".to_owned(), format!("by {}", list(keys, input)))
+                ("Shuffle".to_owned(), format!("by {}{}", list(keys, input), skew(&exchange.skew)))
             }
         }
     } else if let Some(RuntimeFilter(filters)) = RuntimeFilter::of(node) {
@@ -182,6 +183,16 @@ fn aggregation(
         _ => "Aggregate",
     };
     (kind.to_owned(), detail.join(" "))
+}
+
+fn skew(skew: &Skew) -> String {
+    let nulls = if skew.nulls_go == Destination::Anywhere { ", spreading nulls" } else { "" };
+    let popular = match skew.popular_go {
+        _ if skew.popular.is_empty() => "",
+        Destination::Everywhere => ", broadcasting popular keys",
+        _ => ", spreading popular keys",
+    };
+    format!("{nulls}{popular}")
 }
 
 /// The first input is the one that is hashed or kept, and the other streams past it.

@@ -134,7 +134,7 @@ impl<'a> Lowering<'a> {
 
     /// Where each of `readers` gets its rows of an exchange.
     fn exchange(&mut self, exchange: &Exchange, readers: &[Assignment]) -> Result<Sources> {
-        let (attempt, Exchange { fragment, partitioning, rows }) = (self.attempt, exchange);
+        let (attempt, Exchange { fragment, partitioning, skew, rows }) = (self.attempt, exchange);
         let (plan, shuffle) = match partitioning {
             RowPartitioning::Broadcast => (fragment.plan.clone(), None),
             RowPartitioning::Shuffle(keys, hashing) => {
@@ -142,7 +142,7 @@ impl<'a> Lowering<'a> {
                 let width = fragment.plan.schema().fields().len();
                 let mut ranges = self.buckets_of(readers);
                 ranges.dedup_by_key(|(_, reader)| *reader);
-                (plan, Some(Shuffle { keys, hashing: *hashing, ranges, width }))
+                (plan, Some(Shuffle { keys, hashing: *hashing, ranges, width, skew: skew.clone() }))
             }
         };
         let mut producer = self.producer(fragment, plan, shuffle)?;

@@ -19,7 +19,7 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::{Column, lit};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
@@ -31,7 +31,7 @@ use super::kept_values::limit_kept_values;
 use super::repetition::{limit_repetition, with_batch_rows};
 use super::sort_memory::run_within_share;
 use crate::batches::{Batches, MAX_EXPANDED_BYTES, gathered};
-use crate::operators::joins::loop_join::only_in_memory;
+use crate::operators::joins::loop_join::LoopJoin;
 use crate::operators::{Expression, Operation, Plan, Sink, with_like_inputs};
 
 /// For a plan that is about to be run.
@@ -98,15 +98,19 @@ fn with_checked_filter(plan: Plan) -> Result<Plan> {
         return join.builder().with_filter(Some(checked(filter))).reset_state().build_exec();
     }
     let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() else { return Ok(plan) };
-    // Without a filter, a semi-join would still go through every pair.
-    let always = JoinFilter::new(lit(true), Vec::new(), Arc::new(Schema::empty()));
-    only_in_memory(Arc::new(NestedLoopJoinExec::try_new(
+    let join: Plan = Arc::new(NestedLoopJoinExec::try_new(
         join.left().clone(),
         join.right().clone(),
-        Some(checked(join.filter().unwrap_or(&always))),
+        join.filter().map(checked),
         join.join_type(),
         join.projection().as_deref().map(<[usize]>::to_vec),
-    )?))
+    )?);
+    Ok(LoopJoin::standing_in_for(&join, plan.children().into_iter().cloned().collect()))
+}
+
+/// A join's filter as it was before [`with_checkpoints`].
+pub(crate) fn without_checkpoint(filter: &Expression) -> &Expression {
+    filter.downcast_ref::<CheckedFilter>().map_or(filter, |checked| &checked.0)
 }
 
 /// Passes its input on. Being one of our nodes, it takes turns and gives [safe

@@ -17,9 +17,8 @@ use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 
-use crate::batches::Batches;
+use crate::batches::{Batches, unshared};
 use crate::operators::joins::deduplicate::SeenRows;
-use crate::operators::joins::loop_join::unshared;
 use crate::operators::{Operation, Plan, relabel, with_like_inputs};
 
 /// For a plan that is about to be run.

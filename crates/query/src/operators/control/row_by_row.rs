@@ -34,9 +34,8 @@ use understudy_functions::Effects;
 use understudy_rewrite::Subplan;
 use understudy_values::SqlState;
 
-use crate::batches::Batches;
+use crate::batches::{Batches, unshared};
 use crate::node::provided;
-use crate::operators::joins::loop_join::unshared;
 use crate::operators::{
     Expression, FragmentRunner, Operation, Plan, effects_of, effects_within, with_like_inputs,
 };

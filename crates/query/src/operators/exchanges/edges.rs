@@ -25,7 +25,7 @@ use crate::operators::{
     Expression, FragmentRunner, MaterializedScan, Operation, Plan, RunningTask, Scan, nodes_of,
     relabel,
 };
-use crate::transport::{BroadcastHash, CachedBroadcast, FragmentId, decode_batches};
+use crate::transport::{BroadcastHash, CachedBroadcast, FragmentId, Skew, decode_batches};
 
 /// A piece of a plan that runs on workers.
 #[derive(Clone, Debug)]
@@ -99,6 +99,7 @@ impl fmt::Display for Gather {
 pub(crate) struct Exchange {
     pub fragment: Fragment,
     pub partitioning: RowPartitioning,
+    pub skew: Skew,
     /// About how many rows the fragment gives.
     pub rows: f64,
 }

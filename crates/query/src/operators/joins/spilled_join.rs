@@ -4,6 +4,9 @@
 //! into files by the hash of their keys, so rows that match are in files of one number. The files
 //! are then joined a few at a time. This is put into a plan on the worker, by a sink or by
 //! [`Spilling`].
+//!
+//! A file that is too large is partitioned again. That cannot divide the rows of one key,
+//! or those whose keys are null, so a file with most of the rows goes to a [`LoopJoin`].
 
 use std::fmt;
 use std::sync::Arc;
@@ -20,14 +23,17 @@ use datafusion::physical_plan::repartition::BatchPartitioner;
 use datafusion::physical_plan::{ExecutionPlanProperties, SpillManager};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
+use super::loop_join::LoopJoin;
 use crate::batches::Batches;
 use crate::node::{Node, provided};
 use crate::operators::{Expression, Operation, Plan, with_inputs};
 
-const FILES: usize = 64;
+/// How many files each round of partitioning makes. A row goes to the remainder of its hash, so the
+/// numbers have no common factor.
+const FILES: [usize; 4] = [64, 17, 13, 11];
 
-/// A piece's left side is kept to this fraction of the memory for queries, as far as single files
-/// allow. Its hash table may be several times as large, and other tasks have theirs.
+/// A piece's left side is kept to this fraction of the memory for queries. Its hash table
+/// may be several times as large, and other tasks have theirs.
 const PIECE_SHARE: usize = 32;
 
 pub(crate) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
@@ -36,7 +42,7 @@ pub(crate) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
             return Ok(Transformed::no(node));
         }
         let (schema, sides) = (node.schema(), node.children().into_iter().cloned().collect());
-        Ok(Transformed::yes(SpilledJoin(node).plan(schema, sides)))
+        Ok(Transformed::yes(SpilledJoin { join: node, depth: 0 }.plan(schema, sides)))
     };
     plan.transform_up(replace).data()
 }
@@ -71,9 +77,13 @@ impl fmt::Display for Spilling {
     }
 }
 
-/// Holds the hash join that is run on each piece.
 #[derive(Debug)]
-struct SpilledJoin(Plan);
+struct SpilledJoin {
+    /// The hash join that is run on each piece.
+    join: Plan,
+    /// How often the rows have been partitioned already.
+    depth: usize,
+}
 
 /// The rows of some files.
 struct Spilled {
@@ -93,14 +103,16 @@ impl Operation for SpilledJoin {
         let max_bytes = provided::<Node>(&context)?.settings.memory_bytes / PIECE_SHARE;
         let (left, right) = (inputs[0].clone(), inputs[1].clone());
         let joined = async move {
-            let join = self.0.downcast_ref::<HashJoinExec>().expect("only a hash join is spilled");
+            let join =
+                self.join.downcast_ref::<HashJoinExec>().expect("only a hash join is spilled");
             let (left_keys, right_keys) = join.on().iter().cloned().unzip();
+            let files = FILES[self.depth];
             let (mut hashed, mut held, mut bytes) =
                 (left.execute(0, context.clone())?.fuse(), Vec::new(), 0);
             while bytes <= max_bytes {
                 let Some(batch) = hashed.try_next().await? else {
                     let held = MemorySourceConfig::try_new_exec(&[held], left.schema(), None)?;
-                    return Ok(with_inputs(&self.0, vec![held, right])?
+                    return Ok(with_inputs(&self.join, vec![held, right])?
                         .reset_state()?
                         .execute(0, context)?
                         .boxed());
@@ -109,17 +121,28 @@ impl Operation for SpilledJoin {
                 held.push(batch);
             }
             let hashed = stream::iter(held).map(Ok).chain(hashed).boxed();
-            let ours = partition_to_files(hashed, left.schema(), left_keys, &context).await?;
+            let ours =
+                partition_to_files(hashed, left.schema(), left_keys, files, &context).await?;
+            let all_bytes: usize = ours.iter().map(|file| file.bytes).sum();
             let streamed = right.execute(0, context.clone())?.boxed();
-            let partitioned = ours
-                .into_iter()
-                .zip(partition_to_files(streamed, right.schema(), right_keys, &context).await?);
+            let partitioned = ours.into_iter().zip(
+                partition_to_files(streamed, right.schema(), right_keys, files, &context).await?,
+            );
             let join_piece = move |(ours, theirs): (Spilled, Spilled)| {
+                let bytes = ours.bytes;
                 let sides = vec![
                     ours.plan(left.schema(), Vec::new()),
                     theirs.plan(right.schema(), Vec::new()),
                 ];
-                with_inputs(&self.0, sides)?.reset_state()?.execute(0, context.clone())
+                let piece = if bytes <= 2 * max_bytes {
+                    with_inputs(&self.join, sides)?.reset_state()?
+                } else if bytes > all_bytes / 2 || self.depth + 1 == FILES.len() {
+                    LoopJoin::standing_in_for(&self.join, sides)
+                } else {
+                    SpilledJoin { join: self.join.clone(), depth: self.depth + 1 }
+                        .plan(self.join.schema(), sides)
+                };
+                piece.execute(0, context.clone())
             };
             Ok::<_, DataFusionError>(
                 stream::iter(pieces(partitioned, max_bytes)).map(join_piece).try_flatten().boxed(),
@@ -133,13 +156,14 @@ async fn partition_to_files(
     mut batches: Batches,
     schema: SchemaRef,
     keys: Vec<Expression>,
+    count: usize,
     context: &Arc<TaskContext>,
 ) -> Result<Vec<Spilled>> {
     let spills = spill_manager(context, schema);
-    let mut files = (0..FILES)
+    let mut files = (0..count)
         .map(|_| Ok((spills.create_in_progress_file(SpilledJoin::NAME)?, 0)))
         .collect::<Result<Vec<_>>>()?;
-    let mut partitioner = BatchPartitioner::new_hash_partitioner(keys, FILES, Time::new())?;
+    let mut partitioner = BatchPartitioner::new_hash_partitioner(keys, count, Time::new())?;
     while let Some(batch) = batches.try_next().await? {
         partitioner.partition(batch, |number, rows| {
             let (file, bytes) = &mut files[number];

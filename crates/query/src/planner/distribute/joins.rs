@@ -8,18 +8,19 @@
 //! The gateway runs a join that allows none of these, such as a full join without keys. It also
 //! joins a few aggregated groups to a table that it has cached.
 
-use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::common::{JoinType, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::execution_plan::reset_plan_states;
 use understudy_placement::Hashing;
 
 use super::gateway_broadcasts::Fetched;
 use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
 use super::runtime_filters::Prefetched;
 use super::{Distributor, rebuild};
-use crate::operators::{Operation, Plan, RowPartitioning, Spilling};
+use crate::operators::{Location, Operation, Plan, RowPartitioning, Spilling};
 use crate::planner::estimate::Estimate;
 use crate::planner::lineage::Join;
+use crate::planner::materialized::{can_run_first, scan_of_all};
 use crate::planner::{Tuning, merge_again};
 
 /// A cached broadcast costs as much as this many copies, at most. Workers are not sent it, and all
@@ -29,6 +30,9 @@ const MAX_CACHED_COPIES: f64 = 16.0;
 /// Setting up an exchange costs its usual amount among this many workers, and more in proportion
 /// among more, since each of them runs a task on both of its sides.
 const WORKERS_OF_USUAL_EXCHANGE: f64 = 16.0;
+
+/// A deposited row is written, fetched and exchanged, where a gathered one is only sent.
+const DEPOSIT_COST: f64 = 3.0;
 
 #[derive(Clone)]
 enum Strategy {
@@ -87,17 +91,58 @@ impl Distributor<'_> {
             inputs.insert(labels, cached.plan);
             return Ok(Placed::at_gateway(rebuild(node, inputs)?));
         }
-        for strategy in self.strategies(&join, &sides, &estimates, fetched.is_some()) {
-            if let Some(moved) =
-                self.apply(strategy, node, &join, sides.clone(), &estimates, &fetched).await?
-            {
-                return self.join_on_workers(node, &join, moved);
+        let on_workers = async |sides: &[Placed; 2]| {
+            for strategy in self.strategies(&join, sides, &estimates, fetched.is_some()) {
+                let moved =
+                    self.apply(strategy, &join, sides.clone(), &estimates, &fetched).await?;
+                if let Some(moved) = moved {
+                    return self.join_on_workers(node, &join, moved).map(Some);
+                }
             }
+            Ok(None)
+        };
+        if let Some(placed) = on_workers(&sides).await? {
+            return Ok(placed);
+        } else if let Some(sides) = self.with_deposit(&join, &sides, &estimates).await?
+            && let Some(placed) = on_workers(&sides).await?
+        {
+            return Ok(placed);
         }
-        Ok(Placed::at_gateway(rebuild(
-            node,
-            sides.map(|side| self.gather(side, None).plan).into(),
-        )?))
+        let gathered = sides.map(|side| self.gather(side, None).plan);
+        Ok(Placed::at_gateway(rebuild(node, gathered.into())?))
+    }
+
+    /// Both sides on workers, if one is at the gateway, and the other is far too large to be brought
+    /// to it. The gateway keeps its side in a file, from which tasks fetch a part each.
+    async fn with_deposit(
+        &self,
+        join: &Join<'_>,
+        sides: &[Placed; 2],
+        estimates: &[Estimate; 2],
+    ) -> Result<Option<[Placed; 2]>> {
+        let (small, large) = if sides[0].is_on_workers() { (1, 0) } else { (0, 1) };
+        let bytes = |side: usize| estimates[side].bytes(&join.sides[side].schema());
+        let Distributor { estimator, context, executor, .. } = *self;
+        let plan = &sides[small].plan;
+        if sides[small].is_on_workers()
+            || !sides[large].is_on_workers()
+            || bytes(large) <= DEPOSIT_COST * bytes(small) + context.tuning.exchange_bytes
+            || join.null_aware
+            || (join.preserves(small) && !(0..join.on.len()).any(|nth| can_shuffle_by(join, nth)))
+            || !can_run_first(plan)
+        {
+            return Ok(None);
+        }
+        let batches = executor.fetch(&reset_plan_states(plan.clone())?).await?;
+        let readers = self.close(sides[large].clone());
+        let (location, rows) = Location::deposit(&context.node, batches, &readers).await?;
+        context.notes.lock().deposits.push(location.clone());
+        context.note_materialization(plan.clone());
+        let number = estimator.note_materialized(plan, context.executes.then_some(rows));
+        let mut sides = sides.clone();
+        let plan = scan_of_all(number, location, plan.schema());
+        sides[small] = Placed { rows: estimator.of(&plan).rows, plan, place: Place::Workers(None) };
+        Ok(Some(sides))
     }
 
     /// The side that the gateway can keep, if the other has been aggregated down to less than
@@ -176,14 +221,11 @@ impl Distributor<'_> {
                 costed.push((cost, Strategy::Shuffle { sides, keys, hashing }));
             }
         };
-        let hashable = |nth: &usize| {
-            is_hashable(&join.on[*nth].0, join.sides[0])
-                && is_hashable(&join.on[*nth].1, join.sides[1])
-        };
+        let hashable = |nth: &usize| can_shuffle_by(join, *nth);
         for (staying, side) in sides.iter().enumerate() {
             let columns = join.key_columns(staying);
             let equated = |part: &KeyPart| {
-                columns.iter().position(|key| key.is_some_and(|key| part.columns.contains(&key)))
+                columns.iter().position(|key| key.is_some_and(|key| part.is_joined_by(key, join)))
             };
             let Some(key) = side.key() else { continue };
             let keys = key.parts.iter().map(equated).collect::<Option<Vec<_>>>();
@@ -202,7 +244,6 @@ impl Distributor<'_> {
     async fn apply(
         &self,
         strategy: Strategy,
-        node: &Plan,
         join: &Join<'_>,
         mut sides: [Placed; 2],
         estimates: &[Estimate; 2],
@@ -213,11 +254,8 @@ impl Distributor<'_> {
                 let Some(known) = self.fetch(&sides, side, fetched).await? else {
                     return Ok(None);
                 };
-                let hash_join = node.downcast_ref::<HashJoinExec>();
-                let nulls_differ = hash_join
-                    .is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
                 let is_restricted = side == 0 && fetched.is_some();
-                if nulls_differ
+                if join.nulls_differ
                     && !is_restricted
                     && join.drops_unmatched(1 - side)
                     && self.context.executes
@@ -238,7 +276,11 @@ impl Distributor<'_> {
                     estimates[side].rows,
                 );
             }
-            Strategy::Shuffle { sides: moving, keys, hashing } => {
+            Strategy::Shuffle { sides: mut moving, keys, mut hashing } => {
+                let skews = self.skews(join, &moving, &keys, estimates);
+                if !skews[0].popular.is_empty() {
+                    (moving, hashing) = (vec![0, 1], Hashing::OneLevel);
+                }
                 for side in moving {
                     let Some(on_workers) = self.move_to_workers(&sides[side]).await? else {
                         return Ok(None);
@@ -248,7 +290,8 @@ impl Distributor<'_> {
                         keys.iter().map(|&nth| all[nth].clone()).collect(),
                         hashing,
                     );
-                    sides[side] = self.exchange(on_workers, partitioning, estimates[side].rows);
+                    let (skew, rows) = (skews[side].clone(), estimates[side].rows);
+                    sides[side] = self.skewed_exchange(on_workers, partitioning, skew, rows);
                 }
             }
         }
@@ -270,7 +313,7 @@ impl Distributor<'_> {
 
     fn join_on_workers(&self, node: &Plan, join: &Join, mut sides: [Placed; 2]) -> Result<Placed> {
         if !self.writes {
-            self.add_local_filters(node, join, &mut sides)?;
+            self.add_local_filters(join, &mut sides)?;
         }
         let mut placed = joined(node, join, sides)?;
         if self.context.spills_joins {
@@ -278,6 +321,10 @@ impl Distributor<'_> {
         }
         Ok(placed)
     }
+}
+
+fn can_shuffle_by(join: &Join, nth: usize) -> bool {
+    is_hashable(&join.on[nth].0, join.sides[0]) && is_hashable(&join.on[nth].1, join.sides[1])
 }
 
 /// Whether rows that match are sure to have one bucket.
@@ -293,9 +340,9 @@ fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
         .collect();
     let equal = |(left, right): (&KeyPart, &KeyPart)| {
         (left.constant.is_some() && left.constant == right.constant)
-            || pairs
-                .iter()
-                .any(|(one, other)| left.columns.contains(one) && right.columns.contains(other))
+            || pairs.iter().any(|&(one, other)| {
+                left.is_joined_by(one, join) && right.is_joined_by(other, join)
+            })
     };
     !join.null_aware
         && left.hashing == right.hashing

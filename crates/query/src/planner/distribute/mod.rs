@@ -15,6 +15,7 @@ mod reuse;
 mod runtime_filters;
 mod scalar_subqueries;
 mod scan_conditions;
+mod skew;
 
 use std::sync::Arc;
 
@@ -35,12 +36,14 @@ use futures::future::BoxFuture;
 use understudy_placement::Hashing;
 
 use super::lineage::{Join, column_of};
+use super::materialized::ReadOften;
 use super::{Estimator, Executor, PlanContext};
 use crate::operators::{
     Barrier, Concat, Exchange, Expression, Fragment, Gather, LastRound, Materialize,
     MaterializedScan, Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, ToFiles,
     effects_within, is_sorted, with_inputs,
 };
+use crate::transport::Skew;
 use placement::{Key, Place, Placed, is_hashable};
 pub(super) use reuse::Fetch;
 pub(crate) use reuse::ReusablePlan;
@@ -115,6 +118,11 @@ impl Distributor<'_> {
         async move {
             if Barrier::of(node).is_some() {
                 return self.place(node.children()[0]).await;
+            }
+            if let Some(often) = ReadOften::of(node) {
+                let Distributor { estimator, context, executor, .. } = *self;
+                let reader = often.reader(node.children()[0], estimator, context, executor).await?;
+                return self.place(&reader).await;
             }
             if let Some(scan) = Scan::of(node) {
                 return Ok(self.scan(node, scan));
@@ -298,17 +306,27 @@ impl Distributor<'_> {
 
     /// Ends a fragment with a shuffle or a broadcast of about `rows` rows, from workers to workers.
     fn exchange(&self, placed: Placed, partitioning: RowPartitioning, rows: f64) -> Placed {
+        self.skewed_exchange(placed, partitioning, Skew::default(), rows)
+    }
+
+    fn skewed_exchange(
+        &self,
+        placed: Placed,
+        partitioning: RowPartitioning,
+        skew: Skew,
+        rows: f64,
+    ) -> Placed {
         assert!(placed.is_on_workers());
         self.context.expect_work(rows);
         let key = match &partitioning {
             RowPartitioning::Broadcast => None,
             RowPartitioning::Shuffle(keys, hashing) => {
-                Some(Key::shuffled(keys, *hashing, &placed.plan))
+                Key::shuffled(keys, *hashing, &placed.plan).despite(&skew)
             }
         };
         let schema = placed.plan.schema();
-        let plan =
-            Exchange { fragment: self.close(placed), partitioning, rows }.plan(schema, Vec::new());
+        let plan = Exchange { fragment: self.close(placed), partitioning, skew, rows }
+            .plan(schema, Vec::new());
         Placed { plan, place: Place::Workers(key), rows }
     }
 }

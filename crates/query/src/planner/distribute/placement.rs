@@ -9,7 +9,8 @@ use understudy_rows::{TableShape, Test, Value};
 
 use super::rebuild;
 use crate::operators::{Expression, Output, Plan, Scan};
-use crate::planner::lineage::{as_column, origin};
+use crate::planner::lineage::{Join, as_column, origin};
+use crate::transport::{Destination, Skew};
 
 /// A subplan that has been distributed, and where its rows are.
 #[derive(Clone)]
@@ -102,6 +103,11 @@ impl Placed {
 }
 
 impl KeyPart {
+    /// Whether every row that can match by this key column of a join has the value there.
+    pub fn is_joined_by(&self, column: usize, join: &Join) -> bool {
+        self.columns.contains(&column) || (join.nulls_differ && self.or_null.contains(&column))
+    }
+
     /// As the key of a `MERGE`'s row is: the source's if it is inserted, and otherwise the table's.
     fn is_given_or_null_by(&self, expression: &Expression, input: &Plan) -> bool {
         let Some(case) = expression.downcast_ref::<CaseExpr>() else {
@@ -141,6 +147,14 @@ impl Key {
             ..KeyPart::default()
         };
         Key { parts: keys.iter().map(part).collect(), hashing }
+    }
+
+    /// What is left of a shuffle's key if some of its rows are not sent by their hash.
+    pub fn despite(mut self, skew: &Skew) -> Option<Key> {
+        if skew.nulls_go == Destination::Anywhere {
+            self.parts.iter_mut().for_each(|part| part.or_null.append(&mut part.columns));
+        }
+        skew.popular.is_empty().then_some(self)
     }
 
     /// This key of one of `node`'s inputs, in terms of `node`'s own columns.

@@ -24,7 +24,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::common::{JoinType, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -63,19 +63,14 @@ struct CandidateKey {
 }
 
 /// The columns of the left and the right side by which rows of the right can be dropped early.
-fn filter_keys(node: &Plan, join: &Join) -> Vec<(usize, usize)> {
-    if !nulls_differ(node) || !join.drops_unmatched(1) {
+fn filter_keys(join: &Join) -> Vec<(usize, usize)> {
+    if !join.nulls_differ || !join.drops_unmatched(1) {
         return Vec::new();
     }
     let fits = |side: usize, column: usize| {
         KeySet::can_hold(join.sides[side].schema().field(column).data_type())
     };
     equated(join, 0).filter(|&(left, right)| fits(0, left) && fits(1, right)).collect()
-}
-
-pub(super) fn nulls_differ(node: &Plan) -> bool {
-    node.downcast_ref::<HashJoinExec>()
-        .is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing)
 }
 
 /// Columns of this side, each with a column of the other that it must equal.
@@ -95,7 +90,7 @@ impl Distributor<'_> {
         join: &Join<'_>,
         left: &Placed,
     ) -> Result<Option<Prefetched>> {
-        let wanted = self.candidate_keys(node, join, left);
+        let wanted = self.candidate_keys(join, left);
         let Some(best) = wanted
             .first()
             .filter(|best| best.share <= self.context.tuning.passing && self.context.executes)
@@ -105,7 +100,8 @@ impl Distributor<'_> {
         let [small, large] = join.sides;
         let is_cheap = |plan: &Plan| {
             is_repeatable(plan)
-                && self.rows_scanned(plan) <= best.scanned * self.context.tuning.read_twice
+                && self.estimator.rows_scanned(plan)
+                    <= best.scanned * self.context.tuning.read_twice
         };
         if is_cheap(small) && self.estimator.of(small).bytes(&small.schema()) <= self.inline_bytes()
         {
@@ -147,7 +143,7 @@ impl Distributor<'_> {
     }
 
     /// The keys that would filter a scan before the join's tasks could, the most selective first.
-    fn candidate_keys(&self, node: &Plan, join: &Join, left: &Placed) -> Vec<CandidateKey> {
+    fn candidate_keys(&self, join: &Join, left: &Placed) -> Vec<CandidateKey> {
         let is_one_table = nodes_of(join.sides[1]).filter_map(Scan::of).count() == 1;
         let wanted = |(ours, theirs): (usize, usize)| {
             let meets_left = |(scan, column): &(Plan, usize)| {
@@ -164,7 +160,7 @@ impl Distributor<'_> {
                 / self.estimator.of(join.sides[1]).domains[theirs].distinct;
             Some(CandidateKey { ours, theirs, share, scanned })
         };
-        let mut wanted: Vec<_> = filter_keys(node, join).into_iter().filter_map(wanted).collect();
+        let mut wanted: Vec<_> = filter_keys(join).into_iter().filter_map(wanted).collect();
         wanted.sort_by(|one, other| one.share.total_cmp(&other.share));
         wanted
     }
@@ -221,7 +217,7 @@ impl Distributor<'_> {
             let fits = KeySet::can_hold(node.schema().field(column).data_type());
             if fits
                 && self.count_of(&node, column) <= most
-                && self.rows_scanned(&node) < self.rows_scanned(&best.0)
+                && self.estimator.rows_scanned(&node) < self.estimator.rows_scanned(&best.0)
             {
                 best = (node.clone(), column);
             }
@@ -245,23 +241,11 @@ impl Distributor<'_> {
         estimate.rows.min(estimate.domains[column].distinct)
     }
 
-    fn rows_scanned(&self, plan: &Plan) -> f64 {
-        nodes_of(plan)
-            .filter(|node| Scan::of(node).is_some())
-            .map(|scan| self.estimator.of(scan).rows)
-            .sum()
-    }
-
     /// Adds local filters: each task of the join filters its own scans by the keys that it has
     /// hashed.
-    pub(super) fn add_local_filters(
-        &self,
-        node: &Plan,
-        join: &Join,
-        sides: &mut [Placed; 2],
-    ) -> Result<()> {
+    pub(super) fn add_local_filters(&self, join: &Join, sides: &mut [Placed; 2]) -> Result<()> {
         let mut collected_keys = Vec::new();
-        for (ours, theirs) in filter_keys(node, join) {
+        for (ours, theirs) in filter_keys(join) {
             if !self.large_scans(&sides[1].plan, theirs).is_empty() {
                 let id = self.context.next_fragment();
                 let key_filter = KeyFilter {
@@ -293,7 +277,7 @@ impl Distributor<'_> {
                 return Vec::new();
             }
             let equals =
-                equated(&join, input).filter(|&(ours, _)| ours == below && nulls_differ(plan));
+                equated(&join, input).filter(|&(ours, _)| ours == below && join.nulls_differ);
             return [(input, below)]
                 .into_iter()
                 .chain(equals.take(1).map(|(_, theirs)| (1 - input, theirs)))

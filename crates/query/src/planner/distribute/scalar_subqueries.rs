@@ -20,7 +20,6 @@ use understudy_functions::quick_form;
 use super::Distributor;
 use super::gateway_broadcasts::Fetched;
 use super::placement::Placed;
-use super::runtime_filters::nulls_differ;
 use crate::operators::{Expression, Operation, Plan, Scan, nodes_of, with_inputs};
 use crate::planner::conditions::comparison;
 use crate::planner::join_order;
@@ -82,7 +81,7 @@ fn only_value(expression: &Expression, rows: &RecordBatch) -> Option<ScalarValue
 }
 
 fn comparisons(node: &Plan, join: &Join) -> Vec<Comparison> {
-    let keys = join.keys(0).zip(join.key_columns(1)).filter(|_| nulls_differ(node));
+    let keys = join.keys(0).zip(join.key_columns(1)).filter(|_| join.nulls_differ);
     let mut found: Vec<Comparison> =
         keys.filter_map(|(value, column)| Some((column?, Operator::Eq, value.clone()))).collect();
     let filter = (node.downcast_ref::<HashJoinExec>().and_then(HashJoinExec::filter))

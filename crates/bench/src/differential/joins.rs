@@ -1,0 +1,131 @@
+//! Joins on every kind of condition, and distinct counts, over enough rows for indexes to have
+//! several levels and for samples to find null and popular keys.
+
+use super::statement::{Generator, Statement};
+
+/// Each list has values of a row `@` that can be compared with each other.
+const VALUES: &[&[&str]] = &[
+    &["@.id", "@.grp", "@.tie", "nullif(@.grp, 3)", "@.id / 7", "@.id + @.grp", "@.grp::bigint"],
+    &["@.id", "@.tie", "@.grp", "nullif(@.id % 40, @.grp)"],
+    &["@.amount", "@.grp", "@.amount::numeric * 2", "nullif(@.amount, 2)"],
+    &["@.wild", "-@.wild", "@.finite", "@.wild * 0", "-@.tie::float8", "@.share"],
+    &["@.label", "nullif(@.label, 'c')", "@.label || repeat('x', @.grp * 2)", "@.label::char(3)"],
+    &["@.day", "@.day + @.grp", "@.at", "nullif(@.day, '2024-02-01')"],
+    &["@.span", "@.span * @.tie", "@.grp * interval '6 days'"],
+];
+
+/// The values `{a}` and `{c}` are of one side, and `{b}` and `{d}` of the other.
+const CONDITIONS: &[&str] = &[
+    "{a} = {b}",
+    "{a} = {b}",
+    "{a} < {b}",
+    "{b} IN ({a}, {c})",
+    "{b} BETWEEN {a} AND {c}",
+    "{a} <= {b} AND {c} > {d}",
+    "{b} = ANY (ARRAY[{a}, {c}, NULL])",
+    "{a} = {b} OR ({b} IS NULL AND {a} IS NULL)",
+    "{a} = {b} OR {c} IS NULL",
+    "(({a}, {c}) = ({b}, {d})) IS NULL",
+    "a.tie <> 0 AND b.id >= a.id / a.tie AND b.id < a.id + 3",
+];
+
+/// PostgreSQL can answer these from the primary key, however large the table is.
+const CONDITIONS_ON_KEY: &[&str] = &[
+    "b.id = a.id + 1 OR b.id = a.grp",
+    "b.id BETWEEN a.id * 2 AND a.id * 2 + a.tie - 1",
+    "b.id = ANY (ARRAY[a.id * 3, nullif(a.grp, 3), a.tie])",
+    "b.id = a.tie",
+    "b.id = CASE WHEN a.tie = 0 THEN a.id END",
+];
+
+const PAIRS: &str =
+    "count(*), count(a.id), sum(b.id), sum(a.id % 7 * b.id), max(a.label || b.label)";
+
+impl Generator {
+    pub fn join_or_count(&mut self) -> Statement {
+        let mut on = self.condition();
+        if self.random.chance(0.4) {
+            on = format!("({on}) {} ({})", self.pick(&["AND", "OR"]), self.condition());
+        }
+        let [a, b] = ["a", "b"].map(|name| {
+            format!("(SELECT * FROM {{m}} WHERE id <= {}) {name}", self.pick(&[2, 30, 300, 600]))
+        });
+        let (kind, not) = (self.pick(&["INNER", "LEFT", "RIGHT", "FULL"]), self.pick(&["", "NOT"]));
+        let test = match self.random.below(8) {
+            0 | 1 => return self.distinct_counts(&a),
+            2 | 3 => {
+                return self.over_m(&format!("SELECT {PAIRS} FROM {a} {kind} JOIN {b} ON {on}"));
+            }
+            4 => {
+                let key = self.pick(&["tie", "span", "wild", "finite"]);
+                let side = self.pick(&["a", "b"]);
+                return self.over_m(&format!(
+                    "SELECT a.{key}, {PAIRS}, count(c.id) FROM {a} {kind} JOIN {b} ON a.{key} = \
+                     b.{key} LEFT JOIN {{m}} c ON c.{key} = {side}.{key} AND c.id < 4 GROUP BY 1"
+                ));
+            }
+            5 => format!("{not} EXISTS (SELECT FROM {b} WHERE {on})"),
+            _ => {
+                let lists =
+                    Vec::from_iter((0..self.pick(&[2, 2, 3, 6])).map(|_| self.pick(VALUES)));
+                let [ours, theirs] = ["a", "b"].map(|side| {
+                    Vec::from_iter(lists.iter().map(|list| self.value(list, side))).join(", ")
+                });
+                format!("({ours}) {not} IN (SELECT {theirs} FROM {b})")
+            }
+        };
+        let query = match self.random.chance(0.5) {
+            true => format!("SELECT count(*), sum(id) FROM {a} WHERE {test}"),
+            false => format!("SELECT id, {test} FROM {a}"),
+        };
+        self.over_m(&query)
+    }
+
+    /// The like, over all of a large table.
+    pub fn large_join_or_count(&mut self) -> Statement {
+        let (kind, on) = (self.pick(&["INNER", "LEFT"]), self.pick(CONDITIONS_ON_KEY));
+        match self.random.chance(0.5) {
+            true => self.distinct_counts("{m} a"),
+            false => {
+                self.over_m(&format!("SELECT {PAIRS} FROM {{m}} a {kind} JOIN {{m}} b ON {on}"))
+            }
+        }
+    }
+
+    fn distinct_counts(&mut self, rows: &str) -> Statement {
+        let [first, second, key] = [(); 3].map(|()| {
+            let list = self.pick(VALUES);
+            self.value(list, "a")
+        });
+        let calls = [
+            format!("count(DISTINCT {second})"),
+            format!("count(DISTINCT {second}) FILTER (WHERE a.wild > 1)"),
+            "avg(DISTINCT a.amount), sum(DISTINCT a.grp)".to_owned(),
+            "count(*), max(a.label), sum(a.amount)".to_owned(),
+        ];
+        let mut chosen = vec![format!("count(DISTINCT {first})")];
+        chosen.extend(calls.into_iter().filter(|_| self.random.chance(0.5)));
+        let rest = self.pick(&["", "", "WHERE a.id % 9 = a.grp", "WHERE a.tie + 1 < 0", ", {o}"]);
+        let groups =
+            self.pick(&["()", "@", "@, a.tie", "ROLLUP (@, a.tie)", "GROUPING SETS ((), @, ())"]);
+        let (calls, groups) = (chosen.join(", "), groups.replace('@', &key));
+        self.over_m(&format!("SELECT {calls} FROM {rows} {rest} GROUP BY {groups}"))
+    }
+
+    fn condition(&mut self) -> String {
+        let (list, [one, other]) = (self.pick(VALUES), self.pick(&[["a", "b"], ["b", "a"]]));
+        let holes = [("{a}", one), ("{c}", one), ("{b}", other), ("{d}", other)];
+        let template = self.pick(CONDITIONS).to_owned();
+        holes
+            .iter()
+            .fold(template, |text, (hole, side)| text.replace(hole, &self.value(list, side)))
+    }
+
+    fn value(&mut self, list: &[&str], side: &str) -> String {
+        format!("({})", self.pick(list).replace('@', side))
+    }
+
+    fn over_m(&self, template: &str) -> Statement {
+        Statement::query(self.with_table_names(template))
+    }
+}

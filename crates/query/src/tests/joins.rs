@@ -1,0 +1,92 @@
+//! Joins and distinct counts neither meet on one node, nor need all their rows in memory.
+
+use super::plans::moved;
+use super::system::{System, exchanging};
+use crate::Tuning;
+
+/// Four cards in five are null, and three rows in four have the product 7.
+async fn with_sales(workers: usize, memory_bytes: usize, rows: usize) -> System {
+    let mut system = System::with_memory(workers, 2, memory_bytes).await;
+    let sales = format!(
+        "SELECT n AS id, CASE WHEN n % 5 = 0 THEN n / 5 END AS card, CASE WHEN n % 4 = 0 THEN n \
+         ELSE 7 END AS sku, rpad(n::text, 100, '.') AS note FROM (SELECT value AS n FROM \
+         generate_series(1, {rows}))"
+    );
+    system.create_as("sale", 1, &[0], &sales).await;
+    system
+}
+
+/// Each of these has ten thousand million pairs, and a left side of several blocks.
+#[tokio::test]
+async fn a_join_without_keys_tests_few_pairs_and_spills() {
+    let system = with_sales(2, 24 << 20, 100_000).await;
+    for (kind, on, expected) in [
+        ("INNER", "b.id = a.id * 2 OR b.id = a.card", "70000|70000|70000"),
+        ("LEFT", "b.id BETWEEN a.card AND a.card + 1", "120000|120000|40000"),
+        ("RIGHT", "b.id BETWEEN a.card AND a.card + 1", "119999|40000|119999"),
+        ("FULL", "b.id = ANY (ARRAY[a.card, a.card * 2])", "190000|120000|110000"),
+    ] {
+        let sql = format!(
+            "SELECT count(*), count(a.id), count(b.id) FROM sale a {kind} JOIN sale b ON {on}"
+        );
+        assert_eq!(system.ask(&system.engine, &sql).await.unwrap(), [expected], "{sql}");
+    }
+    for (test, expected) in [
+        ("(id, card) NOT IN (SELECT id * 2, id FROM sale)", "60000"),
+        ("(card, card) NOT IN (SELECT id * 2, id * 2 FROM sale)", "10000"),
+        ("EXISTS (SELECT FROM sale b WHERE b.id > a.id AND b.sku > a.id)", "99999"),
+        ("NOT EXISTS (SELECT FROM sale b WHERE a.id IN (b.card, b.sku))", "60000"),
+    ] {
+        let sql = format!("SELECT count(*) FROM sale a WHERE {test}");
+        assert_eq!(system.ask(&system.engine, &sql).await.unwrap(), [expected], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn the_rows_of_one_key_need_not_fit_in_memory() {
+    let system = with_sales(2, 24 << 20, 250_000).await;
+    for (key, expected) in [("sku", "437499|250000|437499"), ("card", "450000|250000|250000")] {
+        let sql = format!(
+            "SELECT count(*), count(a.note), count(b.note || b.sku) FROM sale a FULL JOIN sale b \
+             ON a.{key} = b.id"
+        );
+        assert_eq!(system.ask(&system.engine, &sql).await.unwrap(), [expected], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn null_and_popular_keys_are_spread() {
+    let system = with_sales(4, 256 << 20, 4_000).await;
+    for tuning in [exchanging(), Tuning::relaying(), Tuning::spooling()] {
+        let engine = &system.engine.tuned(tuning);
+        for (key, spread) in [("card", "spreading nulls"), ("sku", "spreading popular keys")] {
+            let sql = format!(
+                "SELECT a.{key}, count(*), max(b.note) FROM sale a LEFT JOIN sale b ON b.id = \
+                 a.{key} AND b.id < 3000 GROUP BY 1"
+            );
+            system.check(engine, &sql).await;
+            let plan = system.explain(engine, &sql, false).await;
+            assert!(plan.contains(spread), "{plan}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_totals_are_gathered() {
+    let system = with_sales(4, 256 << 20, 2_000).await;
+    let engine = &system.engine.tuned(exchanging());
+    for sql in [
+        "SELECT count(DISTINCT card), count(DISTINCT note), sum(sku) FROM sale",
+        "SELECT count(DISTINCT note) FROM sale GROUP BY ROLLUP (id % 2)",
+        "SELECT count(*) FROM sale a JOIN sale b ON a.card = b.id OR (a.card IS NULL AND b.id IS \
+         NULL)",
+        "SELECT max(note) FROM sale JOIN (SELECT id FROM sale ORDER BY id LIMIT 3) top USING (id)",
+    ] {
+        system.check(engine, sql).await;
+        let plan = system.explain(engine, sql, true).await;
+        assert!(
+            plan.contains("Shuffle") && moved(&plan, "Gather").iter().all(|&it| it <= 36),
+            "{plan}"
+        );
+    }
+}
