@@ -47,6 +47,9 @@ impl Generator {
         if self.random.chance(0.4) {
             on = format!("({on}) {} ({})", self.pick(&["AND", "OR"]), self.condition());
         }
+        if self.random.chance(0.25) {
+            on = format!("a.tie = b.tie AND ({on})");
+        }
         let [a, b] = ["a", "b"].map(|name| {
             format!("(SELECT * FROM {{m}} WHERE id <= {}) {name}", self.pick(&[2, 30, 300, 600]))
         });

@@ -261,11 +261,16 @@ impl Binder<'_> {
         let rows = self.shared_rows(rows)?;
         let rights: Vec<Typed> = rows.columns.iter().map(|output| output.value.clone()).collect();
         let test = self.compare_rows(lefts.clone(), operator, rights.clone())?;
+        // Each question of such a subquery reads the outer rows again, with the earlier answers.
+        let needs_domain = rows.plan.exists(|node| {
+            let is_outer = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
+            Ok(!matches!(node, LogicalPlan::Filter(_)) && nodes::node_contains(node, is_outer))
+        })?;
         let number = self.remember(rows);
         let unknown = match (lefts.as_slice(), rights.as_slice()) {
             // Asked as two questions of the subquery alone, this needs no join of every row with
             // every other.
-            ([left], [right]) => {
+            ([left], [right]) if !needs_domain => {
                 let any_is_null = marker(EXISTS, number, right.expr.clone().is_null());
                 any_is_null.or(self.known(left.clone())?.expr.is_null().and(marker(
                     EXISTS,

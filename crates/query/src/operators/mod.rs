@@ -63,6 +63,7 @@ pub(crate) use exchanges::edges::{
 };
 pub(crate) use exchanges::receive::Receive;
 pub(crate) use joins::key_set::KeySet;
+pub(crate) use joins::loop_join::Indexing;
 pub(crate) use joins::runtime_filter::{
     CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter,
 };

@@ -60,6 +60,8 @@ pub(crate) struct PlanNotes {
     pub(super) deposits: Vec<Location>,
     /// The number and the location of the rows of each `ReadOften` so far, by its id.
     pub(super) read_often: HashMap<u64, (usize, Location)>,
+    /// The subplans that the query has several copies of, each with an id for those rows.
+    pub(super) repeated: Vec<(Plan, u64)>,
     pub(super) fetches: Vec<Fetch>,
     /// Whether the plan is right only for the rows that were fetched while it was made.
     pub(super) depends_on_rows: bool,
@@ -78,6 +80,12 @@ impl PlanContext {
         let (workers, slices) = (self.layout.worker_count(), self.layout.slices().len());
         let max_split = if staged { MAX_SPLIT_STAGE_TASKS } else { MAX_SPLIT_TASKS };
         if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= max_split { slices } else { workers }
+    }
+
+    /// Whether the planner may have rows computed first and kept. An attempt with spooled exchanges
+    /// must not depend on any worker. If it makes no deposits either, all of its rows repeat.
+    pub(super) fn may_materialize(&self) -> bool {
+        !self.spools_exchanges || self.deposits_rows
     }
 
     pub fn next_fragment(&self) -> FragmentId {

@@ -13,6 +13,7 @@ use datafusion::common::JoinType;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, LikeExpr, Literal, NotExpr};
 use datafusion::physical_expr::{ScalarFunctionExpr, split_conjunction};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateOutputMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::CrossJoinExec;
@@ -189,11 +190,13 @@ impl Estimator {
         let domain =
             |column: usize| match (origin(plan, column), plan.downcast_ref::<ProjectionExec>()) {
                 (Some((input, column)), _) => inputs[input].domains[column],
-                (None, Some(projection)) => Domain {
-                    distinct: inputs[0].combinations([&projection.expr()[column].expr]),
-                    table_rows: rows,
-                },
-                (None, None) => Domain { distinct: rows, table_rows: rows },
+                (None, Some(projection)) if !is_volatile(&projection.expr()[column].expr) => {
+                    Domain {
+                        distinct: inputs[0].combinations([&projection.expr()[column].expr]),
+                        table_rows: rows,
+                    }
+                }
+                (None, _) => Domain { distinct: rows, table_rows: rows },
             };
         let mut domains: Vec<_> = (0..plan.schema().fields().len()).map(domain).collect();
         for key_filter in

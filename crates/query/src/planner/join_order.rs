@@ -196,9 +196,7 @@ impl Graph<'_> {
             let right = substitute(right, |column| by_id(sides[1][column]))?;
             self.conditions.push(Condition::equating(left, right));
         }
-        let filter = (plan.downcast_ref::<HashJoinExec>().and_then(HashJoinExec::filter))
-            .or_else(|| plan.downcast_ref::<NestedLoopJoinExec>()?.filter());
-        if let Some(filter) = filter {
+        if let Some(filter) = Join::of(plan).and_then(|join| join.filter) {
             let id_of = |ColumnIndex { index, side }: &ColumnIndex| {
                 sides[usize::from(*side == JoinSide::Right)][*index]
             };

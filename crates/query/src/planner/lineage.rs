@@ -10,6 +10,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -19,8 +20,8 @@ use understudy_placement::hash_alike;
 
 use super::materialized::ReadOften;
 use crate::operators::{
-    Barrier, CollectKeys, Expression, GatewayBroadcast, Operation, PerPart, Plan, RuntimeFilter,
-    Scan, nodes_of, probes,
+    Barrier, CollectKeys, Expression, GatewayBroadcast, Indexing, Operation, PerPart, Plan,
+    RuntimeFilter, Scan, nodes_of, probes,
 };
 
 /// Any of DataFusion's three joins.
@@ -29,6 +30,8 @@ pub(crate) struct Join<'p> {
     pub kind: JoinType,
     /// Pairs of expressions, of the left side and of the right, that must be equal.
     pub on: &'p [(Expression, Expression)],
+    /// The rest of its condition.
+    pub filter: Option<&'p JoinFilter>,
     /// `NOT IN`: one null on the right decides the fate of every row on the left.
     pub null_aware: bool,
     /// Whether it has keys, and a row with a null in one matches nothing.
@@ -42,6 +45,7 @@ impl<'p> Join<'p> {
             sides: [left, right],
             kind,
             on: &[],
+            filter: None,
             null_aware: false,
             nulls_differ: false,
             projection: None,
@@ -51,6 +55,7 @@ impl<'p> Join<'p> {
                 (join.on(), join.null_aware, join.projection.as_deref());
             Some(Join {
                 on,
+                filter: join.filter(),
                 null_aware,
                 nulls_differ: join.null_equality() == NullEquality::NullEqualsNothing,
                 projection,
@@ -58,7 +63,11 @@ impl<'p> Join<'p> {
             })
         } else if let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() {
             let projection = join.projection().as_deref();
-            Some(Join { projection, ..plain(join.left(), join.right(), *join.join_type()) })
+            Some(Join {
+                projection,
+                filter: join.filter(),
+                ..plain(join.left(), join.right(), *join.join_type())
+            })
         } else {
             plan.downcast_ref::<CrossJoinExec>()
                 .map(|join| plain(join.left(), join.right(), JoinType::Inner))
@@ -125,6 +134,7 @@ pub(crate) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
         let limits = plan.is::<GlobalLimitExec>() || plan.is::<LocalLimitExec>();
         let is_ours = PerPart::of(plan).is_some()
             || RuntimeFilter::of(plan).is_some()
+            || Indexing::of(plan).is_some()
             || CollectKeys::of(plan).is_some();
         let passes = limits
             || is_ours

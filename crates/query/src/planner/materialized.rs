@@ -143,7 +143,7 @@ pub(super) fn scan_of_all(number: usize, location: Location, schema: SchemaRef) 
 /// Marks rows that the planner has given several readers. Each reader has a copy of the node, with
 /// the same id. The first to be placed computes the rows, so the node itself is never run.
 #[derive(Debug)]
-pub(super) struct ReadOften(u64);
+pub(super) struct ReadOften(pub u64);
 
 impl ReadOften {
     /// Gives `None` for rows that [cannot be run first](can_run_first).
@@ -159,8 +159,7 @@ impl ReadOften {
         context: &PlanContext,
         executor: &dyn Executor,
     ) -> Result<Plan> {
-        // Such an attempt must not depend on any worker, and is made only if the rows repeat.
-        if context.spools_exchanges && !context.deposits_rows {
+        if !context.may_materialize() {
             return reset_plan_states(rows.clone());
         }
         let known = context.notes.lock().read_often.get(&self.0).cloned();

@@ -25,6 +25,7 @@
 //! are routed when it runs, so that they can avoid a worker that has just failed.
 
 mod aggregation;
+mod common_subplans;
 mod conditions;
 mod context;
 mod distinct_aggregates;

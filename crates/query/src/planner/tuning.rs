@@ -28,6 +28,8 @@ pub struct Tuning {
     pub read_twice: f64,
     /// A percentile or a mode of more distinct values than this, in one group, takes two passes.
     pub max_percentile_values: f64,
+    /// A grouping that a query has twice is computed once if its scans give more rows than this.
+    pub max_recomputed_rows: f64,
     /// A worker whose scans find up to this many rows sends them to the gateway, and runs no plan.
     pub pushback_rows: usize,
     /// Compiles a plan for its first run too, so that tests compare compiled plans with the others.
@@ -70,6 +72,7 @@ impl Default for Tuning {
             passing: 0.5,
             read_twice: 0.8,
             max_percentile_values: 100e3,
+            max_recomputed_rows: 500e3,
             pushback_rows: 2048,
             compiles_at_once: false,
             max_direct_tasks: 128,
@@ -121,6 +124,7 @@ impl Tuning {
             exchange_bytes: 0.0,
             rows_per_task: 100.0,
             max_percentile_values: 0.0,
+            max_recomputed_rows: 0.0,
             ..runtime_filters
         }
     }

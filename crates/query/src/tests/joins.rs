@@ -9,8 +9,8 @@ async fn with_sales(workers: usize, memory_bytes: usize, rows: usize) -> System 
     let mut system = System::with_memory(workers, 2, memory_bytes).await;
     let sales = format!(
         "SELECT n AS id, CASE WHEN n % 5 = 0 THEN n / 5 END AS card, CASE WHEN n % 4 = 0 THEN n \
-         ELSE 7 END AS sku, rpad(n::text, 100, '.') AS note FROM (SELECT value AS n FROM \
-         generate_series(1, {rows}))"
+         ELSE 7 END AS sku, rpad(n::text, 100, '.') AS note, n % 3 AS till \
+         FROM (SELECT value AS n FROM generate_series(1, {rows}))"
     );
     system.create_as("sale", 1, &[0], &sales).await;
     system
@@ -88,5 +88,36 @@ async fn only_totals_are_gathered() {
             plan.contains("Shuffle") && moved(&plan, "Gather").iter().all(|&it| it <= 36),
             "{plan}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_range_within_a_common_key_is_looked_up() {
+    let system = with_sales(2, 256 << 20, 3_000).await;
+    let sql = "SELECT count(*) FROM sale a JOIN sale b ON a.till = b.till AND b.id BETWEEN a.card \
+               AND a.card + 9";
+    system.check(&system.engine, sql).await;
+    let plan = system.explain(&system.engine, sql, false).await;
+    assert!(plan.contains("With an index"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_grouping_is_computed_once_if_its_copies_are_the_same() {
+    let system = with_sales(2, 256 << 20, 1_000).await;
+    let engine = &system.engine.tuned(Tuning { max_recomputed_rows: 0.0, ..Tuning::default() });
+    let totals =
+        |call: &str, rest: &str| format!("(SELECT sku, {call} AS n FROM sale {rest} GROUP BY 1)");
+    for (call, rest, scans) in [
+        ("sum(id + 1)", "WHERE id > 9", 1),
+        ("sum(id + 2)", "WHERE id > 9", 2),
+        ("sum(id + 1)", "WHERE id > 8", 2),
+        ("sum(card + 1)", "WHERE id > 9", 2),
+        ("sum(id + 1) FILTER (WHERE id > 99)", "WHERE id > 9", 2),
+    ] {
+        let (first, second) = (totals("sum(id + 1)", "WHERE id > 9"), totals(call, rest));
+        let sql = format!("SELECT a.n, b.n FROM {first} a FULL JOIN {second} b USING (sku)");
+        system.check(engine, &sql).await;
+        let plan = system.explain(engine, &sql, false).await;
+        assert_eq!(plan.matches("Scan sale").count(), scans, "{plan}");
     }
 }

@@ -31,18 +31,20 @@ use super::kept_values::limit_kept_values;
 use super::repetition::{limit_repetition, with_batch_rows};
 use super::sort_memory::run_within_share;
 use crate::batches::{Batches, MAX_EXPANDED_BYTES, gathered};
-use crate::operators::joins::loop_join::LoopJoin;
+use crate::operators::joins::loop_join::{Indexing, LoopJoin};
 use crate::operators::{Expression, Operation, Plan, Sink, with_like_inputs};
 
 /// For a plan that is about to be run.
 pub(crate) fn with_checkpoints(plan: &Plan) -> Result<Plan> {
-    rewrite(plan, false)
+    rewrite(plan, false, false)
 }
 
 /// A sink computes the projections just beneath it by itself, so nothing may come between them.
-fn rewrite(plan: &Plan, is_beneath_sink: bool) -> Result<Plan> {
+fn rewrite(plan: &Plan, is_beneath_sink: bool, is_indexed: bool) -> Result<Plan> {
     let is_sinks_own = is_beneath_sink && plan.is::<ProjectionExec>();
-    let rewrite_input = |input| rewrite(input, is_sinks_own || Sink::of(plan).is_some());
+    let rewrite_input = |input| {
+        rewrite(input, is_sinks_own || Sink::of(plan).is_some(), Indexing::of(plan).is_some())
+    };
     let mut inputs = plan.children().into_iter().map(rewrite_input).collect::<Result<Vec<_>>>()?;
     let batch_rows = limit_repetition(plan, &mut inputs)?;
     let plan = &limit_kept_values(plan, &mut inputs)?;
@@ -53,6 +55,9 @@ fn rewrite(plan: &Plan, is_beneath_sink: bool) -> Result<Plan> {
     } else {
         with_like_inputs(plan, inputs)?
     })?;
+    if node.is::<NestedLoopJoinExec>() || (is_indexed && node.is::<HashJoinExec>()) {
+        node = LoopJoin::standing_in_for(&node, node.children().into_iter().cloned().collect());
+    }
     if is_sinks_own || !needs_checking(plan) {
         return Ok(node);
     }
@@ -98,14 +103,13 @@ fn with_checked_filter(plan: Plan) -> Result<Plan> {
         return join.builder().with_filter(Some(checked(filter))).reset_state().build_exec();
     }
     let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() else { return Ok(plan) };
-    let join: Plan = Arc::new(NestedLoopJoinExec::try_new(
+    Ok(Arc::new(NestedLoopJoinExec::try_new(
         join.left().clone(),
         join.right().clone(),
         join.filter().map(checked),
         join.join_type(),
         join.projection().as_deref().map(<[usize]>::to_vec),
-    )?);
-    Ok(LoopJoin::standing_in_for(&join, plan.children().into_iter().cloned().collect()))
+    )?))
 }
 
 /// A join's filter as it was before [`with_checkpoints`].

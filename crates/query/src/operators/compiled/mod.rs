@@ -39,8 +39,8 @@ use super::parameters::with_values;
 use super::reading::parallel::Parallel;
 use super::shipping::template::Placeholder;
 use super::{
-    GatewayBroadcast, Gather, Given, Operation, PerPart, Plan, Scan, effects_within, for_running,
-    nodes_of, with_like_inputs,
+    GatewayBroadcast, Gather, Given, Indexing, Operation, PerPart, Plan, Scan, effects_within,
+    for_running, nodes_of, with_like_inputs,
 };
 use crate::batches::Batches;
 use inputs::Inputs;
@@ -80,6 +80,10 @@ fn compile_from(plan: &Plan, values: &Values, is_read_whole: bool) -> Result<Pla
         let merging = with_like_inputs(plan.children()[0], vec![blank])?;
         let merging = with_like_inputs(&compile_from(&merging, values, true)?, vec![partial])?;
         return with_like_inputs(plan, vec![merging]);
+    }
+    // It must find its join as it is.
+    if Indexing::of(plan).is_some() {
+        return Ok(plan.clone());
     }
     if let Some((program, inputs)) = Program::starting_at(plan, is_read_whole)? {
         let inputs = inputs.iter().map(|input| compile_from(input, values, true));

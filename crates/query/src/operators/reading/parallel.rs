@@ -31,7 +31,8 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
 use crate::operators::{
-    Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling, with_like_inputs,
+    Indexing, Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling,
+    with_like_inputs,
 };
 use crate::pools::{PriorityPool, QUICK_FOR_A_TASK, processor_time};
 
@@ -59,6 +60,15 @@ fn arrange(plan: &Plan, place: Place) -> Result<Plan> {
     // It rearranges the plan beneath it.
     if Sink::of(plan).is_some() {
         return Ok(plan.clone());
+    }
+    // Threads cannot share its join's index, so that join is in no pipeline.
+    if Indexing::of(plan).is_some() && plan.children()[0].is::<HashJoinExec>() {
+        let join = plan.children()[0];
+        let sides = join.children().into_iter().map(|side| arrange(side, place));
+        return with_like_inputs(
+            plan,
+            vec![with_like_inputs(join, sides.collect::<Result<_>>()?)?],
+        );
     }
     if place == Place::Free
         && let Some(best) = Best::beneath(plan)

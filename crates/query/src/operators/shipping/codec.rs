@@ -22,8 +22,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::nesting::Nester;
 use super::template::Placeholder;
 use crate::operators::{
-    CollectKeys, Concat, GatewayBroadcast, IntermediateGather, Materialize, MaterializedScan,
-    Operation, PerPart, Plan, Receive, RuntimeFilter, Scan, Sink, Spilling,
+    CollectKeys, Concat, GatewayBroadcast, Indexing, IntermediateGather, Materialize,
+    MaterializedScan, Operation, PerPart, Plan, Receive, RuntimeFilter, Scan, Sink, Spilling,
 };
 
 /// About how much more than its bytes a plan takes while it is being decoded.
@@ -51,6 +51,7 @@ pub(crate) enum Shipped {
     Sink(Sink),
     ToFiles(crate::operators::ToFiles),
     Spilling,
+    Indexing,
     Receive(Receive),
 }
 
@@ -68,6 +69,7 @@ impl Shipped {
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
             .or_else(|| crate::operators::ToFiles::of(plan).cloned().map(Shipped::ToFiles))
             .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
+            .or_else(|| Indexing::of(plan).map(|_| Shipped::Indexing))
             .or_else(|| Receive::of(plan).cloned().map(Shipped::Receive))
     }
 
@@ -97,6 +99,7 @@ impl Shipped {
             Shipped::Sink(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::ToFiles(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Spilling => Spilling.in_place_of(placeholder, inputs),
+            Shipped::Indexing => Indexing.in_place_of(placeholder, inputs),
             Shipped::Receive(operation) => operation.in_place_of(placeholder, inputs),
         }
     }

@@ -17,8 +17,10 @@ use super::gateway_broadcasts::Fetched;
 use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
 use super::runtime_filters::Prefetched;
 use super::{Distributor, rebuild};
-use crate::operators::{Location, Operation, Plan, RowPartitioning, Spilling};
-use crate::planner::estimate::Estimate;
+use crate::operators::{
+    Indexing, Location, Operation, Plan, RowPartitioning, Spilling, with_inputs,
+};
+use crate::planner::estimate::{Estimate, matches};
 use crate::planner::lineage::Join;
 use crate::planner::materialized::{can_run_first, scan_of_all};
 use crate::planner::{Tuning, merge_again};
@@ -33,6 +35,9 @@ const WORKERS_OF_USUAL_EXCHANGE: f64 = 16.0;
 
 /// A deposited row is written, fetched and exchanged, where a gathered one is only sent.
 const DEPOSIT_COST: f64 = 3.0;
+
+/// Sorting a row into an index, or looking one up there, costs as much as testing this many pairs.
+const PAIRS_PER_LOOKUP: f64 = 16.0;
 
 #[derive(Clone)]
 enum Strategy {
@@ -109,10 +114,10 @@ impl Distributor<'_> {
             return Ok(placed);
         }
         let gathered = sides.map(|side| self.gather(side, None).plan);
-        Ok(Placed::at_gateway(rebuild(node, gathered.into())?))
+        Ok(Placed::at_gateway(rebuild_join(node, gathered, self.is_worth_indexing(node, &join))?))
     }
 
-    /// Both sides on workers, if one is at the gateway, and the other is far too large to be brought
+    /// Both sides on workers, if one is at the gateway, and the other is too large to be brought
     /// to it. The gateway keeps its side in a file, from which tasks fetch a part each.
     async fn with_deposit(
         &self,
@@ -127,6 +132,7 @@ impl Distributor<'_> {
         if sides[small].is_on_workers()
             || !sides[large].is_on_workers()
             || bytes(large) <= DEPOSIT_COST * bytes(small) + context.tuning.exchange_bytes
+            || estimates[small].rows <= 1.0
             || join.null_aware
             || (join.preserves(small) && !(0..join.on.len()).any(|nth| can_shuffle_by(join, nth)))
             || !can_run_first(plan)
@@ -311,11 +317,22 @@ impl Distributor<'_> {
         }
     }
 
+    fn is_worth_indexing(&self, node: &Plan, join: &Join) -> bool {
+        if self.context.spills_joins || !Indexing::suits(node) {
+            return false;
+        }
+        let [left, right] = join.sides.map(|side| self.estimator.of(side));
+        let tolerable = PAIRS_PER_LOOKUP * (left.rows + right.rows);
+        matches(&left, &right, join.on) > tolerable + self.context.tuning.gather_rows
+    }
+
     fn join_on_workers(&self, node: &Plan, join: &Join, mut sides: [Placed; 2]) -> Result<Placed> {
-        if !self.writes {
+        // The keys of a local filter must all be read before the right side, and blocks are not.
+        let is_indexed = self.is_worth_indexing(node, join);
+        if !self.writes && !is_indexed {
             self.add_local_filters(join, &mut sides)?;
         }
-        let mut placed = joined(node, join, sides)?;
+        let mut placed = joined(node, join, sides, is_indexed)?;
         if self.context.spills_joins {
             placed.plan = Spilling.plan(placed.plan.schema(), vec![placed.plan]);
         }
@@ -350,7 +367,15 @@ fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
         && left.parts.iter().zip(&right.parts).all(equal)
 }
 
-fn joined(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
+fn rebuild_join(node: &Plan, sides: [Plan; 2], is_indexed: bool) -> Result<Plan> {
+    if !is_indexed {
+        return rebuild(node, sides.into());
+    }
+    let join = with_inputs(node, sides.into())?;
+    Ok(Indexing.plan(join.schema(), vec![join]))
+}
+
+fn joined(node: &Plan, join: &Join, sides: [Placed; 2], is_indexed: bool) -> Result<Placed> {
     // A side that is padded with nulls no longer holds the values that placed its rows.
     let intact = (0..2).filter(|&side| !join.preserves(1 - side));
     let mut key = intact
@@ -375,7 +400,7 @@ fn joined(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
     }
     let rows = sides[0].rows + sides[1].rows;
     Ok(Placed {
-        plan: rebuild(node, sides.map(|side| side.plan).into())?,
+        plan: rebuild_join(node, sides.map(|side| side.plan), is_indexed)?,
         place: Place::Workers(key),
         rows,
     })

@@ -34,7 +34,9 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use understudy_placement::Hashing;
+use understudy_rewrite::shared::new_id;
 
+use super::common_subplans::{is_same, repeated_in};
 use super::lineage::{Join, column_of};
 use super::materialized::ReadOften;
 use super::{Estimator, Executor, PlanContext};
@@ -59,7 +61,12 @@ pub(crate) async fn distribute(
     executor: &dyn Executor,
 ) -> Result<Plan> {
     let writes = sink.is_some();
-    let distributor = Distributor { estimator, context, executor, ordered: !writes, writes };
+    if context.may_materialize() {
+        let repeated = repeated_in(plan, estimator, context.tuning.max_recomputed_rows);
+        context.notes.lock().repeated.extend(repeated.into_iter().map(|it| (it, new_id())));
+    }
+    let distributor =
+        Distributor { materializes: None, estimator, context, executor, ordered: !writes, writes };
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
         // Exchanges that are not spooled start again as a whole, and may have tasks without slices.
@@ -91,7 +98,14 @@ pub(super) async fn distribute_in_place(
     context: &PlanContext,
     executor: &dyn Executor,
 ) -> Result<(Plan, bool)> {
-    let distributor = Distributor { estimator, context, executor, ordered: true, writes: false };
+    let distributor = Distributor {
+        materializes: Some(plan),
+        estimator,
+        context,
+        executor,
+        ordered: true,
+        writes: false,
+    };
     let mut placed = distributor.place(plan).await?;
     let is_on_workers = placed.is_on_workers();
     if is_on_workers && !context.deposits_rows {
@@ -103,6 +117,8 @@ pub(super) async fn distribute_in_place(
 /// The state of one bottom-up pass over a plan.
 #[derive(Clone, Copy)]
 struct Distributor<'d> {
+    /// The plan that is being materialized, which must not be taken for one of its own readers.
+    materializes: Option<&'d Plan>,
     estimator: &'d Estimator,
     context: &'d PlanContext,
     executor: &'d dyn Executor,
@@ -119,9 +135,10 @@ impl Distributor<'_> {
             if Barrier::of(node).is_some() {
                 return self.place(node.children()[0]).await;
             }
-            if let Some(often) = ReadOften::of(node) {
+            if let Some((often, rows)) = self.read_often(node) {
                 let Distributor { estimator, context, executor, .. } = *self;
-                let reader = often.reader(node.children()[0], estimator, context, executor).await?;
+                let reader = often.reader(rows, estimator, context, executor).await?;
+                estimator.observe(node, estimator.of(&reader).rows);
                 return self.place(&reader).await;
             }
             if let Some(scan) = Scan::of(node) {
@@ -160,6 +177,17 @@ impl Distributor<'_> {
             Ok(Placed::at_gateway(rebuild(node, inputs)?))
         }
         .boxed()
+    }
+
+    /// The rows of `node`, if it is one of their several readers.
+    fn read_often<'p>(&self, node: &'p Plan) -> Option<(ReadOften, &'p Plan)> {
+        if let Some(&ReadOften(id)) = ReadOften::of(node) {
+            return Some((ReadOften(id), node.children()[0]));
+        }
+        let notes = self.context.notes.lock();
+        let (_, id) = notes.repeated.iter().find(|(repeated, _)| is_same(repeated, node))?;
+        let is_reader = self.materializes.is_none_or(|rows| !Arc::ptr_eq(node, rows));
+        is_reader.then_some((ReadOften(*id), node))
     }
 
     fn ordering(&self) -> Self {

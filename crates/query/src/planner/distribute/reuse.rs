@@ -134,8 +134,14 @@ impl ReusablePlan {
         context: &PlanContext,
         executor: &dyn Executor,
     ) -> Result<Option<Plan>> {
-        let distributor =
-            Distributor { estimator, context, executor, ordered: true, writes: false };
+        let distributor = Distributor {
+            materializes: None,
+            estimator,
+            context,
+            executor,
+            ordered: true,
+            writes: false,
+        };
         *context.notes.lock() = self.notes.clone();
         let mut fetched = Vec::new();
         for (Fetch { source, once, outline, rows }, parameters) in &self.broadcasts {

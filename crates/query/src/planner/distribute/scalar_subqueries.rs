@@ -13,7 +13,6 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateOutputMode};
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_functions::quick_form;
 
@@ -42,7 +41,7 @@ impl Distributor<'_> {
             && is_one_row(join.sides[0])
             && is_deterministic(node)
             && nodes_of(join.sides[1]).any(|node| Scan::of(node).is_some());
-        let comparisons = if applies { comparisons(node, join) } else { Vec::new() };
+        let comparisons = if applies { comparisons(join) } else { Vec::new() };
         if comparisons.is_empty() {
             return Ok(None);
         }
@@ -80,13 +79,11 @@ fn only_value(expression: &Expression, rows: &RecordBatch) -> Option<ScalarValue
     (values.len() == 1).then(|| ScalarValue::try_from_array(&values, 0).ok())?
 }
 
-fn comparisons(node: &Plan, join: &Join) -> Vec<Comparison> {
+fn comparisons(join: &Join) -> Vec<Comparison> {
     let keys = join.keys(0).zip(join.key_columns(1)).filter(|_| join.nulls_differ);
     let mut found: Vec<Comparison> =
         keys.filter_map(|(value, column)| Some((column?, Operator::Eq, value.clone()))).collect();
-    let filter = (node.downcast_ref::<HashJoinExec>().and_then(HashJoinExec::filter))
-        .or_else(|| node.downcast_ref::<NestedLoopJoinExec>()?.filter());
-    let Some(filter) = filter else { return found };
+    let Some(filter) = join.filter else { return found };
     let over = |side: JoinSide, expression: &Expression| {
         let source = |column: usize| &filter.column_indices()[column];
         let in_side = |column| std::sync::Arc::new(Column::new("", source(column).index)) as _;

@@ -35,6 +35,13 @@ pub(super) struct Lookup {
     pub bounds: Vec<Bound>,
 }
 
+impl Lookup {
+    /// A single bound leaves about half of all pairs.
+    pub fn is_selective(&self) -> bool {
+        self.bounds.len() > 1 || Lookup { bounds: Vec::new(), ..self.clone() } != Lookup::default()
+    }
+}
+
 /// Says that the left operand is at most the right one, or else at least that.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Bound {

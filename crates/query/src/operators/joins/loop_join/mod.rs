@@ -1,6 +1,8 @@
 //! The join that takes any condition and any number of rows: an indexed block nested loop.
 //!
-//! It runs the joins that have no keys, and the pieces of a hash join that no hashing can divide.
+//! It runs the joins that have no keys, those under [`Indexing`], and the pieces of a hash join
+//! that no hashing can divide.
+//!
 //! The left side is kept in memory, and the right streams past it. Whatever [lookups] the condition
 //! allows get an [index] of the left rows, so that a join on `OR`, on a range, on `= ANY` or on the
 //! nulls of `NOT IN` does not test every pair. Indexes only propose pairs, and the whole condition
@@ -33,6 +35,7 @@ use futures::stream::Peekable;
 use futures::{StreamExt, TryStreamExt, stream};
 use understudy_values::{checkpoint, held_bytes};
 
+use super::spilled_join::divisible_join;
 use crate::batches::{Batches, gathered, unshared};
 use crate::node::{Node, provided};
 use crate::operators::bounds::sort_memory::cut;
@@ -41,7 +44,7 @@ use crate::pools::yielding;
 use crate::spool::{Spool, Spooled};
 use block::{BYTES_PER_ROW, Block, Search};
 use index::BYTES_PER_ENTRY;
-use lookups::Lookups;
+use lookups::{Lookup, Lookups};
 
 /// A block, with its indexes, takes about this fraction of the memory for queries at most.
 const BLOCK_SHARE: usize = 16;
@@ -61,6 +64,38 @@ pub(crate) struct LoopJoin {
     lookups: Lookups,
     columns: Vec<ColumnIndex>,
     no_rows: RecordBatch,
+}
+
+/// Has the hash join beneath it run as a [`LoopJoin`]. The planner adds it where keys have so many
+/// duplicates that the rest of the condition is worth an index.
+#[derive(Debug)]
+pub(crate) struct Indexing;
+
+impl Indexing {
+    /// Whether an index could leave few of the pairs whose keys are equal.
+    pub fn suits(join: &Plan) -> bool {
+        let filter = divisible_join(join).and_then(HashJoinExec::filter);
+        filter.is_some_and(|filter| Lookups::of(filter).all.iter().all(Lookup::is_selective))
+    }
+}
+
+impl Operation for Indexing {
+    const NAME: &str = "Indexing";
+
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        Ok(inputs[0].execute(0, context)?)
+    }
+}
+
+impl fmt::Display for Indexing {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("With an index on the whole condition")
+    }
 }
 
 /// Which of a side's rows go into a batch.
