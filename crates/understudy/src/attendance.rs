@@ -100,7 +100,7 @@ impl Attendant {
                 block_in_place(|| self.delete_directories(unneeded));
             }
             let system = self.system();
-            if !system.is_enrolled() && system.local_nodes().is_empty() && self.needed.is_empty() {
+            if !system.is_enrolled() && system.local_nodes().is_empty() && self.is_tidy(&system) {
                 return;
             }
             // A former directory that is about to be deleted is not in a copier's way for long.
@@ -111,6 +111,11 @@ impl Attendant {
                 room = self.measure().await.ok();
             }
         }
+    }
+
+    fn is_tidy(&self, system: &System) -> bool {
+        let mut nodes = system.node_directories().into_iter();
+        nodes.all(|it| self.kept.contains(&it) || !system.has_given_up(it, system.place() as u32))
     }
 
     fn system(&self) -> System {
@@ -186,7 +191,7 @@ impl Attendant {
     async fn unneeded_directories(&mut self) -> Vec<NodeId> {
         let system = self.system();
         let mut nodes = system.node_directories();
-        nodes.retain(|&node| system.seats.has_given_up(node, system.place() as u32));
+        nodes.retain(|&node| system.has_given_up(node, system.place() as u32));
         self.kept.retain(|node| nodes.contains(node));
         nodes.retain(|node| !self.kept.contains(node) && system.pid_of(*node).is_none());
         let is_needed = async |node| {
@@ -209,10 +214,7 @@ impl Attendant {
         let system = self.system();
         for node in nodes {
             let path = system.directory.join(node.to_string());
-            let owner = match node {
-                NodeId::Council(_) => understudy_council::system_of_member(&*real::disk(&path)),
-                _ => understudy_council::system_of_worker(&*real::disk(&path)),
-            };
+            let owner = system.owner_of(node);
             let deleted = match owner.is_none() || owner == system.seats.system {
                 true => delete(&path),
                 false => Err(io::Error::other("it belongs to another system")),

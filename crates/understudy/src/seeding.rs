@@ -75,7 +75,7 @@ fn seeder(
     progress: watch::Sender<SeedProgress>,
 ) -> Result<Option<Seeder>, String> {
     let (path, settings) = (system.directory.join(worker.to_string()), &system.topology.settings);
-    let owner = understudy_council::system_of_worker(&*real::disk(&path));
+    let owner = system.owner_of(worker.into());
     let mut former = system.seats.former(worker.into()).iter();
     if owner.is_some() && owner != system.seats.system {
         return Err(format!("{} belongs to another system; move it away", path.display()));

@@ -32,7 +32,7 @@ pub struct Findings {
     pub asked: usize,
     /// The hosts that cannot be reached, or whose processes are stuck.
     pub silent: Vec<String>,
-    /// Those that run something with another name, other credentials or of another release.
+    /// Those that run another system or release, or have other credentials.
     pub refusing: Vec<String>,
 }
 
@@ -53,6 +53,9 @@ pub async fn ask_around(wanted: &System) -> Result<Findings> {
     let (mut findings, mut answers) = (Findings::default(), Vec::new());
     for (machine, finding) in asked.iter().zip(each) {
         match finding {
+            Finding::Answer(answer) if is_foreign(wanted, &answer) => {
+                findings.refusing.push(machine.host.clone())
+            }
             Finding::Answer(answer) if answer.layout.is_some() => answers.push(answer),
             Finding::Answer(_) | Finding::Idle => {}
             Finding::Silent => findings.silent.push(machine.host.clone()),
@@ -63,6 +66,13 @@ pub async fn ask_around(wanted: &System) -> Result<Findings> {
     let lists_it = |all: &[Machine]| all.iter().any(|it| it.host == wanted.machine.host);
     let latest = answers.into_iter().max_by_key(|it| (it.seats.version, lists_it(&it.machines)));
     Ok(Findings { latest, asked: asked.len(), ..findings })
+}
+
+/// A machine that has data must not take the roster of another system that has the same name.
+fn is_foreign(own: &System, answer: &Whereabouts) -> bool {
+    let owners =
+        Vec::from_iter(own.node_directories().into_iter().filter_map(|it| own.owner_of(it)));
+    answer.seats.system.is_some_and(|it| !owners.is_empty() && !owners.contains(&it))
 }
 
 /// Tries only ports that the topology gives to the machine. A node or the

@@ -30,9 +30,9 @@ use nix::libc;
 use nix::unistd::Pid;
 use understudy_council::Seats;
 use understudy_fallback::SEED_PREFIX;
-use understudy_host::Host;
 use understudy_host::real::privacy;
 use understudy_host::real::{self, Peers};
+use understudy_host::{Host, SystemId};
 use understudy_placement::NodeId;
 
 use crate::credentials::Credentials;
@@ -141,6 +141,15 @@ impl System {
             self.seats.roster.is_none() || is_its_own(contents())
         });
         nodes
+    }
+
+    /// The system whose data the node's directory on this machine holds, if any.
+    pub fn owner_of(&self, node: NodeId) -> Option<SystemId> {
+        let disk = real::disk(&self.directory.join(node.to_string()));
+        match node {
+            NodeId::Council(_) => understudy_council::system_of_member(&*disk),
+            _ => understudy_council::system_of_worker(&*disk),
+        }
     }
 
     /// Keeps other users out of whatever an earlier release, or an operator, has left open. The

@@ -4,6 +4,7 @@
 //! Their shares then say how many nodes each is meant for, and no longer which.
 
 use understudy_council::{Roster, RosterEntry, Standing};
+use understudy_placement::NodeId;
 
 use super::System;
 use crate::topology::{Machine, NodeLocation};
@@ -62,6 +63,15 @@ impl System {
     /// Whether this is one of the system's machines.
     pub fn is_enrolled(&self) -> bool {
         self.place() < self.topology.machines.len() && !self.has_left(self.place() as u32)
+    }
+
+    /// Whether the node has no more use for a directory on the machine at this place.
+    pub fn has_given_up(&self, node: NodeId, place: u32) -> bool {
+        let entry = self.seats.roster.as_ref().and_then(|it| it.machines.get(place as usize));
+        match (node, entry) {
+            (NodeId::Gateway(_), Some(entry)) => entry.homes.iter().all(|home| home.0 != node),
+            _ => self.seats.has_given_up(node, place),
+        }
     }
 
     /// Where each node is unless it has been moved, in the order of the nodes.

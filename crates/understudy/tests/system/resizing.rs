@@ -101,7 +101,9 @@ fn a_dead_machine_and_a_live_one_leave_with_their_members_and_the_gateway() {
     succeed(&mut resize(&fleet));
     assert_eq!(fleet.nodes_on(4), ["council-0", "gateway-1", "worker-0"]);
     assert!(fleet.nodes_on(0).is_empty());
-    eventually("the old directory is deleted", || !fleet.has_directory(0, "worker-0"));
+    for node in ["council-0", "gateway-0", "worker-0"] {
+        eventually("the old directory is deleted", || !fleet.has_directory(0, node));
+    }
     fleet.destroy(0);
     let url = fleet.disks[4].status()["sql"][0].as_str().unwrap().to_owned();
     let psql = |sql| succeed(Command::new("psql").args([&url, "-qAtc", sql]));

@@ -135,9 +135,9 @@ impl Resize {
     async fn wait_for_tidying(&mut self) -> Result<()> {
         let began = Instant::now();
         while began.elapsed() < TIDYING_LIMIT {
-            let Prospects { seats, attending, rooms } = self.look().await?;
+            let Prospects { attending, rooms, .. } = self.look().await?;
             let is_tidy = |place: &u32| {
-                let is_given_up = |&node: &NodeId| seats.has_given_up(node, *place);
+                let is_given_up = |&node: &NodeId| self.observer.system.has_given_up(node, *place);
                 rooms.get(place).is_some_and(|room| !room.directories.iter().any(is_given_up))
             };
             if attending.iter().all(is_tidy) {
