@@ -25,6 +25,13 @@ def with_3200_workers(route):
     system["nodes"] += [odd.get(n, healthy) | {"name": f"worker-{n}", "cluster": n // 4} for n in range(3200)]
     covers = {100: "one_copy", 444: "refusing", 737: "one_copy"}
     system["clusters"] = [covers.get(n, "two_copies") for n in range(800)]
+    system["machines"] = [
+        system["machines"][0]
+        | {"host": f"wh-{n}", "rack": f"r{n // 20}", "nodes": [f"worker-{8 * n + it}" for it in range(8)]}
+        for n in range(400)
+    ]
+    system["healing"]["rebuilds"] = [{"node": "worker-2950", "from": "wh-7", "to": "wh-368"}]
+    system["healing"]["moves"] = [{"node": "worker-8", "from": "wh-1", "to": "wh-399"} | progress]
     route.fulfill(json=system)
 
 
@@ -46,6 +53,9 @@ with sync_playwright() as playwright:
     expect(page.locator("#verdict")).to_have_text("1 cluster is one failure from refusing rows")
     expect(page.locator(".cluster.one_copy .worker.down")).to_contain_text("worker-5")
     expect(page.locator(".worker.serving")).to_have_count(7)
+    expect(page.locator(".machine.down")).to_contain_text("free")
+    expect(page.locator("#census")).to_contain_text("no backup")
+    expect(page.locator("#moves-panel")).to_be_hidden()
     expect(page.locator("#waits section")).to_have_count(3)
 
     waiting = page.locator("tbody", has_text="waiting for a lock")
@@ -61,6 +71,8 @@ with sync_playwright() as playwright:
     page.route("**/api/map", with_3200_workers)
     expect(page.locator(".worker")).to_have_count(3200)
     expect(page.locator("#verdict")).to_contain_text("1 cluster is refusing rows; 2 clusters are one failure")
+    expect(page.locator(".machine")).to_have_count(400)
+    expect(page.locator("#moves .bar")).to_have_count(2)
     assert page.locator("#map").bounding_box()["height"] < 600, "the map does not fit on a screen"
     shoot(page, "console-3200")
 

@@ -7,6 +7,7 @@ extern crate anstream;
 mod admin;
 mod allocator;
 mod attendance;
+mod by_machine;
 mod cli;
 mod closed_pipe;
 mod commands;

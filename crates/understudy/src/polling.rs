@@ -17,6 +17,7 @@ use crate::error::{Error, Result};
 use crate::healing::Healing;
 use crate::system::System;
 use crate::topology::NodeLocation;
+use crate::usage::Usage;
 
 /// A node that is silent for this long is shown as down.
 pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
@@ -121,6 +122,17 @@ pub fn not_serving(nodes: &[Node]) -> Option<String> {
     let waiting = nodes.iter().filter(|node| node.state != State::Serving);
     let names: Vec<_> = waiting.take(8).map(|node| node.name.as_str()).collect();
     (!names.is_empty()).then(|| names.join(", "))
+}
+
+/// What each of the nodes has used, for those that answer.
+pub async fn usage_of(host: &Host, nodes: Vec<NodeId>) -> Vec<(NodeId, Usage)> {
+    let ask = async |node| match admin::ask(host, node, Request::Usage, ANSWER_LIMIT).await {
+        Some(Reply::Usage(usage)) => Some((node, usage)),
+        _ => None,
+    };
+    let asking: Vec<_> = nodes.into_iter().map(ask).collect();
+    let replies: Vec<_> = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect().await;
+    replies.into_iter().flatten().collect()
 }
 
 /// Tells when the nodes that are awaited have long stayed just as they were.

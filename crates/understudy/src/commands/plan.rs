@@ -85,6 +85,7 @@ pub fn run(options: &Options) -> Result<()> {
     );
     println!("{}", describe_council(topology.council_size()));
     println!("{} gateways: spread the clients over them.", gateways_for(options));
+    println!("{}", describe_growth(options));
     for warning in racks::warnings(topology, &topology.choose_layout()?) {
         println!("Warning: {warning}.");
     }
@@ -111,6 +112,19 @@ fn describe_council(members: u32) -> &'static str {
              the first returns or `understudy vouch` is run. Five machines would survive that."
         }
         _ => "A council of 5: it survives two members down, or one down while another restarts.",
+    }
+}
+
+/// A resize moves whole workers, so a machine with only a few cannot give up a small part of its
+/// load.
+fn describe_growth(Options { machines, workers, .. }: &Options) -> String {
+    const ADVISED_ON_EACH: u32 = 8;
+    let limit = format!("The workers are fixed, so `resize` can reach {workers} machines at most.");
+    match machines * ADVISED_ON_EACH {
+        advised if 2 * workers < advised => {
+            format!("{limit} To leave room to grow, plan for {advised} workers.")
+        }
+        _ => limit,
     }
 }
 

@@ -1,11 +1,14 @@
 //! `understudy status`.
 
+use std::collections::HashMap;
+
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 
+use crate::by_machine::{self, MachineSummary};
 use crate::error::{Error, Result};
 use crate::outage;
-use crate::polling::{CatchUp, Node, State, StatusPoller};
+use crate::polling::{CatchUp, Node, State, StatusPoller, usage_of};
 use crate::releases::Programs;
 use crate::system::System;
 
@@ -13,7 +16,10 @@ use crate::system::System;
 pub async fn run(system: &System, json: bool) -> Result<()> {
     let host = system.operator()?;
     let poller = StatusPoller::new(system, host.clone())?;
-    let (mut statuses, programs) = tokio::join!(poller.everything(), Programs::of(system, &host));
+    let usage = usage_of(&host, system.locations().iter().map(|it| it.node).collect());
+    let (mut statuses, programs, usage) =
+        tokio::join!(poller.everything(), Programs::of(system, &host), usage);
+    let machines = by_machine::summarize(system, &statuses.nodes, &usage);
     let programs = programs?;
     for (node, location) in statuses.nodes.iter_mut().zip(system.locations()) {
         node.version = programs.versions.get(&location.node).cloned();
@@ -21,28 +27,16 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     let backup_age = crate::polling::backup_age_seconds(&statuses.nodes);
     if json {
         let mut report = serde_json::json!(statuses);
+        report["machines"] = serde_json::json!(machines);
         report["other_release"] = programs.other_release().map(|it| it.to_string()).into();
         report["backup_age_seconds"] = backup_age.into();
         println!("{report:#}");
         return Ok(());
     }
     programs.require_this_release()?;
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING);
-    table.set_header([
-        "node",
-        "state",
-        "pid",
-        "cluster",
-        "rows",
-        "stored",
-        "undo journal",
-        "missed changes",
-    ]);
-    table.add_rows(statuses.nodes.iter().map(row));
     println!(
         "{}\n\nSQL:      {}\nConsole:  {}",
-        table.trim_fmt(),
+        table(&statuses.nodes, &machines),
         statuses.sql.join(" "),
         statuses.console
     );
@@ -56,6 +50,42 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     let outages = outage::find(&host, &statuses.nodes, &poller.map()).await;
     outages.iter().for_each(|outage| println!("Refused:  {outage}"));
     if outages.is_empty() { Ok(()) } else { Err(Error::RowsRefused) }
+}
+
+/// The nodes of each machine, under a line about it.
+fn table(nodes: &[Node], machines: &[MachineSummary]) -> String {
+    let by_name = HashMap::<_, _>::from_iter(nodes.iter().map(|node| (&node.name, node)));
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING);
+    table.set_header([
+        "node",
+        "state",
+        "pid",
+        "cluster",
+        "rows",
+        "stored",
+        "undo journal",
+        "missed changes",
+    ]);
+    table.add_rows(machines.iter().flat_map(|it| &it.nodes).map(|name| row(by_name[name])));
+    let mut rows = table.lines().map(|line| line.trim_end().to_owned());
+    let mut lines = Vec::from_iter(rows.next());
+    for machine in machines {
+        lines.push(heading(machine));
+        lines.extend(rows.by_ref().take(machine.nodes.len()));
+    }
+    lines.join("\n")
+}
+
+fn heading(machine: &MachineSummary) -> String {
+    let rack = machine.rack.as_ref().map(|rack| format!(" in rack {rack}")).unwrap_or_default();
+    let leaving = if machine.leaving { ", leaving" } else { "" };
+    let facts = match machine.free_disk_bytes.map(ByteSize) {
+        Some(free) => format!("{} stored, {free} free", ByteSize(machine.stored_bytes)),
+        None if machine.nodes.is_empty() => "no nodes".to_owned(),
+        None => "no answer".to_owned(),
+    };
+    format!("{}{rack}{leaving}: {facts}", machine.host)
 }
 
 fn warn_of_one_disk(node: &Node) -> Option<String> {

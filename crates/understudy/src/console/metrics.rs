@@ -112,6 +112,7 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
     });
     of_nodes("memory_bytes", "The node's own resident memory", |it| it.memory_bytes);
     register_counters(&mut registry, usage);
+    register_places(&mut registry, status);
     let plans = Family::<[(&str, String); 2], Counter>::default();
     for Report { gateway, logical_plans, distributed_plans, .. } in &reports {
         for (kind, count) in [("logical", logical_plans), ("distributed", distributed_plans)] {
@@ -133,6 +134,18 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a string cannot fail");
     text
+}
+
+/// These labels are on no other series, which would otherwise break whenever its node moved.
+fn register_places(registry: &mut Registry, status: &SystemStatus) {
+    let places = Family::<[(&str, String); 3], Gauge>::default();
+    for node in &status.nodes {
+        let (machine, rack) = (node.machine.clone(), node.rack.clone().unwrap_or_default());
+        places
+            .get_or_create(&[("node", node.name.clone()), ("machine", machine), ("rack", rack)])
+            .set(1);
+    }
+    registry.register("node_info", "Where the node is seated", places);
 }
 
 fn register_counters(registry: &mut Registry, usage: &[(NodeId, Usage)]) {

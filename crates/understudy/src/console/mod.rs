@@ -24,6 +24,7 @@ use understudy_sql::{Actor, Database, PastStatement, SessionReport, Signal};
 use understudy_values::{SqlError, SqlState};
 
 use crate::monitor::{Monitor, SystemStatus};
+use crate::{by_machine, polling};
 
 /// The longest-running are the ones that are listed.
 const MAX_QUERIES: usize = 100;
@@ -90,13 +91,17 @@ async fn metrics(State(console): Shared, Extension(user): Extension<Actor>) -> S
 
 async fn map(State(console): Shared) -> Json<Value> {
     let (status, topology) = (console.system_status().await, &console.monitor.system.topology);
+    let usage = console.monitor.usage(&status).await;
     Json(json!({
         "name": topology.name,
         "refresh_seconds": console.refresh().as_secs_f64(),
-        "undo_budget": status.settings.undo_budget_bytes(),
-        "missed_change_budget": status.settings.missed_change_budget_bytes(),
+        "undo_budget": status.system.topology.settings.undo_budget_bytes(),
+        "missed_change_budget": status.system.topology.settings.missed_change_budget_bytes(),
         "clusters": status.covers(),
         "nodes": status.nodes,
+        "machines": by_machine::summarize(&status.system, &status.nodes, usage),
+        "healing": status.healing,
+        "backup_age_seconds": polling::backup_age_seconds(&status.nodes),
     }))
 }
 

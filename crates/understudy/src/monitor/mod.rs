@@ -10,8 +10,8 @@ mod worker_tables;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use futures::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 use tokio::sync::OnceCell;
 use tokio::sync::watch;
@@ -26,8 +26,7 @@ use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::Result;
 use crate::healing::Healing;
 use crate::outage::{self, Outage};
-use crate::polling::{ANSWER_LIMIT, ASKED_AT_ONCE, Node, State, StatusPoller, WorkerFacts};
-use crate::settings::Settings;
+use crate::polling::{ANSWER_LIMIT, Node, State, StatusPoller, WorkerFacts, usage_of};
 use crate::system::System;
 use crate::usage::Usage;
 
@@ -46,8 +45,9 @@ pub struct SystemStatus {
     pub nodes: Vec<Node>,
     pub map: Arc<Map>,
     pub healing: Healing,
-    /// As last saved. Workers may have been restarted with other values than this gateway had.
-    pub settings: Settings,
+    /// With the latest machines, and the settings as last saved. Workers may have been restarted
+    /// with other values than this gateway had.
+    pub system: System,
     /// These two take further requests, so they are found only when somebody wants them.
     outages: OnceCell<Vec<Outage>>,
     usage: OnceCell<Vec<(NodeId, Usage)>>,
@@ -103,9 +103,9 @@ impl Monitor {
         let (nodes, healing) =
             tokio::join!(self.poller.nodes(&locations), self.poller.healing(&latest));
         let workers = (0..nodes.len()).filter(|&index| nodes[index].worker.is_some()).collect();
-        let (map, settings) = (self.poller.map(), latest.topology.settings.clone());
+        let (map, system) = (self.poller.map(), latest);
         let (outages, usage) = Default::default();
-        let status = SystemStatus { nodes, map, healing, settings, outages, usage, workers, began };
+        let status = SystemStatus { nodes, map, healing, system, outages, usage, workers, began };
         last.insert(Arc::new(status)).clone()
     }
 
@@ -116,19 +116,9 @@ impl Monitor {
 
     /// What each node has used, for those that were up at the time of `status` and still answer.
     pub async fn usage<'s>(&self, status: &'s SystemStatus) -> &'s [(NodeId, Usage)] {
-        let ask =
-            async |node| match admin::ask(&self.host, node, Request::Usage, ANSWER_LIMIT).await {
-                Some(Reply::Usage(usage)) => Some((node, usage)),
-                _ => None,
-            };
-        let ask_all = async || {
-            let up = status.nodes.iter().filter(|node| node.state != State::Down);
-            let asking: Vec<_> = up.filter_map(|node| node.name.parse().ok()).map(ask).collect();
-            let replies: Vec<_> =
-                stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect().await;
-            replies.into_iter().flatten().collect()
-        };
-        status.usage.get_or_init(ask_all).await
+        let up = status.nodes.iter().filter(|node| node.state != State::Down);
+        let up = up.filter_map(|node| node.name.parse().ok()).collect();
+        status.usage.get_or_init(|| usage_of(&self.host, up)).await
     }
 
     /// Those of the gateways that answer. This one's takes no call, which could fail when the

@@ -81,7 +81,10 @@ fn slices(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
 
 fn journals(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
     let rows = |status: &SystemStatus| {
-        status.workers().map(|(node, _)| (node.clone(), status.settings.clone())).collect()
+        status
+            .workers()
+            .map(|(node, _)| (node.clone(), status.system.topology.settings.clone()))
+            .collect()
     };
     from_status::<(Node, Settings)>(monitor, "understudy.journals", rows)
         .column("worker", Text, |(node, _)| node.name.clone())

@@ -19,6 +19,16 @@ fn a_whole_rack_may_stop() {
     assert!(node["machine"] == "127.0.0.5" && node["rack"] == "r1", "{node}");
     assert_eq!(status["rack_warnings"], serde_json::json!([]));
     fleet.stop([1, 4]);
+    let machines = fleet.disks[0].status()["machines"].clone();
+    let hosts = [0, 1, 2, 3].map(|nth| machines[nth]["host"].clone());
+    assert_eq!(hosts, ["127.0.0.1", "127.0.0.4", "127.0.0.2", "127.0.0.5"], "they go by rack");
+    assert!(machines[3]["serving"] == 0 && machines[3]["free_disk_bytes"].is_null(), "{machines}");
+    crate::support::eventually("the table has a line for each machine", || {
+        let table = fleet.disks[0].command("status").output().unwrap().stdout;
+        let table = String::from_utf8(table).unwrap();
+        table.contains(" free\n worker-3 ")
+            && table.contains(".5 in rack r1: no answer\n worker-4 ")
+    });
     assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
 }
 
@@ -163,6 +173,7 @@ fn a_plan_keeps_clusters_and_the_council_apart_by_rack() {
     let roomy = plan("6");
     assert!(roomy.contains("clusters of 4, shared") && !roomy.contains("Warning"), "{roomy}");
     assert_eq!(roomy.matches("rack = \"rack-5\"").count(), 4);
+    assert!(roomy.contains("`resize` can reach 96 machines"), "{roomy}");
     let tight = plan("2");
     assert!(tight.contains("clusters of 2") && !tight.contains("both copies"), "{tight}");
     assert!(tight.contains("holds a majority of the council"), "{tight}");

@@ -5,6 +5,7 @@ const HISTORY = 60;
 // Rates and waits are taken over this many polls.
 const WINDOW = 5;
 const MOST_LABELLED_WORKERS = 48;
+const MOST_LABELLED_MACHINES = 32;
 const MOST_LISTED = 5;
 
 const STATES = { serving: "serving", catching_up: "catching up", down: "down" };
@@ -23,6 +24,7 @@ function bytes(number) {
 
 function duration(seconds) {
   if (seconds < 1) return `${+(seconds * 1000).toPrecision(2)} ms`;
+  if (seconds >= 7200) return `${Math.round(seconds / 3600)} h`;
   return seconds < 120 ? `${seconds.toFixed(1)} s` : `${Math.round(seconds / 60)} min`;
 }
 
@@ -61,12 +63,16 @@ function drawSystem(system) {
     `${plural(workers.length, "worker")} in ${plural(system.clusters.length, "cluster")}`,
     `${count(sum(workers.map((worker) => worker.rows)))} rows`,
     `${bytes(sum(workers.map((worker) => worker.stored_bytes)))} stored`,
+    system.backup_age_seconds === null ? "no backup" : `backed up ${duration(system.backup_age_seconds)} ago`,
   ].join(" · ");
   drawVerdict(...judge(system.clusters, others, workers));
   drawMap(system.clusters, workers);
   drawOthers(others);
   drawAbsent(workers.filter((worker) => worker.state !== "serving"));
   drawJournals(workers.filter((worker) => worker.state !== "down"), system);
+  const named = new Map(system.nodes.map((node) => [node.name, node]));
+  drawMachines(system.machines, named);
+  drawMoves(system.healing, named);
 }
 
 function judge(covers, others, workers) {
@@ -133,6 +139,51 @@ function meter(tone, name, words, fraction) {
   return make(`div.${tone}`, label, ...(fraction === undefined ? [] : [bar(fraction)]));
 }
 
+function firstFew(all, draw) {
+  const more = all.length > MOST_LISTED ? [make("p.quiet", `and ${all.length - MOST_LISTED} more`)] : [];
+  return [...all.slice(0, MOST_LISTED).map(draw), ...more];
+}
+
+function drawMachines(machines, named) {
+  const dense = machines.length > MOST_LABELLED_MACHINES;
+  const drawNode = (node) => {
+    const title = `${node.name}: ${STATES[node.state]}`;
+    return Object.assign(make(`div.${node.state}${node.role === "worker" ? ".stores" : ""}`), { title });
+  };
+  const drawMachine = ({ host, leaving, nodes: names, serving, stored_bytes, free_disk_bytes }) => {
+    const nodes = names.map((name) => named.get(name));
+    const worst = ["down", "catching_up", "serving"].find((state) => nodes.some((node) => node.state === state));
+    const count = (nodes.length ? `${serving} of ${plural(nodes.length, "node")} serving` : "no nodes") + (leaving ? ", leaving" : "");
+    const lines = free_disk_bytes === null ? [count] : [count, `${bytes(stored_bytes)} stored`, `${bytes(free_disk_bytes)} free`];
+    const tile = Object.assign(make(`div.machine.${worst ?? "empty"}`), { title: [host, ...lines].join("\n") });
+    const squares = nodes.length > MOST_LABELLED_WORKERS ? [] : nodes;
+    if (!dense) tile.append(make("b", host), make("div.nodes", ...squares.map(drawNode)), ...lines.map((line) => make("p.quiet", line)));
+    return tile;
+  };
+  const drawRack = ([rack, its]) => make("div", ...(rack ? [make("h3", `Rack ${rack}`)] : []), make("div.machines", ...its.map(drawMachine)));
+  find("#racks").classList.toggle("dense", dense);
+  find("#racks").replaceChildren(...[...Map.groupBy(machines, (machine) => machine.rack)].map(drawRack));
+  const [fullest] = machines.filter((it) => it.free_disk_bytes !== null).sort((a, b) => a.free_disk_bytes - b.free_disk_bytes);
+  const least = fullest ? ` · least free disk ${bytes(fullest.free_disk_bytes)}, on ${fullest.host}` : "";
+  find("#fleet").textContent = plural(machines.length, "machine") + least;
+}
+
+function drawMoves({ alerts, silent, rebuilds, moves }, named) {
+  const draw = ({ node, to }, progress, otherwise) => {
+    if (!progress?.total_bytes) return meter("catching_up", `${node} to ${to}`, otherwise);
+    const { copied_bytes, total_bytes } = progress;
+    return meter("catching_up", `${node} to ${to}`, `${bytes(copied_bytes)} of ${bytes(total_bytes)}`, copied_bytes / total_bytes);
+  };
+  const lines = [
+    ...firstFew(alerts, (alert) => make("p.alert", alert)),
+    ...firstFew(silent, ({ machine, seconds }) => meter("down", machine, `silent for ${duration(seconds)}`)),
+    ...firstFew(rebuilds, (rebuild) => draw(rebuild, named.get(rebuild.node)?.catch_up, "not yet whole")),
+    ...firstFew(moves.toSorted((a, b) => !a.total_bytes - !b.total_bytes), (move) => draw(move, move, "waiting")),
+  ];
+  find("#moves-panel").hidden = !lines.length;
+  find("#moves").replaceChildren(...lines);
+}
+
 function drawAbsent(workers) {
   const draw = (worker) => {
     const progress = worker.catch_up;
@@ -140,8 +191,7 @@ function drawAbsent(workers) {
     const left = progress.seconds_left === null ? "" : `, ${duration(progress.seconds_left)} left`;
     return meter(worker.state, worker.name, `${bytes(progress.copied_bytes)} of ${bytes(progress.total_bytes)}${left}`, copied(worker));
   };
-  const listed = workers.toSorted((a, b) => a.state.localeCompare(b.state)).slice(0, MOST_LISTED).map(draw);
-  if (workers.length > MOST_LISTED) listed.push(make("p.quiet", `and ${workers.length - MOST_LISTED} more`));
+  const listed = firstFew(workers.toSorted((a, b) => a.state.localeCompare(b.state)), draw);
   find("#absent").replaceChildren(...(listed.length ? listed : [make("p.quiet", "Every worker is serving.")]));
 }
 
