@@ -35,6 +35,7 @@ mod lost_files;
 mod memory;
 mod misspellings;
 mod operating;
+mod packaging;
 mod plan_reuse;
 mod privacy;
 mod protocol;

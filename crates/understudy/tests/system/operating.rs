@@ -18,7 +18,7 @@ const TABLE: &str =
     "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)";
 
 /// The body of a page of the console.
-fn fetch(system: &System, path: &str) -> String {
+pub fn fetch(system: &System, path: &str) -> String {
     let url = format!("{}{path}", system.status()["console"].as_str().unwrap());
     succeed(Command::new("curl").args(["-s", "--noproxy", "*", &url]))
 }
