@@ -32,3 +32,19 @@ already given the council the means to move a node, but only a dead one, and ont
   freed. Rooms now name the command that they were measured for.
 - **No copier ever died in the simulator.** It ran outside any process, where an ambush does not
   see it. The test now demands that this path is reached.
+
+## Figures
+
+| check | result |
+| --- | --- |
+| 320 seeds that move workers, and 320 that do so amid other faults | none fails |
+| a copier names a file before it is complete | caught in 7 of 20 seeds |
+| the model, with a copier and a third worker that may move | 822,342 states; both new rules are needed |
+| the recorded check's five scenarios, with seed 1, a fifth of the pace, and waits ignored | no anomaly in 24,681 transactions |
+| a system made by `c70c74a5` and upgraded, with TLS, 16 workers and 2 million rows; 4 machines to 8, and back | 9.5 s and 11.0 s; no request fails, and a transaction that was open throughout commits |
+| a small sum meanwhile, at the median and at worst | 15 and 218 ms before; 26 and 517 ms while growing; 34 and 282 ms while shrinking |
+| five random topologies in a row, with 30 moves of workers and members | no request fails |
+
+Each time is of one run of a development build, with all nodes on two cores of a very busy machine.
+The limit on a large resize is `rebuild_rate` for each cluster, or else the machines' networks.
+Neither that, nor the dashboards' p99, nor the speed of scans on more cores has been measured.
