@@ -14,6 +14,12 @@ use understudy_values::{Result, SqlError, SqlType, TimeZone};
 use super::columns::ZoneName;
 use super::{Call, Kernel, Library, Returns};
 
+pub const EXTRACT: &str = "extract_field";
+/// No decimal is infinite. So for infinity this gives [`BEYOND_INTEGERS`] or its negation, and its
+/// result may only be compared with a 32-bit integer.
+pub const EXTRACT_TO_COMPARE: &str = "extract_field_to_compare";
+const BEYOND_INTEGERS: i128 = 1 << 32;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Field {
     Unit(Unit),
@@ -81,13 +87,25 @@ impl Field {
         }
     }
 
-    fn of_date(self, date: Date) -> Result<i64> {
-        if !date.is_finite() {
-            return Err(SqlError::unsupported("extracting a field of infinity"));
+    /// As in PostgreSQL, a field that goes round is null, and one that only grows is infinite.
+    fn of_infinity(self, date: Date, is_compared: bool) -> Result<Option<i128>> {
+        let scale = match self {
+            Field::Epoch => SECOND,
+            Field::Unit(unit) if unit >= Unit::Year => 1,
+            Field::IsoYear | Field::Julian => 1,
+            _ => return Ok(None),
+        };
+        if !is_compared {
+            return Err(SqlError::unsupported("the year or the epoch of infinity")
+                .with_hint("Compare it with an integer, or test the value with isfinite."));
         }
+        Ok(Some(i128::from(date.0.signum()) * BEYOND_INTEGERS * i128::from(scale)))
+    }
+
+    fn of_date(self, date: Date) -> i64 {
         let (year, month, day) = date.civil();
         let without_zero = |ordinal: i64| ordinal - i64::from(ordinal <= 0);
-        Ok(match self {
+        match self {
             Field::Unit(Unit::Day) => day,
             Field::Unit(Unit::Week) => date.iso_week().1,
             Field::Unit(Unit::Month) => month,
@@ -100,19 +118,18 @@ impl Field {
             Field::IsoYear => without_zero(date.iso_week().0),
             Field::Julian => i64::from(date.0) - i64::from(FIRST_DAY),
             Field::Epoch | Field::Zone(_) => i64::from(date.0) * (DAY / SECOND),
-        })
+        }
     }
 
-    fn of_timestamp(self, instant: Instant, zone: TimeZone) -> Result<i64> {
+    fn of_timestamp(self, instant: Instant, zone: TimeZone) -> i64 {
         let local = zone.local(instant);
-        Ok(match self {
-            _ if !local.is_finite() => self.of_date(local.date())?,
+        match self {
             Field::Epoch => instant.0,
             Field::Zone(Unit::Second) => zone.offset_at(instant) / SECOND,
             Field::Zone(unit) => Field::Unit(unit).of_time(zone.offset_at(instant)),
             Field::Unit(unit) if unit < Unit::Day => self.of_time(local.time().0),
-            _ => self.of_date(local.date())?,
-        })
+            _ => self.of_date(local.date()),
+        }
     }
 
     fn of_interval(self, span: Interval) -> i128 {
@@ -130,7 +147,10 @@ impl Field {
 }
 
 pub(super) fn declare(library: &mut Library) {
-    library.add(Kernel::new("extract_field".to_owned(), Returns::LikeLast, extract).strict());
+    library.add(Kernel::new(EXTRACT.to_owned(), Returns::LikeLast, extract::<false>).strict());
+    library.add(
+        Kernel::new(EXTRACT_TO_COMPARE.to_owned(), Returns::LikeLast, extract::<true>).strict(),
+    );
     library.overload(
         &["date_trunc"],
         &[SqlType::Text, SqlType::Timestamp],
@@ -160,13 +180,16 @@ pub(super) fn declare(library: &mut Library) {
 }
 
 /// From the field's name, the value and the zone.
-fn extract(call: &Call) -> Result<ArrayRef> {
+fn extract<const IS_COMPARED: bool>(call: &Call) -> Result<ArrayRef> {
     let source = call.arguments[1].array.data_type();
     let field = Field::parse(call.argument::<&str>(0)?(0), SqlType::from_arrow(source)?)?;
     match source {
         DataType::Date32 => {
             let date = call.argument::<Date>(1)?;
-            call.rows(|row| Ok(Some(i128::from(field.of_date(date(row))?))))
+            call.rows(|row| match date(row) {
+                date if date.is_finite() => Ok(Some(i128::from(field.of_date(date)))),
+                infinite => field.of_infinity(infinite, IS_COMPARED),
+            })
         }
         DataType::Time64(_) => {
             let time = call.argument::<Time>(1)?;
@@ -179,7 +202,10 @@ fn extract(call: &Call) -> Result<ArrayRef> {
                 TimeZone::default()
             };
             let instant = call.argument::<Instant>(1)?;
-            call.rows(|row| Ok(Some(i128::from(field.of_timestamp(instant(row), zone)?))))
+            call.rows(|row| match Timestamp(instant(row).0) {
+                time if time.is_finite() => Ok(Some(field.of_timestamp(instant(row), zone).into())),
+                infinite => field.of_infinity(infinite.date(), IS_COMPARED),
+            })
         }
         _ => {
             let span = call.argument::<Interval>(1)?;

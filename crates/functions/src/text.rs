@@ -6,10 +6,10 @@ use arrow::array::ArrayRef;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use understudy_values::postgres_names::quote_identifier;
-use understudy_values::primitive::{hex, parse_hex, utf8};
+use understudy_values::primitive::{hex, parse_hex};
 use understudy_values::{Result, SqlError, SqlState, SqlType, checkpoint, reserve};
 
-use super::{Call, Library, Returns};
+use super::{Call, Encoding, Library, Returns};
 
 const MAX_LENGTH: usize = 1 << 28;
 /// Work on a text of up to this length needs neither a checkpoint nor a prepared search.
@@ -137,10 +137,10 @@ pub(super) fn declare(library: &mut Library) {
                 negative")))?
         }
         "convert_to"(text: &str, encoding: &str) -> Vec<u8> {
-            only(encoding, &["utf8", "utf-8"]).map(|()| text.as_bytes().to_vec())?
+            Encoding::named(encoding)?.encode(text.as_bytes())?.into_owned()
         }
-        "convert_from"(bytes: &[u8], encoding: &str) -> &str {
-            only(encoding, &["utf8", "utf-8"]).and_then(|()| utf8(bytes))?
+        "convert_from"(bytes: &[u8], encoding: &str) -> String {
+            Encoding::named(encoding)?.decode(bytes)?.into_owned()
         }
     }
     library.internal("join_texts", Returns::Always(SqlType::Text), |call| {

@@ -6,9 +6,10 @@ use std::os::fd::RawFd;
 use bytes::{Buf, BytesMut};
 use pgwire::messages::{DecodeContext, PgWireFrontendMessage as Message, ProtocolVersion};
 use tokio::io::{AsyncReadExt, ReadHalf};
-use understudy_sql::HANG_UP_GRACE;
+use understudy_sql::{Encoding, HANG_UP_GRACE};
 use understudy_values::{SqlError, SqlState, reserve};
 
+use crate::encoding::decoded_message;
 use crate::{Interruption, Result, Socket};
 
 /// Before it has logged in, a client may make us hold no more than this.
@@ -25,8 +26,8 @@ pub enum Stage {
     LoggedIn,
 }
 
-/// A message that was too large for the memory that is free.
-pub struct Oversized {
+/// A message that was too large for the memory that is free, or not in the client's encoding.
+pub struct Unreadable {
     /// Whether it was a simple query, whose answer must end in `ReadyForQuery`.
     pub is_query: bool,
     pub error: SqlError,
@@ -51,12 +52,13 @@ impl Inbox {
     pub async fn request(
         &mut self,
         length: usize,
-    ) -> Result<std::result::Result<Message, Oversized>> {
+        encoding: Encoding,
+    ) -> Result<std::result::Result<Message, Unreadable>> {
         if length > READ_AHEAD_BYTES {
             // It is copied once when it is decoded.
             if let Err(error) = reserve(2 * length) {
                 let is_query = self.buffer[0] == b'Q';
-                return self.skip(length).await.map(|()| Err(Oversized { is_query, error }));
+                return self.skip(length).await.map(|()| Err(Unreadable { is_query, error }));
             }
             self.buffer.reserve(length.saturating_sub(self.buffer.len()) + READ_BYTES);
         }
@@ -66,7 +68,11 @@ impl Inbox {
             // What is left of a buffer would keep all of it.
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
-        decode(message, Stage::LoggedIn).map(Ok)
+        let is_query = message[0] == b'Q';
+        match decoded_message(message, encoding) {
+            Ok(message) => decode(message, Stage::LoggedIn).map(Ok),
+            Err(error) => Ok(Err(Unreadable { is_query, error })),
+        }
     }
 
     pub async fn next(&mut self, stage: Stage) -> Result<Message> {

@@ -7,6 +7,7 @@
 mod access;
 mod cancel;
 mod connection;
+mod encoding;
 mod failures;
 mod inbox;
 mod listener;

@@ -8,8 +8,10 @@ use bytes::{BufMut, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
 use tokio::io::{AsyncWriteExt, WriteHalf};
-use understudy_values::{ColumnEncoder, SqlError};
+use understudy_sql::Encoding;
+use understudy_values::{ColumnEncoder, Format, ResultColumn, SqlError};
 
+use crate::encoding::TextIn;
 use crate::{Result, Socket};
 
 const FULL_BYTES: usize = 64 << 10;
@@ -21,11 +23,13 @@ pub struct Outbox {
     buffer: BytesMut,
     /// Where the latest tag lies in the buffer, until it is sent.
     tag: Option<Range<usize>>,
+    /// The session's, as it was when the latest statement ended.
+    pub encoding: Encoding,
 }
 
 impl Outbox {
     pub fn new(sink: WriteHalf<Box<dyn Socket>>) -> Outbox {
-        Outbox { sink, buffer: BytesMut::new(), tag: None }
+        Outbox { sink, buffer: BytesMut::new(), tag: None, encoding: Encoding::Utf8 }
     }
 
     pub fn put(&mut self, message: impl Message) -> Result {
@@ -47,22 +51,74 @@ impl Outbox {
     }
 
     pub fn put_error(&mut self, severity: &str, error: SqlError) -> Result {
-        self.put(ErrorResponse::new(fields(severity, error)))
+        self.put_texts(ErrorResponse::new(fields(severity, error)))
     }
 
     pub fn put_notice(&mut self, severity: &str, notice: SqlError) -> Result {
-        self.put(NoticeResponse::new(fields(severity, notice)))
+        self.put_texts(NoticeResponse::new(fields(severity, notice)))
+    }
+
+    /// A message that has nothing but text, and must be sent whatever its characters.
+    pub fn put_texts(&mut self, message: impl Message) -> Result {
+        let start = self.buffer.len();
+        self.put(message)?;
+        if self.encoding == Encoding::Utf8 {
+            return Ok(());
+        }
+        let written = self.buffer.split_off(start);
+        let body = self.encoding.encode_lossily(&String::from_utf8_lossy(&written[5..]));
+        self.put_with(written[0], |out| {
+            out.put_slice(&body);
+            Ok(())
+        })
+    }
+
+    /// A `RowDescription`.
+    pub fn put_columns(&mut self, columns: &[ResultColumn], formats: &[Format]) -> Result {
+        let encoding = self.encoding;
+        self.put_with(b'T', |out| {
+            out.put_u16(columns.len() as u16);
+            for (ResultColumn { name, sql_type }, &format) in columns.iter().zip(formats) {
+                out.put_slice(&encoding.encode(name.as_bytes())?);
+                // The name's end, and no table or column that the values come from.
+                out.put_bytes(0, 1 + size_of::<u32>() + size_of::<u16>());
+                out.put_u32(sql_type.oid());
+                out.put_i16(sql_type.size());
+                out.put_i32(sql_type.typmod());
+                out.put_i16(i16::from(format == Format::Binary));
+            }
+            Ok(())
+        })
     }
 
     /// A `DataRow`, written in place because there may be millions.
-    pub fn put_row(&mut self, columns: &[ColumnEncoder], row: usize) {
-        self.buffer.put_u8(b'D');
+    pub fn put_row(&mut self, columns: &[(ColumnEncoder, TextIn)], row: usize) -> Result {
+        let encoding = self.encoding;
+        self.put_with(b'D', |out| {
+            out.put_u16(columns.len() as u16);
+            for (column, text) in columns {
+                let start = out.len();
+                column.write_field(row, out);
+                if !matches!(text, TextIn::Nothing) && !out[start + 4..].is_ascii() {
+                    let value = text.encode(&out[start + 4..], encoding)?.into_owned();
+                    out.truncate(start);
+                    out.put_i32(value.len() as i32);
+                    out.put_slice(&value);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Leaves nothing of the message if its body cannot be written.
+    fn put_with(&mut self, kind: u8, body: impl FnOnce(&mut BytesMut) -> Result) -> Result {
+        self.buffer.put_u8(kind);
         let start = self.buffer.len();
         self.buffer.put_u32(0);
-        self.buffer.put_u16(columns.len() as u16);
-        columns.iter().for_each(|column| column.write_field(row, &mut self.buffer));
+        body(&mut self.buffer).inspect_err(|_| self.buffer.truncate(start - 1))?;
         let length = (self.buffer.len() - start) as u32;
         self.buffer[start..start + 4].copy_from_slice(&length.to_be_bytes());
+        Ok(())
     }
 
     pub async fn flush_if_full(&mut self) -> Result {

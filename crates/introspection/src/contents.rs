@@ -24,6 +24,8 @@ pub struct Contents {
     pub search_path: Vec<String>,
     pub temporary_schema: String,
     pub settings: Vec<(String, String)>,
+    /// The bytes that each table holds, unless the workers cannot be asked.
+    pub sizes: Deferred<Option<BTreeMap<Oid, u64>>>,
 }
 
 /// A user or a group.

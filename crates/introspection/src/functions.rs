@@ -4,6 +4,7 @@
 //! The planner turns a cast between text and `regclass` into a call of `regclassin` or
 //! `regclassout`, and likewise for the other aliases of `oid`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::logical_expr::Volatility;
@@ -130,7 +131,10 @@ const DEFINITIONS: &[Definition] = &[
         name if name.eq_ignore_ascii_case("UTF8") => answer(tables::UTF8),
         name => Err(SqlError::unsupported(format!("the encoding \"{name}\""))),
     }),
-    Definition("getdatabaseencoding pg_client_encoding", &[], 0, Name, |_, _| answer("UTF8")),
+    Definition("getdatabaseencoding", &[], 0, Name, |_, _| answer("UTF8")),
+    Definition("pg_client_encoding", &[], 0, Name, |all, _| {
+        answer(all.settings.iter().find(|it| it.0 == "client_encoding").map(|it| it.1.clone()))
+    }),
     Definition("pg_tablespace_location", &[OID], 0, Text, |_, _| answer("")),
     Definition("obj_description", &[OID, Name], 1, Text, |all, it| answer(object_comment(all, it))),
     Definition("col_description", &[OID, Int4], 0, Text, |all, it| {
@@ -182,16 +186,25 @@ const DEFINITIONS: &[Definition] = &[
     }),
     Definition("pg_is_in_recovery", &[], 0, Bool, |_, _| answer(false)),
     Definition("pg_size_pretty", &[Int8], 0, Text, |_, it| answer(it.integer(0).map(pretty_size))),
-    // A gateway does not know how many bytes the workers hold.
     Definition(
-        "pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size",
+        "pg_table_size pg_relation_size pg_total_relation_size",
         &[RegClass],
         0,
         Int8,
-        nothing,
+        |all, it| {
+            let size = |(class, sizes): (&Class, &BTreeMap<_, _>)| {
+                sizes.get(&class.oid).copied().unwrap_or(0u64)
+            };
+            answer(all.class(it).zip(all.sizes.as_ref()).map(size))
+        },
     ),
-    Definition("pg_database_size", &[Name], 0, Int8, nothing),
-    // Nor does it count what is done to each table or index.
+    // An index is not kept apart from its table.
+    Definition("pg_indexes_size", &[RegClass], 0, Int8, |all, it| answer(all.class(it).map(|_| 0))),
+    Definition("pg_database_size", &[Name], 0, Int8, |all, it| {
+        all.require_database(it.text(0))?;
+        answer(all.sizes.as_ref().map(|sizes| sizes.values().sum::<u64>()))
+    }),
+    // Nothing counts what is done to each table or index.
     Definition(
         "pg_stat_get_numscans pg_stat_get_tuples_returned pg_stat_get_tuples_fetched \
          pg_stat_get_tuples_inserted pg_stat_get_tuples_updated pg_stat_get_tuples_deleted \

@@ -13,7 +13,8 @@ use understudy_binder::RelationColumn;
 use understudy_values::{SqlType, quote_identifier};
 
 use crate::{
-    Access, Column, Contents, Function, Index, Kind, ObjectAccess, Oid, Relation, Role, Schema,
+    Access, Column, Contents, Deferred, Function, Index, Kind, ObjectAccess, Oid, Relation, Role,
+    Schema,
 };
 
 /// The schemas that hold system tables.
@@ -63,6 +64,7 @@ pub struct Inventory {
     pub(crate) search_path: Vec<String>,
     pub(crate) temporary_schema: String,
     pub(crate) settings: Vec<(String, String)>,
+    pub(crate) sizes: Deferred<Option<BTreeMap<Oid, u64>>>,
     pub(crate) classes: BTreeMap<Oid, Arc<Class>>,
     pub(crate) functions: BTreeMap<Oid, Function>,
     /// The table of each constraint.
@@ -113,6 +115,7 @@ impl Inventory {
             search_path: contents.search_path,
             temporary_schema: contents.temporary_schema,
             settings: contents.settings,
+            sizes: contents.sizes,
             classes: BTreeMap::new(),
             functions: contents.functions.into_iter().map(|it| (it.oid, it)).collect(),
             constrained: BTreeMap::new(),

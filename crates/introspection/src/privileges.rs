@@ -98,10 +98,14 @@ impl Inventory {
     }
 
     pub(crate) fn may_use_database(&self, arguments: &Arguments, first: usize) -> Answer {
-        match arguments.text(first) {
-            name if name == self.database || name == DATABASE.to_string() => {
-                self.holds_any(&self.access.database, arguments, first)
-            }
+        self.require_database(arguments.text(first))?;
+        self.holds_any(&self.access.database, arguments, first)
+    }
+
+    /// By its name or its oid.
+    pub(crate) fn require_database(&self, name: &str) -> Result<()> {
+        match name {
+            name if name == self.database || name == DATABASE.to_string() => Ok(()),
             name => {
                 Err(SqlState::INVALID_CATALOG_NAME
                     .error(format!("database \"{name}\" does not exist")))

@@ -61,5 +61,6 @@ pub use results::{Notice, Rows};
 pub use session::{Prepared, SavepointNumber, Session};
 pub use statements::{BindPoint, CopyOut, Response, serve_loads};
 pub use syntax::Parsed;
+pub use understudy_functions::Encoding;
 pub use understudy_query::MessageTurn;
 pub use variables::parse_milliseconds;

@@ -1,5 +1,6 @@
 //! How a statement sees beyond its own gateway, and how it stops another session.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -20,6 +21,9 @@ pub trait SystemMonitor: Send + Sync {
     /// Has the session's own gateway call
     /// [`Database::apply_signal`](crate::Database::apply_signal). It must answer within seconds.
     fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, Result<bool>>;
+
+    /// The bytes of one copy of each table, on the workers that answer promptly.
+    fn stored_bytes(self: Arc<Self>) -> BoxFuture<'static, BTreeMap<TableId, u64>>;
 
     /// Adds up [`Database::count_sessions`](crate::Database::count_sessions) over the other
     /// gateways that answer promptly.
@@ -67,6 +71,9 @@ impl Viewer {
 pub trait LiveSystem: Send + Sync {
     /// The system tables that show sessions, locks and nodes.
     fn tables(&self, viewer: Viewer) -> Vec<Arc<dyn SystemTable>>;
+
+    /// See [`SystemMonitor::stored_bytes`].
+    fn stored_bytes(&self) -> Option<BTreeMap<TableId, u64>>;
 
     /// Stops a session on any gateway, and returns whether there was such a session.
     fn signal(&self, signal: Signal) -> Result<bool>;

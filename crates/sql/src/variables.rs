@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use understudy_functions::Encoding;
 use understudy_values::{PostgresSetting, Result, SqlError, SqlState, TimeZone, quote_identifier};
 
 pub const SERVER_VERSION: &str = "15.0";
@@ -29,6 +30,7 @@ enum Rule {
     Milliseconds,
     TimeZone,
     DateStyle,
+    Encoding,
 }
 
 /// The name, the default, whether the client is told of changes, and the rule.
@@ -40,7 +42,6 @@ const LEVELS: Rule =
 const ONLY_OFF: Rule = Rule::SatisfiedBy(&["off", "false", "0"]);
 const ONLY_ON: Rule = Rule::SatisfiedBy(&["on", "true", "1"]);
 
-const UTF8: &[&str] = &["utf8", "utf-8", "'utf-8'", "utf_8", "unicode", "sql_ascii"];
 const MESSAGE_LEVELS: &[&str] = &["debug", "log", "notice", "warning", "error"];
 
 const PLAN_CACHE_MODES: &[&str] = &["auto", "force_generic_plan", "force_custom_plan"];
@@ -62,7 +63,7 @@ const VARIABLES: &[Variable] = &[
     Variable("row_security", "on", false, Rule::Boolean),
     Variable("default_tablespace", "", false, Rule::SatisfiedBy(&[""])),
     Variable("xmloption", "content", false, Rule::SatisfiedBy(&["content"])),
-    Variable("client_encoding", "UTF8", true, Rule::SatisfiedBy(UTF8)),
+    Variable("client_encoding", "UTF8", true, Rule::Encoding),
     Variable("client_min_messages", "notice", false, Rule::OneOf(MESSAGE_LEVELS)),
     Variable("DateStyle", "ISO, MDY", true, Rule::DateStyle),
     Variable(
@@ -106,7 +107,8 @@ const VARIABLES: &[Variable] = &[
     Variable("max_index_keys", "32", false, Rule::Fixed),
     Variable("password_encryption", "scram-sha-256", false, Rule::SatisfiedBy(&["scram-sha-256"])),
     Variable("plan_cache_mode", "auto", false, Rule::OneOf(PLAN_CACHE_MODES)),
-    Variable("role", "none", false, Rule::SatisfiedBy(&["none"])),
+    // Whoever sets it, each statement checks that the session's user may act for this role.
+    Variable("role", "none", false, Rule::Any),
     Variable("search_path", "\"$user\", public", false, Rule::Any),
     Variable("server_encoding", "UTF8", true, Rule::Fixed),
     Variable("server_version", SERVER_VERSION, true, Rule::Fixed),
@@ -143,6 +145,7 @@ pub struct Variables {
     pub search_path: Arc<[String]>,
     pub time_zone: TimeZone,
     pub is_day_first: bool,
+    pub client_encoding: Encoding,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
@@ -161,6 +164,7 @@ impl Variables {
             search_path: ["$user".to_owned(), "public".to_owned()].into(),
             time_zone: TimeZone::default(),
             is_day_first: false,
+            client_encoding: Encoding::Utf8,
             statement_timeout: None,
             lock_timeout: None,
             idle_in_transaction_timeout: None,
@@ -180,6 +184,11 @@ impl Variables {
     /// By its lower-case name.
     pub fn changed(&self, name: &str) -> Option<&str> {
         self.changed.get(name).map(String::as_str)
+    }
+
+    /// The role of `SET ROLE`, if there is one.
+    pub fn role(&self) -> Option<&str> {
+        self.changed("role").filter(|&name| name != "none")
     }
 
     pub fn plan_cache_mode(&self) -> PlanCacheMode {
@@ -271,6 +280,10 @@ impl Variables {
                     }
                 }
                 if self.is_day_first { "ISO, DMY" } else { "ISO, MDY" }.to_owned()
+            }
+            Rule::Encoding => {
+                self.client_encoding = Encoding::named(value)?;
+                self.client_encoding.name().to_owned()
             }
             Rule::TimeZone => {
                 self.time_zone = TimeZone::parse(value)?;

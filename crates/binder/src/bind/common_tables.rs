@@ -147,6 +147,9 @@ impl Binder<'_> {
         self.common_tables.truncate(position);
         self.common_tables.extend(later_tables);
         self.scopes.extend(inner_scopes);
+        // It was valid when it was first named, so it has only now read the last round twice.
+        let repeats_round = rows.as_ref().is_err_and(|error| error.state == SqlState::new("42P19"));
+        refuse(&[(uses > 1 && repeats_round, "reading a WITH query of recursive rows twice")])?;
         let mut rows =
             self.projected(rows?.renamed(
                 &name,

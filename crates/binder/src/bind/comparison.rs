@@ -270,6 +270,7 @@ impl Binder<'_> {
         if ours == SqlType::Json || ours == SqlType::Void {
             return Err(no_operator(&operator.to_string().replace("!=", "<>"), &[left, right]));
         }
+        let (left, right) = (admitting_infinity(left, theirs), admitting_infinity(right, ours));
         // From here on it is the right side that gives way.
         let gives_way = |value: &Typed| (is_constant(value), value.sql_type == SqlType::Numeric);
         let (left, operator, right) = match gives_way(&left) > gives_way(&right) {
@@ -544,6 +545,18 @@ impl Binder<'_> {
 }
 
 /// The type that a literal or parameter takes when it is compared with a value of this type.
+/// Lets `extract` take an infinite date, if all that matters is how its result compares with an
+/// integer.
+fn admitting_infinity(value: Typed, other: SqlType) -> Typed {
+    use understudy_functions::{EXTRACT, EXTRACT_TO_COMPARE};
+    match (value.expr, other) {
+        (Expr::ScalarFunction(it), SqlType::Int2 | SqlType::Int4) if it.name() == EXTRACT => {
+            Typed::new(understudy_functions::call(EXTRACT_TO_COMPARE, it.args), value.sql_type)
+        }
+        (expr, _) => Typed::new(expr, value.sql_type),
+    }
+}
+
 fn compared_as(other: SqlType) -> SqlType {
     if let SqlType::Varchar(_) = other { SqlType::Text } else { other.unconstrained() }
 }

@@ -326,6 +326,12 @@ impl Binder<'_> {
     ) -> Result<Source> {
         self.refuse_repeated_table(&left.1, &right.1)?;
         self.note_lateral_order(&mut left, &mut right, kind)?;
+        if matches!(kind, JoinType::Right | JoinType::Full) {
+            left = self.with_witnesses(left)?;
+        }
+        if matches!(kind, JoinType::Left | JoinType::Full) {
+            right = self.with_witnesses(right)?;
+        }
         let ((left, mut ours), (right, mut theirs)) = (left, right);
         let shared: Vec<String> = match constraint {
             JoinConstraint::Using(names) => {
@@ -345,6 +351,7 @@ impl Binder<'_> {
             _ => Vec::new(),
         };
         let (mut conditions, mut merged, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut converted = Vec::new();
         for name in &shared {
             let (first, second) =
                 (using_column(&ours, name, "left")?, using_column(&theirs, name, "right")?);
@@ -360,6 +367,8 @@ impl Binder<'_> {
             };
             let column = value.try_as_col().cloned().unwrap_or_else(|| {
                 let column = self.fresh(name);
+                let sources = value.column_refs().into_iter().cloned().collect();
+                converted.push((sources, vec![column.clone()]));
                 computed.push(named(value, &column));
                 column
             });
@@ -383,6 +392,7 @@ impl Binder<'_> {
         let mut scope = ours.beside(theirs)?;
         scope.columns.iter_mut().for_each(|known| known.merged |= shared.contains(&known.name));
         scope.columns.splice(0..0, merged);
+        scope.converted.extend(converted);
         if let JoinConstraint::On(condition) = constraint {
             let bound;
             (bound, scope) = self.within(scope, Clause::Results, |binder| {

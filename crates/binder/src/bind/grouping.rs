@@ -522,7 +522,7 @@ impl Binder<'_> {
             position.is_some_and(|at| grouping.sets.iter().flatten().all(|set| set.contains(&at)))
         };
         let is_determined = |column: &Column| {
-            (scope.keys.iter())
+            (scope.keys.iter().chain(&scope.converted))
                 .any(|(key, all)| all.contains(column) && key.iter().all(is_in_every_set))
         };
         let dependent = scope.columns.iter().filter(|known| {

@@ -179,6 +179,8 @@ pub struct Binder<'a> {
     /// The volatile operands so far of the form that is being bound, if one is.
     operands: Option<volatility::Operands>,
     qualifiers: BTreeSet<String>,
+    /// See [`Binder::note_row_names`].
+    row_names: BTreeSet<String>,
     names_made: usize,
     queries_bound: usize,
     query_depth: usize,
@@ -223,6 +225,7 @@ impl<'a> Binder<'a> {
             decorrelated: HashMap::new(),
             operands: None,
             qualifiers: BTreeSet::new(),
+            row_names: BTreeSet::new(),
             names_made: 0,
             queries_bound: 0,
             query_depth: 0,
@@ -301,6 +304,7 @@ impl<'a> Binder<'a> {
         query: &ast::Query,
         targets: &[Option<ResultColumn>],
     ) -> Result<BoundQuery> {
+        self.note_row_names(query);
         let rows = catch_stop(|| self.rows_of_query(query, targets))??;
         let precisions = rows.columns.iter().map(|output| output.precision).collect();
         let (mut exprs, mut columns, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());

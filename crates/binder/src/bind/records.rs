@@ -1,17 +1,20 @@
 //! Rows as values. There is no record type, so a row is taken apart wherever that will do: to count
 //! it, to test it for null, and to write it as text or JSON.
 
+use std::collections::BTreeSet;
+
 use datafusion::logical_expr::{Expr, lit};
 use understudy_functions::call;
 use understudy_parser::ast::{self, FunctionArg, FunctionArgExpr};
 use understudy_rewrite::nodes::{self, text};
-use understudy_values::{Result, SqlError, SqlType};
+use understudy_values::{Result, SqlError, SqlType, identifier};
 
 use super::expression::unparenthesized;
+use super::from::Source;
 use super::query::refuse;
 use super::scope::{Clause, Scope, ScopeColumn};
 use super::table_names::FoundTable;
-use super::{Binder, Typed};
+use super::{Binder, RelationColumn, Typed};
 
 /// Stands among the [fields that a query uses](Binder::fields_used) if one of its whole rows has a
 /// column that is newer than the query, or whose name is.
@@ -62,6 +65,47 @@ impl Scope {
 }
 
 impl Binder<'_> {
+    /// Notes the names that may stand for whole rows, somewhere in the query.
+    pub(super) fn note_row_names(&mut self, query: &ast::Query) {
+        let _ = ast::visit_expressions(query, |part| {
+            let last = |name| understudy_parser::name_parts(name).pop();
+            match part {
+                ast::Expr::Identifier(name) => _ = self.row_names.insert(identifier(name)),
+                ast::Expr::QualifiedWildcard(name, _) => self.row_names.extend(last(name)),
+                ast::Expr::Function(ast::Function {
+                    args: ast::FunctionArguments::List(list),
+                    ..
+                }) => {
+                    self.row_names.extend(list.args.iter().filter_map(|argument| match argument {
+                        FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(it)) => last(it),
+                        _ => None,
+                    }))
+                }
+                _ => {}
+            }
+            std::ops::ControlFlow::<()>::Continue(())
+        });
+    }
+
+    /// For the side of an outer join that may be filled with nulls. A subquery or a view has no
+    /// key, so it is given a [witness](Scope::witness) if its whole row may be asked for.
+    pub(super) fn with_witnesses(&mut self, (mut plan, mut scope): Source) -> Result<Source> {
+        let tables = scope.columns.iter().filter_map(|column| column.table.as_ref());
+        let named = BTreeSet::from_iter(tables.filter(|it| self.row_names.contains(*it)).cloned());
+        for table in named {
+            let is_value =
+                scope.columns_of(&table).any(|it| scope.lone_values.contains(&it.column));
+            if !is_value && !scope.padded.contains(&table) && scope.witness(&table).is_none() {
+                let column = self.fresh("exists");
+                plan = nodes::extend(plan, vec![nodes::named(lit(true), &column)])?;
+                let (name, sql_type) = (column.name.clone(), SqlType::Bool);
+                let hidden = RelationColumn { name, sql_type, hidden: true, precision: None };
+                scope.columns.push(ScopeColumn::stored(&table, &hidden, column));
+            }
+        }
+        Ok((plan, scope))
+    }
+
     /// A row constructor or a table's name, if the expression is either.
     pub(super) fn record(&mut self, expr: &ast::Expr) -> Result<Option<Record>> {
         if let Some(table) = self.table_of_row(expr)? {
@@ -85,9 +129,9 @@ impl Binder<'_> {
             self.scopes.iter().any(|scope| !matches!(scope.find(None, name), Ok(None)))
         };
         let table = match unparenthesized(expr) {
-            ast::Expr::Identifier(name) if !is_column(&understudy_values::identifier(name)) => {
+            ast::Expr::Identifier(name) if !is_column(&identifier(name)) => {
                 self.mention_table([name])?;
-                vec![understudy_values::identifier(name)]
+                vec![identifier(name)]
             }
             ast::Expr::QualifiedWildcard(table, _) => {
                 self.mention_table(table.0.iter().filter_map(|part| part.as_ident()))?;

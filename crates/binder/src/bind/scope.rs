@@ -17,6 +17,8 @@ pub struct Scope {
     pub columns: Vec<ScopeColumn>,
     /// For each table with a primary key: the key's columns, and all of its columns.
     pub keys: Vec<(Vec<Column>, Vec<Column>)>,
+    /// Likewise for each column of `USING` that is converted: its source, and itself.
+    pub converted: Vec<(Vec<Column>, Vec<Column>)>,
     pub unaliased: Vec<Unaliased>,
     /// The only columns of functions that give values and not rows. Each is what the name of its
     /// table stands for.
@@ -188,6 +190,7 @@ impl Scope {
         self.part_namesakes(&mut other)?;
         self.columns.extend(other.columns);
         self.keys.extend(other.keys);
+        self.converted.extend(other.converted);
         self.unaliased.extend(other.unaliased);
         self.lone_values.extend(other.lone_values);
         self.names_in_rows.extend(other.names_in_rows);

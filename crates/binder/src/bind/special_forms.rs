@@ -365,7 +365,7 @@ impl Binder<'_> {
         let sql_type = Field::parse(name, source.sql_type)?.result_type(source.sql_type);
         Ok(Typed::new(
             call(
-                "extract_field",
+                understudy_functions::EXTRACT,
                 [
                     text(name.to_ascii_lowercase()),
                     source.expr,

@@ -2,9 +2,9 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use memchr::{memchr, memchr_iter, memchr2_iter, memrchr_iter};
+use understudy_functions::Transcoder;
 use understudy_values::{Result, SqlError, SqlState};
 
-use super::encoding::Transcoder;
 use super::signatures::ensure_text;
 use super::{CopyFormat, CopyOptions, Header, SIGNATURE, malformed};
 

@@ -6,7 +6,6 @@
 
 mod blocks;
 mod encoder;
-mod encoding;
 mod fields;
 mod header;
 mod reader;
@@ -17,10 +16,10 @@ use understudy_values::{Format, Result, SqlError, SqlState};
 
 pub use blocks::{BlockSplitter, Origin, TextBlock};
 pub use encoder::Encoder;
-pub use encoding::Encoding;
 pub use fields::{Field, Fields};
 pub use header::Header;
 pub use reader::{FileBlock, TextReader};
+pub use understudy_functions::Encoding;
 
 /// One of the formats of PostgreSQL's `COPY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

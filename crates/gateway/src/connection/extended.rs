@@ -13,8 +13,9 @@ use understudy_sql::{BindPoint, Parsed, Prepared, Response, SavepointNumber, Tra
 use understudy_values::{Format, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::Connection;
-use super::results::{Unsent, row_description};
+use super::results::Unsent;
 use crate::Result;
+use crate::encoding::TextIn;
 use crate::failures::Excerpt;
 use crate::inbox::violation;
 use crate::outbox::Outbox;
@@ -100,7 +101,7 @@ impl Connection<'_> {
         }
         self.portals.remove(&name);
         self.session.start_binding(&name, &statement)?;
-        let context = self.session.context();
+        let (context, encoding) = (self.session.context(), self.session.encoding());
         let values = (bind
             .parameters
             .iter()
@@ -108,6 +109,8 @@ impl Connection<'_> {
             .zip(formats(&bind.parameter_format_codes, supplied)?))
         .map(|((bytes, &sql_type), format)| {
             understudy_values::reserve(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()))?;
+            let text = TextIn::of(sql_type, format, encoding);
+            let bytes = bytes.as_ref().map(|bytes| text.decode(bytes, encoding)).transpose()?;
             understudy_values::decode(bytes.as_deref(), sql_type, format, context)
         })
         .collect::<std::result::Result<_, _>>()?;
@@ -267,7 +270,7 @@ fn describe_rows(
     formats: &[Format],
 ) -> Result {
     match columns {
-        Some(columns) => outbox.put(row_description(columns, formats)),
+        Some(columns) => outbox.put_columns(columns, formats),
         None => outbox.put(NoData::new()),
     }
 }

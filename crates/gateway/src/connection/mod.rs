@@ -19,7 +19,7 @@ use understudy_values::{SqlError, SqlState};
 
 use self::extended::Portal;
 use crate::failures::{self, Excerpt};
-use crate::inbox::{Inbox, Oversized, has_hung_up, violation};
+use crate::inbox::{Inbox, Unreadable, has_hung_up, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};
 use crate::{Arrival, Gateway, Interruption, Result, Socket};
@@ -132,7 +132,8 @@ impl Connection<'_> {
                 self.turn = None;
                 self.turn = self.session.turn_for_message(length).await;
             }
-            let message = budget.awaiting_client(self.unless_idle(inbox.request(length))).await?;
+            let request = inbox.request(length, self.session.encoding());
+            let message = budget.awaiting_client(self.unless_idle(request)).await?;
             if matches!(message, Ok(Message::Terminate(_))) {
                 return Ok(());
             }
@@ -169,14 +170,14 @@ impl Connection<'_> {
         }
     }
 
-    async fn handle(&mut self, message: std::result::Result<Message, Oversized>) -> Result {
+    async fn handle(&mut self, message: std::result::Result<Message, Unreadable>) -> Result {
         let (ends_with_ready, outcome) = match message {
             Ok(message) => (
                 matches!(message, Message::Query(_) | Message::Sync(_)),
                 self.dispatch(message).await,
             ),
             Err(_) if self.expecting == Expecting::Sync => return Ok(()),
-            Err(Oversized { is_query, error }) => (is_query, Err(error.into())),
+            Err(Unreadable { is_query, error }) => (is_query, Err(error.into())),
         };
         match outcome {
             Err(Interruption::Statement(error)) => {
@@ -252,7 +253,7 @@ impl Connection<'_> {
         (self.current, self.turn) = (Excerpt::default(), None);
         self.put_notices()?;
         for (name, value) in self.session.take_parameter_changes() {
-            self.outbox.put(ParameterStatus::new(name.to_owned(), value))?;
+            self.outbox.put_texts(ParameterStatus::new(name.to_owned(), value))?;
         }
         let status = match self.session.status() {
             TransactionStatus::Idle => {
@@ -268,6 +269,7 @@ impl Connection<'_> {
     }
 
     fn put_notices(&mut self) -> Result {
+        self.outbox.encoding = self.session.encoding();
         let notices = self.session.take_notices();
         notices
             .into_iter()

@@ -4,14 +4,14 @@ use std::num::NonZeroU64;
 
 use arrow::array::RecordBatch;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
-use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use understudy_sql::{CopyOut, Response, Rows};
-use understudy_values::{ColumnEncoder, Format, ResultColumn, held_bytes, reserve};
+use understudy_values::{ColumnEncoder, Format, held_bytes, reserve};
 
 use super::{Connection, Expecting};
 use crate::Result;
+use crate::encoding::TextIn;
 
 /// The rows of a batch of this size are each checked against the statement's budget.
 const LARGE_BYTES: usize = 4 << 20;
@@ -34,21 +34,6 @@ impl Unsent {
 
 fn code_of(format: Format) -> i16 {
     i16::from(format == Format::Binary)
-}
-
-pub fn row_description(columns: &[ResultColumn], formats: &[Format]) -> RowDescription {
-    let field = |(ResultColumn { name, sql_type }, &format): (&ResultColumn, &Format)| {
-        FieldDescription::new(
-            name.clone(),
-            0,
-            0,
-            sql_type.oid(),
-            sql_type.size(),
-            sql_type.typmod(),
-            code_of(format),
-        )
-    };
-    RowDescription::new(columns.iter().zip(formats).map(field).collect())
 }
 
 impl Connection<'_> {
@@ -88,6 +73,7 @@ impl Connection<'_> {
         let padding =
             unsent.rows.columns().iter().map(|column| column.sql_type.max_padding()).sum();
         let mut sent = 0;
+        self.outbox.encoding = self.session.encoding();
         while sent < limit {
             let next = if unsent.remainder.is_some() {
                 unsent.remainder.take()
@@ -106,7 +92,9 @@ impl Connection<'_> {
                 > LARGE_BYTES;
             let encoders = (batch.columns().iter().zip(unsent.rows.columns()).zip(&unsent.formats))
                 .map(|((array, column), &format)| {
+                    let text = TextIn::of(column.sql_type, format, self.outbox.encoding);
                     ColumnEncoder::new(&array.slice(0, count), column.sql_type, format, time_zone)
+                        .map(|encoder| (encoder, text))
                 })
                 .collect::<std::result::Result<Vec<_>, _>>()?;
             for row in 0..count {
@@ -116,7 +104,7 @@ impl Connection<'_> {
                         batch.slice(row, 1).columns().iter().map(|it| held_bytes(it)).sum();
                     reserve(padding + MAX_ENCODED_GROWTH * bytes)?;
                 }
-                self.outbox.put_row(&encoders, row);
+                self.outbox.put_row(&encoders, row)?;
                 self.outbox.flush_if_full().await?;
             }
             sent += count as u64;

@@ -7,7 +7,6 @@ use understudy_values::Format;
 
 use understudy_sql::Response;
 
-use super::results::row_description;
 use super::{Connection, Expecting};
 use crate::failures::Excerpt;
 use crate::{Interruption, Result};
@@ -34,7 +33,8 @@ impl Connection<'_> {
             let mut formats = Vec::new();
             if let Response::Rows(rows) = &response {
                 formats = vec![Format::Text; rows.columns().len()];
-                self.outbox.put(row_description(rows.columns(), &formats))?;
+                self.outbox.encoding = self.session.encoding();
+                self.outbox.put_columns(rows.columns(), &formats)?;
             }
             self.respond(response, formats, None).await?;
             if self.expecting == Expecting::CopyData {

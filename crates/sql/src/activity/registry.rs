@@ -1,12 +1,15 @@
 //! The list of a gateway's sessions, through which they are counted, cancelled and terminated.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
+use understudy_rows::TableId;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::Activity;
@@ -160,18 +163,27 @@ impl LiveSystem for SessionRegistry {
         self.monitor().map(|monitor| monitor.tables(viewer)).unwrap_or_default()
     }
 
-    /// A function cannot await, so for another gateway's session this holds up its thread for a
-    /// round trip.
     fn signal(&self, signal: Signal) -> Result<bool> {
         let is_elsewhere =
             gateway_of(signal.process_id).is_some_and(|gateway| self.host.node != gateway.into());
         let Some(monitor) = self.monitor().filter(|_| is_elsewhere) else {
             return self.apply_signal(signal);
         };
+        self.wait_for(monitor.signal(signal))?
+    }
+
+    fn stored_bytes(&self) -> Option<BTreeMap<TableId, u64>> {
+        self.wait_for(self.monitor()?.stored_bytes()).ok()
+    }
+}
+
+impl SessionRegistry {
+    /// A function cannot await, so one that asks other nodes holds up its thread for a round trip.
+    fn wait_for<T: Send + 'static>(&self, answer: BoxFuture<'static, T>) -> Result<T> {
         let (sender, receiver) = std::sync::mpsc::channel();
         let wait = || {
-            self.host.spawn(async move { drop(sender.send(monitor.signal(signal).await)) });
-            receiver.recv().map_err(SqlError::internal)?
+            self.host.spawn(async move { drop(sender.send(answer.await)) });
+            receiver.recv().map_err(SqlError::internal)
         };
         match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
             Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(wait),

@@ -362,8 +362,8 @@ impl Lowering<'_> {
         let arm_number = arm_number.map(|number| list.push(number, None));
         let conflicts = self.select_conflicts(&mut list)?;
         let first_carried = list.items.len();
-        let returning =
-            self.change.returning.iter().map(|item| self.carry(item, first_carried, &mut list));
+        let returning = super::stars::written_out(compiler, self.change, table)?;
+        let returning = returning.iter().map(|item| self.carry(item, first_carried, &mut list));
         let returning: Vec<_> = returning.collect::<Result<_>>()?;
         let carried_ordinal = (self.is_source_ordered && !returning.is_empty())
             .then(|| list.push(build::hidden_column(EXCLUDED, ORDINAL), None) - first_carried);

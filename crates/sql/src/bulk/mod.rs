@@ -13,6 +13,7 @@ mod lower;
 mod modifying_with;
 mod own_numbers;
 mod returning;
+mod stars;
 mod write;
 
 pub use layout::{Lowered, RepeatedKey, UpdatedKey, checked, name_at, project, whole_rows};

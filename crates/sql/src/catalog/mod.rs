@@ -422,6 +422,15 @@ impl Entries for Catalog {
     }
 }
 
+/// A catalog whose transaction relies on what is read.
+pub struct Relying<'c>(pub &'c Catalog);
+
+impl Entries for Relying<'_> {
+    fn read(&self, key: String) -> Option<Encoded> {
+        self.0.get(&key).map(|entry| entry.value.clone())
+    }
+}
+
 impl Entries for CatalogView {
     fn read(&self, key: String) -> Option<Encoded> {
         self.get(&key).map(|entry| entry.value.clone())

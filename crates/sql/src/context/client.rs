@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
-use understudy_transaction::LockPolicy;
+use understudy_transaction::{Catalog, LockPolicy};
 use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState};
 
 use super::at_commit::AtCommit;
 use super::memory::Memory;
 use crate::access::lock_policy;
 use crate::activity::Activity;
+use crate::catalog::Relying;
 use crate::interrupt::Interrupt;
 use crate::open_rows::OpenRows;
 use crate::results::{Batches, Notice, Rows, Tag, one_batch};
@@ -69,6 +70,22 @@ impl ClientState {
             open_rows: OpenRows::default(),
             interrupt,
         })
+    }
+
+    /// Takes on the role that the variable `role` names. This is done for every statement, so it
+    /// does not matter how the variable got its value, and a revoked membership ends at once.
+    pub fn follow_role(&mut self, catalog: &Catalog) -> Result<()> {
+        if self.variables.role().is_none() && self.identity.caller.is_none() {
+            return Ok(());
+        }
+        let role = (self
+            .identity
+            .role_to_set(&Relying(catalog), self.variables.role().unwrap_or("none")))
+        .map_err(|error| error.with_hint("Use SET ROLE NONE to go on as the session's user."))?;
+        if role != self.identity.role {
+            self.identity = Arc::new(self.identity.with_role(role));
+        }
+        Ok(())
     }
 
     pub fn environment(&self) -> Environment {

@@ -99,7 +99,9 @@ impl StatementContext<'_> {
         let queueing =
             self.client.activity.queueing.holding_locks(self.transaction.may_hold_locks());
         let queueing = queueing.noting(Some(self.client.activity.usage()));
-        engine.watched(&queueing.of_user(UserId(self.client.identity.role.oid.0))).with_reuse(reuse)
+        engine
+            .watched(&queueing.of_user(UserId(self.client.identity.login.oid.0)))
+            .with_reuse(reuse)
     }
 
     /// Fails in a read-only transaction, which may change only the rows of temporary tables. `what`

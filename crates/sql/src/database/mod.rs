@@ -9,7 +9,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
 use understudy_budget::plan::gateway::QUERIES;
 use understudy_council::Client;
 use understudy_host::Host;
@@ -163,14 +162,10 @@ impl Database {
         let key = CancelKey { process_id, secret: self.host().random() as i32 };
         let temporary_schema = format!("{}{connection}", self.0.temporary_prefix).into();
         let identity = Identity {
-            user: login.user.into(),
-            role: account.role.id.clone(),
-            caller: None,
             is_superuser: account.role.is_superuser,
-            database: login.database,
             process_id,
             temporary_schema,
-            last_values: Mutex::default(),
+            ..Identity::of(account.role.id.clone(), &login.database)
         };
         let interrupt = Arc::new(Interrupt::default());
         let parameters =

@@ -13,8 +13,7 @@ use super::{DATABASE_NAME, Database, TableChoice};
 use crate::access::RoleId;
 use crate::activity::now;
 use crate::catalog::{
-    self, Body, ForeignKey, Index, IndexKey, Relation, TEMPORARY_PREFIX, Table, TableDefinition,
-    is_word,
+    self, Body, ForeignKey, Index, IndexKey, Relation, Table, TableDefinition, is_word,
 };
 use crate::context::{ClientState, StatementContext};
 use crate::error::failed;
@@ -131,18 +130,8 @@ impl Database {
 
 /// Stands for a session of the first superuser.
 fn administrator() -> Result<ClientState> {
-    let role = RoleId::administrator();
-    let identity = Identity {
-        user: role.name.as_str().into(),
-        role,
-        caller: None,
-        is_superuser: true,
-        database: DATABASE_NAME.to_owned(),
-        process_id: 0,
-        last_values: Default::default(),
-        // No session has this one.
-        temporary_schema: TEMPORARY_PREFIX.into(),
-    };
+    let identity =
+        Identity { is_superuser: true, ..Identity::of(RoleId::administrator(), DATABASE_NAME) };
     ClientState::new(identity, &[], Default::default())
 }
 

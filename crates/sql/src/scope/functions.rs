@@ -13,7 +13,7 @@ use understudy_placement::{Hashing, Slice};
 use understudy_rows::Value;
 use understudy_values::{Format, Result, SqlError, SqlState, SqlType};
 
-use super::Scope;
+use super::{Identity, Scope};
 use crate::catalog::{Table, stored_value};
 use crate::variables::SERVER_VERSION;
 
@@ -32,7 +32,14 @@ impl Scope {
                 );
                 (text(Some(&version)), SqlType::Text)
             }
-            ("current_user" | "session_user" | "current_role" | "user", []) => {
+            ("session_user", []) => (text(Some(&self.identity.login.name)), SqlType::Name),
+            ("pg_export_snapshot", []) => {
+                let (Identity { exported, process_id, .. }, host) =
+                    (&*self.identity, self.services.host());
+                let name = exported.add(*process_id, host.random(), self.catalog.snapshot());
+                (text(Some(&name)), SqlType::Text)
+            }
+            ("current_user" | "current_role" | "user", []) => {
                 (text(Some(&self.identity.user)), SqlType::Name)
             }
             ("current_database" | "current_catalog", []) => {
@@ -86,7 +93,11 @@ impl Scope {
                 }))
             }
             "set_config" => {
+                let (identity, catalog) = (self.identity.clone(), self.catalog.clone());
                 Some(function(name, (&[Text, Text, Bool], 0), Text, Volatile, move |it| {
+                    if it.text(0).eq_ignore_ascii_case("role") {
+                        identity.role_to_set(&catalog, it.text(1))?;
+                    }
                     pending_settings.add(&variables, it.text(0), it.text(1), it.is_true(2))
                 }))
             }

@@ -152,7 +152,15 @@ impl Scope {
             comment: catalog::comment(&self.catalog, Subject::Object(oid)),
             name,
         };
+        let tables =
+            Vec::from_iter(relations.iter().filter_map(|it| Some((it.oid.0, it.table()?.id))));
+        let services = self.services.clone();
+        let sizes = Deferred::new(move || {
+            let bytes = services.live_system().stored_bytes()?;
+            Some(tables.iter().filter_map(|(oid, id)| Some((*oid, *bytes.get(id)?))).collect())
+        });
         Ok(Contents {
+            sizes,
             database: self.identity.database.clone(),
             user,
             schemas: catalog::schemas(&self.catalog)?.into_iter().map(schema).collect(),

@@ -11,6 +11,7 @@ mod checks;
 mod column_uses;
 mod functions;
 mod history;
+mod identity;
 mod incremental;
 mod introspection;
 mod live;
@@ -18,6 +19,7 @@ mod namesakes;
 mod past_columns;
 mod past_privileges;
 mod sequence_functions;
+mod snapshots;
 mod sql_functions;
 mod stored_sql;
 mod view_text;
@@ -42,9 +44,10 @@ use understudy_values::{Context, Result, SqlError, SqlState, TimeZone};
 
 pub use checks::OWN_NAMES;
 pub use history::PastTimes;
+pub use identity::Identity;
 pub use incremental::ViewUse;
-use sequence_functions::LastSequenceValues;
 pub use sequence_functions::{LastDraw, SequenceUses};
+pub use snapshots::ExportedSnapshots;
 pub use stored_sql::next_value_of;
 use understudy_functions::Effects;
 pub use volatile_reads::VolatileReads;
@@ -58,28 +61,6 @@ use crate::sequences::Draws;
 use crate::services::Services;
 use crate::syntax::Privileges;
 use crate::variables::{PendingSettings, Variables};
-
-/// What stays the same throughout a session.
-#[derive(Debug)]
-pub struct Identity {
-    pub user: Arc<str>,
-    pub role: RoleId,
-    /// The session's own role, while it [runs another's SQL](Scope::as_role).
-    pub caller: Option<RoleId>,
-    /// Whether it was a superuser at login. Privilege checks read the catalog instead.
-    pub is_superuser: bool,
-    pub database: String,
-    pub process_id: i32,
-    pub last_values: Mutex<LastSequenceValues>,
-    pub temporary_schema: Arc<str>,
-}
-
-impl Identity {
-    /// Who is charged for the session's changes to the catalog. A superuser has no quota.
-    pub fn catalog_author(&self) -> understudy_council::Author {
-        (!self.is_superuser).then_some(self.role.oid.0)
-    }
-}
 
 /// The points in time that a session's scopes share, and that change while those are in use.
 pub struct Moments {
@@ -331,15 +312,9 @@ impl Scope {
             return self.fork();
         }
         let identity = Identity {
-            user: owner.name.as_str().into(),
-            role: owner,
             caller: self.identity.caller.clone().or_else(|| Some(self.identity.role.clone())),
-            is_superuser: false,
-            database: self.identity.database.clone(),
             process_id: self.identity.process_id,
-            last_values: Mutex::default(),
-            // No session has this one.
-            temporary_schema: TEMPORARY_PREFIX.into(),
+            ..Identity::of(owner, &self.identity.database)
         };
         let environment = Environment {
             user: identity.user.clone(),

@@ -93,7 +93,7 @@ impl Session {
         let mut spooled = None;
         if is_held {
             let mut spool = Spool::new(self.services.engine().state().runtime_env());
-            let user = UserId(self.client.identity.role.oid.0);
+            let user = UserId(self.client.identity.login.oid.0);
             let mut on_disk = self.services.engine().keep_on_disk(user);
             while let Some(batch) = rows.batches.next().await.transpose()? {
                 spool = self

@@ -18,6 +18,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::HashMap;
 use understudy_budget::Budget;
+use understudy_functions::Encoding;
 use understudy_query::{MessageTurn, UserId};
 use understudy_values::{Context, Result, SqlError, SqlState, checkpoint};
 
@@ -122,7 +123,7 @@ impl Session {
         if self.open.as_ref().is_some_and(|open| open.transaction.may_hold_locks()) {
             return None;
         }
-        let user = UserId(self.client.identity.role.oid.0);
+        let user = UserId(self.client.identity.login.oid.0);
         self.services.engine().turn_for_message(user, bytes).await
     }
 
@@ -188,6 +189,11 @@ impl Session {
     pub fn take_parameter_changes(&mut self) -> Vec<(&'static str, String)> {
         let told = self.reported_variables.replace(self.client.variables.clone());
         self.client.variables.reported_since(told.as_ref())
+    }
+
+    /// The encoding of all the text that the client sends and gets.
+    pub fn encoding(&self) -> Encoding {
+        self.client.variables.client_encoding
     }
 
     pub fn take_notices(&mut self) -> Vec<Notice> {
@@ -266,6 +272,7 @@ impl Drop for Session {
         let cut_short = (SqlState::new("08006"), "the session ended before the statement did");
         self.activity().end_statement(&self.registry, Some(cut_short));
         self.registry.disconnect(self.cancel_key);
+        self.client.identity.exported.clear();
         (self.request.copy, self.open) = (None, None);
         self.discard_at_commit();
         if self.client.has_temporary_schema {

@@ -20,7 +20,7 @@ use super::cursors::Cursor;
 use crate::activity::{TransactionStatus, now};
 use crate::context::StatementContext;
 use crate::error::{failed, failed_to_commit, suggest_sources};
-use crate::scope::PastTimes;
+use crate::scope::{ExportedSnapshots, PastTimes};
 use crate::statements::before_commit;
 use crate::syntax::{Command, Control};
 use crate::variables::Variables;
@@ -140,6 +140,7 @@ impl Session {
                 // once.
                 if open.savepoints.is_empty() {
                     open.cursors.clear();
+                    self.client.identity.exported.clear();
                     std::mem::replace(&mut open.transaction, self.services.coordinator().begin())
                         .rollback();
                 }
@@ -215,7 +216,43 @@ impl Session {
         transaction.set_sources_as_of_start(client.variables.is_on("sources_as_of_start"));
         client.lock_policy.iter().for_each(|policy| transaction.restrict_locks(policy));
         context.next_statement().await?;
+        context.client.follow_role(context.transaction.catalog())?;
         Ok(context)
+    }
+
+    /// For `SET ROLE`, which like any `SET` takes no snapshot.
+    pub(super) async fn check_role(&mut self, name: &str) -> Result<()> {
+        let (identity, council) = (&self.client.identity, self.services.council());
+        match self.open.as_ref().filter(|open| open.has_snapshot) {
+            Some(open) => return identity.role_to_set(open.transaction.catalog(), name).map(drop),
+            None if name == "none" => return Ok(()),
+            None => {}
+        }
+        council.timestamp().await.map_err(failed)?;
+        identity.role_to_set(&council.latest_catalog(), name).map(drop)
+    }
+
+    /// `SET TRANSACTION SNAPSHOT`. A reader is serialized at its snapshot, so it may share one.
+    fn import_snapshot(&mut self, name: &str) -> Result<()> {
+        let exporter =
+            ExportedSnapshots::session_of(name).and_then(|it| self.registry.activity(it));
+        let is_read_only = self.client.variables.is_on(READ_ONLY);
+        let open = self.block("SET TRANSACTION SNAPSHOT")?;
+        if open.has_snapshot || open.depth() > 0 {
+            let message = "SET TRANSACTION SNAPSHOT must be called before any query";
+            return Err(SqlState::ACTIVE_SQL_TRANSACTION.error(message));
+        } else if !is_read_only {
+            return Err(SqlError::unsupported("importing a snapshot without READ ONLY"));
+        }
+        let start = |snapshot| open.transaction.start_at(snapshot);
+        let started = exporter.and_then(|it| it.identity.exported.import(name, start));
+        let unknown = || {
+            SqlError::invalid_parameter(format!("invalid snapshot identifier: \"{name}\""))
+                .with_hint("Its transaction must still be open, and on the same gateway.")
+        };
+        started.ok_or_else(unknown)?.map_err(failed)?;
+        (open.has_snapshot, open.has_answered) = (true, true);
+        Ok(())
     }
 
     /// The context of the statement that has been started, for one that spans several messages.
@@ -249,6 +286,7 @@ impl Session {
         let unseen = self.open.as_mut().filter(|open| open.is_unseen());
         let session = self.client.identity.process_id;
         unseen
+            .inspect(|_| self.client.identity.exported.clear())
             .map(|open| open.transaction = self.services.coordinator().begin_for(session))
             .is_some()
     }
@@ -304,6 +342,7 @@ impl Session {
                 read_only.map_or(Ok(()), |read_only| self.set_read_only(read_only))?;
                 "SET"
             }
+            Control::SetSnapshot(name) => self.import_snapshot(name).map(|()| "SET")?,
             Control::Commit { chain } => {
                 self.end(self.status() != TransactionStatus::Failed, *chain).await?
             }
@@ -381,6 +420,7 @@ impl Session {
         else {
             return Ok(());
         };
+        self.client.identity.exported.clear();
         self.note_ended(SavepointNumber::default());
         // The last statement may have had `NOWAIT`.
         transaction.set_lock_timeout(self.client.variables.lock_timeout);
@@ -427,6 +467,7 @@ impl Session {
     }
 
     fn roll_back(&mut self) {
+        self.client.identity.exported.clear();
         self.note_ended(SavepointNumber::default());
         self.discard_at_commit();
         if let Some(SessionTransaction { transaction, variables_before, .. }) = self.open.take() {
@@ -492,11 +533,19 @@ impl Session {
         })
     }
 
+    /// As in PostgreSQL, the role stays.
     pub(super) fn reset_all(&mut self) -> Result<()> {
         let (initial, read_only) =
             (self.initial_variables.clone(), self.client.variables.is_on(READ_ONLY));
-        self.open()?.variables_to_keep = initial.clone();
-        self.client.variables = initial;
+        let reset = |variables: &mut Variables| {
+            let before = std::mem::replace(variables, initial.clone());
+            match before.role() == variables.role() {
+                true => Ok(()),
+                false => variables.reset("role", &before),
+            }
+        };
+        reset(&mut self.open()?.variables_to_keep)?;
+        reset(&mut self.client.variables)?;
         if read_only { self.set_read_only(true) } else { Ok(()) }
     }
 

@@ -37,11 +37,13 @@ impl Session {
                     .map(Response::Done);
             }
             Command::CopyFrom { table, columns, options } => {
+                let options = &options.for_client(self.encoding())?;
                 let copy =
                     CopyIn::start(&mut self.statement_context().await?, table, columns, options)?;
                 return Ok(self.request.copy.insert(copy).response());
             }
             Command::CopyTo { source, options } => {
+                let options = &options.for_client(self.encoding())?;
                 let rows = self.rows_of(Execution::of(source)).await?;
                 let time_zone = self.client.variables.time_zone;
                 return CopyOut::new(self.services.clone(), rows, options, time_zone)
@@ -116,6 +118,9 @@ impl Session {
                 maintain(&mut self.statement_context().await?, tables).await.map(|()| *tag)?
             }
             Command::Set { name, value, local } => {
+                if let ("role", Some([role])) = (&**name, value.as_deref()) {
+                    self.check_role(role).await?;
+                }
                 self.set(name, value.as_deref(), *local).map(|()| "SET")?
             }
             Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
@@ -202,6 +207,7 @@ impl Session {
             }
             self.statements.retain(|name, _| name.is_empty());
             self.reset_all()?;
+            self.set("role", None, false)?;
             self.held_cursors.clear();
         }
         if matches!(what, Discard::All | Discard::Sequences) {

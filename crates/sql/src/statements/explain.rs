@@ -15,6 +15,9 @@ use crate::plan::{ExecutionPath, Plan};
 use crate::scope::{CONCEALED_PLAN, Concealment};
 use crate::syntax::{Change, ExplainOptions, Parsed};
 
+/// What PostgreSQL guesses for a value of varying length.
+const TEXT_BYTES: usize = 32;
+
 pub async fn explain(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
@@ -48,6 +51,10 @@ pub async fn explain(
             return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH"));
         }
     };
+    if options.shows_estimates && !analyze && !is_concealed && verb == "SELECT" {
+        let bytes = |it: &ResultColumn| usize::try_from(it.sql_type.size()).unwrap_or(TEXT_BYTES);
+        explanation.plan.add_cost(plan.columns.iter().flat_map(|all| all.iter().map(bytes)).sum());
+    }
     if analyze && (is_concealed || !matches!(plan.path, Some(ExecutionPath::Query(_)))) {
         let started = tokio::time::Instant::now();
         explanation.result = Some(execute(context, statement, plan, values).await?.drain().await?);

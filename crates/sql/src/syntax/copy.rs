@@ -38,6 +38,29 @@ pub struct Export {
     pub compression: Compression,
 }
 
+/// The options of a `COPY` from or to the client.
+#[derive(Debug)]
+pub struct StreamOptions {
+    options: CopyOptions,
+    has_encoding: bool,
+}
+
+impl StreamOptions {
+    fn of(written: &[Written], is_load: bool) -> Result<StreamOptions> {
+        let has_encoding = written.iter().any(|(name, _)| name == "encoding");
+        Ok(StreamOptions { options: options(written, is_load)?, has_encoding })
+    }
+
+    /// The rows are in the client's encoding, unless the statement names another.
+    pub fn for_client(&self, encoding: Encoding) -> Result<CopyOptions> {
+        if self.options.format == CopyFormat::Binary && encoding != Encoding::Utf8 {
+            return Err(SqlError::unsupported("a binary COPY with a client_encoding but UTF8"));
+        }
+        let encoding = if self.has_encoding { self.options.encoding } else { encoding };
+        Ok(CopyOptions { encoding, ..self.options.clone() })
+    }
+}
+
 /// An option's name and its arguments.
 type Written = (String, Vec<String>);
 
@@ -65,7 +88,11 @@ impl Reader<'_> {
     fn copy_from(&mut self, table: Name, columns: Vec<String>) -> Result<Command> {
         let (path, mut written) = (self.copy_path()?, self.copy_options()?);
         let Some(path) = path else {
-            return Ok(Command::CopyFrom { table, columns, options: options(&written, true)? });
+            return Ok(Command::CopyFrom {
+                table,
+                columns,
+                options: StreamOptions::of(&written, true)?,
+            });
         };
         let (rejects, format) = (rejects(&mut written)?, file_format(written, &path, true)?);
         Ok(Command::Load(Box::new(Load { table, columns, path, format, rejects })))
@@ -74,7 +101,7 @@ impl Reader<'_> {
     fn copy_to(&mut self, source: Parsed) -> Result<Command> {
         let (path, mut written) = (self.copy_path()?, self.copy_options()?);
         let Some(path) = path else {
-            return Ok(Command::CopyTo { source, options: options(&written, false)? });
+            return Ok(Command::CopyTo { source, options: StreamOptions::of(&written, false)? });
         };
         let named = take_option(&mut written, "compression")?;
         let format = file_format(written, &path, false)?;

@@ -166,6 +166,14 @@ impl Reader<'_> {
             };
             if is_view {
                 table.remembered = Some(self.sql_text(query)?);
+            } else if self.sees_change_in_with() {
+                let command = self.data_command()?;
+                let (last, earlier) =
+                    command.parts().split_last().ok_or_else(|| self.unexpected())?;
+                let super::Command::Select { query, .. } = &**last else {
+                    return Err(self.unexpected());
+                };
+                (table.query, table.earlier_parts) = (Some(query.clone()), earlier.to_vec());
             } else if self.take("TABLE") {
                 table.query = Some(super::build::select_from(&self.table_name()?, &[]));
             } else {

@@ -1,14 +1,15 @@
 //! What a statement that changes the catalog can say. [`ddl`](super::ddl) reads these.
 
 use std::fmt;
+use std::sync::Arc;
 
 use understudy_parser::{SqlText, ast};
 use understudy_values::SqlType;
 
-use super::Name;
 use super::access::AccessChange;
 use super::functions::FunctionDefinition;
 use super::links::{ForeignKeySpec, Generated, IndexSpec, SequenceOptions};
+use super::{Command, Name};
 
 /// A statement that changes the catalog.
 #[derive(Debug)]
@@ -22,6 +23,8 @@ pub enum Definition {
         function: FunctionDefinition,
         /// The body is not a string, so it keeps the tables and columns that it is made with.
         keeps_names: bool,
+        /// The table or view of `RETURNS SETOF`, whose columns `function` has yet to be given.
+        rows_of: Option<Name>,
     },
     CreateSchema {
         name: String,
@@ -106,6 +109,8 @@ pub struct NewTable {
     pub remembered: Option<SqlText>,
     /// What gives the table its columns and rows, in place of `columns`.
     pub query: Option<Box<ast::Query>>,
+    /// If the `WITH` of `query` has changes, the [parts](Command::ModifyingWith) before it.
+    pub earlier_parts: Vec<Arc<Command>>,
     /// Renames the first columns of `query`.
     pub column_names: Vec<String>,
     pub with_no_data: bool,

@@ -1,9 +1,11 @@
 //! `CREATE FUNCTION`, and the signatures by which other statements name a function.
 
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use serde::{Deserialize, Serialize};
 use understudy_binder::Returns;
-use understudy_parser::SqlText;
+use understudy_parser::ast::DataType;
+use understudy_parser::{SqlText, name_parts};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::reader::Reader;
@@ -36,9 +38,21 @@ impl Reader<'_> {
     pub(super) fn create_function(&mut self, or_replace: bool) -> Result<Definition> {
         let (mut name, parameters) = (self.name()?, self.parameters()?);
         self.expect("RETURNS")?;
+        let mut rows_of = None;
         let returns = match self.take_any(&["TABLE", "SETOF"]) {
             Some("TABLE") => Returns::Rows(self.parameters()?),
-            Some(_) => Returns::Rows(vec![(String::new(), self.plain_type()?)]),
+            Some(_) => {
+                let written = self.tokens.read(Parser::parse_data_type)?;
+                match (SqlType::from_ast(&written), written) {
+                    (Err(error), DataType::Custom(name, _))
+                        if error.state == SqlState::UNDEFINED_OBJECT =>
+                    {
+                        rows_of = Some(name_parts(&name));
+                        Returns::Rows(Vec::new())
+                    }
+                    (known, _) => Returns::Rows(vec![(String::new(), known?.unconstrained())]),
+                }
+            }
             None => Returns::Value(self.plain_type()?),
         };
         let (mut is_strict, mut volatility, mut is_sql, mut body) = (false, 'v', false, None);
@@ -73,7 +87,7 @@ impl Reader<'_> {
         name.push(signature(&own, &parameters));
         let function =
             FunctionDefinition { name: own, parameters, returns, is_strict, volatility, body };
-        Ok(Definition::CreateFunction { name, or_replace, function, keeps_names })
+        Ok(Definition::CreateFunction { name, or_replace, function, keeps_names, rows_of })
     }
 
     /// A function's name, which ends in its signature if its parameters are listed.

@@ -24,14 +24,13 @@ mod shape;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use understudy_files::text::CopyOptions;
 use understudy_parser::ast;
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlType};
 
 pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
-pub use copy::{Export, Load};
+pub use copy::{Export, Load, StreamOptions};
 pub use definitions::{
     Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
@@ -142,11 +141,11 @@ pub enum Command {
     CopyFrom {
         table: Name,
         columns: Vec<String>,
-        options: CopyOptions,
+        options: StreamOptions,
     },
     CopyTo {
         source: Parsed,
-        options: CopyOptions,
+        options: StreamOptions,
     },
     /// `COPY .. FROM` files.
     Load(Box<Load>),
@@ -253,7 +252,7 @@ pub struct Templated {
 pub struct ExplainOptions {
     pub analyze: bool,
     pub is_json: bool,
-    /// `COSTS`. Rows are all that is estimated.
+    /// `COSTS`.
     pub shows_estimates: bool,
     pub shows_times: bool,
     pub shows_summary: bool,
@@ -266,6 +265,7 @@ pub struct ExplainOptions {
 pub enum Control {
     Begin { tag: &'static str, read_only: Option<bool> },
     SetTransaction { read_only: Option<bool>, for_session: bool },
+    SetSnapshot(String),
     Commit { chain: bool },
     Rollback { chain: bool },
     Savepoint(String),

@@ -72,6 +72,23 @@ impl Reader<'_> {
         }
     }
 
+    /// Whether a `WITH` comes next that has a change among its items.
+    pub(super) fn sees_change_in_with(&self) -> bool {
+        use datafusion::sql::sqlparser::keywords::Keyword::{
+            AS, DELETE, INSERT, MATERIALIZED, UPDATE,
+        };
+        let parser = &self.tokens.parser;
+        let rest = (parser.index()..).map(|at| &parser.token_at(at).token);
+        let rest = rest.filter(|token| !matches!(token, Token::Whitespace(_)));
+        let rest = rest.take_while(|token| !matches!(token, Token::SemiColon | Token::EOF));
+        let opens_change = |tokens: &[&Token]| {
+            matches!(tokens, [Token::Word(before), Token::LParen, Token::Word(verb)]
+                if [AS, MATERIALIZED].contains(&before.keyword)
+                    && [INSERT, UPDATE, DELETE].contains(&verb.keyword))
+        };
+        self.sees("WITH") && Vec::from_iter(rest).windows(3).any(opens_change)
+    }
+
     fn common_table(&mut self) -> Result<CommonTable> {
         let (name, columns) = (self.identifier()?, self.optional_list(Self::identifier)?);
         self.expect("AS")?;

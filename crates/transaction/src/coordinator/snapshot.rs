@@ -63,8 +63,9 @@ impl Transaction {
         self.snapshot.at
     }
 
-    /// Takes the first snapshot.
-    pub(super) fn start_at(&mut self, at: Timestamp) -> Result<()> {
+    /// Takes the first snapshot. It may be that of another transaction on this gateway, if that is
+    /// still open and this one will not write.
+    pub fn start_at(&mut self, at: Timestamp) -> Result<()> {
         let hold = self.council().hold(at);
         self.catalog.advance(self.coordinator.council(), at, None)?;
         (self.snapshot.at, self.snapshot.hold) = (at, Some(hold));

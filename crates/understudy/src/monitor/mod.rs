@@ -7,6 +7,7 @@
 mod session_tables;
 mod worker_tables;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ use understudy_council::Seats;
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
 use understudy_placement::{Map, NodeId, SliceId, WorkerId};
+use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, PastStatement, Report, RoleId, Signal, Viewer, gateway_of};
 use understudy_values::{SqlError, SqlState};
 
@@ -194,6 +196,17 @@ impl understudy_sql::SystemMonitor for Monitor {
         signal: Signal,
     ) -> BoxFuture<'static, std::result::Result<bool, SqlError>> {
         async move { Monitor::signal(&self, signal).await }.boxed()
+    }
+
+    fn stored_bytes(self: Arc<Self>) -> BoxFuture<'static, BTreeMap<TableId, u64>> {
+        async move {
+            let (workers, mut totals) = (worker_tables::table_sizes(&self).await, BTreeMap::new());
+            for (table, size) in workers.into_iter().flat_map(|(_, sizes)| sizes) {
+                *totals.entry(table).or_default() += size.bytes;
+            }
+            totals
+        }
+        .boxed()
     }
 
     fn count_sessions_elsewhere(self: Arc<Self>, role: RoleId) -> BoxFuture<'static, usize> {

@@ -169,7 +169,9 @@ fn skew(monitor: &Arc<Monitor>, viewer: &Viewer) -> Arc<dyn SystemTable> {
     .finish()
 }
 
-async fn table_sizes(monitor: &Monitor) -> Vec<(WorkerId, BTreeMap<TableId, TableSize>)> {
+pub(super) async fn table_sizes(
+    monitor: &Monitor,
+) -> Vec<(WorkerId, BTreeMap<TableId, TableSize>)> {
     let ask = async |worker: WorkerId| match admin::ask(
         &monitor.host,
         worker.into(),

@@ -26,6 +26,9 @@ pub struct Step {
     pub detail: String,
     #[serde(rename = "Plan Rows", skip_serializing_if = "Option::is_none")]
     pub estimated_rows: Option<u64>,
+    /// Present in a plan's first step.
+    #[serde(flatten)]
+    pub cost: Option<Cost>,
     #[serde(rename = "Actual Rows", skip_serializing_if = "Option::is_none")]
     pub rows: Option<u64>,
     /// What the step itself used, without its inputs.
@@ -39,6 +42,17 @@ pub struct Step {
     pub edge: Option<Edge>,
     #[serde(rename = "Plans", skip_serializing_if = "Vec::is_empty")]
     pub inputs: Vec<Step>,
+}
+
+/// What tools look for in a plan of PostgreSQL's. The planner here does not go by it.
+#[derive(Debug, Serialize)]
+pub struct Cost {
+    #[serde(rename = "Startup Cost")]
+    startup: f64,
+    #[serde(rename = "Total Cost")]
+    total: f64,
+    #[serde(rename = "Plan Width")]
+    width: usize,
 }
 
 /// The workers that run the steps beneath a gather or an exchange, and what they did.
@@ -82,6 +96,17 @@ impl Step {
         Step { kind: kind.into(), detail: detail.into(), inputs, ..Step::default() }
     }
 
+    /// Gives it a cost: PostgreSQL's hundredth for each row that it or a step beneath is estimated
+    /// to give. A step without an estimate counts as one row. Its own rows are `width` bytes long.
+    pub fn add_cost(&mut self, width: usize) {
+        self.cost = Some(Cost { startup: 0.0, total: self.rows_handled() / 100.0, width });
+    }
+
+    fn rows_handled(&self) -> f64 {
+        let beneath: f64 = self.inputs.iter().map(Step::rows_handled).sum();
+        beneath + self.estimated_rows.unwrap_or(1) as f64
+    }
+
     /// Calls `change` on this step and on all those beneath it.
     pub fn for_each(&mut self, change: &impl Fn(&mut Step)) {
         change(self);
@@ -111,6 +136,10 @@ impl Step {
         ];
         let figures = Vec::from_iter(figures.into_iter().flatten());
         line.extend((!figures.is_empty()).then(|| format!("  ({})", figures.join(", "))));
+        if let Some(Cost { startup, total, width }) = &self.cost {
+            let rows = self.estimated_rows.unwrap_or(1);
+            line += &format!("  (cost={startup:.2}..{total:.2} rows={rows} width={width})");
+        }
         lines.push(line);
         self.inputs.iter().for_each(|input| input.write(depth + 1, lines));
     }

@@ -330,8 +330,10 @@ async fn alter_table(
         Alteration::AddConstraint(constraint) => {
             add_constraint(context, relation, constraint).await?
         }
-        Alteration::DropConstraint { name, .. } if table.key_name.as_ref() == Some(name) => {
-            return Err(SqlError::unsupported("dropping a primary key"));
+        Alteration::DropConstraint { name, cascade, .. }
+            if table.key_name.as_ref() == Some(name) =>
+        {
+            super::primary_key::drop_primary_key(context, relation, *cascade).await?
         }
         Alteration::DropConstraint { name, if_exists, .. } if !table.has_constraint(name) => {
             context.client.fail_or_skip(no_constraint(name, &relation.name), *if_exists)?
@@ -474,7 +476,7 @@ async fn set_layout(
 
 /// Copies the rows of `old` under a new id, as `relation` now defines them. Readers go on using the
 /// old rows until the transaction commits.
-async fn rewrite(
+pub(super) async fn rewrite(
     context: &mut StatementContext<'_>,
     relation: &mut Relation,
     old: &Table,

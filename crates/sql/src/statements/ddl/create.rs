@@ -13,7 +13,10 @@ use super::indexes::{add_foreign_key, add_index};
 use super::like::copy_comments;
 use super::materialized::fill_view;
 use super::sequences::default_for;
-use super::{ensure_free, ensure_free_in, give_to_user, new_oid, new_table_id, store_relation};
+use super::{
+    changes_in_with, ensure_free, ensure_free_in, give_to_user, new_oid, new_table_id,
+    store_relation,
+};
 use crate::access::Object;
 use crate::bulk::{BulkWrite, Lowered, whole_rows};
 use crate::catalog::{
@@ -60,6 +63,9 @@ pub(super) async fn create_table(
             let (planned, view) =
                 define_view(context, text, &new.column_names, Needed::Rows).await?;
             (Some(planned), Some(view))
+        }
+        (None, Some(query)) if !new.earlier_parts.is_empty() => {
+            (Some(changes_in_with::describe(context, new, query.clone()).await?), None)
         }
         (None, Some(query)) => {
             let needed = if new.with_no_data { Needed::Definitions } else { Needed::Rows };
@@ -128,6 +134,9 @@ pub(super) async fn create_table(
         }
         Some(planned) if new.remembered.is_some() => {
             fill_view(context, &relation, planned.plan).await.map(Some)
+        }
+        Some(_) if !new.earlier_parts.is_empty() => {
+            changes_in_with::fill(context, &*Table::new(relation)?, new).await.map(Some)
         }
         Some(planned) => fill(context, Table::new(relation)?, planned.plan).await.map(Some),
         None => Ok(None),

@@ -1,14 +1,36 @@
 //! `CREATE FUNCTION`. A function is kept as a relation named by its signature, so it is owned,
 //! dropped, commented on and backed up as a view is.
 
-use understudy_binder::Binder;
+use understudy_binder::{Binder, Returns};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{ensure_free, give_to_user, new_oid, store_relation};
 use crate::catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX};
 use crate::context::StatementContext;
-use crate::scope::{Needed, Purpose};
+use crate::scope::{Needed, Purpose, Scope};
 use crate::syntax::{FunctionDefinition, Name};
+
+/// `RETURNS SETOF` a table is `RETURNS TABLE` of the columns that the table has now.
+pub(super) fn with_rows_of(
+    scope: &Scope,
+    function: &FunctionDefinition,
+    table: Option<&Name>,
+) -> Result<FunctionDefinition> {
+    let Some(name) = table else { return Ok(function.clone()) };
+    let columns = match scope.find(name)?.map(|relation| relation.body) {
+        Some(Body::View(view)) => view.columns,
+        Some(Body::Table(table)) => {
+            let visible = table.columns.into_iter().filter(|column| !column.is_hidden());
+            visible.map(|column| (column.name, column.sql_type)).collect()
+        }
+        _ => {
+            let message = format!("type \"{}\" does not exist", name.join("."));
+            return Err(SqlState::UNDEFINED_OBJECT.error(message));
+        }
+    };
+    let plain = columns.into_iter().map(|(name, sql_type)| (name, sql_type.unconstrained()));
+    Ok(FunctionDefinition { returns: Returns::Rows(plain.collect()), ..function.clone() })
+}
 
 pub(super) async fn create_function(
     context: &mut StatementContext<'_>,

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use understudy_rows::{TableId, Value};
 use understudy_values::Result;
 
-use crate::catalog::{self, Oid, Relation, Subject, Table, TableDefinition};
+use crate::catalog::{self, Body, Oid, Relation, Subject, Table, TableDefinition};
 use crate::context::StatementContext;
 use crate::scope::Scope;
 use crate::syntax::{
-    ColumnSpec, Constraint, Distribution, IndexSpec, Likeness, NewTable, SequenceOptions,
+    ColumnSpec, Constraint, Distribution, IndexSpec, Likeness, NewTable, Privileges,
+    SequenceOptions,
 };
 
 /// What one table takes from another, as if it had been written out.
@@ -86,8 +88,17 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
 }
 
 fn model(scope: &Scope, like: &Likeness) -> Result<(Oid, Arc<Table>)> {
-    let relation: Relation = scope.require(&like.table)?;
-    scope.may_read(&relation)?;
+    let mut relation: Relation = scope.require(&like.table)?;
+    scope.may_use(&relation, Privileges::SELECT)?;
+    if let Body::View(view) = &relation.body {
+        // A view's columns are numbered as those of a new table are, so their comments are found.
+        let mut table = TableDefinition::empty(TableId(0));
+        for (name, sql_type) in &view.columns {
+            table.add_column(&ColumnSpec::new(name.clone(), *sql_type), Value::Null)?;
+        }
+        table.arrange(None, &Distribution::default(), &[])?;
+        relation.body = Body::Table(table);
+    }
     Ok((relation.oid, Table::new(relation)?))
 }
 

@@ -6,6 +6,7 @@
 //! progress instead of losing their work.
 
 mod alter;
+mod changes_in_with;
 mod columns;
 mod comment;
 mod create;
@@ -16,6 +17,7 @@ mod indexes;
 mod like;
 mod materialized;
 mod names;
+mod primary_key;
 mod roles;
 mod sequences;
 
@@ -66,7 +68,8 @@ async fn apply_definition(
             }
         }
         Definition::CreateView(view) => create_view(context, view).await?,
-        Definition::CreateFunction { name, or_replace, function, keeps_names } => {
+        Definition::CreateFunction { name, or_replace, function, keeps_names, rows_of } => {
+            let function = &functions::with_rows_of(&context.scope(), function, rows_of.as_ref())?;
             functions::create_function(context, name, *or_replace, function, *keeps_names).await?
         }
         Definition::CreateSchema { name, if_not_exists, owner } => {
@@ -115,8 +118,9 @@ pub async fn new_oid(context: &StatementContext<'_>) -> Result<Oid> {
 /// An id for the rows of a table in `schema`. A temporary table's says whose quota they count
 /// against.
 async fn new_table_id(context: &mut StatementContext<'_>, schema: &str) -> Result<TableId> {
-    let owner =
-        schema.starts_with(catalog::TEMPORARY_PREFIX).then_some(context.client.identity.role.oid.0);
+    let owner = schema
+        .starts_with(catalog::TEMPORARY_PREFIX)
+        .then_some(context.client.identity.login.oid.0);
     context.transaction.create_table_for(owner).await.map_err(failed)
 }
 

@@ -5,7 +5,8 @@ use std::borrow::Cow;
 use bytes::BytesMut;
 use encoding_rs::{Decoder, DecoderResult, mem};
 use serde::{Deserialize, Serialize};
-use understudy_values::{Result, SqlError, SqlState};
+use understudy_values::primitive::utf8;
+use understudy_values::{Result, SqlError, SqlState, reserve};
 
 /// PostgreSQL's names, and the library's. The library's own `latin1` is Windows-1252.
 const SINGLE_BYTE: [(&str, &str); 26] = [
@@ -37,7 +38,7 @@ const SINGLE_BYTE: [(&str, &str); 26] = [
     ("KOI8U", "koi8-u"),
 ];
 
-/// The option `ENCODING`.
+/// The encoding of a file or of a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Encoding {
     Utf8,
@@ -58,7 +59,7 @@ impl Encoding {
             ("utf8" | "unicode" | "sqlascii", _) => Ok(Encoding::Utf8),
             ("latin1" | "iso88591", _) => Ok(Encoding::Latin1),
             (_, Some(position)) => Ok(Encoding::SingleByte(position)),
-            _ => Err(SqlError::unsupported(format!("the COPY encoding \"{name}\"")).with_hint(
+            _ => Err(SqlError::unsupported(format!("the encoding \"{name}\"")).with_hint(
                 "Use UTF8, or an encoding of single bytes such as WIN1252 or LATIN1. A server's \
                  file in UTF-16 that has a byte-order mark needs no ENCODING.",
             )),
@@ -66,7 +67,7 @@ impl Encoding {
     }
 
     /// `None` if there is nothing to convert.
-    pub(super) fn transcoder(self) -> Option<Transcoder> {
+    pub fn transcoder(self) -> Option<Transcoder> {
         match self {
             Encoding::Utf8 => None,
             Encoding::Latin1 => Some(Transcoder::Latin1),
@@ -75,7 +76,7 @@ impl Encoding {
     }
 
     /// Converts UTF-8 to this encoding.
-    pub(super) fn encode(self, text: &[u8]) -> Result<Cow<'_, [u8]>> {
+    pub fn encode(self, text: &[u8]) -> Result<Cow<'_, [u8]>> {
         let text = std::str::from_utf8(text).map_err(SqlError::internal)?;
         self.bytes_of(text).ok_or_else(|| {
             let lacks = |it: &char| self.bytes_of(it.encode_utf8(&mut [0; 4])).is_none();
@@ -84,6 +85,26 @@ impl Encoding {
                 "character \"{character}\" has no equivalent in encoding \"{name}\""
             ))
         })
+    }
+
+    /// As [`Encoding::encode`], with a question mark for each character that it lacks.
+    pub fn encode_lossily(self, text: &str) -> Vec<u8> {
+        let one = |it: char| self.bytes_of(it.encode_utf8(&mut [0; 4])).map(Cow::into_owned);
+        text.chars().flat_map(|it| one(it).unwrap_or(vec![b'?'])).collect()
+    }
+
+    /// Converts this encoding to UTF-8.
+    pub fn decode(self, bytes: &[u8]) -> Result<Cow<'_, str>> {
+        match self {
+            Encoding::Utf8 => utf8(bytes).map(Cow::from),
+            _ if bytes.contains(&0) => Err(invalid_bytes(self.name())),
+            Encoding::Latin1 => reserve(2 * bytes.len()).map(|()| Ok(mem::decode_latin1(bytes)))?,
+            Encoding::SingleByte(position) => {
+                reserve(3 * bytes.len())?;
+                (library(position).decode_without_bom_handling_and_without_replacement(bytes))
+                    .ok_or_else(|| invalid_bytes(self.name()))
+            }
+        }
     }
 
     fn bytes_of(self, text: &str) -> Option<Cow<'_, [u8]>> {
@@ -97,7 +118,8 @@ impl Encoding {
         }
     }
 
-    fn name(self) -> &'static str {
+    /// As PostgreSQL spells it.
+    pub fn name(self) -> &'static str {
         match self {
             Encoding::Utf8 => "UTF8",
             Encoding::Latin1 => "LATIN1",
@@ -106,13 +128,18 @@ impl Encoding {
     }
 }
 
+fn invalid_bytes(encoding: &str) -> SqlError {
+    SqlState::CHARACTER_NOT_IN_REPERTOIRE
+        .error(format!("invalid byte sequence for encoding \"{encoding}\""))
+}
+
 fn library(position: usize) -> &'static encoding_rs::Encoding {
     encoding_rs::Encoding::for_label(SINGLE_BYTE[position].1.as_bytes())
         .expect("the library has this encoding")
 }
 
 /// Converts a stream, whose chunks end anywhere, to UTF-8.
-pub(super) enum Transcoder {
+pub enum Transcoder {
     Latin1,
     Library(Box<Decoder>),
 }
@@ -133,9 +160,7 @@ impl Transcoder {
         let mut text = String::with_capacity(room.expect("a chunk fits in memory"));
         let (outcome, _) = decoder.decode_to_string_without_replacement(chunk, &mut text, is_last);
         if outcome != DecoderResult::InputEmpty {
-            let name = decoder.encoding().name();
-            return Err(SqlState::CHARACTER_NOT_IN_REPERTOIRE
-                .error(format!("invalid byte sequence for encoding \"{name}\"")));
+            return Err(invalid_bytes(decoder.encoding().name()));
         }
         out.extend_from_slice(text.as_bytes());
         Ok(())

@@ -1,0 +1,47 @@
+//! Dropping a primary key, as the output of `pg_dump --clean` does before it drops the table.
+
+use understudy_values::{Result, SqlState};
+
+use super::alter::rewrite;
+use super::drop::{drop_relations, still_needed};
+use super::indexes::drop_broken_references;
+use crate::catalog::{self, Relation, Table};
+use crate::context::StatementContext;
+use crate::scope::Purpose;
+use crate::syntax::Distribution;
+
+/// Rows are stored by their keys, so the table is copied with a hidden one.
+pub(super) async fn drop_primary_key(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    cascade: bool,
+) -> Result<()> {
+    let (old, table) = (Table::new(relation.clone())?, relation.table_mut()?);
+    let what =
+        format!("constraint {} on table {}", table.key_name.take().unwrap_or_default(), old.name);
+    // What was left to the default followed the key, and now follows the hidden one.
+    let is_default = table.distribution == table.key && table.spread.is_none();
+    let distribution = if is_default { Distribution::default() } else { old.distribution() };
+    let order = if table.order == table.key { Vec::new() } else { old.order_by() };
+    table.arrange(None, &distribution, &order)?;
+    rewrite(context, relation, &old).await?;
+    drop_broken_references(context, relation, &what, cascade)?;
+
+    // A view that groups by the key may select the table's other columns.
+    let scope = context.scope().with_purpose(Purpose::Outlining { binds_bodies: false });
+    let mut users = catalog::dependents_of(&scope.catalog, old.oid)?;
+    let finding = context.services.on_planning_thread(move || {
+        users.retain(|user| {
+            let bound =
+                user.view().map(|view| scope.bind_view((user.oid, &user.name), view, &[], None));
+            matches!(bound, Some(Err(error)) if error.state == SqlState::GROUPING_ERROR)
+        });
+        understudy_values::checkpoint()?;
+        Ok(users)
+    });
+    let users = finding.await?;
+    match users.first() {
+        Some(user) if !cascade => Err(still_needed(&what, user)),
+        _ => drop_relations(context, users, true).await,
+    }
+}
