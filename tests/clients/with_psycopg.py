@@ -92,3 +92,18 @@ with psycopg.connect(URL, autocommit=True) as connection:
 
     assert TypeInfo.fetch(connection, "numeric").array_oid == 1231
     assert TypeInfo.fetch(connection, "hstore") is None
+
+with psycopg.connect(URL, autocommit=True, client_encoding="WIN1252") as windows:
+    windows.execute("CREATE TABLE café (prix text, tags text[])")
+    for placeholder in ("%t", "%b"):
+        windows.execute(f"INSERT INTO café VALUES ({placeholder}, {placeholder})", ["2 €", ["thé", None]])
+    with windows.cursor().copy("COPY café FROM STDIN") as copy:
+        copy.write("2 €\t{thé,NULL}\n".encode("cp1252"))
+    with windows.cursor().copy("COPY café (prix) TO STDOUT") as copy:
+        assert b"".join(copy) == b"2 \x80\n" * 3
+    for binary in (False, True):
+        cursor = windows.execute("SELECT prix AS coût, tags, ascii(right(prix, 1)) FROM café", binary=binary)
+        assert cursor.description[0].name == "coût"
+        assert cursor.fetchall() == [("2 €", ["thé", None], ord("€"))] * 3
+    refused(windows, errors.UntranslatableCharacter, "SELECT chr(1046)")
+    assert "thé".encode("cp1252") in windows.pgconn.exec_("TABLE thé".encode("cp1252")).error_message

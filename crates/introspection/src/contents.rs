@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use understudy_binder::Returns;
 use understudy_values::SqlType;
 
-use crate::Deferred;
+use crate::{Access, Deferred};
 
 /// PostgreSQL's object identifier. Zero stands for no object.
 pub type Oid = u64;
@@ -26,51 +26,6 @@ pub struct Contents {
     pub settings: Vec<(String, String)>,
     /// The bytes that each table holds, unless the workers cannot be asked.
     pub sizes: Deferred<Option<BTreeMap<Oid, u64>>>,
-}
-
-/// A user or a group.
-#[derive(Clone)]
-pub struct Role {
-    pub oid: Oid,
-    pub name: String,
-    pub can_login: bool,
-    pub is_superuser: bool,
-    pub member_of: Vec<Oid>,
-    pub connection_limit: Option<u32>,
-}
-
-/// The variables that `ALTER ROLE .. SET` has given to a role.
-#[derive(Clone)]
-pub struct RoleVariables {
-    /// Zero stands for all roles.
-    pub role: Oid,
-    /// Whether they were set for the database by name.
-    pub in_database: bool,
-    /// Each is `name=value`.
-    pub assignments: Vec<String>,
-}
-
-/// Who owns what, and what the user may do with it.
-#[derive(Default)]
-pub struct Access {
-    /// Every role, starting with [`Role::OWNER`].
-    pub roles: Vec<Role>,
-    pub variables: Vec<RoleVariables>,
-    /// The user's privileges on the database.
-    pub database: Vec<&'static str>,
-    pub database_acl: Option<Vec<String>>,
-    /// By name. Temporary schemas are left out.
-    pub schemas: BTreeMap<String, ObjectAccess>,
-    pub relations: BTreeMap<Oid, ObjectAccess>,
-}
-
-/// The owner of a schema or a relation, and the user's privileges on it.
-pub struct ObjectAccess {
-    pub owner: Oid,
-    pub privileges: Vec<&'static str>,
-    /// Everybody's privileges, as made by [`acl_item`](crate::acl_item), unless nothing was
-    /// granted.
-    pub acl: Option<Vec<String>>,
 }
 
 #[derive(Clone)]
@@ -211,11 +166,6 @@ pub enum Rule {
     Check(Deferred),
     Unique { nulls_are_distinct: bool },
     ForeignKey(Reference),
-}
-
-impl Role {
-    /// The oid of the role that owns whatever no other does.
-    pub const OWNER: Oid = 10;
 }
 
 impl Column {

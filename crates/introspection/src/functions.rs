@@ -59,10 +59,10 @@ const DEFINITIONS: &[Definition] = &[
         answer(Vec::from_iter(all.exploded(it).into_iter().map(|(_, grantee, _)| grantee)))
     }),
     Definition("acl_privileges", &[SqlType::TEXT_ARRAY], 0, SqlType::TEXT_ARRAY, |all, it| {
-        answer(Vec::from_iter(all.exploded(it).into_iter().map(|(.., name)| name)))
+        answer(Vec::from_iter(all.exploded(it).into_iter().map(|(.., (name, _))| name)))
     }),
     Definition("acl_grantables", &[SqlType::TEXT_ARRAY], 0, SqlType::BOOL_ARRAY, |all, it| {
-        answer(vec![false; all.exploded(it).len()])
+        answer(Vec::from_iter(all.exploded(it).into_iter().map(|(.., (_, is_so))| is_so)))
     }),
     Definition("acldefault", &[SqlType::Letter, OID], 0, SqlType::TEXT_ARRAY, |all, it| {
         let owner = all.access.roles.iter().find(|role| role.oid == it.oid(1));
@@ -161,27 +161,41 @@ const DEFINITIONS: &[Definition] = &[
     // No other session's is shown.
     Definition("pg_is_other_temp_schema", &[OID], 0, Bool, |_, _| answer(false)),
     Definition(
-        "has_table_privilege has_any_column_privilege",
+        "has_table_privilege has_sequence_privilege",
         &[RegClass, Text],
         0,
         Bool,
         |all, it| all.may_use_table(it, 0),
     ),
     Definition(
-        "has_table_privilege has_any_column_privilege",
-        &[Name, RegClass, Text],
+        "has_table_privilege has_sequence_privilege",
+        &[Text, RegClass, Text],
         0,
         Bool,
         |all, it| all.may_use_table(it, 1),
     ),
+    Definition("has_any_column_privilege", &[RegClass, Text], 0, Bool, |all, it| {
+        all.may_use_any_column(it, 0)
+    }),
+    Definition("has_any_column_privilege", &[Text, RegClass, Text], 0, Bool, |all, it| {
+        all.may_use_any_column(it, 1)
+    }),
+    Definition("has_column_privilege", &[RegClass, Text, Text], 0, Bool, |all, it| {
+        all.may_use_column(it, 0)
+    }),
+    Definition("has_column_privilege", &[Text, RegClass, Text, Text], 0, Bool, |all, it| {
+        all.may_use_column(it, 1)
+    }),
+    Definition("pg_has_role", &[Text, Text], 0, Bool, |all, it| all.has_role(it, 0)),
+    Definition("pg_has_role", &[Text, Text, Text], 0, Bool, |all, it| all.has_role(it, 1)),
     Definition("has_schema_privilege", &[Text, Text], 0, Bool, |all, it| all.may_use_schema(it, 0)),
-    Definition("has_schema_privilege", &[Name, Text, Text], 0, Bool, |all, it| {
+    Definition("has_schema_privilege", &[Text, Text, Text], 0, Bool, |all, it| {
         all.may_use_schema(it, 1)
     }),
     Definition("has_database_privilege", &[Text, Text], 0, Bool, |all, it| {
         all.may_use_database(it, 0)
     }),
-    Definition("has_database_privilege", &[Name, Text, Text], 0, Bool, |all, it| {
+    Definition("has_database_privilege", &[Text, Text, Text], 0, Bool, |all, it| {
         all.may_use_database(it, 1)
     }),
     Definition("pg_is_in_recovery", &[], 0, Bool, |_, _| answer(false)),

@@ -14,7 +14,7 @@ use understudy_values::{SqlType, quote_identifier};
 
 use crate::{
     Access, Column, Contents, Deferred, Function, Index, Kind, ObjectAccess, Oid, Relation, Role,
-    Schema,
+    RowSecurity, Schema,
 };
 
 /// The schemas that hold system tables.
@@ -69,6 +69,8 @@ pub struct Inventory {
     pub(crate) functions: BTreeMap<Oid, Function>,
     /// The table of each constraint.
     pub(crate) constrained: BTreeMap<Oid, Oid>,
+    /// One for each of the access's `defaults`.
+    pub(crate) default_acl_oids: Vec<Oid>,
     by_name: BTreeMap<(String, String), Oid>,
     hashed: BTreeSet<Oid>,
     referenced: BTreeSet<Oid>,
@@ -79,7 +81,9 @@ pub(crate) struct Class {
     relation: Relation,
     pub namespace: Oid,
     pub owner: Role,
-    pub acl: Option<Vec<String>>,
+    pub access: ObjectAccess,
+    pub row_security: RowSecurity,
+    pub policy_oids: Vec<Oid>,
     /// Whether a foreign key refers to it.
     pub is_referenced: bool,
     pub constraint_oids: Vec<Oid>,
@@ -119,6 +123,7 @@ impl Inventory {
             classes: BTreeMap::new(),
             functions: contents.functions.into_iter().map(|it| (it.oid, it)).collect(),
             constrained: BTreeMap::new(),
+            default_acl_oids: Vec::new(),
             by_name: BTreeMap::new(),
             hashed: BTreeSet::new(),
             referenced: contents
@@ -132,6 +137,11 @@ impl Inventory {
             inventory.add_system_table(name, columns);
         }
         contents.relations.into_iter().for_each(|relation| inventory.add(relation));
+        for it in inventory.access.defaults.clone() {
+            let oid =
+                inventory.hashed_oid(&format!("{} defaults {} {}", it.role, it.kind, it.schema));
+            inventory.default_acl_oids.push(oid);
+        }
         inventory
     }
 
@@ -162,10 +172,12 @@ impl Inventory {
             let (oid, name) = (self.hashed_oid(&relation.schema), relation.schema.clone());
             self.schemas.insert(name.clone(), Schema { oid, name, comment: None });
         }
+        let row_security = self.access.row_security.remove(&relation.oid).unwrap_or_default();
         let mut part =
             |kind: &str, name: &str| self.hashed_oid(&format!("{} {kind} {name}", relation.oid));
         let constraint_oids: Vec<_> =
             relation.constraints.iter().map(|each| part("constraint", &each.name)).collect();
+        let policy_oids = row_security.policies.iter().map(|it| part("policy", &it.name)).collect();
         let default =
             |column: &Column| column.default.as_ref().map_or(0, |_| part("default", &column.name));
         let default_oids = relation.columns.iter().map(default).collect();
@@ -194,7 +206,9 @@ impl Inventory {
         self.classes.insert(
             relation.oid,
             Arc::new(Class {
-                acl: self.access.relations.get(&relation.oid).and_then(|it| it.acl.clone()),
+                access: self.access.relations.get(&relation.oid).cloned().unwrap_or_default(),
+                row_security,
+                policy_oids,
                 is_referenced: self.referenced.contains(&relation.oid),
                 relation,
                 namespace,

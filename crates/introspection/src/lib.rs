@@ -9,6 +9,7 @@
 //! As a result, the catalogs show a transaction its own uncommitted tables and nobody else's, and
 //! any query over them gets its true answer. `docs/design/introspection.md` gives the overview.
 
+mod access;
 mod catalog;
 mod cell;
 mod contents;
@@ -21,16 +22,19 @@ mod privileges;
 mod table;
 mod tables;
 
+pub use access::{
+    Access, DefaultPrivileges, Grant, Judge, ObjectAccess, Policy, Privilege, Role, RoleVariables,
+    RowSecurity, Subject,
+};
 pub use catalog::SystemCatalog;
 pub use cell::Cell;
 pub use contents::{
-    Access, Column, Constraint, Contents, Function, Index, Kind, Layout, ObjectAccess, Oid,
-    Reference, Relation, Role, RoleVariables, Rule, Schema, Sequence,
+    Column, Constraint, Contents, Function, Index, Kind, Layout, Oid, Reference, Relation, Rule,
+    Schema, Sequence,
 };
 pub use deferred::Deferred;
 pub use function::{Arguments, function};
 pub use functions::catalog_function;
 pub use inventory::{Inventory, SYSTEM_SCHEMAS};
-pub use privileges::acl_item;
 pub use table::{SystemTable, Table};
 pub use tables::built_in_tables;

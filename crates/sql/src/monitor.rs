@@ -10,9 +10,8 @@ use understudy_rows::TableId;
 use understudy_transaction::Catalog;
 use understudy_values::Result;
 
-use crate::access::{Actor, Object, RoleId};
+use crate::access::{Actor, RoleId};
 use crate::catalog::{self, Body};
-use crate::syntax::Privileges;
 
 /// The part of a gateway that knows the other nodes, and can ask them for their status.
 pub trait SystemMonitor: Send + Sync {
@@ -51,14 +50,12 @@ impl Viewer {
         Actor::of(&self.catalog, &self.role)
     }
 
-    /// The schema, name and id of each table that the user may read.
+    /// The schema, name and id of each table that the user may read in full.
     pub fn tables(&self) -> Result<Vec<(String, String, TableId)>> {
         let (actor, mut tables) = (self.actor()?, Vec::new());
         for relation in catalog::listed_relations(&self.catalog, &self.temporary_schema)? {
             if let Body::Table(table) = relation.body
-                && actor
-                    .holds(&Object::Relation(relation.oid).rights(&self.catalog)?)
-                    .include(Privileges::SELECT)
+                && actor.sees_all_of(&self.catalog, relation.oid)?
             {
                 tables.push((relation.schema, relation.name, table.id));
             }

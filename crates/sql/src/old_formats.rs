@@ -4,16 +4,17 @@
 //! statement next changes it.
 
 use bytes::Bytes;
-use serde::Deserializer;
+use serde::{Deserialize, Deserializer};
 use understudy_formats::{Encoded, Format, changed_in};
 use understudy_rows::{ColumnId, Spread};
 
-use crate::access::{Link, Rights, Role, RoleSettings};
+use crate::access::{Grant, Link, Rights, Role, RoleSettings, RowSecurity};
 use crate::catalog::{
     AddedWith, Conversion, DatedEntry, FunctionReads, Oid, Relation, TimeOfRows, ViewOptions,
     oid_in_key,
 };
 use crate::sequences::Origin;
+use crate::syntax::Privileges;
 
 understudy_formats::stored_types! {
     "oid" => Oid,
@@ -27,6 +28,21 @@ understudy_formats::stored_types! {
     "dated-links" => DatedEntry<Link>,
     "dated-conversions" => DatedEntry<Conversion>,
     "time-of-rows" => TimeOfRows,
+    "row-security" => RowSecurity,
+}
+
+/// For a field whose default means what its absence did.
+pub fn new_in_format_9<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    changed_in(Format(9), from, |()| T::default())
+}
+
+/// Only owners could grant, and only on whole objects.
+pub fn grants<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Grant>, D::Error> {
+    changed_in(Format(9), from, |old: Vec<(Oid, Privileges)>| {
+        old.into_iter().map(|(to, privileges)| Grant::of_owner(to, privileges)).collect()
+    })
 }
 
 pub fn spread<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Spread>, D::Error> {

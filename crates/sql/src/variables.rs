@@ -12,6 +12,10 @@ use understudy_functions::Encoding;
 use understudy_values::{PostgresSetting, Result, SqlError, SqlState, TimeZone, quote_identifier};
 
 pub const SERVER_VERSION: &str = "15.0";
+pub const SESSION_USER: &str = "session_authorization";
+/// The variables that name roles. Any value is stored, since each statement checks them. Setting
+/// the first resets the second.
+pub const ROLE_VARIABLES: [&str; 2] = [SESSION_USER, "role"];
 
 /// Which values a variable takes.
 #[derive(Clone, Copy)]
@@ -59,8 +63,8 @@ const VARIABLES: &[Variable] = &[
     Variable("application_name", "", true, Rule::Any),
     Variable("bytea_output", "hex", false, Rule::SatisfiedBy(&["hex"])),
     Variable("check_function_bodies", "on", false, Rule::Boolean),
-    // There are no policies, tablespaces or XML for these three to concern. Dumps set them.
     Variable("row_security", "on", false, Rule::Boolean),
+    // There are no tablespaces or XML for these two to concern. Dumps set them.
     Variable("default_tablespace", "", false, Rule::SatisfiedBy(&[""])),
     Variable("xmloption", "content", false, Rule::SatisfiedBy(&["content"])),
     Variable("client_encoding", "UTF8", true, Rule::Encoding),
@@ -107,13 +111,12 @@ const VARIABLES: &[Variable] = &[
     Variable("max_index_keys", "32", false, Rule::Fixed),
     Variable("password_encryption", "scram-sha-256", false, Rule::SatisfiedBy(&["scram-sha-256"])),
     Variable("plan_cache_mode", "auto", false, Rule::OneOf(PLAN_CACHE_MODES)),
-    // Whoever sets it, each statement checks that the session's user may act for this role.
     Variable("role", "none", false, Rule::Any),
     Variable("search_path", "\"$user\", public", false, Rule::Any),
     Variable("server_encoding", "UTF8", true, Rule::Fixed),
     Variable("server_version", SERVER_VERSION, true, Rule::Fixed),
     Variable("server_version_num", "150000", false, Rule::Fixed),
-    Variable("session_authorization", "", true, Rule::Fixed),
+    Variable(SESSION_USER, "", true, Rule::Any),
     // Reads the tables that a transaction does not write as of its start, with no lock and no
     // validation, so that a job which rebuilds summaries neither fails nor delays the feed. It is
     // off because such a transaction is not serializable: it may write what its sources no longer
@@ -153,10 +156,8 @@ pub struct Variables {
 
 impl Variables {
     pub fn new(user: &str, is_superuser: bool) -> Variables {
-        let fixed = [
-            ("session_authorization", user),
-            ("is_superuser", if is_superuser { "on" } else { "off" }),
-        ];
+        let fixed =
+            [(SESSION_USER, user), ("is_superuser", if is_superuser { "on" } else { "off" })];
         Variables {
             changed: Arc::new(
                 fixed.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
@@ -298,6 +299,8 @@ impl Variables {
         };
         if name == "search_path" {
             self.search_path = search_path(&value)?.into();
+        } else if name == SESSION_USER {
+            self.set("role", "none")?;
         }
         Arc::make_mut(&mut self.changed).insert(name, value);
         Ok(())
@@ -369,6 +372,9 @@ pub fn validate_default(name: &str, value: &str) -> Result<String> {
     if name == "transaction_read_only" {
         return Err(SqlError::unsupported("a default for transaction_read_only")
             .with_hint("Set default_transaction_read_only instead."));
+    }
+    if name == SESSION_USER {
+        return Err(SqlError::unsupported(format!("a default for {name}")));
     }
     let mut trial = Variables::new("", false);
     trial.set(name, value)?;

@@ -9,4 +9,5 @@ grocery:
       password: ""
       dbname: "{{ env_var('PGDATABASE') }}"
       schema: mart
+      role: "{{ env_var('DBT_ROLE', 'none') }}"
       threads: 4

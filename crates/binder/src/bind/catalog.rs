@@ -8,7 +8,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDF, TableSource};
 use serde::{Deserialize, Serialize};
 use understudy_functions::Effects;
 use understudy_parser::ast;
-use understudy_values::{Result, SqlType};
+use understudy_values::{Result, SqlError, SqlType};
 
 /// How a [`Binder`](crate::Binder) learns what names mean.
 pub trait Catalog {
@@ -59,7 +59,7 @@ pub trait Catalog {
     /// The same as [`relation`](Self::relation), with the rows that it had at `time`. That is a
     /// `timestamptz` that reads no column and has no effect.
     fn relation_as_of(&self, _name: &[String], _time: &Expr) -> Result<Option<Relation>> {
-        Err(understudy_values::SqlError::unsupported("FOR SYSTEM_TIME in this place"))
+        Err(SqlError::unsupported("FOR SYSTEM_TIME in this place"))
     }
 
     /// A function in `FROM` that the dialect does not know, given its constant arguments (a string
@@ -157,12 +157,25 @@ pub enum Returns {
     Rows(Vec<(String, SqlType)>),
 }
 
+#[derive(Clone)]
 pub enum Relation {
     /// `columns` describes the fields of the source's schema, in order. `primary_key` holds
     /// positions, and may be empty; grouping by it lets a query select the table's other columns.
     Table { source: Arc<dyn TableSource>, columns: Vec<RelationColumn>, primary_key: Vec<usize> },
     /// `column_names` renames the query's first columns.
     View { query: Box<ast::Query>, column_names: Vec<String> },
+    /// See [`Relation::without`].
+    Restricted { whole: Box<Relation>, denied: Vec<usize>, error: Arc<SqlError> },
+}
+
+impl Relation {
+    /// The same, except that a query gets `error` if it uses a column at one of these positions.
+    pub fn without(self, denied: Vec<usize>, error: SqlError) -> Relation {
+        match denied.is_empty() {
+            true => self,
+            false => Relation::Restricted { whole: Box::new(self), denied, error: Arc::new(error) },
+        }
+    }
 }
 
 /// A relation, with its [new names](Catalog::new_column_names) and its

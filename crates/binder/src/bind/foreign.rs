@@ -38,7 +38,8 @@ impl Binder<'_> {
         let mut arguments = arguments.to_vec();
         for (given, &wanted) in arguments.iter_mut().zip(&parameters) {
             let is_number = given.sql_type == SqlType::Oid || given.sql_type.is_integer();
-            if name.ends_with("_privilege") && wanted == SqlType::Text && is_number {
+            let asks = name.ends_with("_privilege") || name == "pg_has_role";
+            if asks && wanted == SqlType::Text && is_number {
                 *given = self.cast(given.clone(), wanted, Coercion::Explicit)?;
             }
         }

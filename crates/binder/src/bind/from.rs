@@ -279,6 +279,11 @@ impl Binder<'_> {
     pub(super) fn relation(&mut self, relation: Relation, name: &str) -> Result<Source> {
         let (source, columns, primary_key) = match relation {
             Relation::Table { source, columns, primary_key } => (source, columns, primary_key),
+            Relation::Restricted { whole, denied, error } => {
+                let (plan, mut scope) = self.relation(*whole, name)?;
+                denied.into_iter().for_each(|at| scope.columns[at].denied = Some(error.clone()));
+                return Ok((plan, scope));
+            }
             Relation::View { query, column_names } => {
                 let (tables, scopes) =
                     (std::mem::take(&mut self.common_tables), std::mem::take(&mut self.scopes));

@@ -49,6 +49,7 @@ mod set_operations;
 mod special_forms;
 mod sql_functions;
 mod statistics;
+mod stored_conditions;
 mod subplans;
 mod subquery;
 mod table_functions;
@@ -89,6 +90,7 @@ pub use select::column_name;
 pub use series::is_streamed;
 pub use session_literals::SessionLiteral;
 pub use sql_functions::{is_built_in, with_built_ins_qualified};
+pub use stored_conditions::StoredCondition;
 pub use table_names::TableMention;
 pub use volatility::{computed_once, is_volatile, subquery_result, with_effects_kept};
 

@@ -54,6 +54,7 @@ impl Rows {
             hidden: false,
             merged: false,
             dropped: false,
+            denied: None,
         };
         Scope { columns: self.columns.iter().map(column).collect(), ..Scope::default() }
     }

@@ -169,10 +169,10 @@ impl Binder<'_> {
         let field = |column: &ScopeColumn| {
             let own_name = (!column.hidden).then_some(&column.name);
             let name = scope.names_in_rows.get(&column.column).or(own_name)?;
-            Some((name.clone(), column.seen_from(distance)))
+            Some(column.may_be_read().map(|()| (name.clone(), column.seen_from(distance))))
         };
         Ok(Some(Record {
-            fields: scope.columns_of(table).filter_map(field).collect(),
+            fields: scope.columns_of(table).filter_map(field).collect::<Result<_>>()?,
             exists: match scope.padded.iter().any(|padded| padded == table) {
                 true => {
                     scope.witness(table).map(|column| column.seen_from(distance).expr.is_not_null())

@@ -71,6 +71,8 @@ pub struct ScopeColumn {
     pub merged: bool,
     /// Only holds the place and the name of a [dropped](super::Catalog::dropped_columns) column.
     pub dropped: bool,
+    /// The error for using it, if the user may not.
+    pub denied: Option<Arc<SqlError>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -109,6 +111,7 @@ impl ScopeColumn {
             hidden,
             merged: false,
             dropped: false,
+            denied: None,
         }
     }
 
@@ -123,12 +126,17 @@ impl ScopeColumn {
             hidden: true,
             merged: false,
             dropped: true,
+            denied: None,
         }
     }
 
     /// Whether a list of column aliases has a place for it.
     pub fn is_listed(&self) -> bool {
         !self.hidden || self.dropped
+    }
+
+    pub fn may_be_read(&self) -> Result<()> {
+        self.denied.as_deref().cloned().map_or(Ok(()), Err)
     }
 
     pub fn value(&self) -> Typed {
@@ -267,6 +275,7 @@ impl Binder<'_> {
 
     /// Called for each column that the query uses: by its name, by `*`, or in `USING` or `NATURAL`.
     pub(super) fn use_column(&self, used: &ScopeColumn) -> Result<()> {
+        used.may_be_read()?;
         if used.dropped {
             return Err(SqlState::UNDEFINED_COLUMN
                 .error(format!("column \"{}\" has been dropped", used.name)));

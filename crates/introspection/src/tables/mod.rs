@@ -4,6 +4,7 @@
 mod absent;
 mod links;
 mod relations;
+mod roles;
 mod routines;
 mod server;
 mod standard;
@@ -31,6 +32,7 @@ static ALL: LazyLock<Tables> = LazyLock::new(|| {
         absent::tables(),
         links::tables(),
         relations::tables(),
+        roles::tables(),
         routines::tables(),
         server::tables(),
         standard::tables(),

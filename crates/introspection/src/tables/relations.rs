@@ -29,7 +29,7 @@ fn namespaces() -> Arc<dyn SystemTable> {
                 let access = all.access.schemas.get(&schema.name);
                 // No grant on a system schema can be changed, so a dump must not repeat one.
                 let listed = access.filter(|_| !SYSTEM_SCHEMAS.contains(&&*schema.name));
-                (schema.clone(), all.owner(access).oid, listed.and_then(|it| it.acl.clone()))
+                (schema.clone(), all.owner(access).oid, listed.and_then(|it| it.acl(None)))
             })
             .collect()
     })
@@ -81,13 +81,11 @@ fn classes() -> Arc<dyn SystemTable> {
         .column("reltuples", Float4, |class| class.rows.map_or(-1, |rows| rows as i64))
         .fixed("relpages relallvisible", Int4, 0)
         .fixed("reltype reloftype relfilenode reltablespace reltoastrelid relrewrite", Oid, 0)
-        .fixed(
-            "relisshared relhassubclass relrowsecurity relforcerowsecurity relispartition",
-            Bool,
-            false,
-        )
+        .fixed("relisshared relhassubclass relispartition", Bool, false)
+        .column("relrowsecurity", Bool, |class| class.row_security.is_enabled)
+        .column("relforcerowsecurity", Bool, |class| class.row_security.is_forced)
         .fixed("relfrozenxid relminmxid", Oid, 0)
-        .column("relacl", Text.array(), |class| class.acl.clone())
+        .column("relacl", Text.array(), |class| class.access.acl(None))
         .column("reloptions", Text.array(), |class| match &class.kind {
             Kind::View { options, .. } if !options.is_empty() => Some(options.clone()),
             Kind::MaterializedView { is_incremental: true, .. } => {
@@ -128,7 +126,8 @@ fn attributes() -> Arc<dyn SystemTable> {
         .fixed("attislocal", Bool, true)
         .fixed("attinhcount", Int4, 0)
         .null("attmissingval", Text)
-        .null("attacl attoptions attfdwoptions", Text.array())
+        .column("attacl", Text.array(), |it| it.class.access.acl(Some(&it.column().name)))
+        .null("attoptions attfdwoptions", Text.array())
         .finish()
 }
 

@@ -1,13 +1,11 @@
-//! The catalogs that describe the whole system: its one database, its roles and the session's
-//! settings.
+//! The catalogs that describe the whole system: its one database, and the session's settings.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use understudy_values::SqlType::{Bool, Int4, Letter, Name, Oid, RegProc, Text, TimestampTz};
+use understudy_values::SqlType::{Bool, Int4, Letter, Name, Oid, RegProc, Text};
 
 use super::Tables;
-use crate::{Access, Role, SystemTable, Table};
+use crate::{Role, SystemTable, Table};
 
 pub const TABLE_METHOD: u32 = 2;
 pub const INDEX_METHOD: u32 = 403;
@@ -17,21 +15,11 @@ pub const EXTENSION: crate::Oid = 13002;
 const TABLESPACE: u32 = 1663;
 
 pub fn tables() -> Tables {
-    vec![
-        database(),
-        extension(),
-        tablespace(),
-        access_methods(),
-        roles(),
-        role_variables(),
-        memberships(),
-        users(),
-        settings(),
-    ]
+    vec![database(), extension(), tablespace(), access_methods(), settings()]
 }
 
 fn database() -> Arc<dyn SystemTable> {
-    Table::new("pg_database", |all| vec![(all.database.clone(), all.access.database_acl.clone())])
+    Table::new("pg_database", |all| vec![(all.database.clone(), all.access.database.acl(None))])
         .fixed("oid", Oid, DATABASE)
         .column("datname", Name, |(name, _)| name.clone())
         .fixed("datdba", Oid, Role::OWNER)
@@ -80,62 +68,6 @@ fn access_methods() -> Arc<dyn SystemTable> {
         .fixed("amhandler", RegProc, 0)
         .column("amtype", Letter, |(.., kind)| *kind)
         .finish()
-}
-
-/// Each role, with the variables that it has in every database.
-fn configured_roles(access: &Access) -> Vec<(Role, Option<Vec<String>>)> {
-    let everywhere = access.variables.iter().filter(|set| !set.in_database);
-    let mut by_role: BTreeMap<_, _> =
-        everywhere.map(|set| (set.role, set.assignments.clone())).collect();
-    access.roles.iter().map(|role| (role.clone(), by_role.remove(&role.oid))).collect()
-}
-
-fn role_variables() -> Arc<dyn SystemTable> {
-    Table::new("pg_db_role_setting", |all| all.access.variables.clone())
-        .column("setdatabase", Oid, |set| if set.in_database { DATABASE } else { 0 })
-        .column("setrole", Oid, |set| set.role)
-        .column("setconfig", Text.array(), |set| set.assignments.clone())
-        .finish()
-}
-
-fn roles() -> Arc<dyn SystemTable> {
-    Table::new("pg_roles", |all| configured_roles(&all.access))
-        .column("oid", Oid, |(role, _)| role.oid)
-        .column("rolname", Name, |(role, _)| role.name.clone())
-        .column("rolsuper", Bool, |(role, _)| role.is_superuser)
-        .column("rolcreaterole", Bool, |(role, _)| role.is_superuser)
-        .column("rolcanlogin", Bool, |(role, _)| role.can_login)
-        .fixed("rolinherit", Bool, true)
-        .fixed("rolcreatedb rolreplication rolbypassrls", Bool, false)
-        .column("rolconnlimit", Int4, |(role, _)| role.connection_limit.map_or(-1, i64::from))
-        .fixed("rolpassword", Text, "********")
-        .null("rolvaliduntil", TimestampTz)
-        .column("rolconfig", Text.array(), |(_, variables)| variables.clone())
-        .finish()
-}
-
-fn memberships() -> Arc<dyn SystemTable> {
-    let pairs = |role: &Role| Vec::from_iter(role.member_of.iter().map(|group| (*group, role.oid)));
-    Table::new("pg_auth_members", move |all| all.access.roles.iter().flat_map(pairs).collect())
-        .column("roleid", Oid, |(group, _)| *group)
-        .column("member", Oid, |(_, member)| *member)
-        .fixed("grantor", Oid, Role::OWNER)
-        .fixed("admin_option", Bool, false)
-        .finish()
-}
-
-fn users() -> Arc<dyn SystemTable> {
-    Table::new("pg_user", |all| {
-        Vec::from_iter(configured_roles(&all.access).into_iter().filter(|(role, _)| role.can_login))
-    })
-    .column("usename", Name, |(role, _)| role.name.clone())
-    .column("usesysid", Oid, |(role, _)| role.oid)
-    .column("usesuper", Bool, |(role, _)| role.is_superuser)
-    .fixed("usecreatedb userepl usebypassrls", Bool, false)
-    .fixed("passwd", Text, "********")
-    .null("valuntil", TimestampTz)
-    .column("useconfig", Text.array(), |(_, variables)| variables.clone())
-    .finish()
 }
 
 fn settings() -> Arc<dyn SystemTable> {

@@ -1,6 +1,7 @@
 //! `information_schema`. As in PostgreSQL it leaves out indexes, other sessions' temporary
 //! relations, and those on which the user has no privilege.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use understudy_values::SqlType::{self, Int4, Name, Text};
@@ -8,7 +9,7 @@ use understudy_values::SqlType::{self, Int4, Name, Text};
 use super::types::catalog_name;
 use super::{Attribute, TableConstraint, Tables};
 use crate::inventory::Class;
-use crate::{Inventory, Kind, SystemTable, Table};
+use crate::{Grant, Inventory, Kind, Privilege, Subject, SystemTable, Table};
 
 pub fn tables() -> Tables {
     vec![
@@ -22,6 +23,15 @@ pub fn tables() -> Tables {
         checks(),
         references(),
         sequences(),
+        grants(listing("information_schema.table_privileges", |all| granted(all, false, true)))
+            .column("with_hierarchy", Text, has_hierarchy)
+            .finish(),
+        grants(listing("information_schema.role_table_grants", |all| granted(all, false, false)))
+            .column("with_hierarchy", Text, has_hierarchy)
+            .finish(),
+        grants(listing("information_schema.column_privileges", |all| granted(all, true, true)))
+            .column("column_name", Name, |(_, it)| it.grant.column.clone())
+            .finish(),
     ]
 }
 
@@ -63,6 +73,69 @@ impl<T: Send + 'static> Table<(String, T)> {
 
 fn yes_or_no(answer: bool) -> &'static str {
     if answer { "YES" } else { "NO" }
+}
+
+/// One privilege of one grant.
+struct Granted {
+    class: Arc<Class>,
+    grant: Grant,
+    privilege: Privilege,
+}
+
+/// What has been granted by or to one of the user's roles, and perhaps what `PUBLIC` has. A grant
+/// on a table counts for each of its columns.
+fn granted(all: &Inventory, by_column: bool, with_public: bool) -> Vec<Granted> {
+    let is_own = |role: &&crate::Role| {
+        let held = all.access.judge.privileges(Some(&all.user), Subject::Role(role.oid));
+        held.is_ok_and(|held| !held.is_empty())
+    };
+    let own = all.access.roles.iter().filter(is_own).map(|role| &*role.name);
+    let own = BTreeSet::from_iter(own.chain(with_public.then_some("")));
+    let mut rows = Vec::new();
+    for class in all.classes_where(|class| class.is_table() || class.is_view()) {
+        for grant in class
+            .access
+            .grants
+            .iter()
+            .filter(|it| own.contains(&*it.grantee) || own.contains(&*it.grantor))
+        {
+            let columns = match (by_column, &grant.column) {
+                (true, None) => class.columns.iter().map(|it| Some(it.name.clone())).collect(),
+                (false, Some(_)) => Vec::new(),
+                (_, column) => vec![column.clone()],
+            };
+            for &privilege in &grant.privileges {
+                if !by_column || !matches!(privilege.0, "DELETE" | "TRUNCATE" | "TRIGGER") {
+                    let grants =
+                        columns.iter().map(|it| Grant { column: it.clone(), ..grant.clone() });
+                    rows.extend(grants.map(|grant| Granted {
+                        class: class.clone(),
+                        grant,
+                        privilege,
+                    }));
+                }
+            }
+        }
+    }
+    rows
+}
+
+fn grants(table: Table<(String, Granted)>) -> Table<(String, Granted)> {
+    table
+        .column("grantor", Name, |(_, it)| it.grant.grantor.clone())
+        .column("grantee", Name, |(_, it)| match &*it.grant.grantee {
+            "" => "PUBLIC".to_owned(),
+            name => name.to_owned(),
+        })
+        .table_name(|it| &it.class)
+        .column("privilege_type", Text, |(_, it)| it.privilege.0)
+        .column("is_grantable", Text, |(_, it)| {
+            yes_or_no(it.privilege.1 || it.grant.grantee == it.class.owner.name)
+        })
+}
+
+fn has_hierarchy((_, granted): &(String, Granted)) -> &'static str {
+    yes_or_no(granted.privilege.0 == "SELECT")
 }
 
 fn schemata() -> Arc<dyn SystemTable> {
@@ -117,51 +190,53 @@ fn columns() -> Arc<dyn SystemTable> {
     let of_type = |read: fn(SqlType) -> Option<u32>| {
         move |(_, it): &(String, Attribute)| read(it.column().sql_type)
     };
-    listing("information_schema.columns", |all| Attribute::all(shown(all)))
-        .table_name(|it| &it.class)
-        .column("column_name", Name, |(_, it)| it.column().name.clone())
-        .column("ordinal_position", Int4, |(_, it)| it.number)
-        .column("column_default", Text, |(_, it)| it.column().default.clone())
-        .column("is_nullable", Text, |(_, it)| yes_or_no(!it.column().not_null))
-        .column("data_type", Text, |(_, it)| match it.column().sql_type {
-            array if array.element().is_some() => "ARRAY".to_owned(),
-            plain => plain.unconstrained().to_string(),
-        })
-        .column("character_maximum_length", Int4, of_type(length))
-        .column("character_octet_length", Int4, of_type(octets))
-        .column("numeric_precision", Int4, of_type(precision))
-        .column("numeric_precision_radix", Int4, of_type(radix))
-        .column("numeric_scale", Int4, of_type(scale))
-        .column("datetime_precision", Int4, |(_, it)| {
-            it.column().precision.map(u32::from).or(digits_of_second(it.column().sql_type))
-        })
-        .null("interval_type", Text)
-        .null("interval_precision", Int4)
-        .null("character_set_catalog character_set_schema character_set_name", Name)
-        .null(
-            "collation_catalog collation_schema collation_name domain_catalog domain_schema \
+    listing("information_schema.columns", |all| {
+        let mut columns = Attribute::all(shown(all));
+        columns.retain(|it| !it.class.access.unusable_columns.contains(&it.column().name));
+        columns
+    })
+    .table_name(|it| &it.class)
+    .column("column_name", Name, |(_, it)| it.column().name.clone())
+    .column("ordinal_position", Int4, |(_, it)| it.number)
+    .column("column_default", Text, |(_, it)| it.column().default.clone())
+    .column("is_nullable", Text, |(_, it)| yes_or_no(!it.column().not_null))
+    .column("data_type", Text, |(_, it)| match it.column().sql_type {
+        array if array.element().is_some() => "ARRAY".to_owned(),
+        plain => plain.unconstrained().to_string(),
+    })
+    .column("character_maximum_length", Int4, of_type(length))
+    .column("character_octet_length", Int4, of_type(octets))
+    .column("numeric_precision", Int4, of_type(precision))
+    .column("numeric_precision_radix", Int4, of_type(radix))
+    .column("numeric_scale", Int4, of_type(scale))
+    .column("datetime_precision", Int4, |(_, it)| {
+        it.column().precision.map(u32::from).or(digits_of_second(it.column().sql_type))
+    })
+    .null("interval_type", Text)
+    .null("interval_precision", Int4)
+    .null("character_set_catalog character_set_schema character_set_name", Name)
+    .null(
+        "collation_catalog collation_schema collation_name domain_catalog domain_schema \
              domain_name",
-            Name,
-        )
-        .database("udt_catalog")
-        .fixed("udt_schema", Name, "pg_catalog")
-        .column("udt_name", Name, |(_, it)| catalog_name(it.column().sql_type))
-        .null("scope_catalog scope_schema scope_name", Name)
-        .null("maximum_cardinality", Int4)
-        .column("dtd_identifier", Name, |(_, it)| it.number)
-        .fixed("is_self_referencing", Text, "NO")
-        .column("is_identity", Text, |(_, it)| yes_or_no(it.column().is_always_generated.is_some()))
-        .column("identity_generation", Text, |(_, it)| {
-            it.column()
-                .is_always_generated
-                .map(|always| if always { "ALWAYS" } else { "BY DEFAULT" })
-        })
-        .null("identity_start identity_increment identity_maximum identity_minimum", Text)
-        .fixed("identity_cycle", Text, "NO")
-        .fixed("is_generated", Text, "NEVER")
-        .null("generation_expression", Text)
-        .column("is_updatable", Text, |(_, it)| yes_or_no(it.class.is_table()))
-        .finish()
+        Name,
+    )
+    .database("udt_catalog")
+    .fixed("udt_schema", Name, "pg_catalog")
+    .column("udt_name", Name, |(_, it)| catalog_name(it.column().sql_type))
+    .null("scope_catalog scope_schema scope_name", Name)
+    .null("maximum_cardinality", Int4)
+    .column("dtd_identifier", Name, |(_, it)| it.number)
+    .fixed("is_self_referencing", Text, "NO")
+    .column("is_identity", Text, |(_, it)| yes_or_no(it.column().is_always_generated.is_some()))
+    .column("identity_generation", Text, |(_, it)| {
+        it.column().is_always_generated.map(|always| if always { "ALWAYS" } else { "BY DEFAULT" })
+    })
+    .null("identity_start identity_increment identity_maximum identity_minimum", Text)
+    .fixed("identity_cycle", Text, "NO")
+    .fixed("is_generated", Text, "NEVER")
+    .null("generation_expression", Text)
+    .column("is_updatable", Text, |(_, it)| yes_or_no(it.class.is_table()))
+    .finish()
 }
 
 fn length(sql_type: SqlType) -> Option<u32> {

@@ -29,7 +29,8 @@ fn all_tables() -> Arc<dyn SystemTable> {
         .column("tableowner", Name, |table| table.owner.name.clone())
         .null("tablespace", Name)
         .column("hasindexes", Bool, |table| !table.indexes.is_empty())
-        .fixed("hasrules hastriggers rowsecurity", Bool, false)
+        .fixed("hasrules hastriggers", Bool, false)
+        .column("rowsecurity", Bool, |table| table.row_security.is_enabled)
         .finish()
 }
 
@@ -58,7 +59,7 @@ fn materialized_views() -> Arc<dyn SystemTable> {
     .finish()
 }
 
-fn shown_time(microseconds: i64) -> String {
+pub(super) fn shown_time(microseconds: i64) -> String {
     display_value(&Value::Integer(microseconds), TimestampTz, Context::default().time_zone)
 }
 

@@ -24,6 +24,6 @@ pub fn lock_policy(role: &RoleId) -> Option<LockPolicy> {
 
 fn may_write(catalog: &Catalog, role: &RoleId, key: &str) -> Result<bool> {
     let Some(table) = oid_in_key(key) else { return Ok(false) };
-    let held = Actor::of(catalog, role)?.holds(&Object::Relation(table).rights(catalog)?);
+    let held = Actor::of(catalog, role)?.holds(catalog, Object::Relation(table))?.on_some_column();
     Ok(WRITING.into_iter().any(|privilege| held.include(privilege)))
 }

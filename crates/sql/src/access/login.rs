@@ -1,6 +1,6 @@
 //! What the gateway must know of a user before it lets a client in.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::time::timeout;
 use understudy_council::Client;
@@ -24,6 +24,7 @@ pub struct Account {
     /// The SCRAM verifier of its password, in PostgreSQL's format.
     pub verifier: Option<String>,
     may_connect: bool,
+    has_expired: bool,
     /// As in PostgreSQL, a superuser has none.
     pub(crate) connection_limit: Option<u32>,
     pub(crate) variables: Assignments,
@@ -42,12 +43,13 @@ impl Account {
         let catalog = &council.latest_catalog();
         let Some(role) = Role::find(catalog, user)? else { return Ok(None) };
         let actor = Actor::of(catalog, &role.id)?;
-        let may_connect =
-            actor.holds(&Object::Database.rights(catalog)?).include(Privileges::CONNECT);
+        let may_connect = actor.holds(catalog, Object::Database)?.include(Privileges::CONNECT);
         let settings = RoleSettings::of(catalog, role.id.oid)?;
+        let now = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
         Ok(Some(Account {
             verifier: catalog.decoded(role.id.password_key())?,
             connection_limit: settings.connection_limit.filter(|_| !role.is_superuser),
+            has_expired: settings.valid_until.is_some_and(|end| end < now),
             variables: settings.at_login(catalog)?,
             role,
             actor,
@@ -61,6 +63,10 @@ impl Account {
         if !self.role.can_login {
             let message = format!("role \"{}\" is not permitted to log in", self.role.id.name);
             return Err(SqlState::INVALID_AUTHORIZATION_SPECIFICATION.error(message));
+        }
+        if self.has_expired && self.verifier.is_some() {
+            let message = format!("the password of role \"{}\" has expired", self.role.id.name);
+            return Err(SqlState::INVALID_PASSWORD.error(message));
         }
         if self.may_connect { Ok(()) } else { Err(denied("to connect to the database")) }
     }

@@ -6,6 +6,8 @@
 //! | `password/OID` | its SCRAM verifier, apart so that changing it disturbs no plan and no transaction |
 //! | `settings/OID` | its [`RoleSettings`], apart for the same reason |
 //! | `rights/OBJECT` | the [`Rights`] of a relation, a schema or the database, unless they are the default |
+//! | `rights/future/KIND/ROLE/SCHEMA` | those that a role's new objects will start with |
+//! | `policies/OID` | a table's [`RowSecurity`], if it has any |
 //! | `dated/role/NAME`, `dated/rights/OBJECT` | [since when](since) each membership or grant has held |
 //!
 //! Privileges are checked when a statement is planned, and the entries that the check read join the
@@ -15,6 +17,7 @@
 
 mod locks;
 mod login;
+mod policies;
 mod rights;
 mod roles;
 mod settings;
@@ -27,7 +30,8 @@ use understudy_values::{SqlError, SqlState};
 
 pub use locks::lock_policy;
 pub use login::Account;
-pub use rights::{Object, Rights};
+pub use policies::{Policy, RowSecurity};
+pub use rights::{Grant, Object, Rights};
 pub use roles::{ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, all_roles};
 pub use settings::RoleSettings;
 pub use shown::shown_access;

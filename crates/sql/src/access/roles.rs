@@ -1,10 +1,11 @@
 //! Who there is, and whose privileges each may use.
 
 use serde::{Deserialize, Serialize};
+use understudy_rows::ColumnId;
 use understudy_transaction::Catalog;
 use understudy_values::{Result, SqlState};
 
-use super::rights::Rights;
+use super::rights::{Grant, Object, Rights};
 use crate::catalog::{Entries, Oid, decode};
 use crate::syntax::Privileges;
 
@@ -28,32 +29,67 @@ pub struct Role {
     pub can_login: bool,
     pub is_superuser: bool,
     pub member_of: Vec<RoleId>,
+    #[serde(deserialize_with = "crate::old_formats::new_in_format_9")]
+    pub powers: Powers,
 }
 
+/// What a role that is not a superuser has been trusted with.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Powers {
+    pub creates_roles: bool,
+    pub bypasses_policies: bool,
+    /// The groups that it belongs to `WITH ADMIN OPTION`. Only this passes to its own members.
+    pub administers: Vec<Oid>,
+}
+
+/// The groups that every system has, by PostgreSQL's oids and names.
+const PREDEFINED: [(Oid, &str); 6] = [
+    (RoleId::FILE_READERS, "pg_read_server_files"),
+    (RoleId::FILE_WRITERS, "pg_write_server_files"),
+    (RoleId::READERS, "pg_read_all_data"),
+    (RoleId::WRITERS, "pg_write_all_data"),
+    (RoleId::MONITORS, "pg_monitor"),
+    (RoleId::SIGNALLERS, "pg_signal_backend"),
+];
+
+/// What an actor may do with one object.
+pub struct Held(Vec<Grant>);
+
 /// A role with its memberships followed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Actor {
     pub is_superuser: bool,
-    /// Empty for a role that has been dropped.
+    /// Whether it is one, or can become one by `SET ROLE`.
+    pub reaches_superuser: bool,
+    pub powers: Powers,
+    /// Its own comes first. It is empty for a role that has been dropped.
     roles: Vec<Oid>,
 }
 
 impl RoleId {
     /// Stands for every role, as the receiver of a grant.
     pub const PUBLIC: Oid = Oid(0);
+    /// Its members may load files.
+    pub const FILE_READERS: Oid = Oid(4569);
+    /// Its members may export to files.
+    pub const FILE_WRITERS: Oid = Oid(4570);
+    /// Its members may read every relation, though policies still apply.
+    pub const READERS: Oid = Oid(6181);
+    /// Its members may insert, update and delete everywhere, likewise.
+    pub const WRITERS: Oid = Oid(6182);
+    /// Its members see the text of everybody's running statements.
+    pub const MONITORS: Oid = Oid(3373);
+    /// Its members may stop any session but a superuser's.
+    pub const SIGNALLERS: Oid = Oid(4200);
 
     pub fn administrator() -> RoleId {
         RoleId { oid: Oid(understudy_introspection::Role::OWNER), name: ADMINISTRATOR.to_owned() }
     }
 
-    /// Its members may load files. The oid is PostgreSQL's, as is the next.
-    pub fn file_readers() -> RoleId {
-        RoleId { oid: Oid(4569), name: "pg_read_server_files".to_owned() }
-    }
-
-    /// Its members may export to files.
-    pub fn file_writers() -> RoleId {
-        RoleId { oid: Oid(4570), name: "pg_write_server_files".to_owned() }
+    /// One of the groups that every system has.
+    pub fn predefined(oid: Oid) -> RoleId {
+        let (_, name) = PREDEFINED.iter().find(|it| it.0 == oid).expect("it is predefined");
+        RoleId { oid, name: (*name).to_owned() }
     }
 
     pub fn password_key(&self) -> String {
@@ -63,12 +99,12 @@ impl RoleId {
 
 impl Role {
     pub fn administrator() -> Role {
-        Role {
-            id: RoleId::administrator(),
-            can_login: true,
-            is_superuser: true,
-            member_of: Vec::new(),
-        }
+        Role { can_login: true, is_superuser: true, ..Role::new(RoleId::administrator()) }
+    }
+
+    pub fn new(id: RoleId) -> Role {
+        let (member_of, powers) = Default::default();
+        Role { id, can_login: false, is_superuser: false, member_of, powers }
     }
 
     pub fn key(name: &str) -> String {
@@ -85,8 +121,7 @@ impl Role {
 
     /// The groups that every system has. They have no entries, and cannot be changed.
     fn predefined() -> impl Iterator<Item = Role> {
-        let group = |id| Role { id, can_login: false, is_superuser: false, member_of: Vec::new() };
-        [RoleId::file_readers(), RoleId::file_writers()].into_iter().map(group)
+        PREDEFINED.into_iter().map(|(oid, _)| Role::new(RoleId::predefined(oid)))
     }
 
     pub fn require(catalog: &impl Entries, name: &str) -> Result<Role> {
@@ -107,12 +142,21 @@ pub fn all_roles(catalog: &Catalog) -> Result<Vec<Role>> {
 
 impl Actor {
     pub fn administrator() -> Actor {
-        Actor { is_superuser: true, roles: vec![RoleId::administrator().oid] }
+        Actor {
+            is_superuser: true,
+            reaches_superuser: true,
+            powers: Powers::default(),
+            roles: vec![RoleId::administrator().oid],
+        }
+    }
+
+    /// One that has only what is granted to all.
+    pub fn public() -> Actor {
+        Actor { roles: vec![RoleId::PUBLIC], ..Actor::default() }
     }
 
     pub fn of(catalog: &impl Entries, id: &RoleId) -> Result<Actor> {
-        let (mut actor, mut unvisited) =
-            (Actor { is_superuser: false, roles: Vec::new() }, vec![id.clone()]);
+        let (mut actor, mut unvisited) = (Actor::default(), vec![id.clone()]);
         while let Some(next) = unvisited.pop() {
             if let Some(role) = Role::find(catalog, &next.name)?
                 && role.id == next
@@ -120,6 +164,10 @@ impl Actor {
             {
                 // As in PostgreSQL, a superuser's members are not superusers.
                 actor.is_superuser |= role.is_superuser && next == *id;
+                actor.reaches_superuser |= role.is_superuser;
+                actor.powers.creates_roles |= role.powers.creates_roles && next == *id;
+                actor.powers.bypasses_policies |= role.powers.bypasses_policies && next == *id;
+                actor.powers.administers.extend(role.powers.administers);
                 actor.roles.push(next.oid);
                 unvisited.extend(role.member_of);
             }
@@ -135,15 +183,57 @@ impl Actor {
         self.is_superuser || self.is_member_of(role)
     }
 
-    pub fn holds(&self, rights: &Rights) -> Privileges {
-        let applies =
-            |oid: &Oid| self.roles.iter().any(|role| oid == role || *oid == RoleId::PUBLIC);
-        let granted =
-            rights.grants.iter().filter(|(to, _)| applies(to)).map(|(_, privileges)| *privileges);
-        if self.acts_for(&rights.owner) {
-            Privileges::ALL
-        } else {
-            granted.fold(Privileges::NONE, Privileges::with)
+    pub fn roles(&self) -> &[Oid] {
+        &self.roles
+    }
+
+    /// Whether a grant or a policy for this role, which may be `PUBLIC`, applies to it.
+    pub fn is_among(&self, role: Oid) -> bool {
+        self.roles.iter().any(|&own| role == own || role == RoleId::PUBLIC)
+    }
+
+    pub fn holds(&self, catalog: &impl Entries, object: Object) -> Result<Held> {
+        let all = Grant {
+            grantable: Privileges::ALL,
+            ..Grant::of_owner(RoleId::PUBLIC, Privileges::ALL)
+        };
+        if self.is_superuser {
+            return Ok(Held(vec![all]));
         }
+        let Rights { owner, mut grants } = object.rights(catalog)?;
+        let (read, write) = match object {
+            Object::Relation(_) => (Privileges::SELECT, Privileges::CHANGING),
+            Object::Schema(_) => (Privileges::USAGE, Privileges::USAGE),
+            Object::Database | Object::Future { .. } => (Privileges::NONE, Privileges::NONE),
+        };
+        grants.push(Grant::of_owner(RoleId::READERS, read));
+        grants.push(Grant::of_owner(RoleId::WRITERS, write));
+        grants.push(Grant { to: owner.oid, ..all });
+        grants.retain(|grant| self.is_among(grant.to));
+        Ok(Held(grants))
+    }
+}
+
+impl Held {
+    /// Whether it has these on the whole object.
+    pub fn include(&self, needed: Privileges) -> bool {
+        self.on(None).include(needed)
+    }
+
+    /// On a column, or with `None` on the whole object.
+    pub fn on(&self, column: Option<ColumnId>) -> Privileges {
+        self.sum(|grant| grant.covers(column)).0
+    }
+
+    pub fn on_some_column(&self) -> Privileges {
+        self.sum(|_| true).0
+    }
+
+    /// The privileges, and the grant options, that some of its grants add up to.
+    pub fn sum(&self, counts: impl Fn(&Grant) -> bool) -> (Privileges, Privileges) {
+        let add = |sum: (Privileges, Privileges), it: &Grant| {
+            (sum.0.with(it.privileges), sum.1.with(it.grantable))
+        };
+        self.0.iter().filter(|it| counts(it)).fold((Privileges::NONE, Privileges::NONE), add)
     }
 }

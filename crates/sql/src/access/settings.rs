@@ -22,6 +22,9 @@ pub struct RoleSettings {
     pub variables: Assignments,
     /// Those set `IN DATABASE`. There is one database, so they differ only in taking precedence.
     pub variables_in_database: Assignments,
+    /// When its password expires, in microseconds since 1970.
+    #[serde(deserialize_with = "crate::old_formats::new_in_format_9")]
+    pub valid_until: Option<i64>,
 }
 
 impl RoleSettings {

@@ -5,12 +5,14 @@
 //! chain of these holds since its latest link. A link without a date has always held: it is an
 //! object's first owner, or it was made in format 8 or by a restore, which brings no history.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_transaction::Transaction;
 use understudy_values::Result;
 
-use super::{Object, Rights, Role, RoleId, all_roles};
+use super::{Object, Rights, Role, RoleId, RowSecurity, all_roles};
 use crate::catalog::{Dated, Entries, Oid, UNCOMMITTED};
 use crate::syntax::Privileges;
 
@@ -24,6 +26,8 @@ pub enum Link {
     Owner,
     /// For a view: since when whoever last defined it, or gave it away, could act for its owner.
     Author,
+    /// For a table, the end of its row-level security. For a role, its `BYPASSRLS`.
+    NoPolicies,
 }
 
 impl Dated<Link> {
@@ -88,7 +92,31 @@ impl Memberships {
         }
         let (rights, dates) = (object.rights(catalog)?, object.dates(catalog)?);
         let chain = |(link, role)| Some(self.acts_for_since(role)?.max(dates.date_of(link)));
-        Ok(object.readers(&rights).filter_map(chain).min())
+        let of_everything = self.acts_for_since(RoleId::READERS);
+        Ok(object.readers(&rights).filter_map(chain).chain(of_everything).min())
+    }
+
+    /// Since when no policy of a table has bound `role`, whose memberships these are, given that
+    /// none does now. An owner could have lifted the policies at any time.
+    pub fn unbound_since(
+        &self,
+        catalog: &impl Entries,
+        role: &RoleId,
+        table: Oid,
+    ) -> Result<Option<Timestamp>> {
+        let object = Object::Relation(table);
+        let (dates, own_dates) =
+            (object.dates(catalog)?, Dated::<Link>::of(catalog, &Role::key(&role.name))?);
+        let bypasses =
+            Role::find(catalog, &role.name)?.is_some_and(|it| it.powers.bypasses_policies);
+        let owns = self.acts_for_since(object.rights(catalog)?.owner.oid);
+        let ways = [
+            self.is_superuser.then_some(ALWAYS),
+            (!RowSecurity::of(catalog, table)?.is_enabled).then(|| dates.date_of(Link::NoPolicies)),
+            bypasses.then(|| own_dates.date_of(Link::NoPolicies)),
+            owns.map(|since| since.max(dates.date_of(Link::Owner))),
+        ];
+        Ok(ways.into_iter().flatten().min())
     }
 }
 
@@ -101,8 +129,11 @@ impl Object<'_> {
     fn readers(self, rights: &Rights) -> impl Iterator<Item = (Link, Oid)> {
         let needed =
             if let Object::Relation(_) = self { Privileges::SELECT } else { Privileges::USAGE };
-        let granted = rights.grants.iter().filter(move |(_, held)| held.include(needed));
-        granted.map(|&(role, _)| (Link::Role(role), role)).chain([(Link::Owner, rights.owner.oid)])
+        let granted =
+            rights.grants.iter().filter(move |it| it.covers(None) && it.privileges.include(needed));
+        // A role may have the same from several grantors.
+        let granted = BTreeSet::from_iter(granted.map(|it| it.to.0)).into_iter().map(Oid);
+        granted.map(|role| (Link::Role(role), role)).chain([(Link::Owner, rights.owner.oid)])
     }
 
     /// Call this while the object's rights are still the old ones.
@@ -140,6 +171,13 @@ impl Object<'_> {
         Ok(())
     }
 
+    /// For a table whose row-level security is being disabled.
+    pub fn date_end_of_policies(self, transaction: &mut Transaction) -> Result<()> {
+        let dates = self.dates(transaction.catalog())?;
+        dates.change(transaction, vec![(Link::NoPolicies, UNCOMMITTED)]);
+        Ok(())
+    }
+
     /// See [`Link::Author`].
     pub fn authored_since(self, catalog: &impl Entries) -> Result<Timestamp> {
         Ok(self.dates(catalog)?.date_of(Link::Author))
@@ -166,7 +204,8 @@ impl Role {
     pub fn date_memberships(&self, transaction: &mut Transaction) -> Result<()> {
         let groups = |role: &Role| {
             let all = role.member_of.iter().map(|group| group.oid).chain([RoleId::PUBLIC]);
-            Vec::from_iter(all.map(Link::Role))
+            let bypass = role.powers.bypasses_policies.then_some(Link::NoPolicies);
+            Vec::from_iter(all.map(Link::Role).chain(bypass))
         };
         let old = Role::find(transaction.catalog(), &self.id.name)?;
         let (had, has) = (old.as_ref().map(groups).unwrap_or_default(), groups(self));

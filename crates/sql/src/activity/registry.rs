@@ -142,7 +142,7 @@ impl SessionRegistry {
     /// Whether there is such a session here.
     pub fn apply_signal(&self, Signal { process_id, terminates, from }: Signal) -> Result<bool> {
         let Some(activity) = self.activity(process_id) else { return Ok(false) };
-        if !from.acts_for(&activity.identity.role)
+        if !(from.acts_for(&activity.identity.role) || from.is_among(RoleId::SIGNALLERS))
             || (activity.identity.is_superuser && !from.is_superuser)
         {
             return Err(SqlState::INSUFFICIENT_PRIVILEGE

@@ -128,7 +128,12 @@ impl SessionRegistry {
                     .to_owned(),
                 state: words.to_owned(),
                 is_queued: activity.queueing.is_waiting(),
-                text: if viewer.acts_for(&identity.role) { text } else { HIDDEN_TEXT }.to_owned(),
+                text: if viewer.acts_for(&identity.role) || viewer.is_among(RoleId::MONITORS) {
+                    text
+                } else {
+                    HIDDEN_TEXT
+                }
+                .to_owned(),
                 connected: activity.connected,
                 transaction_began: state.transaction_began,
                 statement_began: state.statement.as_ref().map(|(_, began)| *began),

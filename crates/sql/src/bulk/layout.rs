@@ -20,11 +20,12 @@ use understudy_transaction::BulkAction;
 use understudy_values::{Result, ResultColumn, SqlError, SqlType};
 
 use super::conflicts::{Conflicts, key_of, numbered};
+use super::policies::Enforcer;
 use super::returning::{Returning, by_position};
 use crate::catalog::Table;
 use crate::expression::Compiler;
 use crate::key_swaps::{self, UniqueKey};
-use crate::scope::Scope;
+use crate::scope::{Guard, Scope};
 use crate::syntax::ReferentialAction;
 use crate::targets::{Arbiter, RowPattern};
 use crate::transition::Transition;
@@ -122,6 +123,8 @@ pub struct Selected {
     /// Present if the rows of an `ON CONFLICT` must be compared with each other.
     pub conflicts: Option<Conflicts>,
     pub kept_arbiters: Vec<Arbiter>,
+    /// Present if policies bind the user.
+    pub guard: Option<Arc<Guard>>,
 }
 
 /// The lists pair a position in the table with the query's column that holds its new value.
@@ -256,6 +259,13 @@ impl Lowered {
             selected.conflicts.as_ref().filter(|it| it.are_ordered && transition.is_some());
         let place = ordered.map(|it| append(&mut columns, [old[it.ordinal].clone()])[0]);
 
+        let staged_width = columns.len();
+        // An `UPDATE` or a `DELETE` has no such number, and has left out the rows that it may not
+        // change.
+        if let Some(number) = selected.arm_number.filter(|_| selected.guard.is_some()) {
+            columns.extend(old[..table.columns.len()].iter().chain([&old[number]]).cloned());
+        }
+
         let scope = compiler.scope;
         let (mut plan, state) = (selected.plan.clone(), scope.services.engine().state());
         if let Some(acts) = selected.is_in(&old, |arm| !matches!(arm, SelectedArm::Nothing)) {
@@ -298,6 +308,10 @@ impl Lowered {
                 || !updated_keys.is_empty())
         {
             plan = one_for_each(state, plan, &old_key)?;
+        }
+        if let Some(guard) = &selected.guard {
+            let enforcer = Enforcer { scope, guard, table: &table };
+            plan = enforcer.of_arms(plan, &selected.arms, staged_width, returning.is_some())?;
         }
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
@@ -453,16 +467,19 @@ pub fn checked(
         .into_iter()
         .filter(|&at| !table.columns[at].hidden && table.columns[at].sql_type.can_be_key());
     let naming: Vec<_> = naming.map(|at| (&*table.columns[at].name, columns[at].clone())).collect();
-    // The planner can only tell where rows already are from distribution columns that are left as
-    // they were.
-    let wrapped =
-        (0..table.columns.len()).find(|at| !table.shape.distribution.contains(at)).unwrap_or(0);
+    let wrapped = wrapped_column(table);
     columns[wrapped] = require(columns[wrapped].clone(), tests, naming);
     project(rows, columns)
 }
 
+/// The column that carries a row's tests. The planner can only tell where rows already are from
+/// distribution columns that are left as they were.
+pub(super) fn wrapped_column(table: &Table) -> usize {
+    (0..table.columns.len()).find(|at| !table.shape.distribution.contains(at)).unwrap_or(0)
+}
+
 /// Rounds the times in a row of the table to the precision of their columns.
-fn round(table: &Table, row: &mut [Expr]) {
+pub(super) fn round(table: &Table, row: &mut [Expr]) {
     for (own, column) in table.definition.columns.iter().zip(row) {
         *column = own.precision.into_iter().fold(column.clone(), understudy_functions::rounded);
     }

@@ -19,11 +19,15 @@ use super::conflicts::{Conflicts, KeyColumn, numbered, with_firsts_marked};
 use super::layout::{Lowered, RepeatedKey, Selected, SelectedArm, checked, whole_rows};
 use super::modifying_with::inserted_earlier;
 use super::own_numbers::with_numbers_carried;
+use super::policies::Enforcer;
 use super::returning::Returning;
 use crate::catalog::Table;
 use crate::error::UPSERT;
 use crate::expression::Compiler;
-use crate::syntax::{Action, Arm, Assignment, Change, Effect, ReferentialAction, build};
+use crate::scope::{GUARDED_TARGET, Guard, Scope};
+use crate::syntax::{
+    Action, Arm, Assignment, Change, Effect, Privileges, ReferentialAction, build,
+};
 use crate::targets::{self, Arbiter, RowPattern};
 
 /// What `RETURNING` calls the columns that it takes from other tables than the target.
@@ -38,7 +42,12 @@ const IS_FIRST: &str = "is first";
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     // An upsert is bound in two parts, which must see the same rows in each `WITH` query.
     let outer_tables = compiler.binder.begin_with(change.with.as_ref())?;
-    let mut lowered = lower_within_with(compiler, change)?;
+    let (table, guard) = compiler.scope.target_of(change)?;
+    let guard = guard.map(Arc::new);
+    let mut lowered = lower_within_with(compiler, change, table, guard.as_ref())?;
+    if let Some((guard, returning)) = guard.zip(lowered.returning.as_ref()) {
+        guard.may_read(|position| returning.reads(position))?;
+    }
     compiler.binder.end_with(outer_tables)?;
     let is_one_row = |source| build::rows_of_values(source).is_some_and(|rows| rows.len() == 1);
     let has_one_row = matches!(&change.action, Action::Insert { source, .. }
@@ -49,11 +58,22 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     Ok(lowered)
 }
 
-fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
-    let table = compiler.scope.writable_table(&change.table, change.privileges())?;
-    let target = table.reference(&change.alias);
+fn lower_within_with(
+    compiler: &mut Compiler,
+    change: &Change,
+    table: Arc<Table>,
+    guard: Option<&Arc<Guard>>,
+) -> Result<Lowered> {
+    let reference = |alias| match guard {
+        Some(_) => build::table(&build::provided(GUARDED_TARGET), Some(alias)),
+        None => table.reference(alias),
+    };
+    let (scope, target) = (compiler.scope, reference(&change.alias));
+    let with_policies = guard.filter(|guard| guard.has_policies());
+    let enforcer = with_policies.map(|guard| Enforcer { scope, guard, table: &table });
     let lowering = |from, condition, arms, repeated_key| Lowering {
         change,
+        guard: guard.cloned(),
         table: table.clone(),
         from,
         condition,
@@ -83,7 +103,16 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
             else {
                 let returning =
                     Returning::bind(compiler, &change.returning, &[table.called(&change.alias)])?;
-                return Lowered::inserting(compiler, table, rows, is_source_ordered, returning);
+                let mut lowered = Lowered::inserting(
+                    compiler,
+                    table.clone(),
+                    rows,
+                    is_source_ordered,
+                    returning,
+                )?;
+                lowered.plan =
+                    enforcer.iter().try_fold(lowered.plan, |rows, it| it.of_inserts(rows))?;
+                return Ok(lowered);
             };
             // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
             let mut rows =
@@ -105,12 +134,15 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
                 rows = with_firsts_marked(compiler, &table, &arbiters, (rows, is_source_ordered))?;
                 columns.push(hidden(IS_FIRST.to_owned(), SqlType::Bool));
             }
+            rows = enforcer.iter().try_fold(rows, |rows, it| it.of_inserts(rows))?;
             compiler.scope.provide(EXCLUDED, rows, columns);
 
             // A join on `OR` compares every pair of rows. Where no conflicting row is needed, each
             // arbiter but the first gets an anti-join of its own.
             let (joined, others) = arbiters.split_at(if does_nothing { 1 } else { arbiters.len() });
-            let tests = joined.iter().map(|arbiter| conflicts_with(&table, &change.alias, arbiter));
+            let tests = joined
+                .iter()
+                .map(|arbiter| conflicts_with(&table, (&change.alias, guard.is_some()), arbiter));
             let tests = tests.collect::<Result<Vec<_>>>()?.into_iter();
             let on = tests.reduce(|one, other| build::binary(one, BinaryOperator::Or, other));
             let from = build::join(
@@ -119,15 +151,19 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
                 on.expect("there is an arbiter"),
                 true,
             );
-            let is_free = |(rows, arbiter)| {
-                Ok(build::not_exists(rows, Some(conflicts_with(&table, "existing", arbiter)?)))
+            let is_free = |(rows, is_guarded, arbiter)| {
+                Ok(build::not_exists(
+                    rows,
+                    Some(conflicts_with(&table, ("existing", is_guarded), arbiter)?),
+                ))
             };
-            let mut searches =
-                Vec::from_iter(others.iter().map(|arbiter| (table.reference("existing"), arbiter)));
+            let mut searches = Vec::from_iter(
+                others.iter().map(|arbiter| (reference("existing"), guard.is_some(), arbiter)),
+            );
             let inserted = inserted_earlier(&table);
             if compiler.scope.is_provided(&inserted) {
                 let rows = build::table(&build::provided(&inserted), Some("existing"));
-                searches.extend(arbiters.iter().map(|arbiter| (rows.clone(), arbiter)));
+                searches.extend(arbiters.iter().map(|arbiter| (rows.clone(), false, arbiter)));
             }
             let condition =
                 build::all(searches.into_iter().map(is_free).collect::<Result<Vec<_>>>()?);
@@ -256,8 +292,16 @@ fn has_order(query: &ast::Query) -> bool {
 }
 
 /// The condition that the proposed row and the table's row called `alias` have the same key.
-fn conflicts_with(table: &Table, alias: &str, arbiter: &Arbiter) -> Result<Expr> {
-    let pairs = arbiter.key(table, EXCLUDED)?.into_iter().zip(arbiter.key(table, alias)?);
+fn conflicts_with(
+    table: &Table,
+    (alias, is_guarded): (&str, bool),
+    arbiter: &Arbiter,
+) -> Result<Expr> {
+    let mut existing = arbiter.key(table, alias)?;
+    for (part, _) in existing.iter_mut().filter(|_| is_guarded) {
+        build::replace_columns(part, |_, name| Some(build::hidden_column(alias, name)));
+    }
+    let pairs = arbiter.key(table, EXCLUDED)?.into_iter().zip(existing);
     let same = |((proposed, nulls_are_distinct), (existing, _))| match nulls_are_distinct {
         true => build::binary(proposed, BinaryOperator::Eq, existing),
         false => Expr::IsNotDistinctFrom(Box::new(proposed), Box::new(existing)),
@@ -289,6 +333,7 @@ fn proposed_rows(
     let assigned: Vec<_> = positions.iter().map(|&position| Some(table.target(position))).collect();
     let planned = compiler.binder.query_into(&source, &assigned)?;
     let pattern = RowPattern::new(table, columns, planned.columns.len())?;
+    compiler.scope.may_assign(table, Privileges::INSERT, pattern.given.iter().copied())?;
     match &written {
         _ if overrides => {}
         Some(rows) => targets::leave_generated(table, pattern.overridden(rows))?,
@@ -314,6 +359,7 @@ fn proposed_rows(
 
 struct Lowering<'c> {
     change: &'c Change,
+    guard: Option<Arc<Guard>>,
     table: Arc<Table>,
     from: Vec<ast::TableWithJoins>,
     condition: Option<Expr>,
@@ -353,6 +399,9 @@ impl Lowering<'_> {
         for position in 0..table.columns.len() {
             list.push(self.target_column(position), None);
         }
+        for arm in &self.arms {
+            self.check_assigned_columns(compiler.scope, &arm.effect)?;
+        }
         let arm_number = self.arm_number();
         let arms = (self.arms.iter().enumerate())
             .map(|(number, arm)| {
@@ -390,12 +439,31 @@ impl Lowering<'_> {
             carried_ordinal,
             conflicts,
             kept_arbiters: self.kept_arbiters,
+            guard: self.guard.filter(|guard| guard.has_policies()),
         };
         Lowered::changing(compiler, self.table, selected, self.repeated_key, returning)
     }
 
+    fn check_assigned_columns(&self, scope: &Scope, effect: &Effect) -> Result<()> {
+        match (effect, &self.change.action) {
+            (Effect::Update(written), _) => {
+                let assigned = targets::assigned(&self.table, written)?.into_iter();
+                scope.may_assign(&self.table, Privileges::UPDATE, assigned.map(|(at, _)| at))
+            }
+            // The columns of an `INSERT` are checked with its proposed rows.
+            (Effect::Insert { columns, values }, Action::Merge { .. }) => {
+                let given = RowPattern::new(&self.table, columns, values.len())?.given;
+                scope.may_assign(&self.table, Privileges::INSERT, given)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// It has the table's schema where it can, since a joined table may have the same name.
     fn target_column(&self, position: usize) -> Expr {
+        if self.guard.is_some() {
+            return build::hidden_column(&self.change.alias, &self.table.columns[position].name);
+        }
         let mut column = self.table.column_at(&self.change.alias, position);
         let schema = self.table.called(&self.change.alias).schema;
         if let (Expr::CompoundIdentifier(parts), Some(schema)) = (&mut column, schema) {
@@ -431,9 +499,11 @@ impl Lowering<'_> {
 
     /// Null for a row that no arm takes. Not needed where one arm takes all.
     fn arm_number(&self) -> Option<Expr> {
-        if let [
-            Arm { matched: true, condition: None, effect: Effect::Update(_) | Effect::Delete },
-        ] = self.arms[..]
+        // The policies test a `MERGE`'s old rows by their arms.
+        let is_tested = self.guard.is_some() && matches!(self.change.action, Action::Merge { .. });
+        if let [Arm { matched: true, condition: None, effect: Effect::Update(_) | Effect::Delete }] =
+            self.arms[..]
+            && !is_tested
         {
             return None;
         }

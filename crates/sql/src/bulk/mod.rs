@@ -12,6 +12,7 @@ mod layout;
 mod lower;
 mod modifying_with;
 mod own_numbers;
+mod policies;
 mod returning;
 mod stars;
 mod write;

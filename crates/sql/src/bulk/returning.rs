@@ -10,7 +10,7 @@ use understudy_parser::ast::SelectItem;
 use understudy_rewrite::is_repeatable_expression;
 use understudy_values::{Result, ResultColumn};
 
-use super::layout::{column_at, columns_of, project};
+use super::layout::{column_at, columns_of, name_at, project};
 use super::own_numbers::carry_numbers;
 use crate::expression::{Compiler, Tables, locate};
 use crate::keyed::named_items;
@@ -47,6 +47,12 @@ impl Returning {
         let typed = self.exprs.iter().zip(self.columns.iter());
         let values = typed.map(|(expr, column)| packed(expr.clone(), column.sql_type));
         project(rows, values.chain(order).collect())
+    }
+
+    /// Whether it reads the lowered plan's column at this position.
+    pub(super) fn reads(&self, position: usize) -> bool {
+        let mut columns = self.exprs.iter().flat_map(Expr::column_refs);
+        columns.any(|column| column.name == name_at(position))
     }
 
     pub fn is_repeatable(&self) -> bool {

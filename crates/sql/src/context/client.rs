@@ -72,18 +72,13 @@ impl ClientState {
         })
     }
 
-    /// Takes on the role that the variable `role` names. This is done for every statement, so it
-    /// does not matter how the variable got its value, and a revoked membership ends at once.
+    /// Takes on the roles that the variables name. This is done for every statement, so it does not
+    /// matter how they got their values, and a revoked membership ends at once.
     pub fn follow_role(&mut self, catalog: &Catalog) -> Result<()> {
-        if self.variables.role().is_none() && self.identity.caller.is_none() {
-            return Ok(());
-        }
-        let role = (self
-            .identity
-            .role_to_set(&Relying(catalog), self.variables.role().unwrap_or("none")))
-        .map_err(|error| error.with_hint("Use SET ROLE NONE to go on as the session's user."))?;
-        if role != self.identity.role {
-            self.identity = Arc::new(self.identity.with_role(role));
+        if !self.identity.is_as_at_login(&self.variables) {
+            let identity = self.identity.following(&self.variables, &Relying(catalog));
+            let hint = "Use RESET SESSION AUTHORIZATION to go on as the user who logged in.";
+            self.identity = Arc::new(identity.map_err(|error| error.with_hint(hint))?);
         }
         Ok(())
     }
@@ -102,6 +97,7 @@ impl ClientState {
             view_use: crate::scope::ViewUse::of_setting(
                 self.variables.changed("use_incremental_views"),
             ),
+            refuses_policies: self.variables.changed("row_security") == Some("off"),
             prepared_in: self.prepared_in,
         }
     }

@@ -45,7 +45,10 @@ impl Select {
         let relation = compiler.scope.require(&name)?;
         let table = Table::new(relation.clone())?;
         compiler.scope.may_read(&relation)?;
-        if !table.definition.is_populated || table.definition.is_incremental {
+        if !table.definition.is_populated
+            || table.definition.is_incremental
+            || !compiler.scope.sees_all_of(table.oid)
+        {
             return Ok(None);
         }
         // A parameter takes its type from its first use, and the list comes before the condition.

@@ -5,7 +5,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 use understudy_binder as binder;
 use understudy_values::{Result, SqlError, SqlType};
 
-use super::{Scope, computed};
+use super::Scope;
 use crate::catalog::{self, Oid};
 
 impl binder::Catalog for Scope {
@@ -21,13 +21,7 @@ impl binder::Catalog for Scope {
         if let [schema, name] = name
             && schema.is_empty()
         {
-            return Ok(self
-                .notes
-                .lock()
-                .provided
-                .get(name)
-                .cloned()
-                .map(|(rows, columns)| computed(rows, columns)));
+            return Ok(self.notes.lock().provided.get(name).cloned());
         }
         if let Some(table) = self.system_table(name)? {
             self.notes.lock().dependencies.reads_rows = true;

@@ -2,6 +2,7 @@
 //! it.
 
 use foldhash::HashSet;
+use understudy_rows::ColumnId;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::Scope;
@@ -40,7 +41,18 @@ impl Scope {
         self
     }
 
+    /// Fails unless the user has these privileges on the whole relation.
     pub fn may_use(&self, relation: &Relation, needed: Privileges) -> Result<()> {
+        self.may_use_columns(relation, needed, [None])
+    }
+
+    /// Fails unless the user has these privileges on each of the columns, and on one at least.
+    pub fn may_use_columns(
+        &self,
+        relation: &Relation,
+        needed: Privileges,
+        columns: impl IntoIterator<Item = Option<ColumnId>>,
+    ) -> Result<()> {
         self.ensure_reachable(relation)?;
         if let Some(held) = &self.notes.lock().confinement {
             let is_held = held
@@ -50,21 +62,48 @@ impl Scope {
         }
         let Some(actor) = self.limited_actor()? else { return Ok(()) };
         self.may_in_schema(&relation.schema, Privileges::USAGE)?;
+        if !relation.is_temporary() {
+            let held = actor.holds(self, Object::Relation(relation.oid))?;
+            if !columns.into_iter().all(|column| held.on(column).include(needed)) {
+                return Err(denied_for(relation));
+            }
+        }
         self.may_use_as(&actor, relation, needed)
     }
 
+    /// Whether the user may read some of it. [`Scope::describe`] keeps back the rest.
     pub fn may_read(&self, relation: &Relation) -> Result<()> {
         let locks = self.notes.lock().locks_rows;
-        self.may_use(
-            relation,
-            Privileges::SELECT.with(if locks { Privileges::UPDATE } else { Privileges::NONE }),
-        )
+        let more = if locks { Privileges::UPDATE } else { Privileges::NONE };
+        self.may_use_columns(relation, Privileges::SELECT.with(more), [])
+    }
+
+    /// `role`, unless no row or column of the relation is ever kept from it. An internal statement,
+    /// such as the check of a foreign key, must see them all.
+    pub(super) fn limited_reader(
+        &self,
+        role: &RoleId,
+        relation: &Relation,
+    ) -> Result<Option<Actor>> {
+        if relation.is_temporary() || self.is_outlining() || self.notes.lock().confinement.is_some()
+        {
+            return Ok(None);
+        }
+        Ok(Some(Actor::of(self, role)?).filter(|actor| !actor.is_superuser))
+    }
+
+    /// Whether the user may read every row and column of a table.
+    pub fn sees_all_of(&self, table: Oid) -> bool {
+        let sees_all = |table: Relation| {
+            self.may_use(&table, Privileges::SELECT)?;
+            Ok(self.own_policies(&table)?.is_none())
+        };
+        self.relation_of(table).and_then(sees_all).unwrap_or(false)
     }
 
     /// Notes that the statement runs a plan over a table that its user need not be able to read.
     pub fn note_access_to(&self, table: Oid) {
-        let may_read = |table| self.may_use(&table, Privileges::SELECT);
-        if self.relation_of(table).and_then(may_read).is_err() {
+        if !self.sees_all_of(table) {
             self.hidden_rows.mark();
         }
     }
@@ -86,12 +125,8 @@ impl Scope {
                 else {
                     continue;
                 };
-                if !actor
-                    .holds(&Object::Relation(under.oid).rights(self)?)
-                    .include(Privileges::SELECT)
-                    || !actor
-                        .holds(&Object::Schema(&under.schema).rights(self)?)
-                        .include(Privileges::USAGE)
+                if !actor.sees_all_of(self, under.oid)?
+                    || !actor.holds(self, Object::Schema(&under.schema))?.include(Privileges::USAGE)
                 {
                     return Ok(false);
                 }
@@ -101,13 +136,17 @@ impl Scope {
     }
 
     /// A view reads what is under it with its owner's privileges, unless it is `security_invoker`.
-    fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
+    /// A privilege on any column will do.
+    pub(super) fn may_use_as(
+        &self,
+        actor: &Actor,
+        relation: &Relation,
+        needed: Privileges,
+    ) -> Result<()> {
         let (mut unvisited, mut seen) = (Vec::new(), HashSet::default());
         let mut visit = |actor: &Actor, relation: &Relation, unvisited: &mut Vec<(Actor, Oid)>| {
-            let rights = (!relation.is_temporary())
-                .then(|| Object::Relation(relation.oid).rights(self))
-                .transpose()?;
-            if rights.as_ref().is_some_and(|rights| !actor.holds(rights).include(needed)) {
+            let held = || actor.holds(self, Object::Relation(relation.oid));
+            if !relation.is_temporary() && !held()?.on_some_column().include(needed) {
                 return Err(denied_for(relation));
             }
             // What a view needs beneath it does not depend on the path by which it was reached.
@@ -115,11 +154,11 @@ impl Scope {
                 return Ok(());
             }
             let is_invoker = ViewOptions::of(self, relation.oid)?.security_invoker == Some(true);
-            let owner = rights
-                .as_ref()
-                .filter(|_| !is_invoker)
-                .map_or(&self.identity.role, |rights| &rights.owner);
-            let owner = Actor::of(self, owner)?;
+            let owner = if is_invoker {
+                self.actor()?
+            } else {
+                Actor::of(self, &self.owner_of(relation)?)?
+            };
             unvisited.extend(read_by(relation).map(|under| (owner.clone(), under)));
             Ok(())
         };
@@ -143,9 +182,7 @@ impl Scope {
 
     fn may(&self, object: Object, needed: Privileges, what: impl FnOnce() -> String) -> Result<()> {
         match self.limited_actor()? {
-            Some(actor) if !actor.holds(&object.rights(self)?).include(needed) => {
-                Err(denied(what()))
-            }
+            Some(actor) if !actor.holds(self, object)?.include(needed) => Err(denied(what())),
             _ => Ok(()),
         }
     }
@@ -240,12 +277,9 @@ impl Scope {
         if !OWN_NAMES.contains(&name) {
             return Role::require(self, name);
         }
-        let own = Role::require(self, &self.identity.role.name)?;
-        if own.id == self.identity.role {
-            Ok(own)
-        } else {
-            Err(denied("to a role that has been dropped"))
-        }
+        let id = if name == "session_user" { &self.identity.session } else { &self.identity.role };
+        let own = Role::require(self, &id.name)?;
+        if own.id == *id { Ok(own) } else { Err(denied("to a role that has been dropped")) }
     }
 
     /// A view reads with its owner's privileges, so nothing may be given to a role that the giver
@@ -259,16 +293,12 @@ impl Scope {
         }
     }
 
-    pub fn set_membership(&self, member: &mut Role, group: &str, is_member: bool) -> Result<()> {
-        let group = self.role(group)?.id;
-        if is_member && Actor::of(self, &group)?.is_member_of(&member.id) {
-            let message =
-                format!("role \"{}\" is a member of role \"{}\"", group.name, member.id.name);
-            return Err(SqlState::new("0LP01").error(message));
-        }
-        member.member_of.retain(|other| *other != group);
-        member.member_of.extend(is_member.then_some(group));
-        Ok(())
+    /// The roles of a `TO`, of which one may be `PUBLIC`.
+    pub fn grantees(&self, names: &[String]) -> Result<Vec<Oid>> {
+        let oid = |name: &String| {
+            Ok(if name == "public" { RoleId::PUBLIC } else { self.role(name)?.id.oid })
+        };
+        names.iter().map(oid).collect()
     }
 
     pub fn require_schemas(&self, names: &[String]) -> Result<()> {

@@ -17,6 +17,7 @@ use understudy_rows::ColumnId;
 use understudy_values::{Result, SqlState, SqlType, checkpoint};
 
 use super::{Purpose, Scope};
+use crate::access::RowSecurity;
 use crate::catalog::{self, Body, Oid, Relation, Table, ViewDefinition, as_known};
 
 impl Scope {
@@ -30,6 +31,29 @@ impl Scope {
                 None => self.body_uses_field(&relation, &field)?,
             };
             found.extend(uses_it.then_some(relation));
+        }
+        Ok(found)
+    }
+
+    /// The table and the name of each policy that uses a relation, or this column of it.
+    pub fn policies_using(
+        &self,
+        used: Oid,
+        column: Option<ColumnId>,
+    ) -> Result<Vec<(Oid, String)>> {
+        let mut found = Vec::new();
+        for (table, security) in RowSecurity::all(&self.catalog)? {
+            for policy in &security.policies {
+                for condition in policy.conditions() {
+                    let uses = |column| self.uses_field(condition, &field_name(used, column));
+                    if condition.bindings.iter().any(|it| it.oid == used)
+                        && column.map_or(Ok(true), uses)?
+                    {
+                        found.push((table, policy.name.clone()));
+                        break;
+                    }
+                }
+            }
         }
         Ok(found)
     }

@@ -15,7 +15,7 @@ use understudy_values::{Format, Result, SqlError, SqlState, SqlType};
 
 use super::{Identity, Scope};
 use crate::catalog::{Table, stored_value};
-use crate::variables::SERVER_VERSION;
+use crate::variables::{ROLE_VARIABLES, SERVER_VERSION};
 
 impl Scope {
     pub(super) fn about_session(
@@ -32,7 +32,7 @@ impl Scope {
                 );
                 (text(Some(&version)), SqlType::Text)
             }
-            ("session_user", []) => (text(Some(&self.identity.login.name)), SqlType::Name),
+            ("session_user", []) => (text(Some(&self.identity.session.name)), SqlType::Name),
             ("pg_export_snapshot", []) => {
                 let (Identity { exported, process_id, .. }, host) =
                     (&*self.identity, self.services.host());
@@ -95,8 +95,10 @@ impl Scope {
             "set_config" => {
                 let (identity, catalog) = (self.identity.clone(), self.catalog.clone());
                 Some(function(name, (&[Text, Text, Bool], 0), Text, Volatile, move |it| {
-                    if it.text(0).eq_ignore_ascii_case("role") {
-                        identity.role_to_set(&catalog, it.text(1))?;
+                    if ROLE_VARIABLES.iter().any(|name| it.text(0).eq_ignore_ascii_case(name)) {
+                        let mut trial = variables.clone();
+                        trial.set(it.text(0), it.text(1))?;
+                        identity.following(&trial, &catalog)?;
                     }
                     pending_settings.add(&variables, it.text(0), it.text(1), it.is_true(2))
                 }))

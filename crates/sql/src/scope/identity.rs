@@ -9,8 +9,10 @@ use super::sequence_functions::LastSequenceValues;
 use super::snapshots::ExportedSnapshots;
 use crate::access::{Actor, Role, RoleId, denied};
 use crate::catalog::{Entries, TEMPORARY_PREFIX};
+use crate::variables::{SESSION_USER, Variables};
 
-/// Only the first three fields change during a session, by `SET ROLE`.
+/// Only the first four fields change during a session, by `SET ROLE` and `SET SESSION
+/// AUTHORIZATION`.
 #[derive(Clone, Debug)]
 pub struct Identity {
     pub user: Arc<str>,
@@ -19,7 +21,9 @@ pub struct Identity {
     /// The session's own role, while it has set another or [runs another's
     /// SQL](super::Scope::as_role).
     pub caller: Option<RoleId>,
-    /// `session_user`. Quotas and fair shares go by this, so that `SET ROLE` gains no more.
+    /// `session_user`.
+    pub session: RoleId,
+    /// Who logged in. Quotas and fair shares go by this, so that `SET ROLE` gains no more.
     pub login: RoleId,
     /// Whether that was a superuser at login. Privilege checks read the catalog instead.
     pub is_superuser: bool,
@@ -35,6 +39,7 @@ impl Identity {
     pub fn of(role: RoleId, database: &str) -> Identity {
         Identity {
             user: role.name.as_str().into(),
+            session: role.clone(),
             login: role.clone(),
             role,
             caller: None,
@@ -53,22 +58,29 @@ impl Identity {
         (!self.is_superuser).then_some(self.login.oid.0)
     }
 
-    /// The role that `SET ROLE` means by a name, if the session's user may act for it.
-    pub fn role_to_set(&self, catalog: &impl Entries, name: &str) -> Result<RoleId> {
-        if name == "none" {
-            return Ok(self.login.clone());
-        }
-        let missing = || SqlError::invalid_parameter(format!("role \"{name}\" does not exist"));
-        let role = Role::find(catalog, name)?.ok_or_else(missing)?.id;
-        match Actor::of(catalog, &self.login)?.acts_for(&role) {
-            true => Ok(role),
-            false => Err(denied(format_args!("to set role \"{name}\""))),
-        }
+    /// Whether both it and the variables have only the role that logged in.
+    pub fn is_as_at_login(&self, variables: &Variables) -> bool {
+        (self.role.oid, self.session.oid) == (self.login.oid, self.login.oid)
+            && variables.role().is_none()
+            && variables.changed(SESSION_USER) == Some(&self.login.name)
     }
 
-    /// The same session, with the privileges of `role`.
-    pub fn with_role(&self, role: RoleId) -> Identity {
-        let caller = (role != self.login).then(|| self.login.clone());
-        Identity { user: role.name.as_str().into(), role, caller, ..self.clone() }
+    /// The same session with the roles that the variables name, if it may have those.
+    pub fn following(&self, variables: &Variables, catalog: &impl Entries) -> Result<Identity> {
+        let find = |name: &str| {
+            let missing = || SqlError::invalid_parameter(format!("role \"{name}\" does not exist"));
+            Role::find(catalog, name)?.map(|role| role.id).ok_or_else(missing)
+        };
+        let other = variables.changed(SESSION_USER).filter(|&name| name != self.login.name);
+        let session = other.map_or_else(|| Ok(self.login.clone()), find)?;
+        if other.is_some() && !Actor::of(catalog, &self.login)?.is_superuser {
+            return Err(denied("to set session authorization"));
+        }
+        let role = variables.role().map_or_else(|| Ok(session.clone()), find)?;
+        let caller = (role != session).then(|| session.clone());
+        if caller.is_some() && !Actor::of(catalog, &session)?.acts_for(&role) {
+            return Err(denied(format_args!("to set role \"{}\"", role.name)));
+        }
+        Ok(Identity { user: role.name.as_str().into(), role, caller, session, ..self.clone() })
     }
 }

@@ -15,14 +15,16 @@ use understudy_rows::ColumnId;
 use understudy_values::{Result, SqlError};
 
 use super::Scope;
+use crate::access::{Policy, RowSecurity, denied};
 use crate::catalog::{
     self, Body, ColumnDefinition, Oid, Relation, SequenceDefinition, Subject, TableDefinition,
     ViewDefinition, ViewOptions,
 };
-use crate::syntax::{FunctionDefinition, Generated, IndexKind, Kind};
+use crate::syntax::{FunctionDefinition, Generated, IndexKind, Kind, Privileges};
 
 /// The entries that the system tables show. Counters are left out, since `nextval` changes them.
-const LISTED_PREFIXES: [&str; 5] = ["relation/", "schema/", "comment/", "role/", "rights/"];
+const LISTED_PREFIXES: [&str; 6] =
+    ["relation/", "schema/", "comment/", "role/", "rights/", RowSecurity::PREFIX];
 
 /// The system tables and functions that show nothing of what users have defined. Drivers and pools
 /// use them all day, and a listing can fail another session's `CREATE TABLE AS`.
@@ -52,6 +54,13 @@ impl Scope {
     /// The system table that a name means, unless a relation of the user's comes first.
     pub(super) fn system_table(&self, name: &[String]) -> Result<Option<binder::Relation>> {
         match (self.system_schema_of(name)?, name.last()) {
+            (Some(_), Some(name))
+                if ["pg_authid", "pg_shadow"].contains(&&**name)
+                    && !self.is_outlining()
+                    && !self.actor()?.is_superuser =>
+            {
+                Err(denied(format_args!("for table {name}")))
+            }
             (Some(schema), Some(name)) => {
                 // These show the state of the nodes at this moment, and not a snapshot. Only one
                 // of them has a row for each of the users' tables.
@@ -146,7 +155,11 @@ impl Scope {
         // Stored SQL is shown when the query runs. The listing covers what that looks up.
         let showing = Arc::new(Scope { catalog: self.catalog.detached(), ..self.fork() });
         let by_oid = relations.iter().map(|relation| (relation.oid, relation)).collect();
-        let access = crate::access::shown_access(&self.catalog, &self.identity.role, &relations)?;
+        let mut access =
+            crate::access::shown_access(&self.catalog, &self.identity.role, &relations)?;
+        for table in &relations {
+            showing.show_policies(table, &mut access)?;
+        }
         let schema = |(name, oid): (String, Oid)| shown::Schema {
             oid: oid.0,
             comment: catalog::comment(&self.catalog, Subject::Object(oid)),
@@ -179,6 +192,36 @@ impl Scope {
                 .collect(),
             access,
         })
+    }
+
+    fn show_policies(self: &Arc<Self>, table: &Relation, access: &mut shown::Access) -> Result<()> {
+        let RowSecurity { is_enabled, is_forced, policies } =
+            RowSecurity::of(&self.catalog, table.oid)?;
+        let text = |view: ViewDefinition| {
+            let (scope, table) = (self.clone(), table.clone());
+            Deferred::new(move || {
+                scope.condition_text(&table, &view).unwrap_or(view.query).to_string()
+            })
+        };
+        // A dump finds the names of a policy's roles in `pg_roles`.
+        for named in policies.iter().flat_map(|policy| &policy.roles) {
+            access.roles.iter_mut().for_each(|role| role.is_listed |= role.oid == named.0);
+        }
+        let policy = |it: Policy| shown::Policy {
+            name: it.name,
+            is_permissive: it.is_permissive,
+            command: it.commands.names(Privileges::COMMANDS)[0],
+            roles: it.roles.iter().map(|role| role.0).collect(),
+            using: it.using.map(text),
+            check: it.check.map(text),
+        };
+        if is_enabled || is_forced || !policies.is_empty() {
+            let policies = policies.into_iter().map(policy).collect();
+            access
+                .row_security
+                .insert(table.oid.0, shown::RowSecurity { is_enabled, is_forced, policies });
+        }
+        Ok(())
     }
 
     fn show_function(&self, relation: &Relation) -> Option<shown::Function> {

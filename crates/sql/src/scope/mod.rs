@@ -18,10 +18,12 @@ mod live;
 mod namesakes;
 mod past_columns;
 mod past_privileges;
+mod policies;
 mod sequence_functions;
 mod snapshots;
 mod sql_functions;
 mod stored_sql;
+mod target;
 mod view_text;
 mod views;
 mod volatile_reads;
@@ -46,9 +48,11 @@ pub use checks::OWN_NAMES;
 pub use history::PastTimes;
 pub use identity::Identity;
 pub use incremental::ViewUse;
+pub use policies::RowTest;
 pub use sequence_functions::{LastDraw, SequenceUses};
 pub use snapshots::ExportedSnapshots;
 pub use stored_sql::next_value_of;
+pub use target::{GUARDED_TARGET, Guard};
 use understudy_functions::Effects;
 pub use volatile_reads::VolatileReads;
 
@@ -95,6 +99,8 @@ pub struct Environment {
     pub is_day_first: bool,
     pub forbids_optional_rules: bool,
     pub view_use: ViewUse,
+    /// `row_security` is off, so a policy that would apply is an error.
+    pub refuses_policies: bool,
     /// When and in which zone the statement was prepared, if its literals would now be read
     /// otherwise.
     pub prepared_in: Option<Context>,
@@ -118,6 +124,8 @@ pub struct Dependencies {
     pub volatile_reads: VolatileReads,
     /// The most that any view in it hides from its user.
     pub concealment: Concealment,
+    /// Whether it changes a table of which its user may not read every row and column.
+    has_guarded_target: bool,
 }
 
 /// How much of a plan must not be shown, because it reads through a view what its user may not
@@ -189,6 +197,12 @@ impl Dependencies {
             .all(|(key, value)| catalog.get(key).map(|entry| &entry.value) == value.as_ref())
     }
 
+    /// Removes from an error of the plan what may quote a value that is kept from its user.
+    pub fn redacted(&self, mut error: SqlError) -> SqlError {
+        error.detail.take_if(|_| self.has_guarded_target);
+        error
+    }
+
     /// Tells the transaction which of the plan's tables are temporary, and so need no locks.
     pub fn declare_private(&self, transaction: &mut Transaction) {
         self.temporary_tables.iter().for_each(|&table| transaction.mark_private(table));
@@ -219,7 +233,7 @@ pub struct Notes {
     pub dependencies: Dependencies,
     /// The relations that the statement itself names.
     pub bindings: Vec<Binding>,
-    provided: HashMap<String, (LogicalPlan, Vec<RelationColumn>)>,
+    provided: HashMap<String, binder::Relation>,
     /// The statement locks the rows that it reads, which takes more than `SELECT`.
     pub locks_rows: bool,
     /// For an internal statement, the only relations that it may use, and its privileges on them.
@@ -253,7 +267,7 @@ impl Scope {
     /// Lets a lowered statement select from rows that it computes itself, by the name
     /// [`build::provided`].
     pub fn provide(&self, name: &str, rows: LogicalPlan, columns: Vec<RelationColumn>) {
-        self.notes.lock().provided.insert(name.to_owned(), (rows, columns));
+        self.notes.lock().provided.insert(name.to_owned(), computed(rows, columns));
     }
 
     /// Whether rows have been [provided](Self::provide) by this name.
@@ -405,19 +419,6 @@ impl Scope {
         Ok(found)
     }
 
-    /// A table whose rows are to be changed.
-    pub fn writable_table(&self, name: &[String], needed: Privileges) -> Result<Arc<Table>> {
-        match self.require(name)? {
-            Relation { body: Body::View(_), .. } => {
-                Err(SqlError::unsupported("changing rows through a view"))
-            }
-            table => table
-                .expect_kind(crate::syntax::Kind::Table)
-                .and(self.may_use(&table, needed))
-                .and_then(|()| Table::new(table)),
-        }
-    }
-
     pub fn has_schema(&self, schema: &str) -> bool {
         BUILT_IN_SCHEMAS.contains(&schema) || self.entry(catalog::schema_key(schema)).is_some()
     }
@@ -564,7 +565,8 @@ impl Scope {
             self.may_read(relation)?;
             self.may_read_past(relation, timestamp)?;
         }
-        let described = self.describe(relation.clone(), known, owners, as_of)?;
+        let described =
+            self.describe(relation.clone(), known, (&self.identity.role, owners), as_of)?;
         if self.is_outlining() {
             return Ok(described);
         }
@@ -596,7 +598,7 @@ pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> binde
 
 /// What is shown in place of a [concealed](Concealment) plan.
 pub const CONCEALED_PLAN: &str =
-    "The plan is not shown, because it reads through a view that hides rows";
+    "The plan is not shown, because it reads through a view or a policy that hides rows";
 
 impl Entries for Scope {
     fn read(&self, key: String) -> Option<Encoded> {

@@ -9,7 +9,6 @@ use super::checks::{denied_for, read_by};
 use super::history::UNKNOWN;
 use crate::access::{Actor, Memberships, Object, RoleId};
 use crate::catalog::{Oid, Relation, ViewOptions};
-use crate::syntax::Privileges;
 
 impl Scope {
     /// For a time that the statement's own user has chosen.
@@ -63,8 +62,12 @@ impl Scope {
             if under.is_temporary() {
                 continue;
             }
-            let rights = Object::Relation(oid).rights(self)?;
-            if oid != relation.oid && !actor.holds(&rights).include(Privileges::SELECT) {
+            if actor.policies_on(self, oid)?.is_some() {
+                return Err(
+                    denied_for(&under).with_hint("AS OF is not for those whom a policy binds.")
+                );
+            }
+            if oid != relation.oid && !actor.sees_all_of(self, oid)? {
                 return Err(denied_for(&under)
                     .with_hint("AS OF for a view needs SELECT on everything that it reads."));
             }
@@ -77,7 +80,8 @@ impl Scope {
                 since => since,
             };
             let since = reached.zip(reads_since(Object::Relation(oid))?).map(|(a, b)| a.max(b));
-            if since.is_none_or(|since| since.max(chosen_since) > timestamp) {
+            let unbound = memberships.unbound_since(self, role, oid)?;
+            if since.zip(unbound).is_none_or(|(a, b)| a.max(b).max(chosen_since) > timestamp) {
                 return Err(denied_for(&under).with_hint(
                     "AS OF needs privileges that have been held ever since the time that is read.",
                 ));

@@ -206,7 +206,11 @@ impl Scope {
         let table = definition.owner.map(|(table, _)| self.find_oid(table)).transpose()?.flatten();
         let has_usage =
             on_table == Privileges::INSERT && self.may_use(&relation, Privileges::USAGE).is_ok();
-        if !has_usage && table.is_none_or(|table| self.may_use(&table, on_table).is_err()) {
+        // An insert into any column calls the default, but `setval` takes that very column.
+        let column =
+            definition.owner.filter(|_| on_table != Privileges::INSERT).map(|it| Some(it.1));
+        let may_not = |table| self.may_use_columns(&table, on_table, column).is_err();
+        if !has_usage && table.is_none_or(may_not) {
             self.may_use(&relation, Privileges::UPDATE)?;
         }
         Ok(Sequence { oid: relation.oid, name: relation.name, definition })

@@ -17,21 +17,52 @@ use understudy_rewrite::subplan::subplan_calls;
 use understudy_rows::ColumnId;
 use understudy_values::{Result, SqlState, SqlType};
 
+use super::checks::denied_for;
 use super::column_uses::outline;
 use super::sql_functions::{BodyScope, called_name};
 use super::{Concealment, Needed, Scope, computed};
-use crate::access::RoleId;
+use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{
     Binding, Body, Oid, Relation, Table, TableDefinition, ViewDefinition, ViewOptions, as_known,
 };
+use crate::syntax::Privileges;
 
 /// This limit also stops a view that was replaced by one that selects from itself.
-const MAX_VIEW_DEPTH: usize = 24;
+pub(super) const MAX_VIEW_DEPTH: usize = 24;
 
 impl Scope {
     /// A relation, with its columns named as in `known`. `owners` are those of the views through
     /// which it is being read, outermost first. With `as_of`, all its tables are read then.
+    /// It has only the rows and columns that `reader` may see.
     pub fn describe(
+        &self,
+        relation: Relation,
+        known: &[(ColumnId, String)],
+        (reader, owners): (&RoleId, &[RoleId]),
+        as_of: Option<Timestamp>,
+    ) -> Result<binder::Relation> {
+        let Some(actor) = self.limited_reader(reader, &relation)? else {
+            return self.describe_whole(relation, known, owners, as_of);
+        };
+        let mut described = self.describe_whole(relation.clone(), known, owners, as_of)?;
+        if let Some(policies) = self.policies_for(&actor, &relation, (reader, owners), as_of)? {
+            // A row that is locked is one that may be updated.
+            let locks = owners.is_empty() && self.notes.lock().locks_rows;
+            let commands = [Privileges::SELECT, Privileges::UPDATE];
+            described = policies.visible(self, described, &commands[..=usize::from(locks)])?;
+        }
+        Ok(described.without(self.denied_columns(&actor, &relation)?, denied_for(&relation)))
+    }
+
+    /// The positions of the columns that may not be read.
+    pub(super) fn denied_columns(&self, actor: &Actor, relation: &Relation) -> Result<Vec<usize>> {
+        let held = actor.holds(self, Object::Relation(relation.oid))?;
+        let columns = relation.column_names().into_iter().enumerate();
+        let denied = columns.filter(|(_, (id, _))| !held.on(Some(*id)).include(Privileges::SELECT));
+        Ok(denied.map(|(position, _)| position).collect())
+    }
+
+    pub(super) fn describe_whole(
         &self,
         relation: Relation,
         known: &[(ColumnId, String)],
@@ -68,9 +99,7 @@ impl Scope {
                         } else {
                             Concealment::Execution
                         };
-                        self.hidden_rows.mark();
-                        let concealment = &mut self.notes.lock().dependencies.concealment;
-                        *concealment = needed.max(*concealment);
+                        self.conceal(needed);
                     }
                 }
                 Ok(computed(plan, as_known(columns, ids, known)))
@@ -99,9 +128,15 @@ impl Scope {
         }
     }
 
+    pub(super) fn conceal(&self, needed: Concealment) {
+        self.hidden_rows.mark();
+        let concealment = &mut self.notes.lock().dependencies.concealment;
+        *concealment = needed.max(*concealment);
+    }
+
     /// A scope in which the session has no say in what a bare name means. It is sought in the
     /// schemas of the view's functions, in those of what the view reads, in `own`, and in `public`.
-    fn within_view(&self, view: &ViewDefinition, own: Option<&str>) -> Result<Scope> {
+    pub(super) fn within_view(&self, view: &ViewDefinition, own: Option<&str>) -> Result<Scope> {
         let (calls, others): (Vec<_>, Vec<_>) =
             view.bindings.iter().partition(|binding| called_name(binding).is_some());
         let (mut path, mut seen) = (Vec::new(), HashSet::default());
@@ -202,7 +237,25 @@ struct ViewScope<'s> {
     bodies: BodyScope<'s>,
 }
 
+/// What names mean in the condition of a policy. `scope` is [within](Scope::within_view) that.
+pub(super) fn names_in_policy<'s>(
+    scope: &'s Scope,
+    bindings: &'s [Binding],
+    owners: &'s [RoleId],
+    as_of: Option<Timestamp>,
+) -> impl binder::Catalog {
+    let bodies = BodyScope { scope, bindings, owners, as_of };
+    ViewScope { scope, oid: None, bindings, owners, as_of, bodies }
+}
+
 impl ViewScope<'_> {
+    /// Whose privileges and policies count for what the view reads.
+    fn reader(&self) -> Result<&RoleId> {
+        let options = self.oid.map(|view| ViewOptions::of(self.scope, view)).transpose()?;
+        let is_invoker = options.is_some_and(|it| it.security_invoker == Some(true));
+        Ok(self.owners.last().filter(|_| !is_invoker).unwrap_or(&self.scope.identity.role))
+    }
+
     fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<binder::Relation>> {
         let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
             return match (self.scope.system_table(name)?, as_of) {
@@ -212,9 +265,9 @@ impl ViewScope<'_> {
                 (found, _) => Ok(found),
             };
         };
-        let relation = self.scope.find_oid(binding.oid)?;
+        let (relation, roles) = (self.scope.find_oid(binding.oid)?, (self.reader()?, self.owners));
         relation
-            .map(|relation| self.scope.describe(relation, &binding.columns, self.owners, as_of))
+            .map(|relation| self.scope.describe(relation, &binding.columns, roles, as_of))
             .transpose()
     }
 }

@@ -23,7 +23,7 @@ use crate::error::{failed, failed_to_commit, suggest_sources};
 use crate::scope::{ExportedSnapshots, PastTimes};
 use crate::statements::before_commit;
 use crate::syntax::{Command, Control};
-use crate::variables::Variables;
+use crate::variables::{ROLE_VARIABLES, Variables};
 
 const READ_ONLY: &str = "transaction_read_only";
 
@@ -220,16 +220,17 @@ impl Session {
         Ok(context)
     }
 
-    /// For `SET ROLE`, which like any `SET` takes no snapshot.
-    pub(super) async fn check_role(&mut self, name: &str) -> Result<()> {
+    /// Fails unless the session may give this value to one of the [`ROLE_VARIABLES`]. Like any
+    /// `SET`, it takes no snapshot.
+    pub(super) async fn check_role(&mut self, name: &str, value: &[String]) -> Result<()> {
         let (identity, council) = (&self.client.identity, self.services.council());
-        match self.open.as_ref().filter(|open| open.has_snapshot) {
-            Some(open) => return identity.role_to_set(open.transaction.catalog(), name).map(drop),
-            None if name == "none" => return Ok(()),
-            None => {}
+        let mut trial = self.client.variables.clone();
+        trial.set_list(name, value)?;
+        if let Some(open) = self.open.as_ref().filter(|open| open.has_snapshot) {
+            return identity.following(&trial, open.transaction.catalog()).map(drop);
         }
         council.timestamp().await.map_err(failed)?;
-        identity.role_to_set(&council.latest_catalog(), name).map(drop)
+        identity.following(&trial, &council.latest_catalog()).map(drop)
     }
 
     /// `SET TRANSACTION SNAPSHOT`. A reader is serialized at its snapshot, so it may share one.
@@ -539,10 +540,7 @@ impl Session {
             (self.initial_variables.clone(), self.client.variables.is_on(READ_ONLY));
         let reset = |variables: &mut Variables| {
             let before = std::mem::replace(variables, initial.clone());
-            match before.role() == variables.role() {
-                true => Ok(()),
-                false => variables.reset("role", &before),
-            }
+            ROLE_VARIABLES.iter().try_for_each(|name| variables.reset(name, &before))
         };
         reset(&mut self.open()?.variables_to_keep)?;
         reset(&mut self.client.variables)?;

@@ -17,6 +17,7 @@ use crate::statements::{
     load, lock_tables, maintain,
 };
 use crate::syntax::{Command, Discard};
+use crate::variables::ROLE_VARIABLES;
 
 /// The one column of `SHOW CREATE`.
 pub(super) const CREATE_STATEMENT: &str = "create_statement";
@@ -118,8 +119,8 @@ impl Session {
                 maintain(&mut self.statement_context().await?, tables).await.map(|()| *tag)?
             }
             Command::Set { name, value, local } => {
-                if let ("role", Some([role])) = (&**name, value.as_deref()) {
-                    self.check_role(role).await?;
+                if let Some(value) = value.as_ref().filter(|_| ROLE_VARIABLES.contains(&&**name)) {
+                    self.check_role(name, value).await?;
                 }
                 self.set(name, value.as_deref(), *local).map(|()| "SET")?
             }
@@ -207,7 +208,7 @@ impl Session {
             }
             self.statements.retain(|name, _| name.is_empty());
             self.reset_all()?;
-            self.set("role", None, false)?;
+            ROLE_VARIABLES.iter().try_for_each(|name| self.set(name, None, false))?;
             self.held_cursors.clear();
         }
         if matches!(what, Discard::All | Discard::Sequences) {

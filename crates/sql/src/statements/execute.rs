@@ -132,12 +132,14 @@ pub async fn run_candidate(
                 Box::pin(enforce_constraints(context, change)).await?;
                 Ok((written.count, written.returned))
             };
-            Some(select(Box::pin(changing), Box::pin(surprise)).await.factor_first().0?)
+            let (done, _) = select(Box::pin(changing), Box::pin(surprise)).await.factor_first();
+            Some(done.map_err(|error| plan.dependencies.redacted(error))?)
         }
         ExecutionPath::ModifyingWith(with) => {
             let (surprise, types) = (until_surprised(context), &plan.parameter_types);
             let changing = run_modifying_with(context, with, command.parts(), types, values);
-            Some(select(Box::pin(changing), Box::pin(surprise)).await.factor_first().0?)
+            let (done, _) = select(Box::pin(changing), Box::pin(surprise)).await.factor_first();
+            Some(done.map_err(|error| plan.dependencies.redacted(error))?)
         }
     };
     let Some((count, batches)) = done else { return Ok(None) };

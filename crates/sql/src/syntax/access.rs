@@ -1,4 +1,4 @@
-//! The grammar of roles, `GRANT`, `REVOKE` and `OWNER TO`.
+//! The grammar of roles and owners.
 
 use std::fmt;
 
@@ -7,7 +7,8 @@ use understudy_values::{Result, SqlError, SqlState};
 
 use super::Name;
 use super::definitions::{Definition, Kind};
-use super::privileges::Privileges;
+use super::grants::Granting;
+use super::policies::PolicyChange;
 use super::reader::Reader;
 
 /// `grant` is false for `REVOKE`.
@@ -32,17 +33,23 @@ pub enum AccessChange {
         names: Vec<String>,
         if_exists: bool,
     },
+    /// `option` is `WITH ADMIN OPTION`, or in a `REVOKE` it is `ADMIN OPTION FOR`.
     Membership {
         grant: bool,
+        option: bool,
         groups: Vec<String>,
         members: Vec<String>,
     },
-    Privileges {
-        grant: bool,
-        privileges: Privileges,
-        on: Target,
+    Privileges(Granting),
+    ReassignOwned {
         roles: Vec<String>,
+        owner: String,
     },
+    DropOwned {
+        roles: Vec<String>,
+        cascade: bool,
+    },
+    Policy(PolicyChange),
     Owner {
         kind: Kind,
         of: Target,
@@ -56,6 +63,9 @@ pub enum RoleOption {
     Superuser(bool),
     Password(Option<Password>),
     InRole(String),
+    CreatesRoles(bool),
+    BypassesPolicies(bool),
+    ValidUntil(String),
     ConnectionLimit(Option<u32>),
 }
 
@@ -82,6 +92,13 @@ pub enum Target {
     AllIn(Vec<String>),
     Sequences(Vec<Name>),
     AllSequencesIn(Vec<String>),
+    /// What these roles will make in these schemas. No roles is the current one, and no schemas is
+    /// all. The kind is [a letter](Kind::letter_of_defaults).
+    Future {
+        owners: Vec<String>,
+        schemas: Vec<String>,
+        kind: char,
+    },
 }
 
 impl fmt::Debug for Password {
@@ -99,8 +116,14 @@ impl AccessChange {
             AccessChange::DropRoles { .. } => "DROP ROLE",
             AccessChange::Membership { grant: true, .. } => "GRANT ROLE",
             AccessChange::Membership { grant: false, .. } => "REVOKE ROLE",
-            AccessChange::Privileges { grant: true, .. } => "GRANT",
-            AccessChange::Privileges { grant: false, .. } => "REVOKE",
+            AccessChange::Privileges(Granting { on: Target::Future { .. }, .. }) => {
+                "ALTER DEFAULT PRIVILEGES"
+            }
+            AccessChange::Privileges(Granting { grant: true, .. }) => "GRANT",
+            AccessChange::Privileges(_) => "REVOKE",
+            AccessChange::ReassignOwned { .. } => "REASSIGN OWNED",
+            AccessChange::DropOwned { .. } => "DROP OWNED",
+            AccessChange::Policy(change) => change.tag(),
             AccessChange::Owner { kind, .. } => return format!("alter {kind}").to_uppercase(),
         }
         .to_owned()
@@ -133,6 +156,12 @@ impl Reader<'_> {
             "REVOKE",
             "ALTER SCHEMA",
             "ALTER DATABASE",
+            "ALTER DEFAULT PRIVILEGES",
+            "REASSIGN OWNED BY",
+            "DROP OWNED BY",
+            "CREATE POLICY",
+            "ALTER POLICY",
+            "DROP POLICY",
         ];
         let Some(opening) = self.take_any(&openings) else { return Ok(None) };
         Ok(Some(match opening {
@@ -177,7 +206,18 @@ impl Reader<'_> {
                 }
                 AccessChange::Owner { kind: Kind::Schema, of, owner: self.identifier()? }
             }
-            _ => self.grant(opening)?,
+            "ALTER DEFAULT PRIVILEGES" => self.default_privileges()?,
+            "REASSIGN OWNED BY" => {
+                let roles = self.list(Self::identifier)?;
+                self.expect("TO")?;
+                AccessChange::ReassignOwned { roles, owner: self.identifier()? }
+            }
+            "DROP OWNED BY" => AccessChange::DropOwned {
+                roles: self.list(Self::identifier)?,
+                cascade: self.cascade(),
+            },
+            "GRANT" | "REVOKE" => self.grant(opening, |reader| reader.target(opening))?,
+            _ => AccessChange::Policy(self.policy(opening)?),
         }))
     }
 
@@ -210,9 +250,8 @@ impl Reader<'_> {
     }
 
     fn role_options(&mut self, statement: &str) -> Result<Vec<RoleOption>> {
-        let true_of_all = ["INHERIT", "NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"];
-        let refused = "CREATEDB CREATEROLE NOINHERIT REPLICATION BYPASSRLS VALID RENAME ROLE \
-                       ADMIN USER SYSID";
+        let true_of_all = ["INHERIT", "NOCREATEDB", "NOREPLICATION"];
+        let refused = "CREATEDB NOINHERIT REPLICATION RENAME ROLE ADMIN USER SYSID";
         let mut options = Vec::new();
         self.take("WITH");
         while !self.is_at_end() {
@@ -227,6 +266,12 @@ impl Reader<'_> {
                 ));
             } else if self.take_any(&["IN ROLE", "IN GROUP"]).is_some() {
                 options.extend(self.list(Self::identifier)?.into_iter().map(RoleOption::InRole));
+            } else if let Some(word) = self.take_any(&["CREATEROLE", "NOCREATEROLE"]) {
+                options.push(RoleOption::CreatesRoles(word == "CREATEROLE"));
+            } else if let Some(word) = self.take_any(&["BYPASSRLS", "NOBYPASSRLS"]) {
+                options.push(RoleOption::BypassesPolicies(word == "BYPASSRLS"));
+            } else if self.take("VALID UNTIL") {
+                options.push(RoleOption::ValidUntil(self.value()?));
             } else if self.take("CONNECTION LIMIT") {
                 options.push(RoleOption::ConnectionLimit(self.connection_limit()?));
             } else if self.take_any(&true_of_all).is_none() {
@@ -244,67 +289,5 @@ impl Reader<'_> {
             }
             _ => Err(SqlError::syntax("a password must be a string in single quotes")),
         }
-    }
-
-    fn grant(&mut self, verb: &str) -> Result<AccessChange> {
-        self.refuse(&["GRANT OPTION", "ADMIN OPTION"], verb)?;
-        let grant = verb == "GRANT";
-        let all = self.take_any(&["ALL PRIVILEGES", "ALL"]).is_some();
-        let words = if all { Vec::new() } else { self.list(Self::identifier)? };
-        if *self.token() == Token::LParen {
-            return Err(SqlError::unsupported("privileges on columns"));
-        }
-        let on = if all || self.sees("ON") {
-            Some(self.expect("ON").and_then(|()| self.target(verb))?)
-        } else {
-            None
-        };
-        self.expect(if grant { "TO" } else { "FROM" })?;
-        let roles = self.list(Self::identifier)?;
-        self.refuse(&["WITH GRANT OPTION", "WITH ADMIN OPTION", "GRANTED BY"], verb)?;
-        // Nobody can have passed a privilege on, so there is nothing to cascade to.
-        self.take_any(if grant { &[] } else { &["CASCADE", "RESTRICT"] });
-        let Some(on) = on else {
-            return Ok(AccessChange::Membership { grant, groups: words, members: roles });
-        };
-        let known = match on {
-            Target::Database(_) => Privileges::OF_DATABASE,
-            Target::Schemas(_) => Privileges::OF_SCHEMAS,
-            Target::Relations(_) | Target::AllIn(_) => Privileges::OF_TABLES,
-            Target::Sequences(_) | Target::AllSequencesIn(_) => Privileges::OF_SEQUENCES,
-        };
-        let is_wanted =
-            |name: &str| all || words.iter().any(|word| word.eq_ignore_ascii_case(name));
-        if let Some(word) =
-            words.iter().find(|word| !known.iter().any(|(name, _)| word.eq_ignore_ascii_case(name)))
-        {
-            return Err(SqlState::new("0LP01")
-                .error(format!("invalid privilege type {}", word.to_uppercase())));
-        }
-        let wanted =
-            known.iter().filter(|(name, _)| is_wanted(name)).map(|(_, privilege)| *privilege);
-        Ok(AccessChange::Privileges {
-            grant,
-            privileges: wanted.fold(Privileges::NONE, Privileges::with),
-            on,
-            roles,
-        })
-    }
-
-    fn target(&mut self, verb: &str) -> Result<Target> {
-        if self.take("ALL TABLES IN SCHEMA") {
-            return self.list(Self::identifier).map(Target::AllIn);
-        } else if self.take("ALL SEQUENCES IN SCHEMA") {
-            return self.list(Self::identifier).map(Target::AllSequencesIn);
-        } else if self.take("SEQUENCE") {
-            return self.list(Self::name).map(Target::Sequences);
-        } else if self.take("SCHEMA") {
-            return self.list(Self::identifier).map(Target::Schemas);
-        } else if self.take("DATABASE") {
-            return self.identifier().map(Target::Database);
-        } else if !self.take("TABLE") {
-            self.refuse(&["ALL FUNCTIONS", "FUNCTION", "PROCEDURE", "TYPE"], verb)?;
-        }
-        self.list(Self::name).map(Target::Relations)
     }
 }

@@ -10,9 +10,8 @@ use super::reader::Reader;
 use super::{Command, Control, Discard, Parsed};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
-const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REASSIGN \
-    REINDEX \
-     SECURITY";
+const OTHER_STATEMENTS: &str =
+    "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REINDEX SECURITY";
 
 impl Reader<'_> {
     pub(super) fn statement(&mut self) -> Result<Parsed> {
@@ -62,9 +61,6 @@ impl Reader<'_> {
             "ANALYZE" | "ANALYSE" => |reader| reader.maintain("ANALYZE"),
             "VACUUM" => |reader| reader.maintain("VACUUM"),
             "SET" => Self::set,
-            "RESET" if self.take("RESET SESSION AUTHORIZATION") => {
-                return Ok(Command::Reset(Some("role".to_owned())));
-            }
             "RESET" => |reader| Ok(Command::Reset(reader.unless_all(Self::variable)?)),
             "SHOW" if self.sees("SHOW CREATE") => Self::show_create,
             "SHOW" => |reader| Ok(Command::Show(reader.unless_all(Self::variable)?)),
@@ -155,15 +151,13 @@ impl Reader<'_> {
     }
 
     fn set(&mut self) -> Result<Command> {
-        // A session is always that of the user who logged in, so this only ends a `SET ROLE`.
-        if self.take("SESSION AUTHORIZATION DEFAULT") {
-            return Ok(Command::Set { value: None, name: "role".to_owned(), local: false });
-        } else if self.take("TRANSACTION SNAPSHOT") {
+        if self.take("TRANSACTION SNAPSHOT") {
             return Ok(Command::Control(Control::SetSnapshot(self.value()?)));
         }
-        self.refuse(&["SESSION AUTHORIZATION", "CONSTRAINTS"], "SET")?;
+        self.refuse(&["CONSTRAINTS"], "SET")?;
         let for_session = self.take("SESSION CHARACTERISTICS AS");
-        let local = self.take_any(&["SESSION", "LOCAL"]) == Some("LOCAL");
+        let local = !self.sees("SESSION AUTHORIZATION")
+            && self.take_any(&["SESSION", "LOCAL"]) == Some("LOCAL");
         if self.take("TRANSACTION") {
             let read_only = self.transaction_modes()?;
             return Ok(Command::Control(Control::SetTransaction { read_only, for_session }));

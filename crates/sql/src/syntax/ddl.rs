@@ -439,6 +439,16 @@ impl Reader<'_> {
             let order_by = self.after("ORDER BY", Self::order_by)?;
             return Ok(Alteration::SetLayout { distribution, order_by });
         }
+        for (verb, alteration) in [
+            ("ENABLE", Alteration::EnablePolicies(true)),
+            ("DISABLE", Alteration::EnablePolicies(false)),
+            ("FORCE", Alteration::ForcePolicies(true)),
+            ("NO FORCE", Alteration::ForcePolicies(false)),
+        ] {
+            if self.take(&format!("{verb} ROW LEVEL SECURITY")) {
+                return Ok(alteration);
+            }
+        }
         let verbs = [
             "RENAME CONSTRAINT",
             "RENAME TO",
@@ -537,7 +547,7 @@ impl Reader<'_> {
         Ok(Definition::Truncate { names, restart, cascade: self.cascade() })
     }
 
-    fn cascade(&mut self) -> bool {
+    pub(super) fn cascade(&mut self) -> bool {
         self.take_any(&["CASCADE", "RESTRICT"]) == Some("CASCADE")
     }
 }

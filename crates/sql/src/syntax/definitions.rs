@@ -230,10 +230,26 @@ pub enum Alteration {
         first: Option<i64>,
     },
     OwnedBy(Option<Name>),
+    /// `ENABLE ROW LEVEL SECURITY`, or `DISABLE`.
+    EnablePolicies(bool),
+    /// `FORCE ROW LEVEL SECURITY`, or `NO FORCE`.
+    ForcePolicies(bool),
     /// Of a view. An option without a value is reset.
     SetOptions(Vec<(String, Option<bool>)>),
     Rename(String),
     SetSchema(String),
+}
+
+impl Kind {
+    /// The kind of default privileges that it gets, as `pg_default_acl` spells that.
+    pub fn letter_of_defaults(self) -> Option<char> {
+        match self {
+            Kind::Index | Kind::Function => None,
+            Kind::Schema => Some('n'),
+            Kind::Sequence => Some('S'),
+            _ => Some('r'),
+        }
+    }
 }
 
 impl fmt::Display for Kind {

@@ -13,9 +13,11 @@ mod copy;
 mod ddl;
 mod definitions;
 mod functions;
+mod grants;
 mod lexer;
 mod links;
 mod literal_rows;
+mod policies;
 mod privileges;
 mod queries;
 mod reader;
@@ -35,11 +37,13 @@ pub use definitions::{
     Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
 pub use functions::FunctionDefinition;
+pub use grants::{Granting, invalid_grant};
 pub use lexer::{Lexed, lex};
 pub use links::{
     ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions,
 };
 pub use literal_rows::LiteralRows;
+pub use policies::{PolicyAction, PolicyChange, PolicyClauses};
 pub use privileges::Privileges;
 use reader::Reader;
 pub use shape::{Lifted, Shape};

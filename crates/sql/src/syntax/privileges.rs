@@ -22,6 +22,22 @@ impl Privileges {
     pub const TEMPORARY: Privileges = Privileges(1 << 8);
     pub const REFERENCES: Privileges = Privileges(1 << 9);
 
+    pub const CHANGING: Privileges = Self::INSERT.with(Self::UPDATE).with(Self::DELETE);
+
+    pub const OF_COLUMNS: &[(&str, Privileges)] = &[
+        ("SELECT", Self::SELECT),
+        ("INSERT", Self::INSERT),
+        ("UPDATE", Self::UPDATE),
+        ("REFERENCES", Self::REFERENCES),
+    ];
+    /// What a policy can be for.
+    pub const COMMANDS: &[(&str, Privileges)] = &[
+        ("ALL", Self::ALL),
+        ("SELECT", Self::SELECT),
+        ("INSERT", Self::INSERT),
+        ("UPDATE", Self::UPDATE),
+        ("DELETE", Self::DELETE),
+    ];
     pub const OF_TABLES: &[(&str, Privileges)] = &[
         ("SELECT", Self::SELECT),
         ("INSERT", Self::INSERT),
@@ -42,7 +58,20 @@ impl Privileges {
         ("TEMP", Self::TEMPORARY),
     ];
 
-    pub fn with(self, more: Privileges) -> Privileges {
+    /// Those of a kind of object that has [default privileges](super::Kind::letter_of_defaults).
+    pub fn of_future(kind: char) -> &'static [(&'static str, Privileges)] {
+        match kind {
+            'n' => Privileges::OF_SCHEMAS,
+            'S' => Privileges::OF_SEQUENCES,
+            _ => Privileges::OF_TABLES,
+        }
+    }
+
+    pub fn among(self, others: Privileges) -> Privileges {
+        Privileges(self.0 & others.0)
+    }
+
+    pub const fn with(self, more: Privileges) -> Privileges {
         Privileges(self.0 | more.0)
     }
 

@@ -14,6 +14,7 @@ mod clients;
 mod commands;
 mod constraints;
 mod copy;
+mod delegation;
 mod expiry;
 mod fair_shares;
 mod faults;

@@ -1,4 +1,4 @@
-{{ config(materialized='incremental', unique_key='sold_on') }}
+{{ config(materialized='incremental', unique_key='sold_on', grants={'select': [env_var('DBT_READER')]}) }}
 
 select sold_on, sum(amount) as amount
 from {{ ref('priced_sale') }}

@@ -16,7 +16,7 @@ use crate::catalog::{ColumnDefinition, Table};
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
 use crate::keyed::RowConstraints;
 use crate::scope::Scope;
-use crate::syntax::{Name, Privileges};
+use crate::syntax::Name;
 
 /// Turns the rows of a block into whole, checked rows of the table.
 pub(super) struct Decoder {
@@ -60,7 +60,7 @@ impl Decoder {
         columns: &[String],
         options: &CopyOptions,
     ) -> Result<Decoder> {
-        let table = scope.writable_table(table, Privileges::INSERT)?;
+        let table = scope.loadable_table(table, columns)?;
         let (binder, state) = (Compiler::new(scope, &[]).binder, scope.services.engine().state());
         let decoder = Decoder::compile(binder, state, scope.context, table, columns, options)?;
         Ok(Decoder { reads_sequences: scope.notes.lock().sequence_reads > 0, ..decoder })

@@ -27,6 +27,7 @@ use super::indexes::{
     add_foreign_key, add_index, bind_index, drop_broken_references, index_spec, rename_index,
     validate_cross_row_constraints,
 };
+use super::policies::{drop_policies, switch_policies};
 use super::sequences::{
     default_for, restart_sequence, retype_sequence, sequence_owner, sequences_of,
 };
@@ -185,6 +186,9 @@ async fn apply(
         Alteration::SetLayout { distribution, order_by } => {
             set_layout(context, relation, distribution.as_ref(), order_by.as_deref()).await?
         }
+        Alteration::EnablePolicies(_) | Alteration::ForcePolicies(_) => {
+            switch_policies(context, relation, alteration)?
+        }
         _ => alter_table(context, relation, alteration, &mut later).await?,
     }
     store_relation(context, relation);
@@ -247,6 +251,9 @@ async fn alter_table(
                 drop_column(table, id, name)?;
                 // The catalog still has the table with the column.
                 let mut users = users_of_column(context, oid, id).await?;
+                let policies = policies_using(context, oid, id).await?;
+                drop_policies(context, policies, &format!("column {name}"), *cascade)?;
+                super::grants::forget_column(context, oid, id)?;
                 drop_broken_references(
                     context,
                     relation,
@@ -354,6 +361,8 @@ async fn alter_table(
         Alteration::Rename(_)
         | Alteration::SetOptions(_)
         | Alteration::SetSchema(_)
+        | Alteration::EnablePolicies(_)
+        | Alteration::ForcePolicies(_)
         | Alteration::SetLayout { .. }
         | Alteration::Restart { .. }
         | Alteration::OwnedBy(_) => unreachable!("these apply to any relation"),
@@ -532,6 +541,8 @@ async fn set_types(
         let users = users_of_column(context, relation.oid, column.id).await?;
         if users.iter().any(|user| user.view().is_some()) {
             return Err(SqlError::unsupported("altering the type of a column that a view uses"));
+        } else if !policies_using(context, relation.oid, column.id).await?.is_empty() {
+            return Err(SqlError::unsupported("altering the type of a column that a policy uses"));
         }
 
         let (written, text) = match using {
@@ -624,6 +635,15 @@ async fn users_of_column(
 ) -> Result<Vec<Relation>> {
     let scope = context.scope();
     context.services.on_planning_thread(move || scope.users_of_column(table, column)).await
+}
+
+async fn policies_using(
+    context: &mut StatementContext<'_>,
+    table: Oid,
+    column: ColumnId,
+) -> Result<Vec<(Oid, String)>> {
+    let scope = context.scope();
+    context.services.on_planning_thread(move || scope.policies_using(table, Some(column))).await
 }
 
 fn no_constraint(name: &str, table: &str) -> SqlError {

@@ -67,5 +67,6 @@ pub(super) async fn fill(
         return Err(no_parameter(1));
     };
     plan.dependencies.declare_private(context.transaction);
-    Ok(Box::pin(run_modifying_with(context, with, &parts, &[], &[])).await?.0)
+    let done = Box::pin(run_modifying_with(context, with, &parts, &[], &[])).await;
+    Ok(done.map_err(|error| plan.dependencies.redacted(error))?.0)
 }

@@ -115,7 +115,7 @@ pub(super) async fn create_table(
         relation.table_mut()?.column_mut(&column.name)?.default = default;
     }
     store_relation(context, &relation);
-    give_to_user(context, &relation);
+    give_to_user(context, &relation)?;
     context.client.at_commit.to_drop.extend(new.drops_on_commit.then_some(relation.oid));
     // A foreign key may refer to a unique column of its own table that is declared later.
     for constraint in &layout.constraints {
@@ -230,7 +230,7 @@ async fn define_view(
 /// A dump empties the search path, and does not know what a body that is a string reads, so it may
 /// make that after the view. The names in such a body are then sought when the view is read, as
 /// they are after a function has been replaced.
-async fn define_unread_view(
+pub(super) async fn define_unread_view(
     context: &mut StatementContext<'_>,
     written: &SqlText,
     names: &[String],
@@ -269,9 +269,9 @@ pub(super) async fn create_view(context: &mut StatementContext<'_>, new: &NewVie
     store_relation(context, &relation);
     ViewOptions::default().with(&new.options)?.store(context.transaction, oid);
     if old.is_none() {
-        give_to_user(context, &relation);
+        give_to_user(context, &relation)?;
     } else if !relation.is_temporary() {
-        let author = &scope.identity.role;
+        let author = &scope.identity.session;
         Object::Relation(oid).date_author(context.transaction, author, Default::default())?;
     }
     // A replacement may have closed a circle of views.
@@ -295,8 +295,7 @@ pub(super) async fn create_schema(
     let oid = new_oid(context).await?;
     let owner = context.scope().new_owner(owner.unwrap_or("current_user"))?;
     catalog::add_schema(context.transaction, name, oid);
-    Object::Schema(name).give_to(context.transaction, owner);
-    Ok(())
+    Object::Schema(name).give_to(context.transaction, &owner, (Kind::Schema, ""))
 }
 
 fn fill_in(

@@ -9,8 +9,9 @@ use understudy_values::{Result, SqlError, SqlState};
 
 use super::indexes::{drop_index, drop_reference};
 use super::new_table_id;
+use super::policies::drop_policies;
 use super::sequences::{drop_defaults_of, restart_sequence, sequences_of};
-use crate::access::Object;
+use crate::access::{Object, Rights, RowSecurity};
 use crate::catalog::{self, BUILT_IN_SCHEMAS, FunctionReads, Oid, Relation, Table, ViewOptions};
 use crate::context::StatementContext;
 use crate::error::failed;
@@ -77,6 +78,17 @@ fn drop_schema(
     let oid = context.scope().schema_oid(schema)?;
     catalog::remove_comments(context.transaction, oid);
     Object::Schema(schema).forget(context.transaction);
+    let entries = context.transaction.catalog().clone();
+    entries.rely_on_all(Object::FUTURE_PREFIX);
+    for (key, entry) in entries.scan(Object::FUTURE_PREFIX) {
+        let Rights { owner, .. } = catalog::decode(&entry.value)?;
+        if let Some(defaults @ Object::Future { schema: theirs, .. }) =
+            Object::with_key(key, &owner)
+            && theirs == schema
+        {
+            defaults.forget(context.transaction);
+        }
+    }
     context.transaction.change_catalog(catalog::schema_key(schema), None);
     Ok(members)
 }
@@ -87,6 +99,7 @@ pub async fn drop_relations(
     cascade: bool,
 ) -> Result<()> {
     let mut seen: HashSet<Oid> = to_drop.iter().map(|relation| relation.oid).collect();
+    let mut dropped = Vec::new();
     while let Some(relation) = to_drop.pop() {
         let dependents = catalog::dependents_of(context.transaction.catalog(), relation.oid)?;
         for user in dependents.into_iter().filter(|user| seen.insert(user.oid)) {
@@ -98,6 +111,10 @@ pub async fn drop_relations(
         }
         let owned = sequences_of(context, relation.oid, None)?;
         to_drop.extend(owned.into_iter().filter(|sequence| seen.insert(sequence.oid)));
+        if !relation.is_temporary() {
+            RowSecurity::default().store(context.transaction, relation.oid);
+            dropped.push((relation.oid, format!("{} {}", relation.kind(), relation.name)));
+        }
         catalog::remove(context.transaction, &relation);
         catalog::remove_comments(context.transaction, relation.oid);
         ViewOptions::default().store(context.transaction, relation.oid);
@@ -125,6 +142,11 @@ pub async fn drop_relations(
                 }
             }
         }
+    }
+    // The policies that remain are those of the tables that do.
+    for (oid, what) in dropped {
+        let policies = context.scope().policies_using(oid, None)?;
+        drop_policies(context, policies, &what, cascade)?;
     }
     Ok(())
 }

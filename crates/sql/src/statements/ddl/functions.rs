@@ -98,7 +98,7 @@ pub(super) async fn create_function(
     store_relation(context, &relation);
     reads.store(context.transaction, oid)?;
     if old.is_none() {
-        give_to_user(context, &relation);
+        give_to_user(context, &relation)?;
     }
     Ok(())
 }

@@ -157,7 +157,7 @@ pub(super) async fn add_foreign_key(
     store_relation(context, relation);
     let mut parent = context.scope().require(&spec.parent)?;
     parent.expect_kind(Kind::Table)?;
-    context.scope().may_use(&parent, Privileges::REFERENCES)?;
+    context.scope().may_use_columns(&parent, Privileges::REFERENCES, [])?;
     if parent.is_temporary() != relation.is_temporary() {
         return Err(SqlState::INVALID_TABLE_DEFINITION
             .error("a foreign key cannot join a temporary table and a permanent one"));
@@ -175,6 +175,8 @@ pub(super) async fn add_foreign_key(
         [] => theirs.definition.key.clone(),
         _ => theirs.ids(&spec.referenced)?,
     };
+    let each = referenced.iter().copied().map(Some);
+    context.scope().may_use_columns(&parent, Privileges::REFERENCES, each)?;
     if columns.len() != referenced.len() {
         return Err(SqlState::new("42830")
             .error("number of referencing and referenced columns for foreign key disagree"));

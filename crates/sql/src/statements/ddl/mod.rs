@@ -12,11 +12,14 @@ mod comment;
 mod create;
 mod drop;
 mod functions;
+mod grants;
 mod incremental;
 mod indexes;
 mod like;
 mod materialized;
 mod names;
+mod owners;
+mod policies;
 mod primary_key;
 mod roles;
 mod sequences;
@@ -142,10 +145,15 @@ fn ensure_free_in(scope: &Scope, schema: &str, name: &str) -> Result<()> {
 }
 
 /// Makes the user the owner of a relation that it has just created.
-fn give_to_user(context: &mut StatementContext<'_>, relation: &Relation) {
-    if !relation.is_temporary() {
-        Object::Relation(relation.oid)
-            .give_to(context.transaction, context.client.identity.role.clone());
+fn give_to_user(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
+    if relation.is_temporary() {
+        return Ok(());
+    }
+    let (object, identity) = (Object::Relation(relation.oid), &context.client.identity);
+    object.give_to(context.transaction, &identity.role, (relation.kind(), &relation.schema))?;
+    match identity.caller.as_ref().filter(|_| relation.view().is_some()) {
+        Some(author) => object.date_author(context.transaction, author, Default::default()),
+        None => Ok(()),
     }
 }
 

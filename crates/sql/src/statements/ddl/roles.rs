@@ -1,21 +1,24 @@
-//! Running the statements that change roles, owners and privileges.
+//! Running the statements that change roles and their members.
 //!
-//! Only a superuser manages roles, except that anybody may change their own password and variables.
-//! Only an object's owner grants privileges on it.
+//! A superuser manages all roles. `CREATEROLE` manages those that lead to no superuser, and an admin
+//! option the members of one group. Anybody may change their own password and variables.
 
-use understudy_values::{Result, SqlError, SqlState};
+use understudy_rows::Value;
+use understudy_values::{Format, Result, SqlError, SqlState, SqlType, decode_value};
 
+use super::grants::{change_privileges, no_database};
 use super::new_oid;
-use super::sequences::sequences_of;
-use crate::access::MAX_PASSWORD_BYTES;
+use super::owners::{all_rights, change_owner, drop_owned, reassign_owned};
+use super::policies::change_policy;
 use crate::access::{
-    ADMINISTRATOR, Object, Rights, Role, RoleId, RoleSettings, all_roles, denied, put,
+    ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, RoleSettings, RowSecurity, all_roles,
+    denied, put,
 };
-use crate::catalog::{self, Oid};
+use crate::catalog;
 use crate::context::StatementContext;
-use crate::scope::OWN_NAMES;
+use crate::scope::{OWN_NAMES, Scope};
 use crate::syntax::{
-    AccessChange, Kind, Name, Password, Privileges, RoleOption, Target, VariableChange,
+    AccessChange, Kind, Name, Password, RoleOption, Target, VariableChange, invalid_grant,
 };
 use crate::variables::{join_values, validate_default};
 
@@ -25,7 +28,7 @@ pub async fn change_access(
 ) -> Result<()> {
     match change {
         AccessChange::CreateRole { name, options } => {
-            must_be_superuser(context, "create roles")?;
+            must_manage(&context.scope(), None, "create roles")?;
             if name == "public"
                 || name == "none"
                 || name.starts_with("pg_")
@@ -40,18 +43,14 @@ pub async fn change_access(
                 );
             }
             let id = RoleId { oid: new_oid(context).await?, name: name.clone() };
-            alter_role(
-                context,
-                Role { id, can_login: false, is_superuser: false, member_of: Vec::new() },
-                options,
-            )
+            alter_role(context, Role::new(id), options)
         }
         AccessChange::AlterRole { name, options } => {
             let role = context.scope().role(name)?;
             if role.id != context.client.identity.role
                 || !matches!(options[..], [RoleOption::Password(Some(_))])
             {
-                must_be_superuser(context, "alter roles")?;
+                must_manage(&context.scope(), Some(&role.id), "alter this role")?;
             }
             alter_role(context, role, options)
         }
@@ -59,42 +58,27 @@ pub async fn change_access(
             alter_variables(context, role.as_deref(), database.as_deref(), change)
         }
         AccessChange::DropRoles { names, if_exists } => {
-            must_be_superuser(context, "drop roles")?;
+            must_manage(&context.scope(), None, "drop roles")?;
             names.iter().try_for_each(|name| match Role::require(&context.scope(), name) {
                 Ok(role) => drop_role(context, &role.id),
                 Err(missing) => context.client.fail_or_skip(missing, *if_exists),
             })
         }
-        AccessChange::Membership { grant, groups, members } => {
-            must_be_superuser(context, "grant or revoke roles")?;
+        AccessChange::Membership { grant, option, groups, members } => {
             for member in members {
-                let mut member = context.scope().role(member)?;
-                groups.iter().try_for_each(|group| {
-                    context.scope().set_membership(&mut member, group, *grant)
-                })?;
+                let scope = context.scope();
+                let mut member = scope.role(member)?;
+                for group in groups {
+                    set_membership(&scope, &mut member, group, *grant, *option)?;
+                }
                 store_role(context, &member)?;
             }
             Ok(())
         }
-        AccessChange::Privileges { grant, privileges, on, roles } => {
-            let scope = context.scope();
-            let oid = |name: &String| {
-                Ok(if name == "public" { RoleId::PUBLIC } else { scope.role(name)?.id.oid })
-            };
-            let roles: Vec<Oid> = roles.iter().map(oid).collect::<Result<_>>()?;
-            let change = |held: Privileges| {
-                if *grant { held.with(*privileges) } else { held.without(*privileges) }
-            };
-            change_rights(context, on, |rights| {
-                if !grant && roles.contains(&rights.owner.oid) {
-                    return Err(SqlError::unsupported(
-                        "revoking privileges from an object's owner",
-                    ));
-                }
-                roles.iter().for_each(|&role| rights.change(role, change));
-                Ok(())
-            })
-        }
+        AccessChange::Privileges(granting) => change_privileges(context, granting),
+        AccessChange::ReassignOwned { roles, owner } => reassign_owned(context, roles, owner),
+        AccessChange::DropOwned { roles, cascade } => drop_owned(context, roles, *cascade).await,
+        AccessChange::Policy(change) => change_policy(context, change).await,
         AccessChange::Owner { kind: Kind::Function, of: Target::Relations(names), owner } => {
             let scope = context.scope();
             let in_full = |name: &Name| scope.own_function(name).map(|it| vec![it.schema, it.name]);
@@ -107,47 +91,43 @@ pub async fn change_access(
     }
 }
 
-fn change_owner(context: &mut StatementContext<'_>, target: &Target, owner: &RoleId) -> Result<()> {
-    let scope = context.scope();
-    change_rights(context, target, |rights| {
-        rights.owner = owner.clone();
-        Ok(())
-    })?;
-    let Target::Relations(names) = target else { return Ok(()) };
-    for name in names {
-        let relation = scope.require(name)?;
-        // Otherwise a role could be given what it could not have made.
-        if !scope.actor()?.is_superuser {
-            scope.as_role(owner.clone()).may_in_schema(&relation.schema, Privileges::CREATE)?;
-        }
-        if relation.view().is_some() {
-            let view = Object::Relation(relation.oid);
-            view.date_author(
-                context.transaction,
-                &scope.identity.role,
-                view.authored_since(&scope)?,
-            )?;
-        }
-        // The former owner must not keep the power to reset or drop the table's sequences.
-        for sequence in
-            sequences_of(context, relation.oid, None)?.iter().filter(|it| !it.is_temporary())
-        {
-            let object = Object::Relation(sequence.oid);
-            object.set_rights(
-                context.transaction,
-                &Rights { owner: owner.clone(), ..object.rights(&scope)? },
-            )?;
-        }
+/// Fails unless the user may manage roles, and this one if it exists already.
+fn must_manage(scope: &Scope, role: Option<&RoleId>, to: &str) -> Result<()> {
+    let (actor, other) = (scope.actor()?, role.map(|id| Actor::of(scope, id)).transpose()?);
+    let is_special = other.is_some_and(|it| it.reaches_superuser)
+        || role.is_some_and(|it| it.name.starts_with("pg_"));
+    match actor.is_superuser || (actor.powers.creates_roles && !is_special) {
+        true => Ok(()),
+        false => Err(denied(format_args!("to {to}"))),
     }
-    Ok(())
 }
 
-fn must_be_superuser(context: &StatementContext<'_>, to: &str) -> Result<()> {
-    if context.scope().actor()?.is_superuser {
-        Ok(())
-    } else {
-        Err(denied(format_args!("to {to}")))
+/// `grant` and `option` are as in [`AccessChange::Membership`].
+fn set_membership(
+    scope: &Scope,
+    member: &mut Role,
+    group: &str,
+    grant: bool,
+    option: bool,
+) -> Result<()> {
+    let group = scope.role(group)?.id;
+    let of_group = Actor::of(scope, &group)?;
+    if of_group.reaches_superuser || !scope.actor()?.powers.administers.contains(&group.oid) {
+        must_manage(scope, Some(&group), &format!("grant or revoke role \"{}\"", group.name))?;
     }
+    if grant && of_group.is_member_of(&member.id) {
+        let (group, member) = (&group.name, &member.id.name);
+        return Err(invalid_grant(format!("role \"{group}\" is a member of role \"{member}\"")));
+    }
+    if option || !grant {
+        member.powers.administers.retain(|&other| other != group.oid);
+        member.powers.administers.extend(grant.then_some(group.oid));
+    }
+    if grant || !option {
+        member.member_of.retain(|other| *other != group);
+        member.member_of.extend(grant.then_some(group));
+    }
+    Ok(())
 }
 
 fn alter_role(
@@ -159,8 +139,28 @@ fn alter_role(
     for option in options {
         match option {
             RoleOption::Login(allowed) => role.can_login = *allowed,
+            RoleOption::Superuser(true) | RoleOption::BypassesPolicies(true)
+                if !context.scope().actor()?.is_superuser =>
+            {
+                return Err(denied("to give a role SUPERUSER or BYPASSRLS"));
+            }
             RoleOption::Superuser(is) => role.is_superuser = *is,
-            RoleOption::InRole(group) => context.scope().set_membership(&mut role, group, true)?,
+            RoleOption::BypassesPolicies(does) => role.powers.bypasses_policies = *does,
+            RoleOption::CreatesRoles(does) => role.powers.creates_roles = *does,
+            RoleOption::ValidUntil(time) => {
+                let time = decode_value(
+                    Some(time.as_bytes()),
+                    SqlType::TimestampTz,
+                    Format::Text,
+                    context.evaluation,
+                )?;
+                let valid_until = if let Value::Integer(time) = time { Some(time) } else { None };
+                let settings = RoleSettings::of(&context.scope(), role.id.oid)?;
+                RoleSettings { valid_until, ..settings }.store(context.transaction, role.id.oid);
+            }
+            RoleOption::InRole(group) => {
+                set_membership(&context.scope(), &mut role, group, true, false)?
+            }
             &RoleOption::ConnectionLimit(connection_limit) => {
                 let settings = RoleSettings::of(&context.scope(), role.id.oid)?;
                 RoleSettings { connection_limit, ..settings }
@@ -189,10 +189,13 @@ fn alter_variables(
     change: &VariableChange,
 ) -> Result<()> {
     let scope = context.scope();
-    let role = role.map_or(Ok(RoleId::PUBLIC), |name| scope.role(name).map(|role| role.id.oid))?;
-    if role != context.client.identity.role.oid {
-        must_be_superuser(context, "alter the settings of other roles")?;
+    let role = role.map(|name| scope.role(name).map(|role| role.id)).transpose()?;
+    // The settings of all roles are the administrator's too.
+    let affected = role.clone().unwrap_or_else(RoleId::administrator);
+    if affected != scope.identity.role {
+        must_manage(&scope, Some(&affected), "alter the settings of other roles")?;
     }
+    let role = role.map_or(RoleId::PUBLIC, |role| role.oid);
     let mut settings = RoleSettings::of(&scope, role)?;
     let variables = match database {
         None => &mut settings.variables,
@@ -242,25 +245,28 @@ fn refuse_predefined(id: &RoleId) -> Result<()> {
 
 fn drop_role(context: &mut StatementContext<'_>, id: &RoleId) -> Result<()> {
     refuse_predefined(id)?;
-    if *id == context.client.identity.role || id.name == ADMINISTRATOR {
+    must_manage(&context.scope(), Some(id), "drop this role")?;
+    let own = &context.client.identity;
+    if [&own.role, &own.session, &own.login].contains(&id) || id.name == ADMINISTRATOR {
         return Err(SqlState::new("55006")
             .error(format!("role \"{}\" is in use, and cannot be dropped", id.name)));
     }
     let catalog = context.transaction.catalog().clone();
-    catalog.rely_on_all("rights/");
-    for (_, entry) in catalog.scan("rights/") {
-        let Rights { owner, grants } = catalog::decode(&entry.value)?;
-        if owner == *id || grants.iter().any(|(to, _)| *to == id.oid) {
-            let message =
-                format!("role \"{}\" cannot be dropped because some objects depend on it", id.name);
-            return Err(SqlState::DEPENDENT_OBJECTS_STILL_EXIST
-                .error(message)
-                .with_hint("Revoke its privileges, and drop or give away what it owns."));
-        }
+    let mut policies = RowSecurity::all(&catalog)?.into_iter().flat_map(|(_, it)| it.policies);
+    let mut rights = all_rights(&catalog)?.into_iter().map(|(_, rights)| rights);
+    if rights.any(|it| it.owner == *id || it.grants.iter().any(|grant| grant.to == id.oid))
+        || policies.any(|policy| policy.roles.contains(&id.oid))
+    {
+        let message =
+            format!("role \"{}\" cannot be dropped because some objects depend on it", id.name);
+        return Err(SqlState::DEPENDENT_OBJECTS_STILL_EXIST
+            .error(message)
+            .with_hint("Use REASSIGN OWNED to keep what it owns, and then DROP OWNED."));
     }
     catalog.rely_on_all("role/");
     for mut member in all_roles(&catalog)?.into_iter().filter(|role| role.member_of.contains(id)) {
         member.member_of.retain(|group| group != id);
+        member.powers.administers.retain(|&group| group != id.oid);
         store_role(context, &member)?;
     }
     context.transaction.change_catalog(Role::key(&id.name), None);
@@ -268,63 +274,6 @@ fn drop_role(context: &mut StatementContext<'_>, id: &RoleId) -> Result<()> {
     context.transaction.change_catalog(id.password_key(), None);
     RoleSettings::default().store(context.transaction, id.oid);
     Ok(())
-}
-
-fn change_rights(
-    context: &mut StatementContext<'_>,
-    target: &Target,
-    change: impl Fn(&mut Rights) -> Result<()>,
-) -> Result<()> {
-    let scope = context.scope();
-    let mut apply = |object: Object, what: String| {
-        understudy_values::checkpoint()?;
-        scope.must_own(object, &what)?;
-        let mut rights = object.rights(&scope)?;
-        change(&mut rights).and_then(|()| object.set_rights(context.transaction, &rights))
-    };
-    let relations = match target {
-        Target::Database(name) if *name == scope.identity.database => {
-            return apply(Object::Database, format!("database {name}"));
-        }
-        Target::Database(name) => return Err(no_database(name)),
-        Target::Schemas(names) => {
-            scope.require_schemas(names)?;
-            return names
-                .iter()
-                .try_for_each(|name| apply(Object::Schema(name), format!("schema {name}")));
-        }
-        Target::Relations(names) => {
-            names.iter().map(|name| scope.require(name)).collect::<Result<Vec<_>>>()?
-        }
-        Target::Sequences(names) => {
-            let sequence = |name: &Name| {
-                scope.require(name).and_then(|it| it.expect_kind(Kind::Sequence).map(|()| it))
-            };
-            names.iter().map(sequence).collect::<Result<_>>()?
-        }
-        Target::AllIn(schemas) | Target::AllSequencesIn(schemas) => {
-            let wants_sequences = matches!(target, Target::AllSequencesIn(_));
-            scope.require_schemas(schemas)?;
-            schemas.iter().for_each(|schema| catalog::rely_on_members(&scope.catalog, schema));
-            let all = catalog::relations(&scope.catalog)?.into_iter();
-            all.filter(|relation| {
-                schemas.contains(&relation.schema)
-                    && relation.function().is_none()
-                    && relation.sequence().is_some() == wants_sequences
-            })
-            .collect()
-        }
-    };
-    relations.iter().try_for_each(|relation| match relation.is_temporary() {
-        true => Err(SqlError::unsupported("changing the rights of a temporary relation")),
-        false => {
-            apply(Object::Relation(relation.oid), format!("{} {}", relation.kind(), relation.name))
-        }
-    })
-}
-
-fn no_database(name: &str) -> SqlError {
-    SqlState::INVALID_CATALOG_NAME.error(format!("database \"{name}\" does not exist"))
 }
 
 /// A client may send a verifier in place of the password, as `\password` in psql does.

@@ -47,7 +47,7 @@ pub(super) async fn create_sequence(
     };
     let mut relation = Relation { oid, schema, name, body: Body::Sequence(definition) };
     restart_sequence(context, &mut relation, None).await?;
-    give_to_user(context, &relation);
+    give_to_user(context, &relation)?;
     Ok(oid)
 }
 
@@ -178,7 +178,11 @@ pub(super) async fn default_for(
     // A table that is being created is not in the catalog yet, and will be the user's own.
     if !table.is_temporary() && context.scope().find_oid(table.oid)?.is_some() {
         let owner = context.scope().owner_of(table)?;
-        Object::Relation(sequence).give_to(context.transaction, owner);
+        Object::Relation(sequence).give_to(
+            context.transaction,
+            &owner,
+            (Kind::Sequence, &table.schema),
+        )?;
     }
     Ok(Some(next_value_of(sequence)))
 }

@@ -31,7 +31,7 @@ use super::outage::is_outage;
 use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bounds, ForeignKeyCheck, StatementContext};
 use crate::error::{UPSERT, affected_twice, failed};
-use crate::syntax::{Privileges, ReferentialAction};
+use crate::syntax::ReferentialAction;
 use crate::targets::Arbiter;
 
 /// Beyond this many deferred checks, each is widened to its whole table, so that duplicates can be
@@ -356,15 +356,14 @@ fn still_referenced(
 
 /// Removes from an error what may quote a row of `table`, unless the user may read the table.
 fn redact_detail(context: &StatementContext<'_>, table: &Table, error: SqlError) -> SqlError {
-    let scope = context.scope();
-    match scope.relation_of(table.oid).and_then(|table| scope.may_use(&table, Privileges::SELECT)) {
-        Ok(()) => error,
+    match context.scope().sees_all_of(table.oid) {
+        true => error,
         // A cast or a function names the value that it fails on in the message itself.
-        Err(_) if error.state.code().starts_with("22") => error.state.error(format!(
+        false if error.state.code().starts_with("22") => error.state.error(format!(
             "a value of table \"{}\" is invalid, and is not shown to this user",
             table.name
         )),
-        Err(_) => SqlError { detail: None, ..error },
+        false => SqlError { detail: None, ..error },
     }
 }
 

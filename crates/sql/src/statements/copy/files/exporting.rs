@@ -23,7 +23,7 @@ const BUFFER_BYTES: usize = 32 << 20;
 
 /// Runs `COPY .. TO` files, and returns the number of rows.
 pub async fn export(context: &mut StatementContext<'_>, statement: &Export) -> Result<u64> {
-    let location = permitted(context, &statement.path, RoleId::file_writers())?;
+    let location = permitted(context, &statement.path, RoleId::predefined(RoleId::FILE_WRITERS))?;
     let plan = current_plan(context, &statement.source, None).await?;
     context.client.activity.set_plan(&plan);
     context.client.memory.use_plan(plan.bytes);

@@ -29,7 +29,7 @@ const MAX_GATEWAY_BUFFER_BYTES: usize = 32 << 20;
 
 /// Runs `COPY .. FROM` files, and returns the number of rows.
 pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Result<u64> {
-    let location = permitted(context, &statement.path, RoleId::file_readers())?;
+    let location = permitted(context, &statement.path, RoleId::predefined(RoleId::FILE_READERS))?;
     let (scope, services) = (context.scope(), context.services.clone());
     let spec = Arc::new(LoadSpec {
         relation: scope.require(&statement.table)?,

@@ -1,0 +1,68 @@
+//! Conditions that were stored apart from the statement, as those of row-level policies are. Each
+//! has its own meanings for names, and may have subqueries.
+
+use datafusion::common::Column;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use understudy_parser::ast;
+use understudy_values::Result;
+
+use super::scope::{Clause, Scope, ScopeColumn};
+use super::table_names::Unaliased;
+use super::{Binder, Catalog, Relation, RelationColumn, catch_stop};
+
+/// A condition on one row of a table.
+pub struct StoredCondition<'c> {
+    pub catalog: &'c dyn Catalog,
+    /// The table's name and columns, as the condition knows them.
+    pub table: Vec<String>,
+    pub columns: Vec<RelationColumn>,
+    pub condition: ast::Expr,
+}
+
+impl<'a> Binder<'a> {
+    /// A plan of a relation's rows, and where it has each of the columns.
+    pub fn rows_of(
+        &mut self,
+        relation: Relation,
+        name: &str,
+    ) -> Result<(LogicalPlan, Vec<Column>)> {
+        let (plan, scope) = self.relation(relation, name)?;
+        Ok((plan, scope.columns.into_iter().map(|known| known.column).collect()))
+    }
+
+    /// Binds a condition to the columns of a plan that hold the table's row. The result must go
+    /// through [`Binder::rows_where`] or [`Binder::rows_for`].
+    pub fn stored_condition(
+        &mut self,
+        stored: StoredCondition<'a>,
+        row: &[Column],
+    ) -> Result<Expr> {
+        let StoredCondition { catalog, table: written, columns, condition } = stored;
+        let label = written.last().cloned().unwrap_or_default();
+        let columns = columns.iter().zip(row);
+        let scope = Scope {
+            columns: columns
+                .map(|(it, held)| ScopeColumn::stored(&label, it, held.clone()))
+                .collect(),
+            unaliased: vec![Unaliased { label, written, has_own_alias: false }],
+            ..Scope::default()
+        };
+        let own = std::mem::replace(&mut self.catalog, catalog);
+        let bind = |binder: &mut Self| binder.row_condition(&condition, "POLICY");
+        let bound = catch_stop(|| self.within(scope, Clause::Results, bind));
+        self.catalog = own;
+        Ok(bound??.0)
+    }
+
+    /// The rows that pass. They may have gained columns.
+    pub fn rows_where(&mut self, rows: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+        let restrict = |binder: &mut Self| binder.restrict(rows, condition);
+        Ok(catch_stop(|| self.within(Scope::default(), Clause::Results, restrict))??.0)
+    }
+
+    /// All the rows, with the columns that `conditions` are rewritten to use for their subqueries.
+    pub fn rows_for(&mut self, rows: LogicalPlan, conditions: &mut [Expr]) -> Result<LogicalPlan> {
+        let join = |binder: &mut Self| binder.join_subqueries(rows, conditions);
+        Ok(catch_stop(|| self.within(Scope::default(), Clause::Results, join))??.0)
+    }
+}

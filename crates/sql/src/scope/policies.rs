@@ -1,0 +1,248 @@
+//! Applying a table's row-level policies, and showing them.
+//!
+//! To its reader, such a table is a view under a [`Barrier`], whose condition is made of the
+//! policies. That is all part of the plan, so no cache of plans or results needs to know of them.
+//! A statement that policies bind never takes the keyed path.
+
+use datafusion::common::Column;
+use datafusion::datasource::{ViewTable, provider_as_source};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token};
+use understudy_binder::{self as binder, Binder, StoredCondition};
+use understudy_parser::{SqlText, ast};
+use understudy_placement::Timestamp;
+use understudy_rewrite::Barrier;
+use understudy_values::{Result, SqlError, SqlState, identifier};
+
+use super::views::{MAX_VIEW_DEPTH, names_in_policy};
+use super::{Concealment, Scope};
+use crate::access::{Actor, Policy, RoleId};
+use crate::catalog::{Binding, Relation, Table, ViewDefinition, as_known, is_word};
+use crate::syntax::{Privileges, build};
+
+/// The policies of one table that bind one role.
+pub(super) struct Policies {
+    table: Relation,
+    list: Vec<Policy>,
+    actor: Actor,
+    /// As for a view, with the role last.
+    owners: Vec<RoleId>,
+    as_of: Option<Timestamp>,
+}
+
+/// A question for the policies: may `command` touch this row?
+pub struct RowTest {
+    /// Where a plan has each of the table's columns.
+    pub row: Vec<Column>,
+    pub command: Privileges,
+    /// Whether `WITH CHECK` decides, where a policy has one.
+    pub is_new: bool,
+}
+
+impl RowTest {
+    pub(super) fn of_existing(row: &[Column], commands: &[Privileges]) -> Vec<RowTest> {
+        commands
+            .iter()
+            .map(|&command| RowTest { row: row.to_vec(), command, is_new: false })
+            .collect()
+    }
+}
+
+impl Scope {
+    /// `None` unless `reader`, who is `actor`, is bound by policies.
+    pub(super) fn policies_for(
+        &self,
+        actor: &Actor,
+        table: &Relation,
+        (reader, owners): (&RoleId, &[RoleId]),
+        as_of: Option<Timestamp>,
+    ) -> Result<Option<Policies>> {
+        let Some(list) = actor.policies_on(self, table.oid)? else { return Ok(None) };
+        let name = &table.name;
+        if self.environment.refuses_policies {
+            let message = format!(
+                "query would be affected by row-level security policy for table \"{name}\""
+            );
+            return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(message));
+        } else if owners.len() > MAX_VIEW_DEPTH {
+            let message = format!("infinite recursion detected in policy for relation \"{name}\"");
+            return Err(SqlState::new("42P17").error(message));
+        }
+        let owners = [owners, std::slice::from_ref(reader)].concat();
+        Ok(Some(Policies { table: table.clone(), list, actor: actor.clone(), owners, as_of }))
+    }
+
+    /// Those that bind the statement's own user.
+    pub(super) fn own_policies(&self, table: &Relation) -> Result<Option<Policies>> {
+        let user = &self.identity.role;
+        let Some(actor) = self.limited_reader(user, table)? else { return Ok(None) };
+        self.policies_for(&actor, table, (user, &[]), None)
+    }
+
+    /// A condition that would define the same policy of `table` in this session.
+    pub(super) fn condition_text(
+        &self,
+        table: &Relation,
+        view: &ViewDefinition,
+    ) -> Result<SqlText> {
+        let (query, (own, _)) = (self.view_text(view)?, parts_of(view)?);
+        let tokens = query.tokens()?;
+        let is_where = |it: &Token| matches!(it, Token::Word(word) if word.to_string() == "WHERE");
+        let first = tokens.iter().position(|it| is_where(&it.token)).map_or(0, |at| at + 1);
+        let before = Span::new(tokens[0].span.start, tokens[first].span.start);
+        let condition = query.replace(vec![(before, SqlText::default())])?;
+        let is_mentioned = |name: &str| {
+            let mut words = tokens[first..].iter();
+            words.any(|it| matches!(&it.token, Token::Word(word) if identifier(&word.to_ident(it.span)) == name))
+        };
+        let (present, old_name) = (table.column_names(), &own.written[1]);
+        let mentioned = own.columns.iter().filter(|(_, old)| is_mentioned(old));
+        let names = Vec::from_iter(
+            mentioned
+                .filter_map(|(id, old)| Some((old, &present.iter().find(|it| it.0 == *id)?.1))),
+        );
+        if names.iter().all(|(old, new)| old == new)
+            && (*old_name == table.name || !is_mentioned(old_name))
+        {
+            return Ok(condition);
+        } else if !tokens[first..].iter().any(|it| is_word(it, &["select", "table", "values"])) {
+            let new_name = |old: &str| names.iter().find(|it| it.0 == old).map(|it| &**it.1);
+            return crate::catalog::rename_columns(&condition, new_name);
+        }
+        // A name in a subquery may be another table's, so the row is given its old names instead.
+        let column = |(old, new): (&String, &String)| {
+            SqlText::default().name(&table.name).syntax(".").name(new).syntax(" AS ").name(old)
+        };
+        let row = SqlText::of("EXISTS (SELECT 1 FROM (SELECT ").list(names.into_iter().map(column));
+        Ok(row.syntax(") AS ").name(old_name).syntax(" WHERE ").text(&condition).syntax(")"))
+    }
+}
+
+/// The table as a condition knows it, and the condition itself.
+fn parts_of(view: &ViewDefinition) -> Result<(&Binding, ast::Expr)> {
+    let query = view.query.query()?;
+    let parts = query.body.as_select().and_then(|select| {
+        let (name, _) = build::plain_table(select.from.first()?)?;
+        view.bindings.iter().find(|it| it.written == name).zip(select.selection.clone())
+    });
+    parts.ok_or_else(|| SqlError::internal("a policy has no condition"))
+}
+
+impl Policies {
+    /// The rows of the whole table that all of `commands` may touch.
+    pub fn visible(
+        &self,
+        scope: &Scope,
+        whole: binder::Relation,
+        commands: &[Privileges],
+    ) -> Result<binder::Relation> {
+        let binder::Relation::Table { columns, primary_key, .. } = whole.clone() else {
+            return Err(SqlError::internal("only a table has policies"));
+        };
+        let source = provider_as_source(std::sync::Arc::new(ViewTable::new(
+            self.passing(scope, rows_of(scope, whole, &self.table)?, commands)?,
+            None,
+        )));
+        Ok(binder::Relation::Table { source, columns, primary_key })
+    }
+
+    /// Likewise, from a plan that has the table's columns.
+    pub fn passing(
+        &self,
+        scope: &Scope,
+        rows: LogicalPlan,
+        commands: &[Privileges],
+    ) -> Result<LogicalPlan> {
+        let row = rows.schema().columns();
+        let rows =
+            self.bind(scope, &RowTest::of_existing(&row, commands), |binder, verdicts| {
+                binder.rows_where(rows, verdicts.into_iter().fold(lit(true), Expr::and))
+            })?;
+        Ok(Barrier::over(
+            LogicalPlanBuilder::new(rows).project(row.into_iter().map(Expr::Column))?.build()?,
+        ))
+    }
+
+    /// The answer to each test, which is never null, and `rows` with what those need.
+    pub fn verdicts(
+        &self,
+        scope: &Scope,
+        rows: LogicalPlan,
+        tests: &[RowTest],
+    ) -> Result<(LogicalPlan, Vec<Expr>)> {
+        self.bind(scope, tests, |binder, mut verdicts| {
+            let rows = binder.rows_for(rows, &mut verdicts)?;
+            Ok((rows, verdicts.into_iter().map(Expr::is_true).collect()))
+        })
+    }
+
+    /// Calls `finish` with an expression for each test, whose subqueries are yet to be joined.
+    fn bind<T>(
+        &self,
+        scope: &Scope,
+        tests: &[RowTest],
+        finish: impl FnOnce(&mut Binder, Vec<Expr>) -> Result<T>,
+    ) -> Result<T> {
+        scope.conceal(Concealment::Everything);
+        let (table, mut conditions) = (Table::new(self.table.clone())?, Vec::new());
+        for (nth, test) in tests.iter().enumerate() {
+            for policy in self.list.iter().filter(|it| it.commands.include(test.command)) {
+                let check = policy.check.as_ref().filter(|_| test.is_new);
+                let Some(view) = check.or(policy.using.as_ref()) else { continue };
+                conditions.push((
+                    nth,
+                    policy.is_permissive,
+                    view,
+                    scope.within_view(view, Some(&table.schema))?,
+                ));
+            }
+        }
+        let names = Vec::from_iter(conditions.iter().map(|(.., view, scope)| {
+            names_in_policy(scope, &view.bindings, &self.owners, self.as_of)
+        }));
+        let mut binder = Binder::new(scope, scope.context, &[]);
+        let (mut permitted, mut required) =
+            (vec![None; tests.len()], vec![Vec::new(); tests.len()]);
+        for (&(nth, is_permissive, view, _), catalog) in conditions.iter().zip(&names) {
+            let (own, condition) = parts_of(view)?;
+            for other in view.bindings.iter().filter(|it| it.is_read() && it.oid != table.oid) {
+                scope.may_use_as(
+                    &self.actor,
+                    &scope.relation_of(other.oid)?,
+                    Privileges::SELECT,
+                )?;
+            }
+            let ids = table.definition.columns.iter().map(|column| column.id);
+            let columns = as_known(table.columns.clone(), ids, &own.columns);
+            let stored =
+                StoredCondition { catalog, table: own.written.clone(), columns, condition };
+            let bound = binder.stored_condition(stored, &tests[nth].row)?;
+            match is_permissive {
+                true => {
+                    permitted[nth] =
+                        permitted[nth].take().into_iter().chain([bound]).reduce(Expr::or)
+                }
+                false => required[nth].push(bound),
+            }
+        }
+        scope.notes.lock().dependencies.is_single_use |= binder.is_momentary();
+        let verdicts = permitted
+            .into_iter()
+            .zip(required)
+            .map(|(any, all)| all.into_iter().fold(any.unwrap_or(lit(false)), Expr::and));
+        finish(&mut binder, verdicts.collect())
+    }
+}
+
+/// A plan of the whole of a table, with its columns in their order.
+pub(super) fn rows_of(
+    scope: &Scope,
+    whole: binder::Relation,
+    table: &Relation,
+) -> Result<LogicalPlan> {
+    let (rows, columns) = Binder::new(scope, scope.context, &[]).rows_of(whole, &table.name)?;
+    let named = columns.into_iter().zip(table.column_names());
+    let named =
+        named.map(|(column, (id, _))| Expr::Column(column).alias(format!("column {}", id.0)));
+    Ok(LogicalPlanBuilder::new(rows).project(named)?.build()?)
+}
