@@ -142,6 +142,7 @@ the chosen option was built, so that no measurement decided it.
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
 | [Where are privileges checked?](privileges.md) | When a name is resolved, with the grants among the plan's dependencies | No cost above the noise: 1.40 ms checked, 1.43 unchecked | Yes |
+| [How are policies and privileges on columns enforced?](policies.md) | In the plan, by the barrier of views and by marks in the binder | Not timed | Yes |
 | [How does a view hide rows?](views-that-hide-rows.md) | By a barrier in the plan that no optimizer rule knows | 56 of 98 probing queries had met a hidden row | Yes |
 | [What can a stranger do before login?](before-login.md) | Pending connections displace each other, and guesses are slowed | Reasoned: 16 guesses a second | Yes |
 | [Can a user without grants read or harm others?](break-in-review.md) | An independent attack, and a fix for each of ten kinds of harm | No row leaked in some 150 attempts | Yes; it lists the holes that remain |
