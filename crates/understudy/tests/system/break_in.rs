@@ -487,10 +487,10 @@ async fn privileges_are_not_checked_for_every_path_through_nested_views() {
             .await;
     }
     // There are 10^12 paths, so the limit decides only how soon a failure is reported.
-    for statement in ["CREATE TEMP TABLE t (LIKE v0)", "TRUNCATE v0"] {
-        let refused = tokio::time::timeout(Duration::from_secs(60), refusal(&ann, statement));
-        assert_eq!(refused.await.expect(statement).0, "42809");
-    }
+    let limit = Duration::from_secs(60);
+    tokio::time::timeout(limit, rows(&ann, "CREATE TEMP TABLE t (LIKE v0)")).await.expect("LIKE");
+    let refused = tokio::time::timeout(limit, refusal(&ann, "TRUNCATE v0"));
+    assert_eq!(refused.await.expect("TRUNCATE").0, "42809");
 }
 
 #[tokio::test]
