@@ -120,7 +120,8 @@ fn privileges_and_policies_survive_a_dump_and_a_backup() {
          WHERE relnamespace = 'public'::regnamespace ORDER BY 1",
         "SELECT attname, attacl FROM pg_attribute WHERE attrelid = 'sold'::regclass AND attnum > 0
          ORDER BY 1",
-        "SELECT defaclrole::regrole::text, defaclobjtype, defaclacl FROM pg_default_acl ORDER BY 1",
+        "SELECT defaclrole::regrole::text, defaclobjtype, defaclacl FROM pg_default_acl
+         ORDER BY 1, 2",
         "SELECT policyname, permissive, roles, cmd FROM pg_policies ORDER BY 1",
         "SET ROLE north; SELECT id, area FROM sold",
     ];
