@@ -8,7 +8,6 @@ overlap in the catalog and the documents, so apply one at a time, with `git appl
 | --- | --- |
 | [late heartbeats](trials/late-heartbeats.patch) | Part of a cure for eviction on a slow network, described below. |
 | [admission by shape](trials/admission-by-shape.patch) | A line for each shape of short query. Cached aggregates shared between ranges. |
-| [roles and policies](trials/roles-and-policies.patch) | Client encodings, `SET ROLE`, default privileges, delegation, privileges on columns, and row-level policies. |
 
 ## Eviction on a slow network
 

@@ -4,6 +4,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use understudy_binder::Binder;
 use understudy_parser::ast;
+use understudy_rows::ColumnId;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType, identifier};
 
 use crate::catalog::{Index, Table};
@@ -106,16 +107,24 @@ impl Arbiter {
         }
     }
 
+    /// The columns that decide a row's key.
+    pub fn columns<'t>(&'t self, table: &'t Table) -> &'t [ColumnId] {
+        match self {
+            Arbiter::PrimaryKey => &table.definition.key,
+            Arbiter::Index(index) => &index.columns,
+        }
+    }
+
     /// Whether `DO UPDATE` with these assignments may take a row's key from it.
     pub fn may_be_vacated(&self, table: &Table, assignments: &[Assignment]) -> bool {
-        let (columns, is_plain) = match self {
-            Arbiter::PrimaryKey => (&table.definition.key, true),
-            Arbiter::Index(Index { columns, keys, predicate, .. }) => {
-                (columns, predicate.is_none() && keys.iter().all(|key| key.column().is_some()))
+        let is_plain = match self {
+            Arbiter::PrimaryKey => true,
+            Arbiter::Index(Index { keys, predicate, .. }) => {
+                predicate.is_none() && keys.iter().all(|key| key.column().is_some())
             }
         };
         assignments.iter().any(|assignment| {
-            columns.iter().any(|&id| table.definition.name_of(id) == assignment.column)
+            self.columns(table).iter().any(|&id| table.definition.name_of(id) == assignment.column)
                 && !(is_plain && assignment.keeps_proposed_value())
         })
     }

@@ -544,7 +544,6 @@ impl Binder<'_> {
     }
 }
 
-/// The type that a literal or parameter takes when it is compared with a value of this type.
 /// Lets `extract` take an infinite date, if all that matters is how its result compares with an
 /// integer.
 fn admitting_infinity(value: Typed, other: SqlType) -> Typed {
@@ -557,6 +556,7 @@ fn admitting_infinity(value: Typed, other: SqlType) -> Typed {
     }
 }
 
+/// The type that a literal or parameter takes when it is compared with a value of this type.
 fn compared_as(other: SqlType) -> SqlType {
     if let SqlType::Varchar(_) = other { SqlType::Text } else { other.unconstrained() }
 }

@@ -237,6 +237,13 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// One that knows as much of the parameters, and whose failure leaves this one as it is.
+    pub fn for_trial(&self) -> Binder<'a> {
+        let fresh = Binder::new(self.catalog, self.context, &self.parameter_types);
+        Binder { parameter_values: self.parameter_values, ..fresh }
+            .reading_literals_in(self.literal_context)
+    }
+
     /// Makes the first parameters literals, with these values. Every parameter's type must have
     /// been given to [`Binder::new`].
     pub fn with_values(self, values: &'a [ScalarValue]) -> Binder<'a> {

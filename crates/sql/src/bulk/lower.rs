@@ -13,7 +13,7 @@ use datafusion::logical_expr::LogicalPlan;
 use understudy_binder::{RelationColumn, RowTable, has_written_order, is_list, without_table};
 use understudy_parser::ast::{self, BinaryOperator, Expr, SelectItem};
 use understudy_parser::name_parts;
-use understudy_values::{Result, ResultColumn, SqlError, SqlType, identifier};
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType, identifier};
 
 use super::conflicts::{Conflicts, KeyColumn, numbered, with_firsts_marked};
 use super::layout::{Lowered, RepeatedKey, Selected, SelectedArm, checked, whole_rows};
@@ -26,7 +26,7 @@ use crate::error::UPSERT;
 use crate::expression::Compiler;
 use crate::scope::{GUARDED_TARGET, Guard, Scope};
 use crate::syntax::{
-    Action, Arm, Assignment, Change, Effect, Privileges, ReferentialAction, build,
+    Action, Arm, Assignment, Change, ConflictTarget, Effect, Privileges, ReferentialAction, build,
 };
 use crate::targets::{self, Arbiter, RowPattern};
 
@@ -40,9 +40,28 @@ const ORDINAL: &str = "ordinal";
 const IS_FIRST: &str = "is first";
 
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
+    let (table, mut guard) = compiler.scope.target_of(change)?;
+    // The policies for `SELECT` apply if it reads a column, and only binding can tell that.
+    if let Some(blind) = guard.as_ref().filter(|it| it.has_policies()).map(Guard::blind) {
+        let mut trial = Compiler { scope: compiler.scope, binder: compiler.binder.for_trial() };
+        match lower_guarded(&mut trial, change, table.clone(), Some(blind.clone())) {
+            Ok(_) => guard = Some(blind),
+            Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => {}
+            Err(error) => return Err(error),
+        }
+    }
+    lower_guarded(compiler, change, table, guard)
+}
+
+fn lower_guarded(
+    compiler: &mut Compiler,
+    change: &Change,
+    table: Arc<Table>,
+    guard: Option<Guard>,
+) -> Result<Lowered> {
     // An upsert is bound in two parts, which must see the same rows in each `WITH` query.
     let outer_tables = compiler.binder.begin_with(change.with.as_ref())?;
-    let (table, guard) = compiler.scope.target_of(change)?;
+    guard.iter().try_for_each(|it| it.provide_target(compiler.scope, &table, &change.action))?;
     let guard = guard.map(Arc::new);
     let mut lowered = lower_within_with(compiler, change, table, guard.as_ref())?;
     if let Some((guard, returning)) = guard.zip(lowered.returning.as_ref()) {
@@ -114,6 +133,12 @@ fn lower_within_with(
                     enforcer.iter().try_fold(lowered.plan, |rows, it| it.of_inserts(rows))?;
                 return Ok(lowered);
             };
+            // Whoever names a key learns which row has the proposed one.
+            let names_key = conflict.iter().any(|it| !matches!(it.target, ConflictTarget::Any));
+            if let Some(guard) = guard.filter(|_| names_key) {
+                let ids = Vec::from_iter(arbiters.iter().flat_map(|it| it.columns(&table)));
+                guard.may_read(|position| ids.contains(&&table.definition.columns[position].id))?;
+            }
             // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
             let mut rows =
                 checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;

@@ -2,7 +2,7 @@
 //!
 //! The table is a new one, with its columns, layout, checks, indexes and comments, and with copies
 //! of the sequences that it owned. Whatever tied it to other objects is left out, because their
-//! oids may mean something else here: its foreign keys, its owner and its grants.
+//! oids may mean something else here: its foreign keys, its owner, its grants and its policies.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +15,7 @@ use understudy_values::{Result, SqlError, SqlState};
 
 use super::Database;
 use super::image::named_table;
+use crate::access::RowSecurity;
 use crate::catalog::{self, Body, Entries, Oid, Relation, Subject, oid_literals};
 use crate::error::failed;
 use crate::sequences::COUNTERS;
@@ -134,6 +135,9 @@ impl Database {
                 );
             }
         }
+        // `pg_read_all_data` needs no grant, so without this it would see what the policies hid.
+        let is_enabled = RowSecurity::of(&saved, old.oid)?.is_enabled;
+        RowSecurity { is_enabled, ..RowSecurity::default() }.store(&mut transaction, oid);
         let relation = Relation { oid, schema, name, body: Body::Table(table) };
         catalog::store(&mut transaction, &relation);
         Ok(Tables { transaction, tables: vec![named_table(relation)?], warnings: Vec::new() })

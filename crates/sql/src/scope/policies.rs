@@ -21,6 +21,7 @@ use crate::catalog::{Binding, Relation, Table, ViewDefinition, as_known, is_word
 use crate::syntax::{Privileges, build};
 
 /// The policies of one table that bind one role.
+#[derive(Clone)]
 pub(super) struct Policies {
     table: Relation,
     list: Vec<Policy>,

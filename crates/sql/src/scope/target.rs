@@ -5,24 +5,23 @@
 //! column twice. The hidden copies are for the lowering. The user's own expressions can name only
 //! the others, which are as restricted as in any query.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, when};
 use understudy_binder::RelationColumn;
-use understudy_parser::ast;
 use understudy_values::{Result, SqlError};
 
 use super::checks::denied_for;
 use super::policies::{Policies, RowTest, rows_of};
-use super::{Scope, computed};
+use super::{Concealment, Scope, computed};
 use crate::catalog::{Body, Relation, Table};
-use crate::syntax::{Action, Change, ConflictTarget, Effect, Kind, Privileges, build};
+use crate::syntax::{Action, Change, Effect, Kind, Privileges};
 
-/// The name by which it is [provided](build::provided).
+/// The name by which it is [provided](crate::syntax::build::provided).
 pub const GUARDED_TARGET: &str = "guarded target";
 
 /// What is kept from the user of a change.
+#[derive(Clone)]
 pub struct Guard {
     relation: Relation,
     policies: Option<Policies>,
@@ -76,8 +75,7 @@ impl Scope {
     }
 
     /// The table of a change, for a caller that heeds the guard, and that
-    /// [checks](Self::may_assign) the columns which it assigns. With a guard, the guarded target has
-    /// been provided.
+    /// [checks](Self::may_assign) the columns which it assigns.
     pub fn target_of(&self, change: &Change) -> Result<(Arc<Table>, Option<Guard>)> {
         let relation = self.changeable(&change.table)?;
         self.may_use_columns(&relation, change.privileges(), [])?;
@@ -85,27 +83,29 @@ impl Scope {
         let Some(actor) = self.limited_reader(&self.identity.role, &relation)? else {
             return Ok((table, None));
         };
-        let (policies, mut denied) =
+        let (policies, denied) =
             (self.own_policies(&relation)?, self.denied_columns(&actor, &relation)?);
         if policies.is_none() && (denied.is_empty() || change.privileges() == Privileges::INSERT) {
             return Ok((table, None));
         }
-        let reads = policies.is_none() || may_read_target(change, &table);
-        if !reads {
-            // So if that guess is wrong, the statement is refused.
-            denied = Vec::from_iter(0..table.columns.len());
-        }
-        let guard = Guard { relation, policies, denied, reads };
         self.notes.lock().dependencies.has_guarded_target = true;
-        if !matches!(change.action, Action::Insert { conflict: None, .. }) {
-            guard.provide_target(self, &table, &change.action)?;
-        }
-        Ok((table, Some(guard)))
+        Ok((table, Some(Guard { relation, policies, denied, reads: true })))
     }
 }
 
 impl Guard {
-    fn provide_target(&self, scope: &Scope, table: &Table, action: &Action) -> Result<()> {
+    /// For a change that reads no column of its table. One that does read any is refused.
+    pub fn blind(&self) -> Guard {
+        let denied = Vec::from_iter(0..self.relation.column_names().len());
+        Guard { denied, reads: false, ..self.clone() }
+    }
+
+    pub fn provide_target(&self, scope: &Scope, table: &Table, action: &Action) -> Result<()> {
+        if matches!(action, Action::Insert { conflict: None, .. }) {
+            return Ok(());
+        }
+        // A join by the hidden copies may put their values in a runtime filter.
+        scope.conceal(Concealment::Execution);
         let whole = scope.describe_whole(
             self.relation.clone(),
             &self.relation.column_names(),
@@ -190,41 +190,4 @@ impl Guard {
             None => Ok((rows, Vec::new())),
         }
     }
-}
-
-/// Whether the change seems to read a column of its table. This goes by names alone.
-fn may_read_target(change: &Change, table: &Table) -> bool {
-    let reads = |expr: &ast::Expr| {
-        let found = ast::visit_expressions(expr, |part| match build::column_reference(part) {
-            Some((qualifier, name))
-                if qualifier
-                    .last()
-                    .map_or(name == change.alias || table.find(&name).is_some(), |it| {
-                        *it == change.alias
-                    }) =>
-            {
-                ControlFlow::Break(())
-            }
-            _ => ControlFlow::Continue(()),
-        });
-        found.is_break()
-    };
-    let in_arm = |effect: &Effect, condition: &Option<ast::Expr>| {
-        condition.iter().any(reads)
-            || matches!(effect, Effect::Update(set) if set.iter().any(|it| reads(&it.value)))
-    };
-    let in_returning = change.returning.iter().any(|item| match item {
-        ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => {
-            !matches!(expr, ast::Expr::Value(_))
-        }
-        _ => true,
-    });
-    in_returning
-        || match &change.action {
-            Action::Insert { conflict, .. } => {
-                conflict.iter().any(|it| !matches!(it.target, ConflictTarget::Any))
-            }
-            Action::Search { effect, condition, .. } => in_arm(effect, condition),
-            Action::Merge { .. } => true,
-        }
 }

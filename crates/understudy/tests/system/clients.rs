@@ -59,6 +59,11 @@ fn adbc_and_polars() {
 }
 
 #[test]
+fn the_steps_of_sling() {
+    python("as_sling.py");
+}
+
+#[test]
 fn pgcli() {
     python("with_pgcli.py");
 }

@@ -27,9 +27,16 @@ const SHOP: &str = "CREATE TABLE sale (id int PRIMARY KEY, region text, card tex
 #[tokio::test]
 async fn no_error_or_plan_shows_what_a_policy_or_a_privilege_hides() {
     let system = System::start(&["--workers", "2"]);
-    rows(&system.connect().await, &format!("{ROLES}; {SHOP}; CREATE UNIQUE INDEX ON sale (card, (id / 9));
+    rows(
+        &system.connect().await,
+        &format!(
+            "{ROLES}; {SHOP}; CREATE UNIQUE INDEX ON sale (card, (id / 9));
         CREATE TABLE line (n int CHECK (n < 9), card text, UNIQUE (n, card));
-        INSERT INTO line VALUES (1, 'hidden'), (2, 'hidden'); GRANT SELECT (n), UPDATE (n) ON line TO north")).await;
+        INSERT INTO line VALUES (1, 'hidden'), (2, 'hidden');
+        GRANT SELECT (n), UPDATE (n), INSERT ON line TO north"
+        ),
+    )
+    .await;
     let north = connect(&url_for(&system, "north")).await;
     let upsert = "INSERT INTO sale VALUES (2, 'north') ON CONFLICT (id) DO UPDATE SET";
     for (statement, state) in [
@@ -53,6 +60,10 @@ async fn no_error_or_plan_shows_what_a_policy_or_a_privilege_hides() {
         let plan = rows(&north, &format!("{explain} SELECT id FROM sale WHERE id = 2")).await;
         assert!(plan[0].contains("not shown"), "{plan:?}");
     }
+    // This joins by a column that its user may not read.
+    let upsert = "INSERT INTO line SELECT 3, 'n' || n FROM generate_series(1, 999) n";
+    let plan = rows(&north, &format!("EXPLAIN ANALYZE {upsert} ON CONFLICT DO NOTHING")).await;
+    assert!(plan[0].contains("not shown"), "{plan:?}");
 }
 
 #[tokio::test]
@@ -149,6 +160,12 @@ fn privileges_and_policies_survive_a_dump_and_a_backup() {
     succeed(first.command("backup").arg("--to").arg(backup.path().join("saved")));
     succeed(restored.command("restore").arg("--from").arg(backup.path().join("saved")));
     assert_eq!(succeed(&mut psql(&restored.url(), &CHECKS)), expected);
+
+    let alone = ["--table", "sold", "--as", "alone", "--from"];
+    succeed(restored.command("restore").args(alone).arg(backup.path().join("saved")));
+    let count = "SELECT count(*) FROM alone";
+    let counts = succeed(&mut psql(&restored.url(), &[count, "SET ROLE pg_read_all_data", count]));
+    assert_eq!(counts.trim(), "2\n0");
 }
 
 #[tokio::test]
