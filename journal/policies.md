@@ -43,6 +43,22 @@ ROLE`, the membership's date counts too.
 The role is a variable, so rollbacks, `SET LOCAL`, `set_config` and a login's options need nothing
 of their own. Each statement checks it against its catalog. Plans were already kept by role.
 
+## What the review found
+
+Somebody who wrote none of this sent about 250 statements as an ordinary user, and random changes
+under random policies, here and to PostgreSQL 15. Kept plans and cached sums were tried by three
+users in turn, under six kinds of policy, and showed nothing. These are fixed, each with a test:
+
+| how | what it gave |
+| --- | --- |
+| An upsert's source named the guarded target, by the schema `""`. An empty name was thought to have no spelling. | every row |
+| `ON CONFLICT` named a key that its user may not read. | which row has a guessed value |
+| `forbid_optional_rules` kept a view's denied column in the plan. | a value, if computing it fails |
+| A table that was restored alone lost its row-level security. Found by reading. | every row, to `pg_read_all_data` |
+| `FOR UPDATE` applied the policies for `UPDATE` in subqueries too. Found by reading, and now refused. | too few rows |
+| Whether a change reads its table was guessed from names. It is now bound once with every column denied. | too few rows changed |
+| The guarded target did not answer to its schema's name, as SQLAlchemy writes it. | `42P01` |
+
 ## Smaller choices
 
 - Default privileges are stored as the rights of an object that is yet to be made. So `GRANT`, `DROP

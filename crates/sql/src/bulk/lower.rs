@@ -84,7 +84,10 @@ fn lower_within_with(
     guard: Option<&Arc<Guard>>,
 ) -> Result<Lowered> {
     let reference = |alias| match guard {
-        Some(_) => build::table(&build::provided(GUARDED_TARGET), Some(alias)),
+        Some(_) => {
+            let name = [&build::provided(GUARDED_TARGET)[..], &table.full_name()].concat();
+            build::table(&name, Some(alias))
+        }
         None => table.reference(alias),
     };
     let (scope, target) = (compiler.scope, reference(&change.alias));

@@ -146,14 +146,14 @@ impl Plan {
         let is_bound = |compiler: &Compiler| {
             Ok::<_, SqlError>(values.is_some() || compiler.binder.parameter_types()?.is_empty())
         };
-        let state = &*optimizer_for(scope);
+        let state = || optimizer_for(scope);
         let (columns, path) = match command {
             Command::Select { query, .. } => {
                 let bind = |effects| fresh(effects).with(|it| it.binder.query(query));
                 let planned;
                 (compiler, planned) = scope.bind_statement(bind, |it| &it.1.plan)?;
                 let query = is_bound(&compiler)?
-                    .then(|| optimize(state, &planned.plan))
+                    .then(|| optimize(&state(), &planned.plan))
                     .transpose()?
                     .map(|plan| GenericPlan::new(plan, Parameters::default()));
                 (Some(planned.columns.into()), query.map(ExecutionPath::Query))
@@ -164,7 +164,7 @@ impl Plan {
                 (compiler, lowered) = scope.bind_statement(bind, |it| &it.1.plan)?;
                 let columns = lowered.returning.as_ref().map(|list| list.columns.clone());
                 let write =
-                    is_bound(&compiler)?.then(|| BulkWrite::new(state, lowered)).transpose()?;
+                    is_bound(&compiler)?.then(|| BulkWrite::new(&state(), lowered)).transpose()?;
                 (columns, write.map(|write| ExecutionPath::Bulk(Box::new(write))))
             }
             Command::ModifyingWith(parts) => {
@@ -288,9 +288,10 @@ pub fn lock_of(command: &Command) -> Option<LockMode> {
     if let Command::Select { lock, .. } = command { *lock } else { None }
 }
 
+/// For a statement that has been bound in this scope.
 fn optimizer_for(scope: &Scope) -> Cow<'_, SessionState> {
     let state = scope.services.engine().state();
-    match scope.environment.forbids_optional_rules {
+    match scope.environment.forbids_optional_rules && !scope.notes.lock().has_denied_expressions {
         true => Cow::Owned(understudy_rewrite::without_optional_rules(state)),
         false => Cow::Borrowed(state),
     }

@@ -7,6 +7,15 @@ use understudy_values::{Result, SqlError, SqlType};
 
 use super::Scope;
 use crate::catalog::{self, Oid};
+use crate::syntax::build::PROVIDED;
+
+/// The name itself, or that of the table which a provided relation stands for.
+fn real_name(name: &[String]) -> &[String] {
+    match name {
+        [schema, _, table @ ..] if schema == PROVIDED && !table.is_empty() => table,
+        _ => name,
+    }
+}
 
 impl binder::Catalog for Scope {
     fn relations_beside(&self, name: &[String]) -> Vec<String> {
@@ -18,10 +27,11 @@ impl binder::Catalog for Scope {
     }
 
     fn relation(&self, name: &[String]) -> Result<Option<binder::Relation>> {
-        if let [schema, name] = name
-            && schema.is_empty()
+        if let [schema, name, ..] = name
+            && schema == PROVIDED
         {
-            return Ok(self.notes.lock().provided.get(name).cloned());
+            let missing = || SqlError::no_relation(std::slice::from_ref(name), &[]);
+            return self.notes.lock().provided.get(name).cloned().ok_or_else(missing).map(Some);
         }
         if let Some(table) = self.system_table(name)? {
             self.notes.lock().dependencies.reads_rows = true;
@@ -40,6 +50,7 @@ impl binder::Catalog for Scope {
     }
 
     fn is_same_relation(&self, written: &[String], qualifier: &[String]) -> Result<bool> {
+        let (written, qualifier) = (real_name(written), real_name(qualifier));
         let meaning = |name| match self.system_schema_of(name)? {
             Some(schema) => Ok::<_, SqlError>(Some(schema.to_owned())),
             None => Ok(self.find(name)?.map(|relation| relation.schema)),

@@ -236,12 +236,18 @@ pub struct Notes {
     provided: HashMap<String, binder::Relation>,
     /// The statement locks the rows that it reads, which takes more than `SELECT`.
     pub locks_rows: bool,
+    /// For each relation that such a statement reads, whether it has other policies for updating
+    /// than for selecting.
+    locked: Vec<bool>,
     /// For an internal statement, the only relations that it may use, and its privileges on them.
     pub confinement: Option<Vec<(Oid, Privileges)>>,
     /// What is being compiled will run on a thread that carries commits, and so must not call a
     /// sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
+    /// Whether a view has columns that its reader may not use. They must be optimized away, since
+    /// an error in computing one may quote it.
+    pub has_denied_expressions: bool,
     /// Those of a statement that is being [bound again](Scope::bind_statement), for its views.
     pub effects: Effects,
     /// How many calls of `currval` and `lastval` have been bound.

@@ -80,6 +80,22 @@ impl Scope {
         self.policies_for(&actor, table, (user, &[]), None)
     }
 
+    /// For each relation of a query that locks rows. PostgreSQL applies the policies for `UPDATE`
+    /// only to those that it locks, which a subquery's are not. Here all are locked, so the query
+    /// is refused if that could cost it a row.
+    pub(super) fn note_locked(&self, policies: Option<&Policies>) -> Result<()> {
+        let is_for_one =
+            |it: &Policy| matches!(it.commands, Privileges::SELECT | Privileges::UPDATE);
+        let locked = &mut self.notes.lock().locked;
+        locked.push(policies.is_some_and(|it| it.list.iter().any(is_for_one)));
+        match locked.len() > 1 && locked.contains(&true) {
+            true => Err(SqlError::unsupported(
+                "locking several tables, of which one has a policy for SELECT or UPDATE alone,",
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// A condition that would define the same policy of `table` in this session.
     pub(super) fn condition_text(
         &self,

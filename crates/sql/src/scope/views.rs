@@ -41,17 +41,23 @@ impl Scope {
         (reader, owners): (&RoleId, &[RoleId]),
         as_of: Option<Timestamp>,
     ) -> Result<binder::Relation> {
+        // A row that is locked is one that may be updated.
+        let locks = owners.is_empty() && self.notes.lock().locks_rows;
         let Some(actor) = self.limited_reader(reader, &relation)? else {
+            locks.then(|| self.note_locked(None)).transpose()?;
             return self.describe_whole(relation, known, owners, as_of);
         };
         let mut described = self.describe_whole(relation.clone(), known, owners, as_of)?;
-        if let Some(policies) = self.policies_for(&actor, &relation, (reader, owners), as_of)? {
-            // A row that is locked is one that may be updated.
-            let locks = owners.is_empty() && self.notes.lock().locks_rows;
+        let policies = self.policies_for(&actor, &relation, (reader, owners), as_of)?;
+        locks.then(|| self.note_locked(policies.as_ref())).transpose()?;
+        if let Some(policies) = policies {
             let commands = [Privileges::SELECT, Privileges::UPDATE];
             described = policies.visible(self, described, &commands[..=usize::from(locks)])?;
         }
-        Ok(described.without(self.denied_columns(&actor, &relation)?, denied_for(&relation)))
+        let denied = self.denied_columns(&actor, &relation)?;
+        self.notes.lock().has_denied_expressions |=
+            relation.table().is_none() && !denied.is_empty();
+        Ok(described.without(denied, denied_for(&relation)))
     }
 
     /// The positions of the columns that may not be read.

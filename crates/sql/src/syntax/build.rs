@@ -334,7 +334,12 @@ pub fn replace_columns(
     let _ = ast::VisitMut::visit(expr, &mut Replacer { replacement, depth: 0 });
 }
 
-/// The name of a relation whose rows the statement computes itself. No real schema's name is empty.
+/// The schema of [`provided`] relations. No statement can spell it, which matters because they may
+/// hold rows that its user may not read.
+pub const PROVIDED: &str = "\0";
+
+/// The name of a relation whose rows the statement computes itself. It may be followed by the full
+/// name of a table that it stands for, and then answers to that table's qualifiers.
 pub fn provided(name: &str) -> [String; 2] {
-    [String::new(), name.to_owned()]
+    [PROVIDED.to_owned(), name.to_owned()]
 }
