@@ -79,6 +79,8 @@ impl Scope {
             ..self.fork()
         };
         scope.environment.view_use = ViewUse::Never;
+        // The definition serves every user, so this one's policies must not become part of it.
+        let scope = scope.confined_to(Vec::new());
         for binding in &view.bindings {
             let kind = scope.relation_of(binding.oid)?.kind();
             if kind != Kind::Table {

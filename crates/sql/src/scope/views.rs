@@ -56,14 +56,16 @@ impl Scope {
         }
         let denied = self.denied_columns(&actor, &relation)?;
         self.notes.lock().has_denied_expressions |=
-            relation.table().is_none() && !denied.is_empty();
+            relation.live_view().is_some() && !denied.is_empty();
         Ok(described.without(denied, denied_for(&relation)))
     }
 
     /// The positions of the columns that may not be read.
     pub(super) fn denied_columns(&self, actor: &Actor, relation: &Relation) -> Result<Vec<usize>> {
         let held = actor.holds(self, Object::Relation(relation.oid))?;
-        let columns = relation.column_names().into_iter().enumerate();
+        // An incremental view is read without the hidden key that it has as a table.
+        let width = relation.live_view().map_or(usize::MAX, |view| view.columns.len());
+        let columns = relation.column_names().into_iter().take(width).enumerate();
         let denied = columns.filter(|(_, (id, _))| !held.on(Some(*id)).include(Privileges::SELECT));
         Ok(denied.map(|(position, _)| position).collect())
     }
