@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use understudy_binder::Relation;
 
-use crate::contents::{Contents, Oid};
 use crate::inventory::{Inventory, TableName};
 use crate::table::{Source, SystemTable};
 use crate::tables;
+use crate::{Contents, Oid};
 
 /// The system tables as one statement sees them.
 pub struct SystemCatalog {

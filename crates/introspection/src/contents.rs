@@ -5,10 +5,7 @@ use std::collections::BTreeMap;
 use understudy_binder::Returns;
 use understudy_values::SqlType;
 
-use crate::{Access, Deferred};
-
-/// PostgreSQL's object identifier. Zero stands for no object.
-pub type Oid = u64;
+use crate::{Access, Deferred, Oid};
 
 /// The part of the catalog that one statement can see, and the session that is looking at it.
 pub struct Contents {

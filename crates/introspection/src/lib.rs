@@ -29,8 +29,8 @@ pub use access::{
 pub use catalog::SystemCatalog;
 pub use cell::Cell;
 pub use contents::{
-    Column, Constraint, Contents, Function, Index, Kind, Layout, Oid, Reference, Relation, Rule,
-    Schema, Sequence,
+    Column, Constraint, Contents, Function, Index, Kind, Layout, Reference, Relation, Rule, Schema,
+    Sequence,
 };
 pub use deferred::Deferred;
 pub use function::{Arguments, function};
@@ -38,3 +38,6 @@ pub use functions::catalog_function;
 pub use inventory::{Inventory, SYSTEM_SCHEMAS};
 pub use table::{SystemTable, Table};
 pub use tables::built_in_tables;
+
+/// PostgreSQL's object identifier. Zero stands for no object.
+pub type Oid = u64;

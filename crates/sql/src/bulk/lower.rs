@@ -529,8 +529,8 @@ impl Lowering<'_> {
     fn arm_number(&self) -> Option<Expr> {
         // The policies test a `MERGE`'s old rows by their arms.
         let is_tested = self.guard.is_some() && matches!(self.change.action, Action::Merge { .. });
-        if let [Arm { matched: true, condition: None, effect: Effect::Update(_) | Effect::Delete }] =
-            self.arms[..]
+        if let [Arm { matched: true, condition: None, effect }] = &self.arms[..]
+            && matches!(effect, Effect::Update(_) | Effect::Delete)
             && !is_tested
         {
             return None;

@@ -110,7 +110,10 @@ impl Scope {
         let condition = query.replace(vec![(before, SqlText::default())])?;
         let is_mentioned = |name: &str| {
             let mut words = tokens[first..].iter();
-            words.any(|it| matches!(&it.token, Token::Word(word) if identifier(&word.to_ident(it.span)) == name))
+            words.any(|it| match &it.token {
+                Token::Word(word) => identifier(&word.to_ident(it.span)) == name,
+                _ => false,
+            })
         };
         let (present, old_name) = (table.column_names(), &own.written[1]);
         let mentioned = own.columns.iter().filter(|(_, old)| is_mentioned(old));

@@ -70,8 +70,15 @@ async fn no_error_or_plan_shows_what_a_policy_or_a_privilege_hides() {
 async fn neither_a_new_role_nor_the_end_of_a_policy_opens_the_past() {
     let system = System::start(&["--workers", "2"]);
     let root = system.connect().await;
-    rows(&root, &format!("{ROLES}; {SHOP}; GRANT SELECT ON sale TO north; GRANT CREATE ON SCHEMA public TO analyst;
-        CREATE TABLE pay AS SELECT 1 AS amount; GRANT SELECT ON pay TO analyst")).await;
+    rows(
+        &root,
+        &format!(
+            "{ROLES}; {SHOP}; GRANT SELECT ON sale TO north;
+        GRANT CREATE ON SCHEMA public TO analyst;
+        CREATE TABLE pay AS SELECT 1 AS amount; GRANT SELECT ON pay TO analyst"
+        ),
+    )
+    .await;
     let (north, then) = (connect(&url_for(&system, "north")).await, as_of_now(&root).await);
     for (change, role, table) in [
         ("", "NONE", "sale"),

@@ -1,7 +1,7 @@
 //! Running the statements that change roles and their members.
 //!
-//! A superuser manages all roles. `CREATEROLE` manages those that lead to no superuser, and an admin
-//! option the members of one group. Anybody may change their own password and variables.
+//! A superuser manages all roles. `CREATEROLE` manages those that lead to no superuser, and an
+//! admin option the members of one group. Anybody may change their own password and variables.
 
 use understudy_rows::Value;
 use understudy_values::{Format, Result, SqlError, SqlState, SqlType, decode_value};
