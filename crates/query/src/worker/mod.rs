@@ -156,9 +156,11 @@ impl Server {
             }
             Request::Sample { table, view, slices, with_columns } => {
                 let pools = self.node.pools.clone();
+                // It has no budget, so from the quick pool it could sink to the lowest threads.
+                let pool =
+                    if view.holds_locks { PriorityPool::Locking } else { PriorityPool::Quick };
                 let sampling = sample::take(self.worker.clone(), table, view, slices, with_columns);
-                async move { pools.run(PriorityPool::Quick, sampling).await.map(Reply::Sample) }
-                    .boxed()
+                async move { pools.run(pool, sampling).await.map(Reply::Sample) }.boxed()
             }
             Request::Ping => answer_probe(self.node.host.clone()).boxed(),
         }
