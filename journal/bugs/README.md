@@ -359,6 +359,7 @@ issues](../../docs/known-issues.md).
 | [A starved report held a lock that commits needed, and a healthy worker was evicted](starved-thread-evicts-worker.md) |
 | [Under `nice`, short queries and commits lost their short time slices](nice-loses-the-time-slices.md) |
 | [The levels for short and long queries got crowded workers evicted](levels-evict-crowded-workers.md) |
+| [A lock holder's sampling could sink to the lowest threads](sampling-sinks-under-locks.md) |
 | [The `t` of `t.a[1]` was taken for a column](subscripted-column-loses-its-qualifier.md) |
 | [A column named `user` needed its quotes after a qualifier](reserved-word-after-a-qualifier.md) |
 | [Aggregates of a few megabytes of text were refused for memory](texts-in-small-groups-are-refused.md) |

@@ -210,8 +210,15 @@ impl History {
     }
 
     /// Fails if the history of `key` has been cut after `timestamp`.
-    pub fn check_cut(&self, key: &str, timestamp: Timestamp) -> Result<(), CouncilError> {
-        match self.cut_of(key) {
+    pub fn check_cut(
+        &self,
+        key: &str,
+        table: Option<TableId>,
+        timestamp: Timestamp,
+    ) -> Result<(), CouncilError> {
+        // A restored table loses its key's cut when a dropped table of the same key is forgotten.
+        let of_table = table.and_then(|table| self.table_cuts.get(&table)).map(|(_, cut)| *cut);
+        match self.cut_of(key).max(of_table.unwrap_or_default()) {
             cut if timestamp >= cut => Ok(()),
             cut => Err(CouncilError::HistoryCut { earliest: self.chronology.first_from(cut) }),
         }
@@ -330,8 +337,8 @@ mod tests {
         }
         assert_eq!(dropped, Vec::from_iter((2..=60).map(TableId)));
         assert_eq!(history.horizon, Timestamp(0));
-        assert!(history.check_cut("quiet", Timestamp(0)).is_ok());
-        assert!(history.check_cut("busy", Timestamp(59)).is_err());
-        assert!(history.check_cut("busy", Timestamp(60)).is_ok());
+        assert!(history.check_cut("quiet", None, Timestamp(0)).is_ok());
+        assert!(history.check_cut("busy", None, Timestamp(59)).is_err());
+        assert!(history.check_cut("busy", None, Timestamp(60)).is_ok());
     }
 }

@@ -70,7 +70,7 @@ impl State {
         }
         let (horizon, asked) = (self.history.horizon, snapshot);
         while snapshot >= horizon {
-            self.history.check_cut(key, snapshot)?;
+            self.history.check_cut(key, None, snapshot)?;
             let is_later = |it: &Replacement| it.key == key && it.until > snapshot;
             let entry = (self.history.former_entry(key, snapshot).cloned())
                 .or_else(|| self.catalog.replacements().find(is_later).map(|it| it.entry))
@@ -87,7 +87,7 @@ impl State {
             if earliest < horizon {
                 return Err(CouncilError::SnapshotTooOld { snapshot: earliest, horizon });
             }
-            self.history.check_cut(key, earliest)?;
+            self.history.check_cut(key, table, earliest)?;
             return Ok(PastTable { entry, at: snapshot, without });
         }
         Err(CouncilError::SnapshotTooOld { snapshot, horizon })
