@@ -137,7 +137,8 @@ async fn all_stop(system: &System, nodes: &Nodes, setup: &str, statements: &[imp
 }
 
 /// No pair of rows passes it. It calls none of our functions, which have checkpoints of their own.
-const NEVER: &str = "(a.i < b.i AND b.i < a.i)";
+/// Nor can an index answer it, so every pair is tested.
+const NEVER: &str = "((a.i < b.i) = (b.i <= a.i))";
 /// Each of a million letters is found only at the end of a list of a million.
 const SLOW: &str = "translate(repeat(v, 1000000), repeat('é', 1000000) || 'ab', '')";
 

@@ -11,7 +11,7 @@ use datafusion::common::{NullEquality, Result};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr_common::datum::apply_cmp;
-use understudy_values::checkpoint;
+use understudy_values::{checkpoint, held_bytes};
 
 use super::index::{Index, Operands, Probe};
 use super::lookups::Lookup;
@@ -21,6 +21,10 @@ use crate::operators::Expression;
 /// Where one match is enough, a row first tries this many candidates, and then this many times
 /// more in each round.
 const FIRST_TRIES: usize = 4;
+
+/// Values that are longer than this on average are not indexed, since sorting them would copy them
+/// and could not be stopped.
+const MAX_OPERAND_BYTES: usize = 64 << 10;
 
 /// What a block notes about each of its rows.
 pub(super) const BYTES_PER_ROW: usize = size_of::<bool>() + size_of::<u64>();
@@ -77,7 +81,9 @@ impl LoopJoin {
         let own = self.filter_input(sides, count)?;
         // The condition may guard an operand from the rows on which it fails. If it does not, it
         // will fail by itself.
-        let values = self.lookups.operands[side].iter().map(|it| compute(it, &own).ok()).collect();
+        let operands = self.lookups.operands[side].iter().map(|it| compute(it, &own).ok());
+        let is_short = |values: &ArrayRef| held_bytes(values) <= (count + 1) * MAX_OPERAND_BYTES;
+        let values = operands.map(|values| values.filter(is_short)).collect();
         Ok(Operands { side, keys, values, wanted })
     }
 }

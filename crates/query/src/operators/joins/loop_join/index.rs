@@ -29,7 +29,7 @@ pub(super) struct Operands {
     pub side: usize,
     /// The join's keys, which must be equal in every lookup.
     pub keys: Vec<ArrayRef>,
-    /// By number. `None` if computing one of them failed.
+    /// By number. `None` if computing one of them failed, or one is very long.
     pub values: Option<Vec<ArrayRef>>,
     /// The rows that may still find a match that matters.
     pub wanted: BooleanBuffer,

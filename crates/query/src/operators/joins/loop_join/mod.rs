@@ -296,18 +296,19 @@ impl Run {
         let max_bytes = provided::<Node>(&self.context)?.settings.memory_bytes / BLOCK_SHARE;
         let memory = MemoryConsumer::new(LoopJoin::NAME).register(self.context.memory_pool());
         let index_bytes = BYTES_PER_ENTRY * self.join.lookups.all.len().min(MAX_EXPECTED_INDEXES);
-        let (mut batches, mut rows) = (Vec::new(), 0);
+        let (mut batches, mut rows, mut expanded_bytes) = (Vec::new(), 0, 0);
         let is_empty = |it: &Result<RecordBatch>| it.as_ref().is_ok_and(|it| it.num_rows() == 0);
         loop {
-            let has_room = rows < MAX_BLOCK_ROWS && memory.size() + rows * index_bytes <= max_bytes;
+            let has_room = rows < MAX_BLOCK_ROWS && expanded_bytes <= max_bytes;
             let next = Pin::new(&mut self.left).next_if(|it| has_room || is_empty(it)).await;
             let Some(batch) = next else { break };
             let batch = unshared(batch?)?;
             let bytes = batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>();
-            // Many views may be of one long text.
+            // Many views may be of one long text, which only an index of a range would copy.
             memory.try_grow(
                 bytes.min(batch.get_array_memory_size()) + BYTES_PER_ROW * batch.num_rows(),
             )?;
+            expanded_bytes += bytes + (BYTES_PER_ROW + index_bytes) * batch.num_rows();
             rows += batch.num_rows();
             batches.push(batch);
         }
