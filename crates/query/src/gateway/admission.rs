@@ -8,6 +8,10 @@
 //! Short queries share their slots, but those of each *width*, or number of workers, wait in a line
 //! of their own. So a backlog of queries that visit every worker holds up none that visits a few.
 //!
+//! A query that gives few rows may still search long for them. So each *shape* of short query has a
+//! line too, and leaves a quarter of the slots to the others. A slow dashboard then waits only for
+//! its own kind.
+//!
 //! Short queries come first. A large one that has its slot must also wait its turn behind them, and
 //! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
 //! and yet none starves.
@@ -27,6 +31,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use understudy_budget::{Claim, FairQueue, Permit};
 use understudy_values::{SqlError, SqlState};
@@ -41,6 +46,8 @@ const SHORT_TASKS_PER_CORE: f64 = 32.0;
 const MIN_SHORT_QUERIES: u64 = 2;
 /// A waiting task costs its gateway timers and probes, so a backlog of them feeds itself.
 const MAX_SHORT_TASKS: u64 = 1 << 15;
+/// Shapes are hashed to this many lines.
+const SHAPE_LINES: usize = 256;
 /// A query that reads this many rows for each of the workers' cores would hold up the short ones.
 /// A scan of that size uses no more than two cores of a worker.
 const SCANNING_ROWS_PER_CORE: f64 = 50_000.0;
@@ -78,6 +85,8 @@ pub(crate) struct Admission {
 }
 
 struct Queues {
+    /// Each is smaller than `short`, and is passed first.
+    shapes: Vec<FairQueue>,
     /// For each power of two of workers visited. Each is as large as `short` and is passed before
     /// it, so the backlog forms here.
     widths: Vec<FairQueue>,
@@ -152,8 +161,11 @@ impl Admission {
             (Demand::Heavy, one_for_each(128).clamp(1, 3)),
         ];
         let queue = |(demand, slots)| (demand, FairQueue::new(slots as usize, SLOT_TIMEOUT));
+        let for_one_shape = ((short - short / 4) * workers) as usize;
+        let shape = |_| FairQueue::new(for_one_shape, SHORT_SLOT_TIMEOUT);
         let short = || FairQueue::new((short * workers) as usize, SHORT_SLOT_TIMEOUT);
         let queues = || Queues {
+            shapes: (0..SHAPE_LINES).map(shape).collect(),
             widths: (0..=workers.ilog2()).map(|_| short()).collect(),
             short: short(),
             turnstile: FairQueue::new(1, SLOT_TIMEOUT),
@@ -184,9 +196,10 @@ impl Admission {
         Err(SqlState::INSUFFICIENT_RESOURCES.error(message).with_hint(hint))
     }
 
-    /// Waits for a slot, if this class needs one.
-    pub async fn enter(
+    /// Waits for a slot, if this class needs one. `shape` is a hash of the plan's shape.
+    pub async fn enter_as(
         &self,
+        shape: usize,
         demand: Demand,
         memory_mode: MemoryMode,
         queueing: &Queueing,
@@ -201,7 +214,8 @@ impl Admission {
             (_, Demand::Negligible) => return AdmissionSlot(Vec::new()),
             (_, Demand::Short(workers)) => {
                 let width = (workers.ilog2() as usize).min(queues.widths.len() - 1);
-                (vec![&queues.widths[width], &queues.short], Claim::Slots(workers))
+                let line = &queues.shapes[shape % SHAPE_LINES];
+                (vec![line, &queues.widths[width], &queues.short], Claim::Slots(workers))
             }
             (MemoryMode::Spilling, Demand::Steady) => (vec![&queues.large[&Demand::Heavy]], one),
             _ => (vec![&queues.large[&demand]], one),
@@ -221,6 +235,8 @@ impl Admission {
         }
         if demand >= Demand::Scanning {
             let _turn = queues.turnstile.acquire(user, one).await;
+            let lines = queues.shapes.iter().filter(|line| line.backlog_of(user) > 0);
+            join_all(Vec::from_iter(lines.map(|line| line.acquire(user, one).map(drop)))).await;
             for queue in queues.widths.iter().chain([&queues.short]) {
                 drop(queue.acquire(user, one).await);
             }
@@ -242,7 +258,6 @@ impl super::Engine {
     }
 
     fn take_all(queues: Vec<&FairQueue>) -> impl Sized + use<> {
-        use futures::FutureExt;
         let take = |queue: &FairQueue| {
             tokio::task::unconstrained(queue.acquire(UserId::default(), Claim::Slots(1)))
                 .now_or_never()
@@ -253,11 +268,31 @@ impl super::Engine {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use tokio::task::unconstrained;
 
     use super::*;
     use crate::memory::Setbacks;
+
+    impl Admission {
+        /// As a query of the next shape in rotation.
+        async fn enter(&self, demand: Demand, mode: MemoryMode, by: &Queueing) -> AdmissionSlot {
+            thread_local!(static NEXT: std::cell::Cell<usize> = Default::default());
+            self.enter_as(NEXT.replace(NEXT.get() + 1), demand, mode, by).await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_of_one_shape_holds_up_large_queries_but_no_other_short_one() {
+        let (admission, queueing) = (Admission::for_workers(4, 1 << 30, 2.0), Queueing::default());
+        let enter = |shape, demand| {
+            unconstrained(admission.enter_as(shape, demand, MemoryMode::InMemory, &queueing))
+        };
+        let mut slow = Vec::from_iter((0..100).map(|_| enter(1, Demand::Short(4)).boxed()));
+        let running = Vec::from_iter(slow.iter_mut().filter_map(|it| it.now_or_never()));
+        assert_eq!(running.len(), 48);
+        assert!(enter(2, Demand::Short(4)).now_or_never().is_some());
+        assert!(enter(3, Demand::Scanning).now_or_never().is_none());
+    }
 
     #[tokio::test]
     async fn long_readers_hold_up_neither_short_ones_nor_a_holder_of_locks() {

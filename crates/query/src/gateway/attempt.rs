@@ -182,10 +182,6 @@ impl Attempt {
         }
     }
 
-    pub(super) async fn enter(&self, demand: Demand) -> AdmissionSlot {
-        self.gateway.admission.enter(demand, self.retry_state.memory_mode, &self.queueing).await
-    }
-
     /// Starts a plan whose top runs at the gateway, once there is room for the work expected so
     /// far.
     pub async fn execute(self: &Arc<Self>, plan: &Plan) -> Result<Batches> {

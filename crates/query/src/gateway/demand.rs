@@ -10,6 +10,8 @@
 //! snapshot. So it costs a large query little, and a query that it lets in reads no more rows than
 //! any other short one may.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use futures::TryStreamExt;
 use understudy_host::codec;
 
@@ -70,20 +72,25 @@ impl Attempt {
     /// Waits for a slot for `demand`, or for a lesser one if the plan proves to need no more.
     pub(super) async fn admit(&self, plan: &Plan, demand: Demand) -> (Demand, AdmissionSlot) {
         if demand < Demand::Scanning || self.retry_state.memory_mode != MemoryMode::InMemory {
-            return (demand, self.enter(demand).await);
+            return (demand, self.enter(plan, demand).await);
         }
         tokio::select! {
             biased;
-            slot = self.enter(demand) => (demand, slot),
+            slot = self.enter(plan, demand) => (demand, slot),
             Some(admitted) = Box::pin(self.admit_if_short(plan)) => admitted,
         }
+    }
+
+    async fn enter(&self, plan: &Plan, demand: Demand) -> AdmissionSlot {
+        let (shape, memory_mode) = (shape_of(plan), self.retry_state.memory_mode);
+        self.gateway.admission.enter_as(shape, demand, memory_mode, &self.queueing).await
     }
 
     async fn admit_if_short(&self, plan: &Plan) -> Option<(Demand, AdmissionSlot)> {
         let layout = &self.context.layout;
         let fragments = Some(all_fragments(plan)).filter(|_| reads_only_tables(plan))?;
         let slices = fragments.iter().map(|fragment| fragment.slices(layout).len()).max()?;
-        let slot = self.enter(Demand::Short(slices.clamp(1, layout.worker_count()))).await;
+        let slot = self.enter(plan, Demand::Short(slices.clamp(1, layout.worker_count()))).await;
         let mut counts = Vec::with_capacity(fragments.len());
         for fragment in &fragments {
             counts.push(self.count(fragment).await?);
@@ -123,6 +130,17 @@ impl Attempt {
         });
         Some((scanned.sum::<Option<usize>>()? + broadcast) as f64)
     }
+}
+
+/// A hash of the tables that the plan scans and of the columns by which it searches them, since
+/// those decide how much it must examine for each row that it finds.
+fn shape_of(plan: &Plan) -> usize {
+    let mut hasher = DefaultHasher::new();
+    for Scan { table, filter, .. } in all_nodes(plan).filter_map(Scan::of) {
+        table.id.hash(&mut hasher);
+        filter.conditions.iter().for_each(|condition| condition.column.hash(&mut hasher));
+    }
+    hasher.finish() as usize
 }
 
 fn fragments_of(plan: &Plan) -> impl Iterator<Item = &Fragment> {
