@@ -1,11 +1,12 @@
-//! One interface to a part's blocks, whether they are on disk, chunks in memory or the
-//! tail of a run.
+//! One interface to a part's blocks, whether they are on disk, chunks in memory, the tail of a run
+//! or pieces of an [excerpt](super::excerpt).
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use understudy_rows::{Column, Test, Value};
 
+use super::excerpt::Excerpt;
 use crate::Store;
 use crate::encoding::StoredColumn;
 use crate::part::{Body, Part};
@@ -19,6 +20,8 @@ pub(super) struct Blocks {
     part: Arc<Part>,
     directory: Option<Arc<Directory>>,
     reader: SegmentReader,
+    /// If present, these are the only rows, and their positions count from zero.
+    excerpt: Option<Excerpt>,
 }
 
 #[derive(Clone, Copy)]
@@ -29,6 +32,12 @@ pub(super) enum Block<'a> {
         reader: &'a SegmentReader,
         number: usize,
     },
+    Excerpted {
+        segment: &'a Segment,
+        blocks: &'a Blocks,
+        start: u32,
+        rows: usize,
+    },
     Chunk(&'a Chunk),
     Tail(&'a Run),
 }
@@ -36,7 +45,21 @@ pub(super) enum Block<'a> {
 impl Blocks {
     pub fn open<R: ReadMode>(store: &Store, part: &Arc<Part>) -> Result<Blocks, R::Failure> {
         let directory = part.segment().map(|segment| segment.directory::<R>(store)).transpose()?;
-        Ok(Blocks { part: part.clone(), directory, reader: SegmentReader::default() })
+        Ok(Blocks {
+            part: part.clone(),
+            directory,
+            reader: SegmentReader::default(),
+            excerpt: None,
+        })
+    }
+
+    pub fn excerpted(self, excerpt: Excerpt) -> Blocks {
+        Blocks { excerpt: Some(excerpt), ..self }
+    }
+
+    pub fn excerpt(&self) -> Option<(&Segment, &Excerpt)> {
+        let excerpt = self.excerpt.as_ref()?;
+        Some((self.part.segment()?, excerpt))
     }
 
     /// Says that the blocks of these positions will be read in order.
@@ -80,7 +103,9 @@ impl Blocks {
         let Some(index) = index.filter(is_ordered) else { return everything };
         let Some((least, greatest)) = segment.zone_maps[index].bounds() else { return everything };
         // The bounds of a block of long values are not kept, which would mislead the search.
-        if matches!(least, Value::Text(_) | Value::Bytes(_)) {
+        if matches!(least, Value::Text(_) | Value::Bytes(_))
+            || test.passes_all_within(least, greatest)
+        {
             return everything;
         }
         let blocks = &directory.blocks;
@@ -97,6 +122,14 @@ impl Blocks {
 
     /// The block that holds `position`, unless that is past the end.
     pub fn containing(&self, position: u32) -> Option<Block<'_>> {
+        let Some((segment, excerpt)) = self.excerpt() else { return self.stored(position) };
+        let (start, all) = (position - position % segment.block_rows, excerpt.slots.len() as u32);
+        let rows = || (all - start).min(segment.block_rows) as usize;
+        (position < all).then(|| Block::Excerpted { segment, blocks: self, start, rows: rows() })
+    }
+
+    /// The same, of the whole part even if there is an excerpt.
+    pub fn stored(&self, position: u32) -> Option<Block<'_>> {
         if position >= self.part.rows() {
             return None;
         }
@@ -119,15 +152,35 @@ impl<'a> Block<'a> {
             Block::Stored { segment, number, .. } => {
                 (number as u32 * segment.block_rows, segment.rows_in_block(number))
             }
+            Block::Excerpted { start, rows, .. } => (start, rows),
             Block::Chunk(chunk) => (chunk.start, chunk.rows),
             Block::Tail(run) => (run.tail_start(), run.tail.len()),
         };
         start..start + rows as u32
     }
 
+    /// The position in the whole part of one of its rows.
+    pub fn position_of(self, row: u32) -> u32 {
+        let nth = self.positions().start + row;
+        let Block::Excerpted { blocks, .. } = self else { return nth };
+        blocks.excerpt.as_ref().map_or(nth, |it| it.index.position(it.slots[nth as usize]))
+    }
+
+    /// Which of the scan's tests all of its rows are known to pass.
+    pub fn passed_test(self) -> Option<usize> {
+        let Block::Excerpted { blocks, .. } = self else { return None };
+        blocks.excerpt.as_ref()?.passed_test
+    }
+
+    /// How many stored blocks may have to be visited for its rows.
+    pub fn visits(self) -> usize {
+        let Block::Excerpted { segment, rows, .. } = self else { return 1 };
+        rows.min(segment.rows.div_ceil(segment.block_rows) as usize)
+    }
+
     fn columns(self) -> &'a [Column] {
         match self {
-            Block::Stored { segment, .. } => &segment.columns,
+            Block::Stored { segment, .. } | Block::Excerpted { segment, .. } => &segment.columns,
             Block::Chunk(chunk) => &chunk.columns,
             Block::Tail(run) => &run.tail_columns,
         }
@@ -142,6 +195,7 @@ impl<'a> Block<'a> {
         static UNKNOWN: ZoneMap = ZoneMap::UNKNOWN;
         match self {
             Block::Stored { directory, number, .. } => &directory.blocks[number][index].1,
+            Block::Excerpted { segment, .. } => &segment.zone_maps[index],
             Block::Chunk(chunk) => &chunk.zone_maps[index],
             Block::Tail(_) => &UNKNOWN,
         }
@@ -157,6 +211,7 @@ impl<'a> Block<'a> {
                 return OpenSegment { store, segment, directory, reader }
                     .column::<R>(number, index);
             }
+            Block::Excerpted { .. } => unreachable!("a scan reads an excerpt by itself"),
             Block::Chunk(chunk) => chunk.arrays[index].clone(),
             Block::Tail(run) => run.tail_array(index),
         };

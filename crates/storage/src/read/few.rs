@@ -125,7 +125,7 @@ impl Found {
             let Some(mut cursor) = query.open(&part)? else { continue };
             while let Some((block, visible)) = cursor.next_block() {
                 let Some((rows, open)) = query.search(block, visible)? else { continue };
-                let tests = TESTS_PER_VISIT + rows.len() * open.len();
+                let tests = TESTS_PER_VISIT * block.visits() + rows.len() * open.len();
                 let Some(()) = spend(&mut allowance.tests, tests) else { return Ok(None) };
                 let Some(chosen) = query.test(block, visible, rows, open)? else { continue };
                 let Some(()) = spend(&mut allowance.rows, chosen.len()) else { return Ok(None) };

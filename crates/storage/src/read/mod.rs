@@ -7,6 +7,7 @@ mod archived;
 mod block;
 mod chosen;
 mod coded;
+mod excerpt;
 mod few;
 mod kept_groups;
 mod narrow;

@@ -13,7 +13,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 use understudy_rows::{Column, ColumnId, Filter, TableShape, Test};
 
 use super::block::{Block, Blocks};
+use super::excerpt::Excerpt;
 use super::view::Scope;
 use super::zone::Of;
 use super::{Chosen, Visible, Zone};
@@ -59,8 +60,7 @@ pub(crate) struct ScanPlan {
     /// Whether to fail with [`StorageError::NotCached`] instead of reading the disk, or undoing
     /// many commits.
     pub(super) cached_only: bool,
-    /// These two limit the adaptive indexes that one scan builds.
-    pub(super) has_built_index: AtomicBool,
+    /// This limits the adaptive indexes that one scan builds.
     pub(super) searched_rows: AtomicU64,
 }
 
@@ -88,7 +88,6 @@ impl ScanPlan {
             prefixes: listed_prefixes(shape, filter),
             indexed_values: Vec::new(),
             cached_only: false,
-            has_built_index: false.into(),
             searched_rows: 0.into(),
         }
     }
@@ -104,7 +103,6 @@ impl ScanPlan {
             prefixes: None,
             indexed_values: Vec::new(),
             cached_only: false,
-            has_built_index: false.into(),
             searched_rows: 0.into(),
         }
     }
@@ -205,18 +203,21 @@ impl ScanPlan {
         let Some((block, chosen)) = cursor.advance(self)? else { return Ok(None) };
         let row = chosen.rows()[0] as usize;
         let batch = self.project(block, &Chosen::range(row..row + 1))?;
-        Ok(Some((block.positions().start + row as u32, batch)))
+        Ok(Some((block.position_of(row as u32), batch)))
     }
 
     pub(super) fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
         if !self.may_match(view.part()) {
             return Ok(None);
         }
-        let candidates = match self.candidates_in(view.part(), view.is_located)? {
+        let candidates = self.candidates_in(view.part(), view.is_located)?;
+        let excerpt = match candidates {
             None => self.adaptive_candidates(view.part())?,
-            found => found,
+            Some(_) => None,
         };
-        if candidates.as_ref().is_some_and(RoaringBitmap::is_empty) {
+        if candidates.as_ref().is_some_and(RoaringBitmap::is_empty)
+            || excerpt.as_ref().is_some_and(|excerpt| excerpt.slots.is_empty())
+        {
             return Ok(None);
         }
         if self.cached_only && view.is_far_behind() {
@@ -224,6 +225,9 @@ impl ScanPlan {
         }
         let (mut blocks, span) = self.blocks_and_span(view.part())?;
         let unread = overlap(span, view.positions.clone());
+        if let Some(excerpt) = excerpt {
+            return Cursor::over_excerpt(view, blocks, excerpt, unread).map(Some);
+        }
         let visible = view.visible(unread.clone(), candidates)?;
         if matches!(visible, Visible::AllBut(_)) {
             blocks.expect(&unread);
@@ -267,6 +271,14 @@ impl ScanPlan {
         Ok(None)
     }
 
+    /// About how many of the part's rows are left by whole blocks and by adaptive indexes.
+    pub(super) fn rows_to_examine(&self, part: &Arc<Part>) -> Result<usize> {
+        match part.segment().and_then(|segment| self.adaptive_count(segment)) {
+            Some(rows) => Ok(rows),
+            None => Ok(self.blocks_and_span(part)?.1.len()),
+        }
+    }
+
     pub fn examines_at_least(&self, part: &Arc<Part>, enough: usize) -> Result<bool> {
         let (blocks, everything) = (self.blocks(part)?, Visible::AllBut(Arc::default()));
         let (mut position, mut examined) = (0, 0);
@@ -278,7 +290,7 @@ impl ScanPlan {
     }
 
     /// Its blocks, and the positions of those that the columns in ascending order allow.
-    fn blocks_and_span(&self, part: &Arc<Part>) -> Result<(Blocks, Range<u32>)> {
+    pub(super) fn blocks_and_span(&self, part: &Arc<Part>) -> Result<(Blocks, Range<u32>)> {
         let blocks = self.blocks(part)?;
         let spans = self.tests.iter().map(|(column, test)| blocks.span_for(column, test));
         let span = spans.fold(0..part.rows(), overlap);
@@ -293,6 +305,9 @@ impl ScanPlan {
     }
 
     pub(super) fn column(&self, block: Block<'_>, index: usize) -> Result<Arc<StoredColumn>> {
+        if let Block::Excerpted { blocks, .. } = block {
+            return self.excerpted(blocks, block.positions(), index).map(Arc::new);
+        }
         match self.cached_only {
             true => Ok(block.column::<CacheOnly>(&self.store, index)?),
             false => block.column::<CacheOrDisk>(&self.store, index),
@@ -320,7 +335,10 @@ impl ScanPlan {
         visible: &Visible,
     ) -> Result<Option<(Range<usize>, OpenTests<'_>)>> {
         let mut undecided = OpenTests::new();
-        for (column, test) in &self.tests {
+        for (nth, (column, test)) in self.tests.iter().enumerate() {
+            if block.passed_test() == Some(nth) {
+                continue;
+            }
             let index = block.index_of(column);
             let absent = || Passing::all_or_none(test.passes(&column.missing));
             match index.map_or_else(absent, |index| block.zone_map(index).passing(test)) {
@@ -409,6 +427,27 @@ impl Cursor {
     fn new(query: &ScanPlan, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
         let (blocks, unread) = query.blocks_and_span(part)?;
         Ok(Cursor { blocks: Arc::new(blocks), visible, unread, is_backwards: false })
+    }
+
+    /// For those of the excerpt's rows that lie within `span` and are visible.
+    fn over_excerpt(
+        view: &PartView,
+        blocks: Blocks,
+        mut excerpt: Excerpt,
+        span: Range<u32>,
+    ) -> Result<Cursor> {
+        let Excerpt { index, slots, .. } = &mut excerpt;
+        let position = |slot| index.position(slot);
+        slots.truncate(slots.partition_point(|&slot| position(slot) < span.end));
+        slots.drain(..slots.partition_point(|&slot| position(slot) < span.start));
+        // Many commits are undone more quickly for a few rows than for all.
+        let among = view.is_far_behind().then(|| slots.iter().copied().map(position).collect());
+        if !slots.is_empty() {
+            view.visible(span, among)?.retain(slots, position);
+        }
+        let (unread, visible) = (0..slots.len() as u32, Visible::AllBut(Arc::default()));
+        let blocks = Arc::new(blocks.excerpted(excerpt));
+        Ok(Cursor { blocks, visible, unread, is_backwards: false })
     }
 
     /// Moves past the next block that may have visible rows, and gives a position in it.

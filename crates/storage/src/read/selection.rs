@@ -16,7 +16,7 @@ use super::narrow::{self, narrow_type, pick_nulls};
 use super::zone::Of;
 use super::{Chosen, Coded, Codes, Narrow, ScanPlan, Zone, stored};
 use crate::Result;
-use crate::column::missing_values;
+use crate::column::{bits, missing_values};
 use crate::encoding::{Integers, Shape, StoredColumn, widen};
 
 /// Codes are worth their making if there are at least this many rows for each value.
@@ -62,7 +62,9 @@ impl Selection {
         const ROWS_FOR_EACH_CHOSEN: usize = 32;
         const SOME_ROWS: usize = 32;
         let rows = self.block().positions().len();
-        self.len() * ROWS_FOR_EACH_CHOSEN < rows || self.len() < SOME_ROWS.min(rows / 4)
+        matches!(self.block(), Block::Excerpted { .. })
+            || self.len() * ROWS_FOR_EACH_CHOSEN < rows
+            || self.len() < SOME_ROWS.min(rows / 4)
     }
 
     /// Which of the table's columns is at this position of the projection.
@@ -99,6 +101,26 @@ impl Selection {
         }
         self.chosen = self.chosen.and(passing);
         Ok(())
+    }
+
+    /// Keeps the rows in which an integer passes a test. It does nothing, and says so, unless the
+    /// column is stored as integers and so many rows are chosen that it is quickest to test all.
+    pub fn retain_integers(
+        &mut self,
+        nth: usize,
+        test: impl Fn(i64) -> bool + Copy,
+    ) -> Result<bool> {
+        let span = self.chosen.span();
+        let Some(column) = self.stored(nth)?.filter(|_| 2 * self.len() >= span.len()) else {
+            return Ok(false);
+        };
+        let Shape::Integers(integers) = column.shape() else { return Ok(false) };
+        let mut passing = bits(&integers.map(span.clone(), test), |passes| passes);
+        if let Some(nulls) = column.nulls() {
+            passing = &passing & &nulls.inner().slice(span.start, span.len());
+        }
+        self.chosen = self.chosen.and(passing);
+        Ok(true)
     }
 
     /// Decodes every column.

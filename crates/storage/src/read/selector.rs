@@ -52,6 +52,11 @@ impl Selector {
         Zone { query: &self.query, of: Of::Part(part) }
     }
 
+    /// About how many of a segment's rows it would have to examine.
+    pub fn rows_to_examine(&self, part: &PartView) -> Result<usize> {
+        self.query.rows_to_examine(part.part())
+    }
+
     /// Goes on to a part. `order` is a projected column, and whether it is its greatest values that
     /// are wanted first. If those that are wanted lie at the part's end, it is read backwards.
     pub fn open(&mut self, part: &PartView, order: Option<(usize, bool)>) -> Result<()> {

@@ -34,6 +34,27 @@ impl Visible {
         }
     }
 
+    /// Keeps the visible ones of some rows, which are in order of position.
+    pub(super) fn retain(&self, rows: &mut Vec<u32>, position: impl Fn(u32) -> u32) {
+        /// Searching the set takes as long as stepping over this many of its members.
+        const STEPS_PER_SEARCH: u64 = 8;
+        match self {
+            Visible::AllBut(hidden) if hidden.is_empty() => {}
+            Visible::AllBut(hidden) if hidden.len() < STEPS_PER_SEARCH * rows.len() as u64 => {
+                let mut hidden = hidden.iter();
+                let mut next = hidden.next();
+                rows.retain(|&row| {
+                    while next.is_some_and(|next| next < position(row)) {
+                        next = hidden.next();
+                    }
+                    next != Some(position(row))
+                })
+            }
+            Visible::AllBut(hidden) => rows.retain(|&row| !hidden.contains(position(row))),
+            Visible::Only(only) => rows.retain(|&row| only.contains(position(row))),
+        }
+    }
+
     /// A range of the block's rows that includes all the visible ones.
     pub(super) fn span_within(&self, block: Range<u32>) -> Range<usize> {
         match self {

@@ -27,3 +27,27 @@ fn a_column_that_is_searched_often_is_no_longer_tested_row_by_row() {
     }
     assert!(is_quick());
 }
+
+#[test]
+fn values_that_share_their_low_bits_are_told_apart() {
+    for step in [1, 1 << 9, 1 << 18, 1 << 25] {
+        let mut sales = Sales::caching(Settings {
+            segment_rows: 1 << 13,
+            block_rows: 64,
+            ..Settings::default()
+        });
+        let line = |receipt: i64| [receipt, 0, (receipt * 37 % 101 - 50) * step];
+        sales.bulk(BulkAction::Insert, (0..5_000).map(line)).unwrap();
+        sales.commit();
+        let view = sales.view(1).unwrap();
+        for (amount, count) in (-52..52).map(|nth| nth * step).zip([1, 3].into_iter().cycle()) {
+            let listed = &[amount, amount + (1 << 28), amount - (1 << 27)][..count];
+            let test = Test::one_of(listed.iter().copied().map(Integer).collect());
+            let conditions = vec![Condition { column: sales.shape.columns[2].id, test }];
+            let expected = (0..5_000).map(line).filter(|it| listed.contains(&it[2])).map(row);
+            let mut found = view.rows(&Filter { conditions }).unwrap();
+            found.sort();
+            assert_eq!(found, Vec::from_iter(expected));
+        }
+    }
+}
