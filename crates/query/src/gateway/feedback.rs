@@ -4,6 +4,9 @@
 //! segments whose partial results are cached. Going by the estimate, a dashboard over a large day
 //! would be queued and scheduled as if it were a long report.
 //!
+//! One with new values is expected to read what others of its shape lately have. The planner takes
+//! each value to be the commonest, but the common ones are soon cached and the rest have few rows.
+//!
 //! An estimate can also be too low, as for a popular value. Scans that have proved too large for
 //! pushback are remembered, so that the round trip is wasted only once.
 
@@ -16,9 +19,13 @@ use crate::operators::{Fragment, GatewayBroadcast, Operation, PerPart, Plan, Sca
 use crate::transport::Counts;
 
 const PLANS_REMEMBERED: usize = 4096;
+/// The weight of the latest run in a moving average.
+const LATEST_WEIGHT: f64 = 0.2;
 
 pub(crate) struct CardinalityFeedback {
     rows_read: Cache<u64, u64>,
+    /// For each shape of cached aggregate, a moving average of the logarithm of those rows.
+    typical: Cache<u64, f64>,
     too_many: Cache<u64, ()>,
 }
 
@@ -26,6 +33,7 @@ impl Default for CardinalityFeedback {
     fn default() -> CardinalityFeedback {
         CardinalityFeedback {
             rows_read: Cache::new(PLANS_REMEMBERED),
+            typical: Cache::new(PLANS_REMEMBERED),
             too_many: Cache::new(PLANS_REMEMBERED),
         }
     }
@@ -34,14 +42,15 @@ impl Default for CardinalityFeedback {
 impl CardinalityFeedback {
     /// About how many rows the fragment's tasks will take in this time.
     pub fn rows_of(&self, fragment: &Fragment) -> f64 {
-        let last_time =
-            fingerprint_of(fragment).and_then(|fingerprint| self.rows_read.get(&fingerprint));
-        last_time.map_or(fragment.rows, |rows| fragment.rows.min(rows as f64))
+        let Some((shape, fingerprint)) = names_of(fragment) else { return fragment.rows };
+        let last_time = self.rows_read.get(&fingerprint).map(|rows| rows as f64);
+        let typical = self.typical.get(&shape).map(f64::exp_m1);
+        last_time.into_iter().chain(typical).fold(fragment.rows, f64::min)
     }
 
     /// Whether the fragment is a cached aggregate that read no more than `rows` last time.
     pub fn reads_at_most(&self, fragment: &Fragment, rows: usize) -> bool {
-        let last_time = fingerprint_of(fragment).and_then(|it| self.rows_read.get(&it));
+        let last_time = names_of(fragment).and_then(|(_, it)| self.rows_read.get(&it));
         last_time.is_some_and(|read| read <= rows as u64) && is_cached(fragment)
     }
 
@@ -64,9 +73,16 @@ impl CardinalityFeedback {
     }
 
     pub fn note(&self, fragment: &Fragment, counts: &Counts) {
-        let Some(fingerprint) = fingerprint_of(fragment) else { return };
+        let Some((shape, fingerprint)) = names_of(fragment) else { return };
         let own = counts.iter().filter(|((id, _), _)| *id == fragment.id);
-        self.rows_read.insert(fingerprint, own.map(|(_, count)| count.rows_read).sum());
+        // Cached groups are work too, if they are many.
+        let rows: u64 = own.map(|(_, count)| count.rows_read.max(count.rows_sent)).sum();
+        self.rows_read.insert(fingerprint, rows);
+        if is_cached(fragment) {
+            let latest = (rows as f64).ln_1p();
+            let before = self.typical.get(&shape).unwrap_or(latest);
+            self.typical.insert(shape, before + LATEST_WEIGHT * (latest - before));
+        }
     }
 }
 
@@ -77,15 +93,21 @@ fn is_cached(fragment: &Fragment) -> bool {
         && nodes_of(&fragment.plan).filter(is_leaf).count() == 1
 }
 
-/// Stands for a cached aggregate's scans and the outline of its plan. Two plans may share one,
-/// which affects only how they are scheduled.
-fn fingerprint_of(fragment: &Fragment) -> Option<u64> {
+/// Two hashes of a cached aggregate. Its *shape* is the outline of its plan, the columns that it
+/// tests and the magnitude of its estimate. Its *fingerprint* is the outline and the tests
+/// themselves. Two plans may share either, which affects only how they are scheduled.
+fn names_of(fragment: &Fragment) -> Option<(u64, u64)> {
     nodes_of(&fragment.plan).find_map(PerPart::of)?;
-    let mut hasher = Xxh3::new();
+    let (mut outline, mut tests) = (Xxh3::new(), Xxh3::new());
     for node in nodes_of(&fragment.plan) {
-        node.name().hash(&mut hasher);
-        node.schema().fields().iter().for_each(|field| field.name().hash(&mut hasher));
-        Scan::of(node).map(|scan| (scan.table.id, &scan.filter)).hash(&mut hasher);
+        node.name().hash(&mut outline);
+        node.schema().fields().iter().for_each(|field| field.name().hash(&mut outline));
+        if let Some(scan) = Scan::of(node) {
+            scan.table.id.hash(&mut outline);
+            scan.filter.conditions.iter().for_each(|it| it.column.hash(&mut outline));
+            scan.filter.hash(&mut tests);
+        }
     }
-    Some(hasher.finish())
+    let magnitude = fragment.rows.max(1.0).log10() as u64;
+    Some((outline.finish() ^ magnitude, outline.finish() ^ tests.finish()))
 }

@@ -25,6 +25,8 @@ use crate::operators::{Expression, Plan};
 
 /// With so few groups the extra aggregate costs little, even if it turns out to save nothing.
 const FEW_GROUPS: f64 = 10_000.0;
+/// The hash table of so few labels stays in the processor's cache.
+const FEW_LABELS: f64 = 50_000.0;
 const WORTHWHILE_REDUCTION: f64 = 4.0;
 const MAX_INLINED_NODES: usize = 1000;
 
@@ -38,8 +40,12 @@ pub(super) fn rewrite(plan: Plan, estimator: &Estimator) -> Result<Plan> {
     plan.transform_down(lower).data()
 }
 
-/// Whether it has one set of groups, and small states that do not depend on the order of rows.
 pub(super) fn is_simple_partial(aggregate: &AggregateExec) -> bool {
+    *aggregate.mode() == AggregateMode::Partial && has_simple_states(aggregate)
+}
+
+/// Whether it gives small states, for one set of groups, that do not depend on the order of rows.
+pub(super) fn has_simple_states(aggregate: &AggregateExec) -> bool {
     let small = |function: &Arc<AggregateFunctionExpr>| {
         let flat = function
             .state_fields()
@@ -48,7 +54,7 @@ pub(super) fn is_simple_partial(aggregate: &AggregateExec) -> bool {
             OrderStatistic::of(function.fun()).is_some_and(|it| it.bounds().is_some());
         flat && !keeps_values && !function.is_distinct() && function.order_bys().is_empty()
     };
-    *aggregate.mode() == AggregateMode::Partial
+    matches!(aggregate.mode(), AggregateMode::Partial | AggregateMode::PartialReduce)
         && aggregate.group_expr().is_single()
         && aggregate.aggr_expr().iter().all(small)
 }
@@ -140,7 +146,10 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
     // Labels are hashed from now on, whichever side they were on, so they must not be the larger
     // table.
     let is_mislabelled = side == 0 && estimator.of(join.right()).rows > FEW_GROUPS;
-    if (combinations > FEW_GROUPS && !reduces)
+    // Hashing further keys into many groups costs more for each row than finding its label does.
+    let is_dearer = keys.len() > join.on().len()
+        && estimator.of([join.right(), join.left()][side]).rows <= FEW_LABELS;
+    if (combinations > FEW_GROUPS && (is_dearer || !reduces))
         || is_mislabelled
         || keys.iter().chain(&groups).any(is_volatile)
     {

@@ -248,7 +248,7 @@ impl Estimator {
         let table_rows = self.table_rows(table.id).max(1.0);
         let unknown = ColumnSize { distinct: table_rows, ..ColumnSize::default() };
         let column = |id| size.and_then(|size| size.columns.get(&id)).unwrap_or(&unknown);
-        let shares = filter.conditions.iter().map(|it| share(&it.test, column(it.column)));
+        let shares = filter.conditions.iter().map(|it| share_of_rows(&it.test, column(it.column)));
         table_rows * shares.product::<f64>()
     }
 
@@ -269,6 +269,13 @@ impl Estimator {
         };
         Estimate { rows: rows.max(1.0), domains: scan.projection.iter().map(domain).collect() }
     }
+}
+
+/// The share of a table's rows that pass a test.
+fn share_of_rows(test: &Test, column: &ColumnSize) -> f64 {
+    let known: f64 = column.outsized.iter().map(|(_, share)| share).sum();
+    let passing = column.outsized.iter().filter(|(value, _)| test.passes(value));
+    passing.map(|(_, share)| share).sum::<f64>() + (1.0 - known).max(0.0) * share(test, column)
 }
 
 /// The share of a column's values that pass a test.

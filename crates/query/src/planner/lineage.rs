@@ -18,6 +18,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
+use super::early_aggregate::has_simple_states;
 use super::materialized::ReadOften;
 use crate::operators::{
     Barrier, CollectKeys, Expression, GatewayBroadcast, Indexing, Operation, PerPart, Plan,
@@ -189,7 +190,8 @@ pub(super) fn scanned_row_by_row(plan: &Plan) -> Option<&Scan> {
 }
 
 /// Whether `plan` takes each row of one scan by itself: it filters it, computes from it, and joins
-/// it to rows that the gateway has broadcast.
+/// it to rows that the gateway has broadcast. It may also combine rows into partial states, since
+/// whatever merges those cannot tell which rows were taken together.
 pub(super) fn labels_one_scan(plan: &Plan) -> bool {
     fn is_broadcast(plan: &Plan) -> bool {
         match CollectKeys::of(plan) {
@@ -202,7 +204,8 @@ pub(super) fn labels_one_scan(plan: &Plan) -> bool {
         || plan.is::<FilterExec>()
         || plan.is::<CooperativeExec>()
         || RuntimeFilter::of(plan).is_some()
-        || plan.downcast_ref::<HashJoinExec>().is_some_and(is_labelling);
+        || plan.downcast_ref::<HashJoinExec>().is_some_and(is_labelling)
+        || plan.downcast_ref::<AggregateExec>().is_some_and(has_simple_states);
     match plan.children().pop() {
         Some(input) => streams && plan.fetch().is_none() && labels_one_scan(input),
         None => Scan::of(plan).is_some(),

@@ -9,6 +9,8 @@ use crate::transport::Sample;
 
 /// A value that is sampled less often than this may be common only by chance.
 const MIN_COMMON: usize = 16;
+/// A value with so many times the average's rows is estimated by itself.
+const OUTSIZED: f64 = 2.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct TableSize {
@@ -19,6 +21,9 @@ pub(crate) struct TableSize {
 
 #[derive(Debug, Default)]
 pub(crate) struct ColumnSize {
+    /// The values that are known to have far more rows than most, as a busy day has, and their
+    /// shares.
+    pub outsized: Vec<(Value, f64)>,
     pub distinct: f64,
     /// The share of the rows that have its most common value, if that stands out.
     pub commonest: f64,
@@ -93,6 +98,8 @@ pub(crate) fn extrapolate(
             found.commonest >= MIN_COMMON && table.order.first() != Some(&position)
         });
         let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
+        let filling = fullest.into_iter().flat_map(|found| &found.filling);
+        let outsized = filling.filter(|(_, share)| share * distinct > OUTSIZED).cloned().collect();
         let popular = skewed.into_iter().flat_map(|found| {
             let common = found.popular.iter().filter(|(_, count)| *count >= MIN_COMMON);
             common.filter_map(|(value, count)| {
@@ -101,7 +108,7 @@ pub(crate) fn extrapolate(
             })
         });
         let (distinct, popular) = (distinct.min(rows).max(1.0), popular.collect());
-        (column.id, ColumnSize { distinct, commonest, popular, range })
+        (column.id, ColumnSize { outsized, distinct, commonest, popular, range })
     };
     let live_rows = counts.iter().map(|sample| sample.live_rows).sum::<u64>() as f64
         * all_slices as f64

@@ -327,6 +327,8 @@ pub(crate) struct Sample {
 pub(crate) struct ColumnSample {
     pub column: ColumnId,
     pub range: Option<(Value, Value)>,
+    /// The values that fill most whole segments, each with those segments' share of the rows.
+    pub filling: Vec<(Value, f64)>,
     pub sampled: usize,
     /// How many different values there were among those sampled.
     pub different: usize,

@@ -2,11 +2,11 @@
 //! column.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use understudy_placement::{Epoch, SliceId};
-use understudy_rows::{Condition, Filter, TableShape, Test, Value, value_at};
+use understudy_rows::{ColumnId, Condition, Filter, TableShape, Test, Value, value_at};
 use understudy_storage::PartView;
 use understudy_transaction::ReadView;
 use understudy_worker::Worker;
@@ -15,6 +15,7 @@ use crate::failure::Failure;
 use crate::transport::{ColumnSample, Sample};
 
 const PARTS_SAMPLED: usize = 6;
+const MAX_FILLING: usize = 32;
 const ROWS_PER_PART: usize = 512;
 const MAX_POPULAR: usize = 16;
 const MAX_POPULAR_BYTES: usize = 128;
@@ -44,6 +45,20 @@ pub(super) async fn take(
     Ok(Sample { slices: slices.len(), rows, live_rows, columns })
 }
 
+/// Zone maps show these exactly, where a sample of a sorted column would mislead.
+fn filling(parts: &[PartView], column: ColumnId) -> Vec<(Value, f64)> {
+    let mut rows = BTreeMap::new();
+    for part in parts {
+        if let Some((only, _)) = part.bounds(column).filter(|(least, most)| least == most) {
+            *rows.entry(only).or_insert(0) += part.stored_rows();
+        }
+    }
+    let (mut rows, all) = (Vec::from_iter(rows), parts.iter().map(PartView::stored_rows));
+    rows.sort_by_key(|&(_, rows)| Reverse(rows));
+    let all = all.sum::<usize>() as f64;
+    rows.iter().take(MAX_FILLING).map(|&(value, rows)| (value.clone(), rows as f64 / all)).collect()
+}
+
 async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
     let mut samples = Vec::with_capacity(table.columns.len());
     for (position, column) in table.columns.iter().enumerate() {
@@ -70,6 +85,7 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
         samples.push(ColumnSample {
             column: column.id,
             range: known().min().cloned().zip(known().max().cloned()),
+            filling: filling(parts, column.id),
             sampled: values.len(),
             different: counts.len(),
             commonest: counts.first().map_or(0, |&(_, count)| count),

@@ -220,3 +220,77 @@ async fn a_top_n_and_a_cached_aggregate_after_deletions_read_few_rows() {
         assert!((1..=201).contains(&least), "{least}");
     }
 }
+
+#[tokio::test]
+async fn aggregates_over_other_ranges_share_only_the_segments_that_no_range_cuts() {
+    let system = small_system();
+    let (client, uncached) = (system.connect().await, system.connect().await);
+    rows(&uncached, "SET forbid_result_reuse = on").await;
+    rows(&client, &format!("CREATE TABLE line ({COLUMNS}) ORDER BY (day, store)")).await;
+    rows(&client, &lines(0, 100_000)).await;
+    for round in 0..2 {
+        for column in ["id", "gappy", "share"] {
+            for (low, high) in [(-1, 200_000), (-2, 300_000), (3, 70_000), (0, 40)].repeat(3) {
+                let sql = format!(
+                    "SELECT few, count(*), sum(price) FROM line \
+                     WHERE {column} BETWEEN {low} AND {high} GROUP BY 1 ORDER BY 1"
+                );
+                assert_eq!(rows(&client, &sql).await, rows(&uncached, &sql).await, "{sql}");
+            }
+        }
+        rows(&client, &format!("DELETE FROM line WHERE id % 500 = {round}")).await;
+    }
+}
+
+/// So many searches earn adaptive indexes, and then covering copies of every kind of column.
+#[tokio::test]
+async fn what_is_read_through_an_adaptive_index_is_what_a_filter_finds() {
+    let system = small_system();
+    let (client, earlier) = (system.connect().await, system.connect().await);
+    rows(&client, &format!("CREATE TABLE line ({COLUMNS}) ORDER BY (day, store)")).await;
+    rows(&client, &lines(0, 40_000)).await;
+    rows(&earlier, "BEGIN READ ONLY; SELECT count(*) FROM line").await;
+    rows(&client, "DELETE FROM line WHERE id % 37 = 0").await;
+    for nth in 0..40 {
+        let list = if nth % 2 == 0 { format!("{nth}") } else { format!("{nth}, {}", nth + 9) };
+        let order = ["id", "id", "day DESC, id LIMIT 5"][nth % 3];
+        let sql = |column| {
+            format!("SELECT * FROM line WHERE {column} IN ({list}) AND few > -3 ORDER BY {order}")
+        };
+        for reader in [&client, &earlier] {
+            assert_eq!(rows(reader, &sql("gappy")).await, rows(reader, &sql("abs(gappy)")).await);
+        }
+    }
+}
+
+/// With so little memory segments are small, so that each slice has many.
+#[tokio::test]
+async fn segments_that_share_a_cached_aggregate_follow_each_change_to_any_of_them() {
+    let system =
+        System::start(&["--workers", "2", "--cluster-size", "2", "--set", "worker_memory=96MiB"]);
+    let (client, uncached) = (system.connect().await, system.connect().await);
+    rows(&uncached, "SET forbid_result_reuse = on").await;
+    rows(&client, "CREATE TABLE sale (id int PRIMARY KEY, sku int, till int)").await;
+    let insert = |first: usize| {
+        let series = format!("generate_series({first}, {})", first + 49_999);
+        format!("INSERT INTO sale SELECT n, n % 19, n % 7 FROM {series} n")
+    };
+    for nth in 0..8 {
+        rows(&client, &insert(nth * 50_000)).await;
+    }
+    let changes = [
+        "DELETE FROM sale WHERE id % 1001 = 0",
+        "UPDATE sale SET till = 9 WHERE id BETWEEN 300000 AND 300100",
+        "DELETE FROM sale WHERE id BETWEEN 90000 AND 170000",
+        &insert(500_000),
+        "SELECT 1",
+    ];
+    for change in changes {
+        for filter in ["sku = 3", "sku = 3 AND id > 120000", "id < 330000", "true"].repeat(3) {
+            let sql = format!("SELECT till, count(*), sum(id) FROM sale WHERE {filter}");
+            let sql = format!("{sql} GROUP BY 1 ORDER BY 1");
+            assert_eq!(rows(&client, &sql).await, rows(&uncached, &sql).await, "{sql}");
+        }
+        rows(&client, change).await;
+    }
+}

@@ -1,13 +1,15 @@
 //! A worker's cache of the partial states of [single parts](super::per_part).
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::hash::Hash;
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
-use quick_cache::Weighter;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 use understudy_placement::SliceId;
 use understudy_storage::{PartIdentity, PartView, Seen};
 use xxhash_rust::xxh3::Xxh3;
@@ -16,6 +18,11 @@ use crate::batches::compact;
 use crate::transport::QueryId;
 
 pub(super) const MAX_ENTRY_BYTES: usize = 1 << 20;
+/// In a large cache, an entry may take this fraction of it instead. It must fit one shard.
+const LARGEST_SHARE: usize = 32;
+const SHARDS: usize = 4;
+/// The fingerprint of an entry that only says which rows of a segment were seen.
+const NO_PLAN: u128 = 0;
 const PLANS_REMEMBERED: usize = 4096;
 
 /// A part whose visible rows have a name.
@@ -24,6 +31,8 @@ pub(super) struct Named {
     pub slice: SliceId,
     pub part: PartView,
     pub identity: PartIdentity,
+    /// Stands for the [ranges](super::ranges) that cut it.
+    pub cut: Option<u128>,
 }
 
 /// The plan's fingerprint, and the parts that it was run over.
@@ -73,6 +82,16 @@ pub(crate) struct PartCache {
     /// Likewise for each stretch of segments that could have a [bundle](super::view_bundles).
     stretches: Cache<u128, QueryId>,
     entries: Cache<EntryKey, Arc<Entry>, ByBytes>,
+    claimed: Mutex<HashSet<EntryKey>>,
+}
+
+/// While it lives, it tells other queries that an entry is being computed.
+pub(super) struct Claim(Arc<PartCache>, EntryKey);
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.0.claimed.lock().remove(&self.1);
+    }
 }
 
 #[derive(Clone)]
@@ -91,9 +110,15 @@ fn is_repeated(first_users: &Cache<u128, QueryId>, name: u128, query: QueryId) -
 
 impl PartCache {
     pub fn new(bytes: usize) -> PartCache {
-        let entries = Cache::with_weighter(bytes / (16 << 10), bytes as u64, ByBytes);
+        let options = OptionsBuilder::new()
+            .shards(SHARDS)
+            .weight_capacity(bytes as u64)
+            .estimated_items_capacity(bytes / (16 << 10))
+            .build()
+            .expect("both capacities are given");
+        let entries = Cache::with_options(options, ByBytes, Default::default(), Default::default());
         let [seen, stretches] = [PLANS_REMEMBERED; 2].map(Cache::new);
-        PartCache { seen, stretches, entries }
+        PartCache { seen, stretches, entries, claimed: Mutex::default() }
     }
 
     /// Whether another query has run this plan here.
@@ -114,16 +139,31 @@ impl PartCache {
         self.entries.get(key)
     }
 
+    /// The rows that a segment's identity stands for. The entries of all plans share one record.
+    pub(super) fn seen(&self, slice: SliceId, identity: PartIdentity) -> Option<Seen> {
+        self.get(&(NO_PLAN, Covered::One(slice, identity)))?.rows[0].1.clone()
+    }
+
+    /// `None` if some query has the claim already.
+    pub(super) fn claim(self: &Arc<Self>, key: EntryKey) -> Option<Claim> {
+        let is_free = self.claimed.lock().insert(key);
+        is_free.then(|| Claim(self.clone(), key))
+    }
+
     /// Gives an entry for the states, and keeps it unless it is too large.
     pub(super) fn keep(
         &self,
-        fingerprint: u128,
+        key: EntryKey,
         parts: &[Named],
         states: &[RecordBatch],
     ) -> Result<Arc<Entry>> {
-        let seen = |it: &Named| if it.identity.is_lasting() { it.part.seen() } else { None };
-        let rows = parts.iter().map(|named| (named.identity, seen(named))).collect();
-        self.keep_under((fingerprint, Covered::of(parts)), rows, states)
+        for &Named { slice, ref part, identity, .. } in parts {
+            if identity.is_lasting() && self.seen(slice, identity).is_none() {
+                let rows = vec![(identity, part.seen())];
+                self.keep_under((NO_PLAN, Covered::One(slice, identity)), rows, &[])?;
+            }
+        }
+        self.keep_under(key, parts.iter().map(|named| (named.identity, None)).collect(), states)
     }
 
     /// The same, for one who knows which `rows` they are of.
@@ -135,7 +175,7 @@ impl PartCache {
     ) -> Result<Arc<Entry>> {
         let entry =
             Arc::new(Entry { states: states.iter().map(compact).collect::<Result<_>>()?, rows });
-        if entry.bytes() <= MAX_ENTRY_BYTES {
+        if entry.bytes() <= MAX_ENTRY_BYTES.max(self.entries.capacity() as usize / LARGEST_SHARE) {
             self.entries.insert(key, entry.clone());
         }
         Ok(entry)

@@ -7,15 +7,16 @@
 //! reader aggregates just the rows by which the two differ, and adds or
 //! [retracts](super::retraction) those.
 //!
-//! Two things keep the cost of a repeated query from growing through the day. The older chunks of
-//! recent rows have identities too, and are cached as segments are. And the states of all of a
-//! task's segments are cached once more, already merged.
+//! Three things keep the cost of a repeated query from growing through the day. The older chunks of
+//! recent rows have identities too, and are cached as segments are. Segments that give few rows
+//! [share an entry](super::stretches). And the states of all of a task's grown segments are cached
+//! once more, already merged, as are those of its small ones.
 //!
 //! The plan may join the segment's rows to small tables that the gateway has broadcast. Their rows,
 //! or a hash of them, are part of the encoded plan, so the entry's name stands for those too.
 
+use std::collections::VecDeque;
 use std::fmt;
-use std::slice::from_ref;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::RecordBatch;
@@ -26,8 +27,10 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use understudy_storage::{PartView, Seen};
 
-use super::part_cache::{Covered, Entry, Named};
+use super::part_cache::{Covered, Entry, EntryKey, Named, PartCache};
+use super::ranges::{Ranges, with_cuts};
 use super::retraction::Retraction;
+use super::stretches::{Sorted, Sorter, Stretch, entry_at, key_of};
 use crate::batches::Batches;
 use crate::node::provided;
 use crate::operators::compiled::{for_many_rows, top_operator};
@@ -39,42 +42,51 @@ use crate::operators::{
 };
 use crate::pools::{PriorityPool, leave_caller};
 
-/// A part with fewer rows to examine is not cached, because the plan that would be started for it
-/// costs more than many scans of them do. A chunk has less time in which to repay that.
-const MIN_SEGMENT_ROWS: usize = 512;
-const MIN_CHUNK_ROWS: usize = 2048;
+/// The states of fewer stretches than this are not worth caching together.
+const MIN_MERGED_STRETCHES: usize = 3;
 
-/// The states of fewer segments than this are not worth caching together.
-const MIN_MERGED_SEGMENTS: usize = 3;
+const COSTLY_ROWS: f64 = 16e6;
 
 /// A larger part takes a while to aggregate, and may have to be read from the disk.
 const MAX_ROWS_IN_PLACE: usize = 8 << 10;
 
-/// With more segments than this to aggregate, a large scan uses several threads.
-const MAX_SERIAL_SEGMENTS: usize = 4;
-/// So does any other, if they store more rows than this.
-const MAX_SERIAL_ROWS: usize = 16 << 20;
+/// With more rows than this to examine, even a task that was expected to be short uses several
+/// threads.
+const MAX_SERIAL_ROWS: usize = 4 << 20;
 
 /// If more than one row in this many has changed, an entry is made afresh.
 const ROWS_PER_CHANGE: usize = 4;
 
 /// Caches a partial aggregate for each segment. Its input is an operator that merges partial
 /// states, and below that are the partial aggregate and one scan. No operator between the aggregate
-/// and the scan may be volatile, or look at more than one of the scan's rows. The merging operator
-/// is run only if some segment's states are cached, or are about to be.
+/// and the scan may be volatile, or look at more than one of the scan's rows except to combine them
+/// into states. The merging operator is run only if some segment's states are cached, or are about
+/// to be.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PerPart {
     /// A hash of the encoded partial aggregate. It is worked out only as the plan is sent, so that
     /// nothing can change the plan afterwards.
     pub(crate) fingerprint: Option<u128>,
+    /// About how many groups it has.
+    pub(crate) groups: usize,
+    /// Whether it reads so many rows that caching adds little to its first run.
+    is_costly: bool,
     /// The worker works this out.
     #[serde(skip)]
     retraction: Option<Retraction>,
+    /// Whether an earlier query has had the same ranges too. Only then are cut parts cached.
+    #[serde(skip)]
+    repeats_ranges: bool,
 }
 
 impl PerPart {
-    pub fn with_fingerprint(fingerprint: Option<u128>) -> PerPart {
-        PerPart { fingerprint, retraction: None }
+    /// For an aggregate of so many `groups`, whose scan gives so many `rows` on each worker.
+    pub fn new(groups: f64, rows: f64) -> PerPart {
+        PerPart { groups: groups as usize, is_costly: rows >= COSTLY_ROWS, ..PerPart::default() }
+    }
+
+    pub fn with_fingerprint(&self, fingerprint: Option<u128>) -> PerPart {
+        PerPart { fingerprint, ..self.clone() }
     }
 
     /// The partial aggregate whose results the node `plan` caches.
@@ -84,14 +96,21 @@ impl PerPart {
 }
 
 /// `plan` with plain partial aggregates in place of those that no earlier query has run here. So
-/// queries that never repeat pay nothing, and evict nothing.
+/// queries that never repeat pay nothing, and evict nothing, unless they are costly.
 pub(crate) fn only_if_repeated(plan: &Plan, running: &RunningTask) -> Result<Plan> {
     if let Some(per_part) = PerPart::of(plan) {
         let (partial, fingerprint) = (PerPart::partial_beneath(plan), per_part.fingerprint);
-        if !fingerprint.is_some_and(|it| running.cache.is_repeated(it, running.caller.query)) {
+        let is_repeated = |it| running.cache.is_repeated(it, running.caller.query);
+        let ranges = nodes_of(partial).find_map(Scan::of).and_then(|it| Ranges::of(it).all());
+        let with_ranges = fingerprint.zip(ranges).map(|(it, all)| with_cuts(it, [Some(all)]));
+        // The gateway knows better than the estimate, if it has chosen the quick pool.
+        let is_costly = per_part.is_costly && running.task.pool > PriorityPool::Quick;
+        let repeats_ranges = with_ranges.is_none_or(is_repeated);
+        if !fingerprint.is_some_and(|it| is_repeated(it) || is_costly) {
             return Ok(partial.clone());
         }
-        let per_part = PerPart { fingerprint, retraction: Retraction::of(top_operator(partial)) };
+        let retraction = Retraction::of(top_operator(partial));
+        let per_part = PerPart { retraction, repeats_ranges, ..per_part.clone() };
         return Ok(per_part.in_place_of(plan, vec![plan.children()[0].clone()]));
     }
     let inputs = plan.children().into_iter().map(|input| only_if_repeated(input, running));
@@ -99,19 +118,6 @@ pub(crate) fn only_if_repeated(plan: &Plan, running: &RunningTask) -> Result<Pla
     let is_unchanged =
         plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
-}
-
-/// A task's parts, by what the cache has for them.
-#[derive(Default)]
-struct Sorted {
-    /// The segments that have entries, though perhaps for other rows, and those entries.
-    segments: Vec<Named>,
-    entries: Vec<Arc<Entry>>,
-    /// States that can be used as they are.
-    found: Vec<Arc<Entry>>,
-    /// These should be cached, and have no entry or one for other rows.
-    missing: Vec<(Named, Option<Arc<Entry>>)>,
-    rest: Parts,
 }
 
 fn batches_of(entries: Vec<Arc<Entry>>) -> Batches {
@@ -131,40 +137,9 @@ struct Run {
 }
 
 impl Run {
-    fn sort(&self, parts: Parts, scan: &Scan) -> Sorted {
-        let mut sorted = Sorted::default();
-        for (slice, whole) in parts {
-            for part in whole.split(MIN_CHUNK_ROWS) {
-                let Some(identity) = part.identity() else {
-                    sorted.rest.push((slice, part));
-                    continue;
-                };
-                let (named, is_segment) = (Named { slice, part, identity }, identity.is_lasting());
-                let min_rows = if is_segment { MIN_SEGMENT_ROWS } else { MIN_CHUNK_ROWS };
-                // A damaged part is for the scan to report.
-                let is_large =
-                    || named.part.examines_at_least(min_rows, &scan.filter).unwrap_or(false);
-                match self.entry_of(from_ref(&named)) {
-                    Some(entry) if is_segment => {
-                        sorted.segments.push(named);
-                        sorted.entries.push(entry);
-                    }
-                    Some(entry) => sorted.found.push(entry),
-                    None if is_large() => sorted.missing.push((named, None)),
-                    None => sorted.rest.push((slice, named.part)),
-                }
-            }
-        }
-        sorted
-    }
-
-    fn entry_of(&self, parts: &[Named]) -> Option<Arc<Entry>> {
-        self.running.cache.get(&(self.fingerprint, Covered::of(parts)))
-    }
-
-    async fn keep(&self, parts: &[Named], states: Batches) -> Result<Arc<Entry>> {
+    async fn keep(&self, key: EntryKey, parts: &[Named], states: Batches) -> Result<Arc<Entry>> {
         let states: Vec<_> = states.try_collect().await?;
-        self.running.cache.keep(self.fingerprint, parts, &states)
+        self.running.cache.keep(key, parts, &states)
     }
 
     fn aggregate(&self, parts: Parts) -> Result<Batches> {
@@ -176,18 +151,42 @@ impl Run {
         Ok(partial.execute(0, Shared::new(&self.scan, Some(parts)).provide(&self.context)?)?)
     }
 
+    /// The same for parts that may have many rows, which so many threads then share.
+    fn aggregate_many(&self, parts: Parts, threads: usize) -> Result<Batches> {
+        let partial = self.for_parts.get().expect("it is made for a long scan");
+        let threads @ 2.. = threads.min(parts.len()) else {
+            return self.aggregate_with(partial, parts);
+        };
+        let context = Shared::new(&self.scan, Some(parts)).provide(&self.context)?;
+        let RunningTask { caller, task, .. } = &*self.running;
+        let start = |_| {
+            let states = partial.execute(0, context.clone())?;
+            Ok(caller.node.pools.stream(task.pool, states.err_into()))
+        };
+        let streams = (0..threads).map(start).collect::<Result<Vec<_>>>()?;
+        Ok(stream::select_all(streams).err_into().boxed())
+    }
+
     fn merge(&self, states: Batches) -> Result<Batches> {
         let states = Given::once(states).in_place_of(self.merging.children()[0], Vec::new());
         Ok(with_like_inputs(&self.merging, vec![states])?.execute(0, self.context.clone())?)
     }
 
     /// Brings an entry for other rows of these parts up to date, if that can be done.
-    async fn update(&self, entry: Arc<Entry>, parts: &[Named]) -> Result<Option<Arc<Entry>>> {
+    async fn update(
+        &self,
+        key: EntryKey,
+        entry: Arc<Entry>,
+        parts: &[Named],
+    ) -> Result<Option<Arc<Entry>>> {
         if entry.is_for(parts) {
             return Ok(Some(entry));
         }
-        let Some((retraction, [added, deleted])) =
-            self.node.retraction.as_ref().and_then(|it| Some((it, changes(&entry, parts)?)))
+        let Some((retraction, [added, deleted])) = self
+            .node
+            .retraction
+            .as_ref()
+            .and_then(|it| Some((it, changes(&self.running.cache, &entry, parts)?)))
         else {
             return Ok(None);
         };
@@ -205,92 +204,124 @@ impl Run {
             let Some(left) = retraction.apply(&all, &deleted) else { return Ok(None) };
             all = left;
         }
-        self.running.cache.keep(self.fingerprint, parts, &all).map(Some)
+        self.running.cache.keep(key, parts, &all).map(Some)
     }
 
-    /// Moves the segments that have entries to those that are found or missing.
-    async fn resolve(&self, sorted: &mut Sorted) -> Result<()> {
-        let Sorted { segments, entries, found, missing, .. } = sorted;
-        if segments.len() >= MIN_MERGED_SEGMENTS
-            && let Some(merged) = self.entry_of(segments)
-            && let Some(merged) = self.update(merged, segments).await?
+    /// Moves stretches that have entries to those that are found or missing.
+    async fn resolve(&self, known: Vec<(Stretch, Arc<Entry>)>, sorted: &mut Sorted) -> Result<()> {
+        let key_of_all = |all: &[Named]| {
+            (with_cuts(self.fingerprint, all.iter().map(|named| named.cut)), Covered::of(all))
+        };
+        let (stretches, entries): (Vec<_>, Vec<_>) = known.into_iter().unzip();
+        let all = Vec::from_iter(stretches.into_iter().flatten());
+        if entries.len() >= MIN_MERGED_STRETCHES
+            && let key = key_of_all(&all)
+            && let Some(merged) = self.running.cache.get(&key)
+            && let Some(merged) = self.update(key, merged, &all).await?
         {
-            found.push(merged);
+            sorted.found.push(merged);
             return Ok(());
         }
-        let (mut current, mut states) = (Vec::new(), Vec::new());
-        for (named, entry) in segments.drain(..).zip(entries.drain(..)) {
-            if entry.is_for(from_ref(&named)) {
-                current.push(named);
+        let (mut current, mut states, mut all) = (Vec::new(), Vec::new(), all.into_iter());
+        for entry in entries {
+            let stretch = Stretch::from_iter(all.by_ref().take(entry.rows.len()));
+            if entry.is_for(&stretch) {
+                current.extend(stretch);
                 states.push(entry);
             } else {
-                missing.push((named, Some(entry)));
+                sorted.missing.push(stretch);
             }
         }
-        if current.len() >= MIN_MERGED_SEGMENTS {
-            states = vec![self.keep(&current, self.merge(batches_of(states))?).await?];
+        if states.len() >= MIN_MERGED_STRETCHES {
+            let merged = self.merge(batches_of(states))?;
+            states = vec![self.keep(key_of_all(&current), &current, merged).await?];
         }
-        found.extend(states);
+        sorted.found.extend(states);
         Ok(())
     }
 
-    async fn compute(self: Arc<Self>, named: Named, old: Option<Arc<Entry>>) -> Result<Arc<Entry>> {
-        if let Some(old) = old
-            && let Some(entry) = self.update(old, from_ref(&named)).await?
+    /// Another query may have made the entry since this one began.
+    async fn compute(self: Arc<Self>, stretch: Stretch) -> Result<Arc<Entry>> {
+        let key = key_of(self.fingerprint, &stretch[0]);
+        if let Some(old) = entry_at(&self.running.cache, self.fingerprint, &stretch)
+            && old.rows.len() == stretch.len()
+            && let Some(entry) = self.update(key, old, &stretch).await?
         {
             return Ok(entry);
         }
         let partial = self.for_parts.get().expect("it is made before any part is computed");
-        let states = self.aggregate_with(partial, vec![(named.slice, named.part.clone())])?;
-        self.keep(from_ref(&named), states).await
+        let parts = stretch.iter().map(|named| (named.slice, named.part.clone())).collect();
+        self.keep(key, &stretch, self.aggregate_with(partial, parts)?).await
     }
 
-    async fn start(self: Arc<Self>) -> Result<Batches> {
-        let scan = Scan::of(&self.scan).expect("it is a scan");
-        let mut sorted = self.sort(scan.parts(&self.running).await?, scan);
-        self.resolve(&mut sorted).await?;
-        let Sorted { found, missing, rest, .. } = sorted;
-        if missing.is_empty() && found.is_empty() {
-            return self.aggregate(rest);
-        } else if missing.is_empty() && found.len() == 1 && rest.is_empty() {
-            return Ok(batches_of(found));
-        }
-        if !missing.is_empty() {
-            _ = self.for_parts.set(for_many_rows(self.merging.children()[0])?);
-        }
-        let sizes = || missing.iter().map(|(named, _)| named.part.stored_rows());
-        if sizes().any(|rows| rows > MAX_ROWS_IN_PLACE) {
-            leave_caller().await;
-        }
-        let is_long = missing.len() > MAX_SERIAL_SEGMENTS
-            && (scan.is_large || sizes().sum::<usize>() > MAX_SERIAL_ROWS);
-        let threads = if is_long { threads_for(&self.running).max(1) } else { 1 };
-        let (run, pool) = (self.clone(), self.running.task.pool.max(PriorityPool::Steady));
-        let computed = stream::iter(missing).map(move |(named, old)| {
-            let (pools, computing) =
-                (run.running.caller.node.pools.clone(), run.clone().compute(named, old));
+    /// The states of some stretches. One that another query is computing is put off until last, so
+    /// that queries which come together share the work, and yet none waits for another.
+    fn compute_all(self: Arc<Self>, stretches: Vec<Stretch>, threads: usize) -> Batches {
+        let (mut unseen, mut queue) = (stretches.len(), VecDeque::from(stretches));
+        let next = move || loop {
+            let stretch = queue.pop_front()?;
+            let claim = self.running.cache.claim(key_of(self.fingerprint, &stretch[0]));
+            let may_be_put_off = unseen > 0;
+            unseen = unseen.saturating_sub(1);
+            if claim.is_some() || !may_be_put_off {
+                return Some((self.clone(), stretch, claim));
+            }
+            queue.push_back(stretch);
+        };
+        let computed = stream::iter(std::iter::from_fn(next)).map(move |(run, stretch, claim)| {
+            let pools = run.running.caller.node.pools.clone();
+            let pool = run.running.task.pool.max(PriorityPool::Steady);
             async move {
+                let _claim = claim;
                 Result::<Batches>::Ok(batches_of(vec![match threads {
-                    1 => computing.await?,
-                    _ => pools.run(pool, computing.err_into()).await?,
+                    1 => run.compute(stretch).await?,
+                    _ => pools.run(pool, run.compute(stretch).err_into()).await?,
                 }]))
             }
         });
-        let computed = computed.buffer_unordered(threads).try_flatten();
-        self.merge(batches_of(found).chain(self.aggregate(rest)?).chain(computed).boxed())
+        computed.buffer_unordered(threads).try_flatten().boxed()
+    }
+
+    async fn start(self: Arc<Self>) -> Result<Batches> {
+        let (scan, cache) = (Scan::of(&self.scan).expect("it is a scan"), &*self.running.cache);
+        let PerPart { repeats_ranges, groups, .. } = *self.node;
+        let sorter = Sorter { cache, fingerprint: self.fingerprint, scan, repeats_ranges, groups };
+        let mut sorted = sorter.sort(scan.parts(&self.running).await?);
+        for known in std::mem::take(&mut sorted.known) {
+            self.resolve(known, &mut sorted).await?;
+        }
+        let Sorted { found, missing, missing_rows, rest, .. } = sorted;
+        if missing.is_empty() && found.len() == 1 && rest.is_empty() {
+            return Ok(batches_of(found));
+        }
+        let is_long = scan.is_long_in(&self.running);
+        if is_long || !missing.is_empty() {
+            _ = self.for_parts.set(for_many_rows(self.merging.children()[0])?);
+        }
+        let threads = || threads_for(&self.running).max(1);
+        let rest =
+            if is_long { self.aggregate_many(rest, threads())? } else { self.aggregate(rest)? };
+        if missing.is_empty() && found.is_empty() {
+            return Ok(rest);
+        }
+        if missing.iter().flatten().any(|named| named.part.stored_rows() > MAX_ROWS_IN_PLACE) {
+            leave_caller().await;
+        }
+        let is_shared = missing.len() > 1 && (is_long || missing_rows > MAX_SERIAL_ROWS);
+        let computed = self.clone().compute_all(missing, if is_shared { threads() } else { 1 });
+        self.merge(batches_of(found).chain(rest).chain(computed).boxed())
     }
 }
 
 /// The rows of `parts` that the entry lacks, and those that it has and should not, if they are few.
-fn changes(entry: &Entry, parts: &[Named]) -> Option<[Parts; 2]> {
+fn changes(cache: &PartCache, entry: &Entry, parts: &[Named]) -> Option<[Parts; 2]> {
     let mut changes = [Parts::new(), Parts::new()];
-    for (Named { slice, part, identity }, (old_identity, old)) in parts.iter().zip(&entry.rows) {
+    for (Named { slice, part, identity, .. }, (old_identity, _)) in parts.iter().zip(&entry.rows) {
         if identity == old_identity {
             continue;
         }
-        for (found, rows) in
-            changes.iter_mut().zip(differences(part, &part.seen()?, old.as_ref()?)?)
-        {
+        let old = cache.seen(*slice, *old_identity)?;
+        for (found, rows) in changes.iter_mut().zip(differences(part, &part.seen()?, &old)?) {
             found.extend(rows.map(|rows| (*slice, rows)));
         }
     }

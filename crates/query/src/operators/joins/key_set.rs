@@ -105,6 +105,16 @@ impl KeySet {
         passing
     }
 
+    /// Whether it holds a number, in a form that a loop can vectorize. Only an exact set has one.
+    pub fn exact_test(&self) -> Option<impl Fn(i64) -> bool + Copy> {
+        let (least, words) = (self.least?, self.words());
+        let last = words.len().checked_sub(1)?;
+        Some(move |key| {
+            let (word, bit) = exact_place(key, least);
+            (word <= last) & (u64::from_le_bytes(words[..=last][word.min(last)]) & bit != 0)
+        })
+    }
+
     fn words(&self) -> &[[u8; 8]] {
         self.words.as_chunks().0
     }

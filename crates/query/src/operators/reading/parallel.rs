@@ -135,7 +135,12 @@ pub(crate) struct Parallel {
 
 impl Parallel {
     /// How many parts are left, if it is time to share them out after `used` of the processor.
-    fn parts_to_share(&self, shared: &Shared, used: Duration) -> Option<usize> {
+    fn parts_to_share(
+        &self,
+        shared: &Shared,
+        running: &RunningTask,
+        used: Duration,
+    ) -> Option<usize> {
         let mut queue = shared.queue.lock();
         let queue = queue.as_mut()?;
         let pace = used.as_secs_f64() / queue.rows_taken.max(1) as f64;
@@ -143,7 +148,7 @@ impl Parallel {
         let is_long = used >= TRIAL
             && queue.rows_left >= MIN_ROWS_LEFT
             && pace * queue.rows_left as f64 > QUICK_FOR_A_TASK.as_secs_f64();
-        (is_long || Scan::of(&self.scan)?.is_large).then(|| {
+        (is_long || Scan::of(&self.scan)?.is_long_in(running)).then(|| {
             queue.sort_for_threads();
             queue.len() + usize::from(queue.rows_taken > 0)
         })
@@ -166,7 +171,7 @@ impl Operation for Parallel {
         let (mut threads, mut used) = (threads_for(&running), Duration::ZERO);
         Ok(stream::poll_fn(move |task| {
             if threads > 1
-                && let Some(parts) = self.parts_to_share(&shared, used)
+                && let Some(parts) = self.parts_to_share(&shared, &running, used)
                 && let count @ 2.. = std::mem::replace(&mut threads, 1).min(parts)
             {
                 let mut copies = vec![std::mem::replace(&mut batches, stream::empty().boxed())];

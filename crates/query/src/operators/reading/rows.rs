@@ -270,6 +270,23 @@ impl Rows {
         }
     }
 
+    /// As [`Selection::retain_integers`].
+    pub fn retain_integers(
+        &mut self,
+        column: usize,
+        test: impl Fn(i64) -> bool + Copy,
+    ) -> Result<bool> {
+        let are_stored = self.columns.iter().all(|it| matches!(it, Held::Stored(_)));
+        let (Some(Stored { selection, slice, running }), &Held::Stored(nth), true) =
+            (&mut self.stored, &self.columns[column], are_stored)
+        else {
+            return Ok(false);
+        };
+        let is_done = read(running, *slice, || selection.retain_integers(nth, test))?;
+        self.len = selection.len();
+        Ok(is_done)
+    }
+
     /// Replaces the columns.
     pub(super) fn project(&mut self, expressions: &[Expression]) -> Result<()> {
         let held = |expression: &Expression| match expression.downcast_ref::<Column>() {

@@ -24,6 +24,7 @@ use super::source::Source;
 use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::operators::{Operation, Plan, RunningTask, ViewGroups};
+use crate::pools::PriorityPool;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Scan {
@@ -80,6 +81,12 @@ impl Scan {
     pub fn plain(table: Arc<TableShape>, projection: Vec<usize>, filter: Filter) -> Scan {
         let (indexed, is_large, groups, view, names, origin) = Default::default();
         Scan { table, projection, filter, indexed, is_large, groups, view, names, origin }
+    }
+
+    /// Whether it is worth several threads from the start. The gateway puts a large one in the
+    /// quick pool only if it has learned that the estimate is too high.
+    pub fn is_long_in(&self, running: &RunningTask) -> bool {
+        self.is_large && running.task.pool > PriorityPool::Quick
     }
 
     /// A view of each slice, which is right for the rows that pass the filter. It takes the slices'

@@ -183,7 +183,7 @@ async fn open(
         let mut parts = scan.parts(&running).await?;
         (groups, parts) = bundled(&scan, parts, &running, &context).await?;
         *shared.queue.lock() = Some(Queue::new(parts));
-        if scan.is_large {
+        if scan.is_long_in(&running) {
             // This lets the other threads be started at once.
             tokio::task::yield_now().await;
         }

@@ -91,16 +91,16 @@ fn test_keys(rows: &mut Rows, schema: &SchemaRef, tests: &mut Vec<Test>) -> Resu
         // A number is tested as quickly as its code would be.
         let is_text = *schema.field(test.column).data_type() == DataType::Utf8View;
         let coded = if is_text { rows.coded(test.column)? } else { rows.runs(test.column)? };
-        let passing = match coded {
-            Some(coded) => {
-                let passing = Chosen::listed(test.keys.passing(&coded.values, None));
-                coded.codes.passing(&passing.to_mask(coded.values.len()))
-            }
-            None => Chosen::listed(test.keys.passing(&rows.array(test.column)?, None)),
-        };
         test.tested += rows.len();
-        test.passed += passing.len();
-        rows.retain(&passing);
+        match (coded, test.keys.exact_test().filter(|_| !is_text)) {
+            (Some(coded), _) => {
+                let passing = Chosen::listed(test.keys.passing(&coded.values, None));
+                rows.retain(&coded.codes.passing(&passing.to_mask(coded.values.len())))
+            }
+            (None, Some(holds)) if rows.retain_integers(test.column, holds)? => {}
+            _ => rows.retain(&Chosen::listed(test.keys.passing(&rows.array(test.column)?, None))),
+        }
+        test.passed += rows.len();
     }
     reorder(tests);
     Ok(())

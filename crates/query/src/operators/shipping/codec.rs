@@ -80,9 +80,9 @@ impl Shipped {
 
     /// The operation of `node` with what is worked out only as it is sent.
     pub fn finished(self, node: &Plan) -> Result<Shipped> {
-        let Shipped::PerPart(_) = self else { return Ok(self) };
+        let Shipped::PerPart(per_part) = &self else { return Ok(self) };
         let fingerprint = Codec::fingerprint(PerPart::partial_beneath(node))?;
-        Ok(Shipped::PerPart(PerPart::with_fingerprint(Some(fingerprint))))
+        Ok(Shipped::PerPart(per_part.with_fingerprint(Some(fingerprint))))
     }
 
     pub fn in_place_of(self, placeholder: &Plan, inputs: Vec<Plan>) -> Plan {

@@ -33,11 +33,12 @@ use super::codec::{Shipped, garbled};
 use super::round_trip::check_template;
 use crate::batches::Batches;
 use crate::failure::Failure;
+use crate::operators::aggregates::ranges::without_ranges;
 use crate::operators::compiled::{Values, compile, is_ready};
 use crate::operators::parameters::{positions_in, with_values};
 use crate::operators::streak::Streak;
 use crate::operators::{
-    Codec, GatewayBroadcast, Operation, Payload, PerPart, Plan, is_light, nodes_of,
+    Codec, GatewayBroadcast, Operation, Payload, PerPart, Plan, Scan, is_light, nodes_of,
     with_like_inputs,
 };
 use crate::transport::{CachedBroadcast, plan_bytes};
@@ -120,11 +121,11 @@ impl Template {
         let values = self.parameters.iter().map(encode).collect::<Result<Vec<_>>>()?;
         let mut partials = self.partials.iter();
         let shipped = |node| match Shipped::of(node)? {
-            Shipped::PerPart(_) => {
+            Shipped::PerPart(per_part) => {
                 let (outline, parameters) = partials.next().expect("the template has it too");
                 let own = values.iter().filter(|(position, _)| parameters.contains(position));
                 let fingerprint = Some(fingerprint(*outline, own, node));
-                Some(Shipped::PerPart(PerPart::with_fingerprint(fingerprint)))
+                Some(Shipped::PerPart(per_part.with_fingerprint(fingerprint)))
             }
             other => Some(other).filter(Shipped::is_filled_in),
         };
@@ -136,7 +137,8 @@ impl Template {
 }
 
 /// Equal only for cached aggregates that do the same to the same rows: it covers the template of
-/// the aggregate, the values of its parameters, and what fills its placeholders.
+/// the aggregate, the values of its parameters, and what fills its placeholders. It leaves out
+/// the scan's ranges, which the worker adds for each part.
 fn fingerprint(outline: u128, values: impl Iterator<Item: Hash>, per_part: &Plan) -> u128 {
     let mut hasher = Xxh3::new();
     outline.hash(&mut hasher);
@@ -144,6 +146,8 @@ fn fingerprint(outline: u128, values: impl Iterator<Item: Hash>, per_part: &Plan
     for node in nodes_of(PerPart::partial_beneath(per_part)) {
         if let Some(broadcast) = GatewayBroadcast::of(node) {
             (broadcast.name(), broadcast.once).hash(&mut hasher);
+        } else if let Some(scan) = Scan::of(node) {
+            codec::encode(&without_ranges(scan)).hash(&mut hasher);
         } else if let Some(operation) = Shipped::of(node) {
             codec::encode(&operation).hash(&mut hasher);
         }

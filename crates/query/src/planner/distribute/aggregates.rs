@@ -13,13 +13,18 @@ use understudy_placement::Hashing;
 
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
-use crate::operators::{Expression, Operation, PerPart, Plan, RowPartitioning, nodes_of};
-use crate::planner::early_aggregate::{is_simple_partial, reduce};
+use crate::operators::{
+    Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of, with_inputs,
+};
+use crate::planner::early_aggregate::{has_simple_states, reduce};
 use crate::planner::lineage::{is_deterministic, labels_one_scan};
 use crate::planner::{Tuning, merge_again};
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
 pub(super) const MAX_CACHED_GROUPS: f64 = 10_000.0;
+/// More are cached for many segments together, if a worker has so many rows for each group.
+const MAX_GROUPS_OF_STRETCH: f64 = 100_000.0;
+const ROWS_PER_GROUP: f64 = 8.0;
 
 impl Distributor<'_> {
     pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
@@ -80,12 +85,19 @@ impl Distributor<'_> {
         let groups =
             || self.estimator.of(partial.input()).combinations(&partial.group_expr().input_exprs());
         let mut placed = input.under(node)?;
-        let is_cacheable = self.context.may_reuse
-            && labels_one_scan(placed.plan.children()[0])
-            && nodes_of(&placed.plan).all(is_deterministic);
-        if is_simple_partial(partial) && is_cacheable && groups() <= MAX_CACHED_GROUPS {
-            placed.plan =
-                PerPart::default().plan(node.schema(), vec![reduce(partial, placed.plan)?]);
+        if !self.context.may_reuse || !has_simple_states(partial) {
+            return Ok(placed);
+        }
+        let whole = without_large_caches(&placed.plan)?;
+        if !labels_one_scan(whole.children()[0]) || !nodes_of(&whole).all(is_deterministic) {
+            return Ok(placed);
+        }
+        let scan = nodes_of(&whole).find(|it| Scan::of(it).is_some()).expect("it has one scan");
+        let (rows, groups) =
+            (self.estimator.of(scan).rows / self.estimator.workers as f64, groups());
+        if groups <= (rows / ROWS_PER_GROUP).clamp(MAX_CACHED_GROUPS, MAX_GROUPS_OF_STRETCH) {
+            let merging = reduce(partial, whole)?;
+            placed.plan = PerPart::new(groups, rows).plan(node.schema(), vec![merging]);
         }
         Ok(placed)
     }
@@ -112,6 +124,14 @@ impl Distributor<'_> {
         }
         self.exchange(placed, RowPartitioning::Shuffle(keys, Hashing::OneLevel), rows)
     }
+}
+
+/// An early aggregate of many groups is better cached after its join, where it has fewer.
+fn without_large_caches(plan: &Plan) -> Result<Plan> {
+    if PerPart::of(plan).is_some_and(|it| it.groups as f64 > MAX_CACHED_GROUPS) {
+        return Ok(PerPart::partial_beneath(plan).clone());
+    }
+    with_inputs(plan, plan.children().into_iter().map(without_large_caches).collect::<Result<_>>()?)
 }
 
 /// If the node computes windows, the expressions by which all of them are partitioned.
