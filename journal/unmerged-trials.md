@@ -7,7 +7,6 @@ overlap in the catalog and the documents, so apply one at a time, with `git appl
 | patch | what it holds |
 | --- | --- |
 | [late heartbeats](trials/late-heartbeats.patch) | Part of a cure for eviction on a slow network, described below. |
-| [admission by shape](trials/admission-by-shape.patch) | A line for each shape of short query. Cached aggregates shared between ranges. |
 
 ## Eviction on a slow network
 
