@@ -165,7 +165,7 @@ impl Grouped {
         if !view.can_answer(&scan.filter, |condition| part.passes_all(condition)) {
             return None;
         }
-        let segment = Named { slice, part: part.clone(), identity };
+        let segment = Named { slice, part: part.clone(), identity, cut: None };
         let mut hasher = Xxh3::new();
         (slice, identity).hash(&mut hasher);
         Some(Grouped { view: view.clone(), segment, seen: part.seen()?, hash: hasher.digest128() })
