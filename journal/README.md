@@ -109,7 +109,7 @@ the chosen option was built, so that no measurement decided it.
 | [What happens in an overload?](overload.md) | Short queries queue at the gateway too, by the workers' cores, and large ones behind them | The feed beside 1,500 analysts: 16% of it before, and in most runs all of it after | Yes. A query is now counted before it waits among the large ones |
 | [Who decides the threads, the memory and the turns?](resources.md) | One table of threads, with short queries at niceness 3 and long ones at 14; one plan for memory | Dashboard p99 at `box`: 107 to 157 ms before, 39 to 72 after | Yes |
 | [How do dashboards find a core beside long queries?](core-leases.md) | A machine's long threads share expiring leases in a page of memory | Dashboard p99 at `box`: 60 ms before, 16 to 20 after; ad hoc p99 two fifths longer | Yes |
-| [Why is the late day not held?](late-day.md) | Ranges share cached aggregates, and each shape of short query has a line | A report up to today: 1,229 processor ms before, 184 once warm | Yes, but "product today" is still too costly |
+| [What does the late day cost?](late-day.md) | Covering copies for adaptive indexes; aggregates cached for stretches, and shared between ranges | One product among 90 million lines: 127 processor ms before, 15 after | Yes, on two workers; the whole day was not run |
 | [Can a worker live in 64 MiB?](little-memory.md) | With admission for scans, and the C library's allocator | A batch's peak: 78 MiB before, 49 after | Yes; it holds for the batch, and not for `bench day` |
 | [What memory escaped the pool?](memory-of-queries.md) | Count or bound each case that was found | A worker at 20 GB before, 550 MB after | In part: the next row counts all memory |
 | [How is any statement stopped, and its memory counted?](statement-budgets.md) | Checkpoints, and an allocator that tags each block with its owner | An allocation: about 5 ns uncounted, 12 to 14 counted | Yes |
