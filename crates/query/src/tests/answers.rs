@@ -220,23 +220,6 @@ async fn cached_aggregates_follow_the_table() {
     }
 }
 
-#[tokio::test]
-async fn an_early_aggregate_of_many_groups_is_cached_with_its_join() {
-    let mut system = System::patient(2, 2).await;
-    let sales = "SELECT value AS id, value % 11000 AS sku, value % 7 AS units";
-    system.create_as("sale", 1, &[0], &format!("{sales} FROM generate_series(1, 100000)")).await;
-    let items = "SELECT value AS sku, value % 5 AS kind FROM generate_series(9, 10990)";
-    system.create_as("item", 1, &[0], items).await;
-    let engine = &system.engine.tuned(Tuning { gather_rows: 1000.0, ..Tuning::default() });
-    let sql = "SELECT kind, count(*), sum(units) FROM sale JOIN item USING (sku) GROUP BY 1";
-    for _ in 0..3 {
-        system.check(engine, sql).await;
-    }
-    let plan = system.explain(engine, sql, false).await;
-    let steps = ["Cached for each segment", "Hash Join", "Partial Aggregate"];
-    assert!(steps.map(|step| plan.find(step).expect(&plan)).is_sorted(), "{plan}");
-}
-
 /// Loads of this size go to runs, whose chunks then merge, and larger ones to segments.
 #[tokio::test]
 async fn cached_aggregates_follow_recent_rows_and_new_segments() {

@@ -294,3 +294,32 @@ async fn segments_that_share_a_cached_aggregate_follow_each_change_to_any_of_the
         rows(&client, change).await;
     }
 }
+
+#[tokio::test]
+async fn an_early_aggregate_of_many_groups_is_cached_with_its_join() {
+    let system = small_system();
+    let (client, uncached) = (system.connect().await, system.connect().await);
+    rows(&uncached, "SET forbid_result_reuse = on").await;
+    // Some products have no label, and some have two.
+    let tables = "CREATE TABLE sale AS SELECT n AS id, n % 11000 AS sku, n % 7 AS units
+            FROM generate_series(1, 150000) n;
+        CREATE TABLE item AS SELECT n % 9000 + 9 AS sku, n % 11 AS kind
+            FROM generate_series(1, 9500) n";
+    rows(&client, tables).await;
+    let sql = "SELECT kind, count(*), sum(units), sum(id), max(units)
+        FROM sale JOIN item USING (sku) GROUP BY 1 ORDER BY 1";
+    // The plan needs the tables' sizes, for which no query waits long.
+    let is_planned = |plan: String| {
+        let steps = ["Cached for each segment", "Hash Join", "Partial Aggregate"];
+        plan.contains(steps[0]) && steps.map(|step| plan.find(step)).is_sorted()
+    };
+    let planning =
+        async { while !is_planned(rows(&client, &format!("EXPLAIN {sql}")).await.join("\n")) {} };
+    tokio::time::timeout(std::time::Duration::from_secs(120), planning).await.unwrap();
+    for deleted in ["id % 997 = 0 AND units < 6", "sku = 20", "id % 5 = 0", "false"] {
+        for _ in 0..3 {
+            assert_eq!(rows(&client, sql).await, rows(&uncached, sql).await);
+        }
+        rows(&client, &format!("DELETE FROM sale WHERE {deleted}")).await;
+    }
+}
