@@ -300,7 +300,8 @@ async fn joins_that_give_no_rows_stop() {
     statements.push(format!("UPDATE r a SET q = 0 FROM r b WHERE {NEVER}"));
     statements.push(format!("EXPLAIN ANALYZE SELECT a.i FROM r a, r b WHERE {NEVER}"));
     let long = "(SELECT repeat(v, 30000000) AS w FROM kv OFFSET 0)";
-    statements.push(format!("SELECT count(*) FROM {long} x, {long} y, r WHERE x.w < y.w OR i < 0"));
+    statements
+        .push(format!("SELECT count(*) FROM {long} x, {long} y, r WHERE (x.w < y.w) <> (i < 0)"));
     all_stop(&system, &nodes, "", &statements).await;
     // These run in the tasks of stages.
     all_stop(&system, &nodes, "SET force_plan_shape = exchanging", &statements[4..7]).await;
