@@ -123,7 +123,7 @@ impl Object<'_> {
         }
     }
 
-    pub(super) fn key(self) -> String {
+    pub fn key(self) -> String {
         match self {
             Object::Database => "rights/database".to_owned(),
             Object::Schema(name) => format!("rights/schema/{name}"),

@@ -391,7 +391,7 @@ pub fn store_new_rows(transaction: &mut Transaction, relation: &Relation) {
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct TimeOfRows(i64);
 
-fn refreshed_key(view: Oid) -> String {
+pub fn refreshed_key(view: Oid) -> String {
     format!("refreshed/{}", view.0)
 }
 

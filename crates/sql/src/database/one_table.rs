@@ -101,6 +101,10 @@ impl Database {
             let original: Relation = catalog::decode(value)?;
             let Body::Sequence(mut own) = original.body else { continue };
             let Some((_, column)) = own.owner.filter(|owner| owner.0 == old.oid) else { continue };
+            // The table may be as it was before that column was added.
+            if table.columns.iter().all(|it| it.id != column) {
+                continue;
+            }
             let id = self.council().allocate_ids(1).await.map_err(failed)?.start;
             let (copy, counter) = (Oid::numbered(id), own.counter);
             let value = saved.read(format!("{COUNTERS}{}", counter.0));

@@ -11,6 +11,7 @@ use understudy_values::{Result, SqlError};
 
 use super::image::named_table;
 use super::{Database, TableChoice};
+use crate::access::{Object, Rights};
 use crate::catalog::{self, Body, LAST_BACKUP, Relation, TableDefinition};
 use crate::error::failed;
 
@@ -119,10 +120,18 @@ fn revert(
         ));
     }
     let (foreign_keys, referrers) = (latest.foreign_keys.clone(), latest.referrers.clone());
-    let query = latest.query.clone();
-    let body = Body::Table(TableDefinition { foreign_keys, referrers, query, ..former.clone() });
+    // Views and policies may name later columns by their ids, which no new column may take.
+    let (query, next_column) = (latest.query.clone(), latest.next_column.max(former.next_column));
+    let table = TableDefinition { foreign_keys, referrers, query, next_column, ..former.clone() };
+    if let Some(entry) = entries.get_mut(&Object::Relation(relation.oid).key()) {
+        let mut rights: Rights = catalog::decode(entry)?;
+        rights.grants.retain(|it| it.column.is_none_or(|id| type_in(former, id).is_some()));
+        *entry = Encoded::of(&rights);
+    }
+    // That is the time of a later `REFRESH`.
+    entries.remove(&catalog::refreshed_key(relation.oid));
     // Those of the former definition are made when it is stored.
     catalog::pointers(&relation).iter().for_each(|pointer| _ = entries.remove(pointer));
-    entries.insert(key.to_owned(), Encoded::of(&Relation { body, ..relation }));
+    entries.insert(key.to_owned(), Encoded::of(&Relation { body: Body::Table(table), ..relation }));
     Ok(())
 }

@@ -111,6 +111,39 @@ async fn each_time_between_the_backups_has_the_rows_that_it_had() {
 }
 
 #[tokio::test]
+async fn an_earlier_definition_takes_nothing_from_later_columns_or_refreshes() {
+    let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "2"]));
+    let (client, restored, series) =
+        (old.connect().await, new.connect().await, TempDir::new().unwrap());
+    rows(&client, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    rows(&client, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM t").await;
+    let time = now(&client).await;
+    for change in [
+        "ALTER TABLE t ADD COLUMN later serial",
+        "CREATE VIEW shown AS SELECT later FROM t",
+        "CREATE ROLE ann",
+        "GRANT SELECT (later) ON t TO ann",
+        "INSERT INTO t VALUES (2)",
+        "REFRESH MATERIALIZED VIEW total",
+    ] {
+        rows(&client, change).await;
+    }
+    succeed(&mut add(&old, &series));
+
+    succeed(restore(&new, series.path()).args(["--at", &time]));
+    rows(&restored, "ALTER TABLE t ADD COLUMN secret int DEFAULT 42").await;
+    assert_eq!(refusal(&restored, "SELECT * FROM shown").await.0, "42703");
+    let granted = "SELECT count(*) FROM pg_class WHERE relname = 't' AND relacl::text LIKE '%ann%'";
+    assert_eq!(rows(&restored, granted).await, ["0"]);
+    assert_eq!(contents(&restored, "total").await, ["1"]);
+    let dated = "SELECT rows_as_of FROM understudy.materialized_views";
+    assert_eq!(rows(&restored, dated).await, ["NULL"]);
+
+    succeed(restore(&new, series.path()).args(["--at", &time, "--table", "t", "--as", "copy"]));
+    assert_eq!(contents(&restored, "copy").await, ["1"]);
+}
+
+#[tokio::test]
 async fn backups_beside_additions_and_a_backdated_fill_give_what_as_of_gives() {
     let (system, series) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
     let (client, filler) = (system.connect().await, system.connect().await);
