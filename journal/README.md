@@ -130,6 +130,7 @@ the chosen option was built, so that no measurement decided it.
 | [How is `numeric` held?](numeric.md) | In 128 bits if its scale is known, and otherwise as a big integer | 97 of 99 TPC-DS results have PostgreSQL's exact text | Yes |
 | [What does a function cost for each row?](short-numerics.md) | Plain `numeric` in 128 bits; costly functions once for each distinct value | Division 7 times quicker, `to_char` 10 to 16 times | Yes |
 | [How are windows, sorts and exact arithmetic computed?](batch-kernels.md) | Our own window operator; sorts on packed keys; numerics a batch at a time | A running sum takes a ninth of the processor time, a deep page a seventh | Yes |
+| [How are large groupings and grouping sets computed?](own-grouping.md) | Our own hash aggregate, in levels, which spills by hash | A cube takes a seventh of the processor time; plain groupings gain little | Yes |
 | [How are ordered and distinct aggregates gathered?](ordered-aggregates.md) | In columns, for all groups at once | 5 to 39 times quicker with many groups; `DISTINCT` in few groups up to 4 times slower | Yes |
 | [How are `UNIQUE` and foreign keys enforced?](constraints.md) | By a query after the write, with no global index | Reasoned; 4,700 searches under load found no violation | Yes; actions now use transition tables |
 | [How are tools' catalog queries answered?](system-catalogs.md) | By real tables and the real planner | `\dt` on 1,000 tables: 74 ms, against 53 for `select 1` | Yes, but `CREATE INDEX` now builds an index |

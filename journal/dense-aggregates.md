@@ -11,7 +11,7 @@ starting a plan for a block costs as much as scanning it. A faster hash table sa
 setting up.
 
 **Choice.** Nearly every group here is a day, a store or a product: one integer with a small range.
-[One operator](../crates/query/src/operators/aggregates/dense.rs) keeps counts and sums for such a
+[One operator](own-grouping.md) keeps counts and sums for such a
 key in arrays. It is put into a plan just before that runs, so the planner knows nothing of it. It
 needs no statistics either. At the first batch whose range is too wide or too sparse, or that has a
 null, it hands the rest to the aggregate that it replaced.

@@ -29,10 +29,10 @@ failed 7 times in 69 before, and never in 65 after. On overloaded cores it was 1
 none in 71 after. No test fails every time without this. Giving each reader's queue less of the pool
 was tried too, and still failed once in 47.
 
-**What is left.** `CUBE` or `ROLLUP` of long keys can still get `53200`. One batch gives the partial
-aggregate a group for each of its sets, which is more than it may hold. Sizing its batches too was
-tried, and did not help: the frugal attempt then ran out elsewhere, probably in the shuffle, whose
-small batches keep the buffers of all the groups that were emitted with them.
+**Grouping sets.** `CUBE` of long keys still got `53200`. One batch gave DataFusion's partial
+aggregate a group for each of its sets, and sizing its batches did not help. [Our own
+grouping](../own-grouping.md) takes one set at a time, spills by hashing so that it merges no runs,
+and gives small batches that share no buffer. The test is `a_cube_of_long_keys_spills`.
 
-So can a grouping of 300,000 rows by 50,000 small arrays of texts, on workers of 128 MiB. It did
-before groupings by arrays were sized, too. The cause has not been found.
+**What is left.** A grouping of 300,000 rows by 50,000 small arrays of texts can still get `53200`.
+Its key is a computed array, so its partial aggregate is still DataFusion's. That may be the cause.

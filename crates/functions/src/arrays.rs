@@ -18,7 +18,7 @@ use understudy_values::{Numeric, Result, SqlState, SqlType, reserve};
 
 use super::columns::check_batch;
 use super::row_format::encoded_rows;
-use super::text::joined;
+use super::text::join;
 use super::{Call, Input, Library, Output, Returns};
 
 /// What an element of [`Texts`] takes, however short it is.
@@ -183,7 +183,7 @@ pub(super) fn declare(library: &mut Library) {
     library.internal("array_joined", Returns::Always(SqlType::Text), |call| {
         let ((texts, range), delimiter) = (elements(call, 0), call.argument::<&str>(1)?);
         let text = |index| texts.is_valid(index).then(|| texts.as_string_view().value(index));
-        call.rows(|row| joined(range(row).filter_map(text).collect(), delimiter(row)).map(Some))
+        call.texts(|row, out| join(range(row).filter_map(text), delimiter(row), out).map(|()| true))
     });
     library.internal("numerics_of_decimals", Returns::Always(SqlType::Numeric.array()), |call| {
         let column = call.column(0)?;

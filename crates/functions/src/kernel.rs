@@ -434,11 +434,17 @@ impl Call<'_> {
 
     /// Like [`rows`](Self::rows), with no allocation for each. `write` appends a row's text to an
     /// empty string, or gives false for a null.
-    pub fn texts(
+    pub fn texts(&self, write: impl FnMut(usize, &mut String) -> Result<bool>) -> Result<ArrayRef> {
+        self.texts_where(self.nulls(), write)
+    }
+
+    /// The same for just the rows that are not among `nulls`, whatever their arguments are.
+    pub fn texts_where(
         &self,
+        nulls: Option<NullBuffer>,
         mut write: impl FnMut(usize, &mut String) -> Result<bool>,
     ) -> Result<ArrayRef> {
-        let (checks_each_row, nulls) = (self.may_be_slow(), self.nulls());
+        let checks_each_row = self.may_be_slow();
         let mut column = StringViewBuilder::with_capacity(self.length);
         let (mut text, mut bytes) = (String::new(), 0);
         for row in 0..self.length {

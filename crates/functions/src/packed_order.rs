@@ -8,6 +8,8 @@
 //! The order is Arrow's, so floats are in their total order and texts in that of their bytes. Rows
 //! with equal keys stay in the order in which they came.
 
+use std::sync::Arc;
+
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::{SortOptions, cast};
@@ -16,6 +18,7 @@ use arrow::row::{RowConverter, SortField};
 use understudy_values::error::checkpoint_or_unwind;
 use understudy_values::{Result, checkpoint, reserve};
 
+use super::KeyTable;
 use super::row_format::encoded_rows;
 
 /// So many words are sorted in a few milliseconds, and so need no checkpoint.
@@ -23,9 +26,6 @@ const MAX_SORTED_AT_ONCE: usize = 1 << 19;
 
 /// The ends of so many buckets, as a power of two, stay in the cache while they are filled.
 const MAX_BUCKET_BITS: u32 = 13;
-
-/// What a distinct text takes while it is ranked: an entry in a hash table, and one in a list.
-const BYTES_PER_RANK: usize = 96;
 
 /// The positions of the rows, in the order of their keys.
 pub fn sorted_positions(
@@ -206,21 +206,16 @@ impl Words {
     }
 }
 
-/// For each row, how many distinct values are less than its own. A null counts as empty.
+/// For each row, how many distinct values are less than its own. That of a null means nothing.
 fn ranks(values: &BinaryViewArray) -> Result<Vec<u32>> {
-    let (mut known, mut distinct) = (foldhash::HashMap::default(), Vec::<(u64, &[u8], u32)>::new());
-    let mut codes = Vec::with_capacity(values.len());
-    for value in values.iter().map(Option::unwrap_or_default) {
-        let is_full = known.len() == known.capacity();
-        reserve(if is_full { known.len() * BYTES_PER_RANK } else { 0 })?;
-        codes.push(*known.entry(value).or_insert_with(|| {
-            distinct.push((0, value, distinct.len() as u32));
-            distinct.len() as u32 - 1
-        }));
-    }
-    drop(known);
+    let mut known = KeyTable::new([DataType::BinaryView].into_iter())?;
+    let mut codes = known.find(&[Arc::new(values.clone())])?;
+    let known = known.into_keys()?.remove(0);
+    reserve(known.len() * size_of::<(u64, &[u8], u32)>())?;
+    let distinct = known.as_binary_view().iter().zip(0_u32..);
+    let mut distinct = Vec::from_iter(distinct.map(|(it, code)| (0, it.unwrap_or_default(), code)));
     // Most comparisons are settled by the first eight bytes that are not common to all.
-    let first = distinct.first().map_or(&[][..], |it| it.1);
+    let first = distinct.last().map_or(&[][..], |it| it.1);
     let common = distinct.iter().fold(first.len(), |common, (_, value, _)| {
         first[..common].iter().zip(*value).take_while(|(one, other)| one == other).count()
     });
@@ -247,8 +242,6 @@ fn ranks(values: &BinaryViewArray) -> Result<Vec<u32>> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::*;
     use arrow::compute::{SortColumn, lexsort_to_indices, take};
     use arrow::datatypes::Int32Type;

@@ -2,28 +2,29 @@
 //!
 //! Rows are kept in columns as they come, each with its group's number, and are sorted only when
 //! their group is emitted. A partial state is a list of values and a list for each key, unsorted.
+//!
+//! With `DISTINCT` the rows are the keys of a hash table, so a repeat is never copied. SQL then
+//! allows no order but by the value, so the keys of the order are not kept.
 
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, ListArray, UInt32Array,
-    new_empty_array,
+    Array, ArrayRef, AsArray, BooleanArray, Int32Array, ListArray, UInt32Array, new_empty_array,
+    new_null_array,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{SortOptions, concat, take};
-use arrow::datatypes::{DataType, Field};
-use arrow::row::{RowConverter, SortField};
+use arrow::datatypes::{DataType, Field, Int32Type};
 use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::function::AccumulatorArgs;
 use datafusion_expr::{Accumulator, EmitTo, GroupsAccumulator};
-use understudy_values::error::checkpoint_or_unwind;
-use understudy_values::{SqlError, held_bytes};
+use understudy_values::held_bytes;
 
-use super::row_format::encoded_rows;
 use super::total::absent;
+use super::{KeyTable, sorted_positions};
 
-/// Repeats are dropped whenever the rows have doubled, and take at least this much.
-const MIN_DEDUPLICATED_BYTES: usize = 256 << 10;
+/// What a row takes while it is sorted.
+const SORTING_BYTES: usize = 12;
 
 #[derive(Debug, Default)]
 pub struct SortedLists {
@@ -32,46 +33,11 @@ pub struct SortedLists {
     order: Vec<SortOptions>,
     is_distinct: bool,
     batches: Vec<Vec<ArrayRef>>,
-    group_of_row: Vec<u32>,
+    group_of_row: Vec<i32>,
     groups: usize,
     bytes: usize,
-    deduplicated_bytes: usize,
-    known: KnownTexts,
-}
-
-/// The first texts that were kept, each followed by its group's number. A repeat of one of these is
-/// dropped before it is copied. Any other repeat is found later.
-#[derive(Debug, Default)]
-struct KnownTexts {
-    entries: foldhash::HashSet<Box<[u8]>>,
-    bytes: usize,
-    sought: Vec<u8>,
-}
-
-impl KnownTexts {
-    const MAX_BYTES: usize = 2 << 20;
-    const MAX_TEXT_BYTES: usize = 1 << 10;
-    const BYTES_PER_ENTRY: usize = 48;
-
-    fn is_repeat(&mut self, text: &[u8], group: usize) -> bool {
-        if text.len() > Self::MAX_TEXT_BYTES {
-            return false;
-        }
-        text.clone_into(&mut self.sought);
-        self.sought.extend_from_slice(&group.to_le_bytes());
-        let is_repeat = self.entries.contains(&self.sought[..]);
-        if !is_repeat && self.bytes < Self::MAX_BYTES {
-            self.bytes += text.len() + Self::BYTES_PER_ENTRY;
-            self.entries.insert(self.sought[..].into());
-        }
-        is_repeat
-    }
-}
-
-/// The bytes of a column whose values are equal just if those are.
-fn as_bytes(column: &ArrayRef) -> Option<BinaryViewArray> {
-    let texts = column.as_string_view_opt().map(|texts| texts.clone().to_binary_view());
-    texts.or_else(|| column.as_binary_view_opt().cloned())
+    /// The pairs of a group and a value, in place of the batches.
+    distinct: Option<KeyTable>,
 }
 
 /// Copies the texts too, so that the rows do not keep the larger buffers that they came from.
@@ -94,14 +60,6 @@ fn copied(columns: &[ArrayRef], rows: Vec<u32>) -> Result<Vec<ArrayRef>> {
         .collect()
 }
 
-fn encoded(columns: &[ArrayRef], order: &[SortOptions]) -> Result<BinaryViewArray> {
-    let fields = columns
-        .iter()
-        .zip(order)
-        .map(|(it, &order)| SortField::new_with_options(it.data_type().clone(), order));
-    Ok(encoded_rows(&RowConverter::new(fields.collect())?, columns)?)
-}
-
 impl SortedLists {
     pub fn new(call: &AccumulatorArgs, groups: usize) -> Result<SortedLists> {
         let keys = call.order_bys.iter().map(|key| key.expr.data_type(call.schema));
@@ -118,7 +76,18 @@ impl SortedLists {
         rows: impl Iterator<Item = (usize, usize)>,
     ) -> Result<()> {
         let (rows, groups): (Vec<_>, Vec<_>) =
-            rows.map(|(row, group)| (row as u32, group as u32)).unzip();
+            rows.map(|(row, group)| (row as u32, group as i32)).unzip();
+        if self.is_distinct {
+            let values = take(&columns[0], &UInt32Array::from(rows), None)?;
+            let table = match &mut self.distinct {
+                Some(table) => table,
+                none => none.insert(KeyTable::new(
+                    [DataType::Int32, values.data_type().clone()].into_iter(),
+                )?),
+            };
+            table.find(&[Arc::new(Int32Array::from(groups)), values])?;
+            return Ok(());
+        }
         let batch = copied(columns, rows)?;
         self.bytes += batch.iter().map(|column| held_bytes(column)).sum::<usize>();
         self.batches.push(batch);
@@ -126,54 +95,25 @@ impl SortedLists {
         Ok(())
     }
 
-    /// Keeps rows that have just come.
-    fn take_in(
-        &mut self,
-        columns: &[ArrayRef],
-        rows: impl Iterator<Item = (usize, usize)>,
-    ) -> Result<()> {
-        let texts = as_bytes(&columns[0]).filter(|_| self.is_distinct);
-        let mut known = std::mem::take(&mut self.known);
-        let may_be_new = |&(row, group): &(usize, usize)| {
-            texts
-                .as_ref()
-                .is_none_or(|it| it.is_null(row) || !known.is_repeat(it.value(row), group))
-        };
-        self.keep(columns, rows.filter(may_be_new))?;
-        self.known = known;
-        self.deduplicate_past(MIN_DEDUPLICATED_BYTES.max(2 * self.deduplicated_bytes))
-    }
-
     /// Removes all the rows, and gives them with their groups.
-    fn drain(&mut self) -> Result<(Vec<ArrayRef>, Vec<u32>)> {
+    fn drain(&mut self) -> Result<(Vec<ArrayRef>, Vec<i32>)> {
+        if let Some(table) = self.distinct.take() {
+            let pairs = table.into_keys()?;
+            let keys = self.types[1..].iter().map(|it| new_null_array(it, pairs[1].len()));
+            let groups = pairs[0].as_primitive::<Int32Type>().values().to_vec();
+            return Ok(([pairs[1].clone()].into_iter().chain(keys).collect(), groups));
+        }
         let batches = std::mem::take(&mut self.batches);
         let column = |(at, data_type): (usize, _)| match batches.is_empty() {
             true => Ok(new_empty_array(data_type)),
             false => concat(&Vec::from_iter(batches.iter().map(|batch| batch[at].as_ref()))),
         };
         let columns = self.types.iter().enumerate().map(column).collect::<Result<_, _>>()?;
-        (self.bytes, self.deduplicated_bytes) = (0, 0);
+        self.bytes = 0;
         Ok((columns, std::mem::take(&mut self.group_of_row)))
     }
 
-    fn deduplicate_past(&mut self, bytes: usize) -> Result<()> {
-        if self.is_distinct && self.bytes >= bytes {
-            let (columns, groups) = self.drain()?;
-            let encode = || encoded(&columns[..1], &[SortOptions::default()]);
-            let values = as_bytes(&columns[0]).map_or_else(encode, Ok)?;
-            let value = |row| values.is_valid(row).then(|| values.value(row));
-            let mut seen = foldhash::HashSet::default();
-            let rows = groups.iter().map(|&group| group as usize).enumerate();
-            self.keep(&columns, rows.filter(|&(row, group)| seen.insert((group, value(row)))))?;
-            self.deduplicated_bytes = self.bytes;
-        }
-        Ok(())
-    }
-
     fn emit(&mut self, emit_to: EmitTo, is_final: bool) -> Result<Vec<ArrayRef>> {
-        // The groups that stay get other numbers.
-        self.known = KnownTexts::default();
-        self.deduplicate_past(0)?;
         let count = if let EmitTo::First(count) = emit_to { count } else { self.groups };
         let (columns, groups) = self.drain()?;
         let all = groups.iter().map(|&group| group as usize).enumerate();
@@ -187,24 +127,20 @@ impl SortedLists {
         emitted.clone().for_each(|(_, group)| lengths[group] += 1);
         let nulls = NullBuffer::from_iter(lengths.iter().map(|&length| length > 0));
         let offsets = OffsetBuffer::<i32>::from_lengths(lengths);
-        let (mut rows, mut next) = (vec![0; offsets[count] as usize], offsets.to_vec());
-        for (row, group) in emitted {
-            rows[next[group] as usize] = row as u32;
-            next[group] += 1;
-        }
+        let mut rows = vec![0; offsets[count] as usize];
         if is_final && !self.order.is_empty() {
-            let (keys, mut comparisons) = (encoded(&columns[1..], &self.order)?, 0_u16);
-            let mut compare = |left: &u32, right: &u32| {
-                comparisons = comparisons.wrapping_add(1);
-                if comparisons == 0 {
-                    checkpoint_or_unwind();
-                }
-                keys.value(*left as usize).cmp(keys.value(*right as usize))
-            };
-            let sort =
-                |ends: &[i32]| rows[ends[0] as usize..ends[1] as usize].sort_by(&mut compare);
-            understudy_budget::catch_stop(|| offsets.windows(2).for_each(sort))
-                .map_err(SqlError::from)?;
+            let keys = if self.is_distinct { &columns[..1] } else { &columns[1..] };
+            let keys = keys.iter().cloned().zip(self.order.iter().copied());
+            let by_group: ArrayRef = Arc::new(Int32Array::from(groups.clone()));
+            let keys = [(by_group, SortOptions::default())].into_iter().chain(keys);
+            rows = sorted_positions(groups.len() as u32, keys)?;
+            rows.truncate(offsets[count] as usize);
+        } else {
+            let mut next = offsets.to_vec();
+            for (row, group) in emitted {
+                rows[next[group] as usize] = row as u32;
+                next[group] += 1;
+            }
         }
         let rows = UInt32Array::from(rows);
         let list = |column: &ArrayRef| -> Result<ArrayRef> {
@@ -226,7 +162,7 @@ impl GroupsAccumulator for SortedLists {
     ) -> Result<()> {
         self.groups = count;
         let (rows, rejected) = (groups.iter().copied().enumerate(), absent(&[], filter));
-        self.take_in(
+        self.keep(
             values,
             rows.filter(|&(row, _)| rejected.as_ref().is_none_or(|it| it.is_valid(row))),
         )
@@ -242,7 +178,7 @@ impl GroupsAccumulator for SortedLists {
         // A state that is null has no elements.
         let lengths = states[0].as_list::<i32>().offsets().lengths().zip(groups);
         let rows = lengths.flat_map(|(length, &group)| std::iter::repeat_n(group, length));
-        self.take_in(&Vec::from_iter(states.iter().map(elements)), rows.enumerate())
+        self.keep(&Vec::from_iter(states.iter().map(elements)), rows.enumerate())
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
@@ -266,7 +202,8 @@ impl GroupsAccumulator for SortedLists {
 
     /// Emitting the rows makes a copy of them.
     fn size(&self) -> usize {
-        2 * (self.bytes + size_of_val(&self.group_of_row[..]))
+        let of_table = self.distinct.as_ref().map_or(0, KeyTable::memory_bytes);
+        2 * (self.bytes + SORTING_BYTES * self.group_of_row.len()) + of_table
     }
 }
 

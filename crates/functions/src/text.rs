@@ -1,7 +1,5 @@
 //! Functions of strings and bytes. Positions and lengths count characters, from one.
 
-use std::fmt::Write;
-
 use arrow::array::ArrayRef;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -144,26 +142,30 @@ pub(super) fn declare(library: &mut Library) {
         }
     }
     library.internal("join_texts", Returns::Always(SqlType::Text), |call| {
-        each_row(call, |separator, texts| {
-            joined(texts.iter().flatten().copied().collect(), separator)
+        each_row(call, |separator, texts, out| {
+            join(texts.iter().flatten().copied(), separator, out)
         })
     });
-    library.internal("format_texts", Returns::Always(SqlType::Text), |call| each_row(call, format));
+    library.internal("format_texts", Returns::Always(SqlType::Text), |call| {
+        each_row(call, |template, texts, out| format(template, texts).map(|text| *out = text))
+    });
 }
 
 /// For functions of any number of texts, which give null only if the first is null.
-fn each_row(call: &Call, compute: fn(&str, &[Option<&str>]) -> Result<String>) -> Result<ArrayRef> {
+fn each_row(
+    call: &Call,
+    write: impl Fn(&str, &[Option<&str>], &mut String) -> Result<()>,
+) -> Result<ArrayRef> {
     let readers = (0..call.arguments.len())
         .map(|position| call.argument::<&str>(position))
         .collect::<Result<Vec<_>>>()?;
-    <String as super::Output>::collect(call.length, call.result, |row| {
+    let mut texts = Vec::new();
+    call.texts_where(None, |row, out| {
         checkpoint()?;
-        let present = readers
-            .iter()
-            .zip(&call.arguments)
-            .map(|(read, argument)| (!argument.is_null(row)).then(|| read(row)));
-        let texts: Vec<Option<&str>> = present.collect();
-        texts[0].map(|first| compute(first, &texts[1..])).transpose()
+        let each = readers.iter().zip(&call.arguments);
+        texts.clear();
+        texts.extend(each.map(|(read, argument)| (!argument.is_null(row)).then(|| read(row))));
+        Ok(texts[0].map(|first| write(first, &texts[1..], out)).transpose()?.is_some())
     })
 }
 
@@ -172,9 +174,17 @@ fn only(encoding: &str, supported: &[&str]) -> Result<()> {
     if known { Ok(()) } else { Err(SqlError::unsupported(format!("the encoding \"{encoding}\""))) }
 }
 
-pub(super) fn joined(parts: Vec<&str>, separator: &str) -> Result<String> {
-    bounded(parts.iter().map(|part| part.len() + separator.len()).sum())
-        .map(|()| parts.join(separator))
+pub(super) fn join<'t>(
+    mut parts: impl Iterator<Item = &'t str> + Clone,
+    separator: &str,
+    out: &mut String,
+) -> Result<()> {
+    let bytes = parts.clone().map(|part| part.len() + separator.len()).sum();
+    bounded(bytes)?;
+    out.reserve(bytes);
+    out.extend(parts.next());
+    parts.for_each(|part| out.extend([separator, part]));
+    Ok(())
 }
 
 /// Whether a text of this length may be made.
@@ -247,7 +257,9 @@ fn replace(text: &str, old: &str, new: &str, out: &mut String) -> Result<()> {
 
 fn md5_digits(bytes: &[u8], out: &mut String) {
     let digest = <md5::Md5 as md5::Digest>::digest(bytes);
-    write!(out, "{:032x}", u128::from_be_bytes(digest.into())).expect("a string takes any text");
+    let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
+    let digits = <[u8; 16]>::from(digest).map(|byte| [digit(byte >> 4), digit(byte & 15)]);
+    out.push_str(str::from_utf8(digits.as_flattened()).expect("they are digits"));
 }
 
 #[inline]

@@ -55,6 +55,11 @@ impl Spool {
         }
     }
 
+    /// One that keeps nothing in memory.
+    pub(crate) fn on_disk(runtime: &Arc<RuntimeEnv>) -> Spool {
+        Spool { max_bytes_in_memory: 0, ..Spool::new(runtime) }
+    }
+
     /// Takes all of `batches`, of which at most `max_bytes_in_memory` stay out of the file.
     pub(crate) async fn hold(
         mut self,

@@ -17,6 +17,7 @@ mod numeric_math;
 mod numeric_short;
 #[cfg(test)]
 mod numeric_tests;
+mod numeric_uniform;
 pub mod postgres_names;
 pub mod precision;
 pub mod primitive;

@@ -3,8 +3,9 @@
 //! Encoding the held form takes several times as long as a sum or a product does. Here a value is
 //! one integer instead, with its scale in the lowest bits. Each operation gives exactly what
 //! [`Numeric`] would for every row. It gives `None` if any row would fail or would not fit, and the
-//! caller then goes row by row.
+//! caller then goes row by row. Each is quicker for as long as the values are [uniform](Uniform).
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use arrow::datatypes::{
 
 use crate::numeric::quotient_scale;
 use crate::numeric_short::{Rounding, Short};
+use crate::numeric_uniform::Uniform;
 use crate::{Numeric, NumericColumn};
 
 const SCALE_BITS: u32 = 6;
@@ -33,8 +35,13 @@ fn unpack(packed: i128) -> Short {
 
 /// A value for each row, or one constant for all. What lies beneath a null is some valid number.
 pub struct NumericBatch {
-    values: Vec<i128>,
+    values: Values,
     nulls: Option<NullBuffer>,
+}
+
+enum Values {
+    Uniform(Uniform),
+    Packed(Vec<i128>),
 }
 
 /// Only a row that is null may be without a result.
@@ -70,7 +77,7 @@ impl NumericBatch {
             #[inline(always)]
             |row| pack(value(row)?),
         )?;
-        Some(NumericBatch { values, nulls })
+        Some(NumericBatch { values: Values::Packed(values), nulls })
     }
 
     /// From exact numbers of any type. An array of one value that is not null may be a constant.
@@ -80,7 +87,12 @@ impl NumericBatch {
             T: ArrowPrimitiveType<Native: Into<i128>>,
         {
             let (values, nulls) = (&array.as_primitive::<T>().values()[..], array.nulls().cloned());
-            NumericBatch::new(values.len(), nulls, |row| Short::new(values[row].into(), scale))
+            match Uniform::of(values.len(), scale, |row| Some(values[row].into())) {
+                Some(all) => Some(NumericBatch { values: Values::Uniform(all), nulls }),
+                None => NumericBatch::new(values.len(), nulls, |row| {
+                    Short::new(values[row].into(), scale)
+                }),
+            }
         }
         match *array.data_type() {
             DataType::Int16 => fixed::<Int16Type>(array, 0),
@@ -91,6 +103,20 @@ impl NumericBatch {
             }
             _ => {
                 let held = array.as_binary_view_opt()?;
+                let first = (0..held.len()).find(|&row| held.is_valid(row));
+                let scale = first.map_or(Some(0), |row| Some(Short::at(held, row)?.scale))?;
+                if let Some(all) = Uniform::of(
+                    held.len(),
+                    scale,
+                    #[inline(always)]
+                    |row| match Short::at(held, row) {
+                        Some(value) if value.scale == scale => Some(value.unscaled),
+                        _ => held.is_null(row).then_some(0),
+                    },
+                ) {
+                    let nulls = held.nulls().cloned();
+                    return Some(NumericBatch { values: Values::Uniform(all), nulls });
+                }
                 NumericBatch::new(
                     held.len(),
                     held.nulls().cloned(),
@@ -101,9 +127,38 @@ impl NumericBatch {
         }
     }
 
+    fn packed(&self) -> Cow<'_, [i128]> {
+        match &self.values {
+            Values::Packed(values) => values.into(),
+            Values::Uniform(Uniform { unscaled, scale, .. }) => unscaled
+                .iter()
+                .map(|&it| i128::from(it) << SCALE_BITS | i128::from(*scale))
+                .collect(),
+        }
+    }
+
+    fn if_uniform(
+        &self,
+        other: &NumericBatch,
+        operation: impl FnOnce(&Uniform, &Uniform) -> Option<Uniform>,
+    ) -> Option<NumericBatch> {
+        let (Values::Uniform(ours), Values::Uniform(theirs)) = (&self.values, &other.values) else {
+            return None;
+        };
+        let nulls = NullBuffer::union(self.nulls.as_ref(), other.nulls.as_ref());
+        Some(NumericBatch { values: Values::Uniform(operation(ours, theirs)?), nulls })
+    }
+
     #[inline(always)]
-    fn map(&self, operation: impl Fn(Short) -> Option<Short>) -> Option<NumericBatch> {
-        let NumericBatch { values, nulls } = self;
+    fn map(
+        &self,
+        uniformly: impl FnOnce(&Uniform) -> Option<Uniform>,
+        operation: impl Fn(Short) -> Option<Short>,
+    ) -> Option<NumericBatch> {
+        if let Some(results) = self.if_uniform(self, |all, _| uniformly(all)) {
+            return Some(results);
+        }
+        let (values, nulls) = (&*self.packed(), &self.nulls);
         NumericBatch::new(
             values.len(),
             nulls.clone(),
@@ -118,7 +173,7 @@ impl NumericBatch {
         other: &NumericBatch,
         operation: impl Fn(Short, Short) -> Option<T>,
     ) -> Option<(Vec<T>, Option<NullBuffer>)> {
-        let (ours, theirs) = (&self.values[..], &other.values[..]);
+        let (ours, theirs) = (&*self.packed(), &*other.packed());
         let at = |values: &[i128], row: usize| unpack(values[row.min(values.len() - 1)]);
         let nulls = NullBuffer::union(self.nulls.as_ref(), other.nulls.as_ref());
         let rows = ours.len().max(theirs.len());
@@ -142,23 +197,21 @@ impl NumericBatch {
             #[inline(always)]
             |left, right| pack(operation(left, right)?),
         )?;
-        Some(NumericBatch { values, nulls })
+        Some(NumericBatch { values: Values::Packed(values), nulls })
     }
 
     pub fn plus(&self, other: &NumericBatch) -> Option<NumericBatch> {
-        self.combine(other, Short::plus)
+        self.if_uniform(other, |left, right| left.plus(right, 1))
+            .or_else(|| self.combine(other, Short::plus))
     }
 
     pub fn minus(&self, other: &NumericBatch) -> Option<NumericBatch> {
-        self.combine(
-            other,
-            #[inline(always)]
-            |left, right| left.plus(Short { unscaled: -right.unscaled, ..right }),
-        )
+        self.if_uniform(other, |left, right| left.plus(right, -1))
+            .or_else(|| self.plus(&other.negate()?))
     }
 
     pub fn times(&self, other: &NumericBatch) -> Option<NumericBatch> {
-        self.combine(other, Short::times)
+        self.if_uniform(other, Uniform::times).or_else(|| self.combine(other, Short::times))
     }
 
     pub fn divide(&self, other: &NumericBatch) -> Option<NumericBatch> {
@@ -175,15 +228,22 @@ impl NumericBatch {
     }
 
     pub fn negate(&self) -> Option<NumericBatch> {
-        self.map(|value| Some(Short { unscaled: -value.unscaled, ..value }))
+        self.map(
+            |all| Some(all.map(|it| -it)),
+            |value| Some(Short { unscaled: -value.unscaled, ..value }),
+        )
     }
 
     pub fn abs(&self) -> Option<NumericBatch> {
-        self.map(|value| Some(Short { unscaled: value.unscaled.abs(), ..value }))
+        self.map(
+            |all| Some(all.map(i64::abs)),
+            |value| Some(Short { unscaled: value.unscaled.abs(), ..value }),
+        )
     }
 
     pub fn rescale(&self, scale: u32, rounding: Rounding) -> Option<NumericBatch> {
         self.map(
+            |all| all.rescale(scale, rounding),
             #[inline(always)]
             |value| value.rescale(scale, rounding),
         )
@@ -192,6 +252,13 @@ impl NumericBatch {
     /// For each row, whether the order of the two values is among those that `holds` accepts.
     pub fn compare(&self, other: &NumericBatch, holds: fn(Ordering) -> bool) -> Option<ArrayRef> {
         let verdicts = [Ordering::Less, Ordering::Equal, Ordering::Greater].map(holds);
+        if let Some(NumericBatch { values: Values::Uniform(Uniform { unscaled, .. }), nulls }) =
+            self.if_uniform(other, |left, right| left.plus(right, -1))
+        {
+            let passes = |row: usize| verdicts[(unscaled[row].signum() + 1) as usize];
+            let passing = BooleanBuffer::collect_bool(unscaled.len(), passes);
+            return Some(Arc::new(BooleanArray::new(passing, nulls)));
+        }
         let (passing, nulls) = self.zip(
             other,
             #[inline(always)]
@@ -205,8 +272,9 @@ impl NumericBatch {
     }
 
     pub fn into_held(self) -> ArrayRef {
-        let mut column = NumericColumn::with_capacity(self.values.len());
-        for (row, &packed) in self.values.iter().enumerate() {
+        let values = self.packed();
+        let mut column = NumericColumn::with_capacity(values.len());
+        for (row, &packed) in values.iter().enumerate() {
             let is_present = self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
             column.push(is_present.then_some(&NumericBatch::unpacked(packed)));
         }
@@ -215,7 +283,7 @@ impl NumericBatch {
 
     /// For a reader that takes each value through [`unpacked`](Self::unpacked).
     pub fn into_packed(self) -> ArrayRef {
-        let array = Decimal128Array::new(self.values.into(), self.nulls);
+        let array = Decimal128Array::new(self.packed().into_owned().into(), self.nulls);
         Arc::new(array.with_data_type(NumericBatch::PACKED))
     }
 

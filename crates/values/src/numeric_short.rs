@@ -120,6 +120,9 @@ impl Short {
     /// Both values as integers of one scale.
     #[inline(always)]
     pub(crate) fn aligned(self, other: Short) -> Option<(i128, i128, u32)> {
+        if self.scale == other.scale {
+            return Some((self.unscaled, other.unscaled, self.scale));
+        }
         let scale = self.scale.max(other.scale);
         let widened =
             |it: Short| narrow_product(it.unscaled, POWERS_OF_TEN[(scale - it.scale) as usize]);

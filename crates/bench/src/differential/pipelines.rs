@@ -32,6 +32,8 @@ const STEPS: &[&str] = &[
     "SELECT ({x} > {k} OR {y} > 9)::int a, ({x} < {y})::int b, -{z} c FROM {in}",
     "SELECT DISTINCT {x} a, {y} b, {z} % 2 c FROM {in}",
     "SELECT DISTINCT ON ({x}) a, b, c FROM {in} ORDER BY {x}{<}, {y}{<}, {z}{<}",
+    "SELECT {x} a, {y} b, n::int c FROM (SELECT *, rank() OVER (PARTITION BY {x} % 4 \
+     ORDER BY {y} / 3{<}, {z} % 2{<}) n FROM {in}) r WHERE n <= {k}",
     "SELECT count(*)::int a, {x} b, min({y}) c FROM {in} GROUP BY i.{x}",
     "SELECT {x} a, {y} b, count(DISTINCT {z})::int c FROM {in} GROUP BY 1, 2",
     "SELECT min({x}) a, max({y}) b, count({z})::int c FROM {in}",

@@ -76,6 +76,7 @@ pub(crate) use reading::scan::{ConditionOfRows, Restriction, Scan, ScanOrigin};
 pub(crate) use shipping::kept::{Kept, pack, pack_merging};
 pub(crate) use shipping::round_trip::check_stage;
 pub(crate) use shipping::template::PlanTemplates;
+pub(crate) use windows::foremost::Foremost;
 pub(crate) use writing::export::ToFiles;
 pub use writing::export::{exported_files, exporting};
 pub use writing::sink::Output;
@@ -214,7 +215,7 @@ pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
     }
     let plan = control::recursion::with_own_recursion(&order::without_assumed_order(plan)?)?;
     let plan =
-        joins::deduplicate::before_semi_joins(&aggregates::dense::with_dense_aggregates(&plan)?)?;
+        joins::deduplicate::before_semi_joins(&aggregates::grouping::with_own_groupings(&plan)?)?;
     let plan = bounds::sort_memory::with_sized_batches(&plan)?;
     joins::kept_join::with_kept_hash_tables(&bounds::checked::with_checkpoints(
         &bounds::window_memory::within_memory(&plan)?,

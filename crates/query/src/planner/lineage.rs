@@ -21,8 +21,8 @@ use understudy_placement::hash_alike;
 use super::early_aggregate::has_simple_states;
 use super::materialized::ReadOften;
 use crate::operators::{
-    Barrier, CollectKeys, Expression, GatewayBroadcast, Indexing, Operation, PerPart, Plan,
-    RuntimeFilter, Scan, nodes_of, probes,
+    Barrier, CollectKeys, Expression, Foremost, GatewayBroadcast, Indexing, Operation, PerPart,
+    Plan, RuntimeFilter, Scan, nodes_of, probes,
 };
 
 /// Any of DataFusion's three joins.
@@ -134,6 +134,7 @@ pub(crate) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
     } else {
         let limits = plan.is::<GlobalLimitExec>() || plan.is::<LocalLimitExec>();
         let is_ours = PerPart::of(plan).is_some()
+            || Foremost::of(plan).is_some()
             || RuntimeFilter::of(plan).is_some()
             || Indexing::of(plan).is_some()
             || CollectKeys::of(plan).is_some();

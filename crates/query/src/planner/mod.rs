@@ -9,7 +9,8 @@
 //! 3. `distinct_aggregates` makes a grouping of each distinct count of many rows.
 //! 4. `percentiles` adds a first pass for a percentile or a mode of very many values.
 //! 5. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
-//! 6. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
+//! 6. `top_of_each` drops rows beneath a window that a condition on their rank would reject.
+//! 7. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
 //!    fragments wherever rows must move.
 //!
 //! Planning is adaptive. The last pass may have a join's small side computed, through an
@@ -46,6 +47,7 @@ mod statistics;
 
 mod table;
 mod table_cache;
+mod top_of_each;
 mod tuning;
 mod views;
 
@@ -83,7 +85,7 @@ pub(crate) fn arrange(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Res
     let ordered = join_order::rewrite(&semi_joins::lower(plan)?, estimator)?;
     let grouped = distinct_aggregates::rewrite(ordered, estimator, tuning.gather_rows)?;
     let bounded = percentiles::rewrite(grouped, estimator, tuning.max_percentile_values)?;
-    early_aggregate::rewrite(bounded, estimator)
+    top_of_each::rewrite(early_aggregate::rewrite(bounded, estimator)?, estimator, tuning)
 }
 
 /// Adds over `outputs`, which come from several tasks of `fragment`, the step that reduced each

@@ -21,6 +21,7 @@ mod faults;
 mod files;
 mod fills;
 mod fleet;
+mod groupings;
 mod guide;
 mod healing;
 mod history;

@@ -10,13 +10,13 @@ use crate::support::{Postgres, System, connect, rows};
 
 const COLUMNS: &str = "id bigint PRIMARY KEY, day date, store int, sku int, few smallint,
     gappy int, apart bigint, huge bigint, price numeric(9,2), wide numeric(30,3), share float8,
-    kind text, note text, digits text, flag boolean, seen timestamp";
+    kind text, note text, digits text, flag boolean, seen timestamp, cost numeric";
 
 /// Runs, dictionaries, constants, nulls in runs and scattered, and numbers too large to add up.
 fn lines(first: usize, last: usize) -> String {
     format!(
         "INSERT INTO line (id, day, store, sku, few, gappy, apart, huge, price, wide, share, kind,
-            note, digits, flag, seen)
+            note, digits, flag, seen, cost)
          SELECT n, date '2026-01-01' + n / 1500, n / 40 % 30, r % 9000, r % 7 - 3,
             CASE WHEN n / 9000 % 3 <> 1 AND r % 5 > 0 THEN r % 50 END, r % 4 * 9000000007::bigint,
             (r % 2000 - 1000) * 9000000000000000, (r % 20000 - 300) * 0.01,
@@ -26,7 +26,8 @@ fn lines(first: usize, last: usize) -> String {
             (ARRAY['card', 'cash', 'a voucher of some kind'])[1 + n / 100 % 3],
             'note number ' || nullif(r % 300, 7),
             CASE WHEN r % 7 = 3 THEN 'none' ELSE (r % 11)::text END, nullif(r % 3, 2) = 1,
-            timestamp '2026-01-01' + (n - r % 100) * interval '1 minute'
+            timestamp '2026-01-01' + (n - r % 100) * interval '1 minute',
+            (nullif(r % 30011, 5) - 9000) * 0.001
          FROM (SELECT n, (n * 7919::bigint % 100003)::int AS r
                FROM generate_series({first}, {last}) n) AS numbers"
     )
@@ -34,14 +35,18 @@ fn lines(first: usize, last: usize) -> String {
 
 const NUMBERS: &str = "id|store|sku|few|gappy|apart|huge|price|wide|added|price * few|sku - gappy
     |price * (1 - price) * (2 + few)|wide * few|price + apart|3 * store + 1|few::numeric(5,1)
-    |sku::bigint * id - 7|CASE WHEN flag THEN sku END|length(note)|gappy % 3";
+    |sku::bigint * id - 7|CASE WHEN flag THEN sku END|length(note)|gappy % 3|cost
+    |price * few - cost|round(cost, 1) * length(kind)|abs(sku - 7 * store) / length(kind)
+    |round(price * 1.175, 2)|abs(15 - price)|-price|least(price, 10)|greatest(few, gappy)
+    |greatest(sku - 99, store)";
 const OTHERS: &str = "day|kind|note|flag|seen|upper(kind)|day - store|left(note, 13)|label
     |date_trunc('month', day::timestamp)|few > 0";
 const CONDITIONS: &str = "true|true|true|flag|NOT flag|few <> 0|sku = 77|sku < 300|store = 4
     |gappy IS NULL|gappy <> 3|day > '2026-01-09'|day = '2026-01-03'|kind = 'cash'|kind <> 'card'
     |note LIKE '%er 1%'|note IS NULL|kind LIKE '%a%' AND sku > store|id % 1000 > 0|share > 0
     |share <= 0|share IN ('NaN', 0)|added = 5|id < 0|extract(dow FROM day) = 2|price > wide
-    |store IN (SELECT store FROM shop WHERE region = 1)|kind IN (SELECT name FROM shop)";
+    |store IN (SELECT store FROM shop WHERE region = 1)|kind IN (SELECT name FROM shop)
+    |upper(kind) = 'CARD' OR cost > price * 0.1";
 /// These raise an error for some stored values, which must matter only if some row reaches it.
 const RISKY: [&str; 8] = [
     "SELECT sum(digits::int) FROM line WHERE few <> 0",

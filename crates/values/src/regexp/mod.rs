@@ -8,13 +8,15 @@
 //! 1. An ordinary search finds the start.
 //! 2. An automaton reports every place where a match from there can end, and one is chosen.
 //! 3. If groups are wanted, the match is split among the parts, by running each part's automaton
-//!    forwards and that of the remaining parts backwards.
+//!    forwards and that of the remaining parts backwards. Most patterns need only [one
+//!    pass](one_pass) for that.
 //!
 //! Each pass is linear. Some patterns need a pass for each character, so the steps spent on one
 //! text are limited. Back-references and look-around have no such automata, and are refused.
 
 mod automaton;
 mod classes;
+mod one_pass;
 mod syntax;
 
 use std::cell::{Cell, OnceCell};
@@ -26,6 +28,7 @@ use regex_syntax::hir::{Dot, Hir, Repetition};
 
 use crate::{Result, SqlError, SqlState};
 use automaton::{Automaton, Direction, Positions};
+use one_pass::OnePass;
 pub use syntax::Options;
 
 /// Of all the automata that one pattern builds.
@@ -113,6 +116,7 @@ pub struct Regexp {
     max_finder_bytes: usize,
     /// For longer texts: read from the end, it reports every place where a match starts.
     starts: OnceCell<Automaton>,
+    one_pass: OnceCell<Option<OnePass>>,
     root: Part,
     groups: usize,
     bytes_left: Cell<usize>,
@@ -131,6 +135,7 @@ impl Regexp {
             finder,
             max_finder_bytes,
             starts: OnceCell::new(),
+            one_pass: OnceCell::new(),
             root,
             groups,
             bytes_left: Cell::new(MAX_PATTERN_BYTES),
@@ -216,6 +221,12 @@ impl Search<'_> {
 
     /// The groups of a match that [`Search::next_match`] gave.
     pub fn groups(&mut self, found: Range<usize>) -> Result<Groups> {
+        let Regexp { one_pass, root, groups, .. } = self.regexp;
+        if let Some(one_pass) = one_pass.get_or_init(|| OnePass::new(root))
+            && let Some(groups) = one_pass.groups(self.text, found.clone(), *groups)
+        {
+            return Ok(groups);
+        }
         let mut groups = vec![None; self.regexp.groups + 1];
         groups[0] = Some(found.clone());
         self.assign(&self.regexp.root, found, &mut groups)?;
@@ -381,6 +392,30 @@ mod tests {
             Regexp::new(&format!("^{}b$", ".*a".repeat(5000)), Options::default()).unwrap();
         assert!(regexp.max_finder_bytes < 100_000);
         assert!(!regexp.is_match(&"a".repeat(1_000_000)).unwrap());
+    }
+
+    #[test]
+    fn one_pass_finds_the_same_groups() {
+        let parts =
+            ["a*", "(a*)", "(a+?)", "([^b]+)", "b", "(a|ab)", "(()b*)", "é?", "$", r"(\y.)"];
+        let mut with_one_pass = 0;
+        for choice in 0..1000 {
+            let pattern =
+                [choice / 100, choice / 10 % 10, choice % 10].map(|it| parts[it]).concat();
+            let [usual, general] =
+                [(); 2].map(|()| Regexp::new(&pattern, Options::default()).unwrap());
+            general.one_pass.get_or_init(|| None);
+            for text in ["", "aab", "abbé aéb", "baa"] {
+                let groups = |regexp: &Regexp| {
+                    let mut search = regexp.search(text, 0);
+                    let next = || search.next_match().unwrap().map(|it| search.groups(it).unwrap());
+                    Vec::from_iter(std::iter::from_fn(next))
+                };
+                assert_eq!(groups(&usual), groups(&general), "{pattern:?} in {text:?}");
+            }
+            with_one_pass += usize::from(matches!(usual.one_pass.get(), Some(Some(_))));
+        }
+        assert!(with_one_pass > 100);
     }
 
     #[test]

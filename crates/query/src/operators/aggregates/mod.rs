@@ -1,6 +1,6 @@
 //! Aggregates that are quicker or stricter than DataFusion's own.
 
-pub(super) mod dense;
+pub(super) mod grouping;
 pub(super) mod overflow;
 pub(super) mod part_cache;
 pub(super) mod per_part;

@@ -144,7 +144,7 @@ fn kept_by(aggregate: &AggregateExec) -> Vec<Expression> {
     values
 }
 
-fn is_long(value: &Expression, schema: &SchemaRef) -> bool {
+pub(crate) fn is_long(value: &Expression, schema: &SchemaRef) -> bool {
     use DataType::{BinaryView, List, Utf8View};
     matches!(value.data_type(schema), Ok(Utf8View | BinaryView | List(_)))
 }

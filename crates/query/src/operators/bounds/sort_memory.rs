@@ -31,7 +31,7 @@ use crate::operators::packed_sort::sorted;
 use crate::operators::{Given, Operation, Plan, with_like_inputs};
 
 /// A batch takes at most this part of the pool. A merge holds about four for each run.
-const BATCH_SHARE: usize = 512;
+pub(crate) const BATCH_SHARE: usize = 512;
 const MIN_BATCH_ROWS: usize = 32;
 /// A group may be far wider than its rows, since its accumulators take room of their own.
 const MIN_GROUP_BYTES: usize = 256;

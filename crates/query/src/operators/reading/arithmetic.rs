@@ -19,11 +19,15 @@ use crate::operators::Expression;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Operator {
-    /// To another type, with no fewer digits after the point.
+    /// To another type. A decimal with fewer digits is rounded half away from zero.
     Convert,
     Add,
     Subtract,
     Multiply,
+    Negate,
+    Abs,
+    Least,
+    Greatest,
     /// The first operand, or the second where that is null.
     Coalesce,
     /// The number of digits after the point.
@@ -40,6 +44,8 @@ fn operation_of(expression: &Expression) -> Option<(Operator, &[Expression], &Da
         ("first_present", both @ [_, _]) => {
             return Some((Operator::Coalesce, both, call.return_type()));
         }
+        ("least", both @ [_, _]) => return Some((Operator::Least, both, call.return_type())),
+        ("greatest", both @ [_, _]) => return Some((Operator::Greatest, both, call.return_type())),
         ("scale_held", value) => return Some((Operator::Scale, value, call.return_type())),
         _ => {}
     }
@@ -47,6 +53,8 @@ fn operation_of(expression: &Expression) -> Option<(Operator, &[Expression], &Da
     let of_integers = of_integers.iter().find_map(|types| call.name().strip_suffix(types));
     let (operator, operands) = match of_integers.or(call.name().strip_prefix("decimal_"))? {
         "from_integer" | "from_decimal" => (Operator::Convert, 1),
+        "negate" => (Operator::Negate, 1),
+        "abs" => (Operator::Abs, 1),
         "add" => (Operator::Add, 2),
         "subtract" => (Operator::Subtract, 2),
         "multiply" => (Operator::Multiply, 2),
@@ -147,6 +155,19 @@ fn term_of_choice(choice: &Choice, rows: &Rows) -> Result<Option<Term>> {
 fn apply(operator: Operator, mut terms: Vec<Term>, data_type: &DataType) -> Option<Term> {
     let ((scale, limit), last) = (scale_and_limit(data_type)?, terms.pop()?);
     let result = match operator {
+        Operator::Convert if scale < last.scale && !data_type.is_integer() => {
+            let unit = 10_i64.checked_pow(last.scale.abs_diff(scale).into())?;
+            last.bounds[0].checked_sub(unit).and(last.bounds[1].checked_add(unit))?;
+            let rounded = move |value: i64| (value + unit / 2 * value.signum()) / unit;
+            Term { scale, bounds: last.bounds.map(rounded), ..last.map(rounded)? }
+        }
+        Operator::Negate => last.times_constant(-1)?,
+        Operator::Abs => {
+            let bounds = [0, last.bounds[0].checked_abs()?.max(last.bounds[1])];
+            Term { bounds, ..last.map(i64::abs)? }
+        }
+        Operator::Least => terms.pop()?.extreme(last, i64::min)?,
+        Operator::Greatest => terms.pop()?.extreme(last, i64::max)?,
         Operator::Convert => last.with_scale(scale)?,
         Operator::Add => terms.pop()?.with_scale(scale)?.plus(last.with_scale(scale)?)?,
         Operator::Subtract => {
@@ -218,6 +239,30 @@ impl Term {
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
         let column = Some(Narrow { values: values.into(), nulls, bounds, data_type });
         Some(Term { column, factor: 1, offset: 0, bounds, scale })
+    }
+
+    /// The function is shown only values within the bounds. The caller supplies the new ones.
+    fn map(self, function: impl Fn(i64) -> i64) -> Option<Term> {
+        let (of_value, [least, greatest], own) = (self.of_value(), self.bounds, self.column?);
+        let each =
+            own.values.iter().map(move |&it| function(of_value(it).max(least).min(greatest)));
+        let column = Some(Narrow { values: vectorized(each).into(), ..own });
+        Some(Term { column, factor: 1, offset: 0, bounds: self.bounds, scale: self.scale })
+    }
+
+    /// Gives `None` if there are nulls, which `least` and `greatest` pass over.
+    fn extreme(self, other: Term, pick: impl Fn(i64, i64) -> i64 + Copy) -> Option<Term> {
+        let has_nulls = |term: &Term| term.column.as_ref().is_some_and(|it| it.nulls.is_some());
+        if has_nulls(&self) || has_nulls(&other) || self.scale != other.scale {
+            return None;
+        }
+        let bounds = [0, 1].map(|end| pick(self.bounds[end], other.bounds[end]));
+        let picked = match (&self.column, &other.column) {
+            (_, None) => self.map(move |value| pick(value, other.offset))?,
+            (None, _) => other.map(move |value| pick(value, self.offset))?,
+            _ => self.combined(other, pick)?,
+        };
+        Some(Term { bounds, ..picked })
     }
 
     fn with_scale(self, scale: i8) -> Option<Term> {

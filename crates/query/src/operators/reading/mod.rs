@@ -5,6 +5,7 @@ pub(super) mod best;
 mod choices;
 pub(super) mod numerics;
 pub(super) mod parallel;
+mod parts;
 pub(super) mod queue;
 pub(super) mod ranking;
 pub(super) mod rows;

@@ -5,7 +5,8 @@
 //! 1. [Arithmetic](super::arithmetic) on exact numbers is done in 64 bits.
 //! 2. A function of one column is called once for each of its runs or dictionary values.
 //! 3. A [`CASE`](super::choices) among constants becomes codes for them.
-//! 4. Its columns are decoded, and DataFusion computes it, but for [plain `numeric`](numerics).
+//! 4. Its [parts](super::parts) are computed in those ways if they can be, and its other columns
+//!    are decoded. DataFusion computes the rest, but for [plain `numeric`](numerics).
 //!
 //! No way computes it for a value that none of the rows has, so all raise the same errors. The
 //! premise of the second is that the expression is not volatile.
@@ -26,7 +27,7 @@ use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, 
 use understudy_values::{held_bytes, reserve};
 
 use super::choices::Choice;
-use super::{arithmetic, numerics};
+use super::{arithmetic, numerics, parts};
 use crate::batches::MAX_EXPANDED_BYTES;
 use crate::failure::Failure;
 use crate::operators::{Expression, RunningTask, WEIGHT};
@@ -212,20 +213,26 @@ impl Rows {
         if let Some(column) = expression.downcast_ref::<Column>() {
             return self.array(column.index()).map(Values::Array);
         }
+        if let Some(coded) = self.evaluate_coded(expression)? {
+            return Ok(Values::Coded(coded));
+        }
+        let (width, mut computed) = (self.columns.len(), Vec::new());
+        let rest = parts::without_quick_parts(expression, self, width, &mut computed, 0)?;
+        let array = |column: usize| match column.checked_sub(width) {
+            Some(part) => Ok((column, computed[part].clone())),
+            None => Ok((column, self.array(column)?)),
+        };
+        let arrays = columns_of(&rest).into_iter().map(array).collect::<Result<_>>()?;
+        evaluate_over(&rest, arrays, self.len).map(Values::Array)
+    }
+
+    /// Computes an expression if it is known to have few values.
+    pub(super) fn evaluate_coded(&self, expression: &Expression) -> Result<Option<Coded>> {
         if !is_light(expression)
             && let Some(coded) = self.once_for_each_value(expression)?
         {
-            return Ok(Values::Coded(coded));
+            return Ok(Some(coded));
         }
-        if let Some(coded) = self.among_constants(expression)? {
-            return Ok(Values::Coded(coded));
-        }
-        let arrays = columns_of(expression).into_iter().map(|it| Ok((it, self.array(it)?)));
-        evaluate_over(expression, arrays.collect::<Result<_>>()?, self.len).map(Values::Array)
-    }
-
-    /// The values of a `CASE` whose results are all constants.
-    fn among_constants(&self, expression: &Expression) -> Result<Option<Coded>> {
         Choice::of(expression).filter(|_| self.len > 0).map_or(Ok(None), |it| it.coded(self))
     }
 

@@ -51,11 +51,14 @@ pub(crate) type Settle<'s> = &'s mut dyn FnMut(&Zone<'_>, &dyn Fn() -> Option<us
 impl Source {
     pub fn of(plan: &Plan, context: Arc<TaskContext>) -> Result<Source> {
         let Some(scan) = scan_of_blocks(plan).and_then(Scan::shared_of) else {
-            let input = Input::Batches(plan.execute(0, context)?.fuse().boxed());
-            return Ok(Source { input, steps: Vec::new() });
+            return Ok(Source::of_batches(plan.execute(0, context)?));
         };
         let steps = steps_up_to(plan, &provided(&context)?);
         Ok(Source { steps, ..Source::of_scan(scan, &context)? })
+    }
+
+    pub fn of_batches(batches: Batches) -> Source {
+        Source { input: Input::Batches(batches.fuse().boxed()), steps: Vec::new() }
     }
 
     pub(super) fn of_scan(scan: Arc<Scan>, context: &Arc<TaskContext>) -> Result<Source> {

@@ -111,10 +111,12 @@ fn test_keys(rows: &mut Rows, schema: &SchemaRef, tests: &mut Vec<Test>) -> Resu
 pub(super) struct OnBlocks;
 
 impl OnBlocks {
-    /// Whether `plan` is a filter that would gain by it.
+    /// Whether `plan` is a filter or a projection that would gain by it.
     pub fn suits(plan: &Plan) -> bool {
         let filters = plan.is::<FilterExec>() || RuntimeFilter::of(plan).is_some();
-        filters && scan_of_blocks(plan).is_some()
+        let projected = plan.downcast_ref().map_or(&[][..], ProjectionExec::expr);
+        let computes = projected.iter().any(|it| !it.expr.children().is_empty());
+        (filters || computes) && scan_of_blocks(plan).is_some()
     }
 }
 

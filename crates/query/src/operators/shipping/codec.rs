@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::nesting::Nester;
 use super::template::Placeholder;
 use crate::operators::{
-    CollectKeys, Concat, GatewayBroadcast, Indexing, IntermediateGather, Materialize,
+    CollectKeys, Concat, Foremost, GatewayBroadcast, Indexing, IntermediateGather, Materialize,
     MaterializedScan, Operation, PerPart, Plan, Receive, RuntimeFilter, Scan, Sink, Spilling,
 };
 
@@ -40,6 +40,7 @@ pub(crate) enum Codec {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Shipped {
     Concat,
+    Foremost(Foremost),
     IntermediateGather(IntermediateGather),
     Materialize,
     MaterializedScan(MaterializedScan),
@@ -58,6 +59,7 @@ pub(crate) enum Shipped {
 impl Shipped {
     pub fn of(plan: &Plan) -> Option<Shipped> {
         (Concat::of(plan).map(|_| Shipped::Concat))
+            .or_else(|| Foremost::of(plan).cloned().map(Shipped::Foremost))
             .or_else(|| IntermediateGather::of(plan).cloned().map(Shipped::IntermediateGather))
             .or_else(|| Materialize::of(plan).map(|_| Shipped::Materialize))
             .or_else(|| MaterializedScan::of(plan).cloned().map(Shipped::MaterializedScan))
@@ -88,6 +90,7 @@ impl Shipped {
     pub fn in_place_of(self, placeholder: &Plan, inputs: Vec<Plan>) -> Plan {
         match self {
             Shipped::Concat => Concat.in_place_of(placeholder, inputs),
+            Shipped::Foremost(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::IntermediateGather(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Materialize => Materialize.in_place_of(placeholder, inputs),
             Shipped::MaterializedScan(operation) => operation.in_place_of(placeholder, inputs),

@@ -8,6 +8,7 @@
 //! with a call that is not known here is [left to DataFusion](super::bounds::window_memory).
 
 mod calls;
+pub(super) mod foremost;
 mod framing;
 mod places;
 

@@ -41,7 +41,7 @@ use super::lineage::{Join, column_of};
 use super::materialized::ReadOften;
 use super::{Estimator, Executor, PlanContext};
 use crate::operators::{
-    Barrier, Concat, Exchange, Expression, Fragment, Gather, LastRound, Materialize,
+    Barrier, Concat, Exchange, Expression, Foremost, Fragment, Gather, LastRound, Materialize,
     MaterializedScan, Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, ToFiles,
     effects_within, is_sorted, with_inputs,
 };
@@ -165,6 +165,7 @@ impl Distributor<'_> {
                     || node.is::<FilterExec>()
                     || node.is::<UnnestExec>()
                     || RuntimeFilter::of(node).is_some()
+                    || Foremost::of(node).is_some()
                     || ToFiles::of(node).is_some()
                 {
                     return self.place(node.children()[0]).await?.under(node);

@@ -1,7 +1,9 @@
 //! The loops that count and add up the rows of each group.
 
+use datafusion::arrow::array::Int64Array;
 use understudy_storage::{Codes, Narrow, sums_of_runs, with_vectors};
 use understudy_values::decimal::within_38_digits;
+use understudy_values::{SqlError, SqlType};
 
 /// Up to this many groups, a pass with vector instructions for each is quicker than one in which
 /// each row waits for the last addition to its group.
@@ -25,6 +27,20 @@ pub(super) fn count(counts: &mut Vec<i64>, ids: &Codes, groups: usize) {
 pub(super) fn count_one_group(counts: &mut Vec<i64>, rows: usize) {
     counts.resize(1, 0);
     counts[0] += rows as i64;
+}
+
+/// Merges partial counts.
+pub(super) fn add_counts(
+    counts: &mut [i64],
+    ids: &Codes,
+    partial: &Int64Array,
+) -> understudy_values::Result<()> {
+    for (&id, more) in ids.of_each_row().iter().zip(partial) {
+        let count = &mut counts[id as usize];
+        let sum = count.checked_add(more.unwrap_or(0));
+        *count = sum.ok_or_else(|| SqlError::out_of_range(SqlType::Int8))?;
+    }
+    Ok(())
 }
 
 /// The values must have no nulls. No number of them could overflow a total of 38 digits by enough

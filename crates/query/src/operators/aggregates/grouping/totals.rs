@@ -8,20 +8,20 @@ use datafusion::arrow::array::{
 };
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::compute::SortOptions;
-use datafusion::arrow::datatypes::{DataType, Decimal128Type};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, FieldRef};
 use datafusion::common::Result;
 use datafusion::functions_aggregate::count::Count;
 use datafusion::functions_aggregate::min_max::{Max, Min};
 use datafusion::functions_aggregate::sum::Sum;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal};
-use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use understudy_functions::OrderStatistic;
 use understudy_rows::{ColumnType, Value, array_of, value_at};
 use understudy_storage::{Chosen, Codes, Narrow, Zone};
 use understudy_values::decimal::within_38_digits;
-use understudy_values::{SqlError, SqlType};
+use understudy_values::{SqlError, SqlType, held_bytes, reserve};
 
 use super::sums;
 use crate::failure::Failure;
@@ -32,12 +32,13 @@ use crate::operators::reading::rows::{Rows, Values};
 use crate::operators::reading::steps::scan_of_blocks;
 use crate::operators::{Expression, Operation, Scan};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Function {
     kind: Kind,
     call: Arc<AggregateFunctionExpr>,
     arguments: Vec<Expression>,
     filter: Option<Expression>,
+    pub state: Vec<FieldRef>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,8 +46,9 @@ enum Kind {
     CountOfRows,
     /// With the position of its argument in the scan's projection, if it is a stored column.
     Count(Option<usize>),
-    /// Of integers or decimals. Counts are merged by it too.
+    /// Of integers or decimals.
     Sum,
+    SumOfCounts,
     /// The least or the greatest of a stored column, over all the rows.
     Extreme {
         column: usize,
@@ -55,26 +57,25 @@ enum Kind {
     },
     /// It is left to its own accumulator.
     Other,
+    /// Likewise, but its arguments are partial states.
+    Merge,
 }
 
 impl Function {
-    pub fn of(aggregate: &AggregateExec, nth: usize, merges_states: bool) -> Option<Function> {
+    /// The function as it takes rows, if its state is a few values however many rows there are.
+    pub fn of(aggregate: &AggregateExec, nth: usize) -> Option<Function> {
         let (call, filter) = (&aggregate.aggr_expr()[nth], aggregate.filter_expr()[nth].clone());
         let (own, input) = (call.fun().inner(), aggregate.input());
         let (keys, mut arguments) = (aggregate.group_expr().expr().len(), call.expressions());
-        let counts = own.is::<Count>() && arguments.len() == 1;
-        let sums = own.is::<Sum>()
-            && matches!(call.field().data_type(), DataType::Int64 | DataType::Decimal128(..));
         if call.is_distinct() || !call.order_bys().is_empty() {
             return None;
         }
-        if merges_states {
-            arguments = vec![Arc::new(Column::new("", keys + nth))];
-            let merging = Function { kind: Kind::Sum, call: call.clone(), arguments, filter: None };
-            return (counts || sums).then_some(merging);
-        }
+        let counts = own.is::<Count>() && arguments.len() == 1;
+        let sums = own.is::<Sum>()
+            && matches!(call.field().data_type(), DataType::Int64 | DataType::Decimal128(..));
         let first = arguments.first()?;
         let stored = || {
+            (aggregate.mode().input_mode() == AggregateInputMode::Raw).then_some(())?;
             let scan = Scan::of(scan_of_blocks(input)?)?;
             let column = scanned_as(input, first.downcast_ref::<Column>()?.index())?;
             Some((column, scan.table.columns[scan.projection[column]].column_type))
@@ -93,14 +94,31 @@ impl Function {
         {
             Kind::Extreme { column, column_type, is_greatest: own.is::<Max>() }
         } else {
-            let is_small = call.state_fields().ok()?.iter().all(|it| !it.data_type().is_nested())
-                && OrderStatistic::of(call.fun()).is_none();
-            (is_small && call.groups_accumulator_supported()).then_some(Kind::Other)?
+            Kind::Other
         };
         if call.fun().name() == "exact_sum" {
             arguments[0] = as_summand(&arguments[0]);
         }
-        Some(Function { kind, call: call.clone(), arguments, filter })
+        let state = call.state_fields().ok()?;
+        let is_small = state.iter().all(|it| !it.data_type().is_nested())
+            && OrderStatistic::of(call.fun()).is_none()
+            && (!matches!(kind, Kind::Other) || call.groups_accumulator_supported());
+        is_small.then(|| Function { kind, call: call.clone(), arguments, filter, state })
+    }
+
+    /// The same functions as they take partial states, which follow so many keys.
+    pub fn merging(functions: &[Function], keys: usize) -> Vec<Function> {
+        let mut columns = (keys..).map(|it| Arc::new(Column::new("", it)) as Expression);
+        let merging = |function: &Function| {
+            let kind = match function.kind {
+                Kind::CountOfRows | Kind::Count(_) | Kind::SumOfCounts => Kind::SumOfCounts,
+                Kind::Sum => Kind::Sum,
+                Kind::Extreme { .. } | Kind::Other | Kind::Merge => Kind::Merge,
+            };
+            let arguments = columns.by_ref().take(function.state.len()).collect();
+            Function { kind, arguments, filter: None, ..function.clone() }
+        };
+        functions.iter().map(merging).collect()
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = &Expression> {
@@ -137,6 +155,7 @@ pub(super) enum Total {
         /// Which groups have had a value. `None` for as long as every row has had one.
         valid: Option<Vec<bool>>,
     },
+    SumOfCounts(Vec<i64>),
     Extreme(ColumnType, Value),
     OfAll(Box<dyn Accumulator>),
     OfEach(Box<dyn GroupsAccumulator>),
@@ -148,8 +167,9 @@ impl Total {
             Kind::CountOfRows | Kind::Count(_) => Total::Count(None),
             Kind::Sum => Total::Sum { totals: Vec::new(), valid: None },
             Kind::Extreme { column_type, .. } => Total::Extreme(column_type, Value::Null),
-            Kind::Other if has_keys => Total::OfEach(function.call.create_groups_accumulator()?),
-            Kind::Other => Total::OfAll(function.call.create_accumulator()?),
+            Kind::SumOfCounts => Total::SumOfCounts(Vec::new()),
+            _ if !has_keys => Total::OfAll(function.call.create_accumulator()?),
+            _ => Total::OfEach(function.call.create_groups_accumulator()?),
         })
     }
 
@@ -173,8 +193,13 @@ impl Total {
                 true => rows.evaluate_as_number(it),
                 false => rows.evaluate(it),
             };
-            function.arguments.iter().map(|it| values(it)?.into_array()).collect()
+            let arrays = function.arguments.iter().map(|it| values(it)?.into_array());
+            let arrays = arrays.collect::<Result<Vec<_>>>()?;
+            // An accumulator may copy them.
+            reserve(arrays.iter().map(|array| held_bytes(array)).sum())?;
+            Ok(arrays)
         };
+        let merges = matches!(function.kind, Kind::Merge);
         let (zone, is_empty) = (rows.zone(), rows.len() == 0);
         match self {
             Total::Count(own) => {
@@ -200,6 +225,10 @@ impl Total {
                     ids.codes.iter().for_each(|&id| valid[id as usize] = true);
                 }
             }
+            Total::SumOfCounts(counts) => {
+                counts.resize(groups, 0);
+                sums::add_counts(counts, &ids, arrays()?[0].as_primitive())?;
+            }
             Total::Extreme(_, best) => {
                 let beyond = zone.as_ref().and_then(|zone| function.beyond(best, zone));
                 let value = match beyond {
@@ -218,9 +247,13 @@ impl Total {
                 }
             }
             Total::OfAll(_) if is_empty => {}
+            Total::OfAll(accumulator) if merges => accumulator.merge_batch(&arrays()?)?,
             Total::OfAll(accumulator) => accumulator.update_batch(&arrays()?)?,
             Total::OfEach(accumulator) => {
                 let ids = Vec::from_iter(ids.of_each_row().iter().map(|&id| id as usize));
+                if merges {
+                    return accumulator.merge_batch(&arrays()?, &ids, groups);
+                }
                 // With no filter, an accumulator takes every new group to have one of these rows.
                 let all = |_| BooleanArray::new(BooleanBuffer::new_set(ids.len()), None);
                 let filter = function.filter.as_ref().map(all);
@@ -264,16 +297,19 @@ impl Total {
     pub fn memory_bytes(&self) -> usize {
         match self {
             Total::Count(own) => own.as_deref().map_or(0, size_of_val),
-            Total::Sum { totals, .. } => size_of_val(&totals[..]) + totals.len(),
+            Total::Sum { totals, .. } => totals.capacity() * (size_of::<i128>() + 1),
+            Total::SumOfCounts(counts) => counts.capacity() * size_of::<i64>(),
             Total::Extreme(_, best) => best.heap_bytes(),
             Total::OfAll(accumulator) => accumulator.size(),
             Total::OfEach(accumulator) => accumulator.size(),
         }
     }
 
-    /// `data_type` is that of its first column, and `counted` is how many rows each group has.
-    pub fn into_state(
+    /// Its result, or its partial state. `data_type` is that of the first column, and `counted` is
+    /// how many rows each group has.
+    pub fn finish(
         self,
+        is_final: bool,
         data_type: &DataType,
         groups: usize,
         counted: &[i64],
@@ -281,6 +317,10 @@ impl Total {
         Ok(match self {
             Total::Count(own) => {
                 let mut counts = own.unwrap_or_else(|| counted.to_vec());
+                counts.resize(groups, 0);
+                vec![Arc::new(Int64Array::from(counts))]
+            }
+            Total::SumOfCounts(mut counts) => {
                 counts.resize(groups, 0);
                 vec![Arc::new(Int64Array::from(counts))]
             }
@@ -292,6 +332,8 @@ impl Total {
                 vec![sums_as(data_type, totals, valid.map(Into::into))?]
             }
             Total::Extreme(of, best) => vec![array_of(of, [&best]).map_err(Failure::internal)?],
+            Total::OfAll(mut it) if is_final => vec![it.evaluate()?.to_array()?],
+            Total::OfEach(mut it) if is_final => vec![it.evaluate(EmitTo::All)?],
             Total::OfAll(mut accumulator) => {
                 accumulator.state()?.iter().map(|it| it.to_array()).collect::<Result<_>>()?
             }

@@ -1,18 +1,18 @@
-//! Numbering groups from zero, in the order in which they appear.
-
-use std::sync::Arc;
+//! Numbering groups from zero.
+//!
+//! Most of what a warehouse groups by needs no hashing for each row: a day, a store, a kind of
+//! payment. One integer of a small range indexes an array. Other keys are [hashed](KeyTable), and
+//! only once for each run or combination of codes if a stored block has those.
 
 use datafusion::arrow::array::{Array, ArrayRef, UInt32Array};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::take;
-use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
-use datafusion::logical_expr::EmitTo;
+use datafusion::common::utils::normalize_float_zero;
 use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
-use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use understudy_functions::KeyTable;
 use understudy_storage::{Coded, Codes, Narrow, vectorized};
-use understudy_values::{held_bytes, reserve};
 
 use crate::operators::Expression;
 use crate::operators::reading::rows::{Rows, Values};
@@ -30,24 +30,26 @@ const NO_GROUP: u32 = u32::MAX;
 pub(super) enum Groups {
     One,
     Indexed(Indexed),
-    Hashed(Box<dyn GroupValues>),
+    Hashed(KeyTable),
+    /// Each row of one batch is a group. These are its keys.
+    Each(Vec<ArrayRef>),
 }
 
 /// Whether the keys are one integer, which can index an array if its range is small.
-pub(super) fn are_indexed(keys: &[FieldRef]) -> bool {
+fn are_indexed(keys: &[FieldRef]) -> bool {
     use DataType::*;
     matches!(keys, [key] if matches!(key.data_type(), Int16 | Int32 | Int64 | Date32))
 }
 
-fn hash_table(keys: &[FieldRef]) -> Result<Box<dyn GroupValues>> {
-    new_group_values(Arc::new(Schema::new(keys)), &GroupOrdering::None)
+pub(super) fn hash_table(keys: &[FieldRef]) -> Result<KeyTable> {
+    Ok(KeyTable::new(keys.iter().map(|key| key.data_type().clone()))?)
 }
 
 impl Groups {
-    pub fn new(keys: &[FieldRef], may_hash: bool) -> Result<Groups> {
+    pub fn new(keys: &[FieldRef]) -> Result<Groups> {
         Ok(match keys {
             [] => Groups::One,
-            [key] if are_indexed(keys) => Groups::Indexed(Indexed::new(key.clone(), may_hash)),
+            [key] if are_indexed(keys) => Groups::Indexed(Indexed::new(key.clone())),
             _ => Groups::Hashed(hash_table(keys)?),
         })
     }
@@ -57,32 +59,34 @@ impl Groups {
             Groups::One => 1,
             Groups::Indexed(indexed) => indexed.keys.len(),
             Groups::Hashed(hashed) => hashed.len(),
+            Groups::Each(keys) => keys[0].len(),
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
         match self {
-            Groups::One => 0,
-            Groups::Indexed(it) => size_of_val(&it.slots[..]) + size_of_val(&it.keys[..]),
-            Groups::Hashed(hashed) => hashed.size(),
+            Groups::One | Groups::Each(_) => 0,
+            Groups::Indexed(it) => 4 * it.slots.capacity() + 8 * it.keys.capacity(),
+            Groups::Hashed(hashed) => hashed.memory_bytes(),
         }
     }
 
-    /// The group of each row. Gives `None`, and adds no group, if the keys lie too far apart.
-    pub fn find(&mut self, keys: &[Expression], rows: &Rows) -> Result<Option<Codes>> {
+    /// The group of each row.
+    pub fn find(&mut self, keys: &[Expression], rows: &Rows) -> Result<Codes> {
         let indexed = match self {
-            Groups::One => return Ok(Some(Codes::constant(rows.len()))),
-            Groups::Hashed(hashed) => return find_by_hash(&mut **hashed, keys, rows).map(Some),
+            Groups::One => return Ok(Codes::constant(rows.len())),
+            Groups::Hashed(hashed) => return find_by_hash(hashed, keys, rows),
+            Groups::Each(arrays) => {
+                let array = |key| rows.evaluate(key)?.into_array();
+                *arrays = keys.iter().map(array).collect::<Result<_>>()?;
+                return Ok(Codes::each((0..rows.len() as u32).collect()));
+            }
             Groups::Indexed(indexed) => indexed,
         };
-        let found = indexed.find(&keys[0], rows)?;
-        if found.is_some() || !indexed.may_hash {
+        if let Some(found) = indexed.find(&keys[0], rows)? {
             return Ok(found);
         }
-        let (mut hashed, mut ids) = (hash_table(std::slice::from_ref(&indexed.field))?, Vec::new());
-        hashed.intern(&[indexed.take_keys()], &mut ids)?;
-        assert!(ids.iter().copied().eq(0..ids.len()), "groups keep their numbers");
-        *self = Groups::Hashed(hashed);
+        *self = Groups::Hashed(KeyTable::of_distinct(indexed.take_keys())?);
         self.find(keys, rows)
     }
 
@@ -90,7 +94,8 @@ impl Groups {
         match self {
             Groups::One => Ok(Vec::new()),
             Groups::Indexed(mut indexed) => Ok(vec![indexed.take_keys()]),
-            Groups::Hashed(mut hashed) => hashed.emit(EmitTo::All),
+            Groups::Hashed(hashed) => Ok(hashed.into_keys()?),
+            Groups::Each(keys) => Ok(keys),
         }
     }
 }
@@ -98,7 +103,6 @@ impl Groups {
 /// A slot for each key from `first` on, which holds the number of its group.
 pub(super) struct Indexed {
     field: FieldRef,
-    may_hash: bool,
     first: i64,
     slots: Vec<u32>,
     group_of_null: u32,
@@ -108,9 +112,9 @@ pub(super) struct Indexed {
 }
 
 impl Indexed {
-    fn new(field: FieldRef, may_hash: bool) -> Indexed {
+    fn new(field: FieldRef) -> Indexed {
         let (first, slots, keys, rows_seen) = Default::default();
-        Indexed { field, may_hash, first, slots, group_of_null: NO_GROUP, keys, rows_seen }
+        Indexed { field, first, slots, group_of_null: NO_GROUP, keys, rows_seen }
     }
 
     fn find(&mut self, key: &Expression, rows: &Rows) -> Result<Option<Codes>> {
@@ -190,27 +194,23 @@ impl Indexed {
     }
 }
 
-fn find_by_hash(hashed: &mut dyn GroupValues, keys: &[Expression], rows: &Rows) -> Result<Codes> {
-    let mut intern = |keys: Vec<ArrayRef>| -> Result<Vec<u32>> {
-        let mut groups = Vec::new();
-        reserve(keys.iter().map(|key| held_bytes(key)).sum())?;
-        hashed.intern(&keys, &mut groups)?;
-        Ok(groups.iter().map(|&group| group as u32).collect())
+fn find_by_hash(hashed: &mut KeyTable, keys: &[Expression], rows: &Rows) -> Result<Codes> {
+    let mut find = |keys: &[ArrayRef]| -> Result<_> {
+        Ok(hashed.find(&Vec::from_iter(keys.iter().map(normalize_float_zero)))?)
     };
     let keys = keys.iter().map(|key| rows.evaluate_as_key(key)).collect::<Result<Vec<_>>>()?;
     let coded = keys.iter().map(|key| if let Values::Coded(it) = key { Some(it) } else { None });
-    let Some((coded, (mut codes, samples))) = coded
+    let Some((coded, (codes, samples))) = coded
         .collect::<Option<Vec<_>>>()
         .and_then(|it| Some((it.clone(), combine(&it, rows.len())?)))
     else {
-        let arrays = keys.into_iter().map(Values::into_array).collect::<Result<_>>()?;
-        return intern(arrays).map(Codes::each);
+        let arrays = keys.into_iter().map(Values::into_array).collect::<Result<Vec<_>>>()?;
+        return find(&arrays).map(Codes::each);
     };
     let sampled =
         |(key, codes): (&&Coded, Vec<u32>)| Ok(take(&key.values, &UInt32Array::from(codes), None)?);
-    codes =
-        codes.replaced(&intern(coded.iter().zip(samples).map(sampled).collect::<Result<_>>()?)?);
-    Ok(codes)
+    let samples = coded.iter().zip(samples).map(sampled).collect::<Result<Vec<_>>>()?;
+    Ok(codes.replaced(&find(&samples)?))
 }
 
 /// Gives a code to each combination of the keys' codes that some row has, unless they may be too
