@@ -94,6 +94,14 @@ def move_a_time(txns):
     asked_again(txns)[-1].facts["snapshot"][0][1] += 1
 
 
+def shift_a_restore(seconds):
+    def plant(txns):
+        facts = middle(txns, "backup").facts
+        facts["between"] = [time + seconds for time in facts["between"]]
+
+    return plant
+
+
 def shift_a_time(seconds):
     """Every read of one time agrees, but they show another."""
 
@@ -239,6 +247,8 @@ PLANTS = [("requests", *plant) for plant in REQUEST_PLANTS] + [
     ("tallies", "P110", "tallies", "a view lacks one's own write", miscount_a_tally("sale")),
     ("tallies", "P110", "tallies", "a view is stale", keep_a_tally),
     ("tallies", "P111", "tallies", "a sale gets 40001", refuse_the_first("sale", "40001")),
+    ("series", "P112", "append", "a restore lacks a commit", shift_a_restore(5)),
+    ("series", "P112", "append", "a restore has a later commit", shift_a_restore(-5)),
     ("healed", "P93", "probe", "a read is refused", refuse_the_first("read", "58000")),
     ("half-healed", "P95", "append", "an append is lost", lose_an_append),
     ("beyond-memory", "P96", "hoard", "a join does not spill", refuse_the_first("join", "53200")),

@@ -360,7 +360,16 @@ PROMISES = [
     Promise(
         "P102",
         "A resize fails no request, and costs no row whatever is lost at any step",
-        WRONG | ERRORS | STUCK | {"never-resized", "machine-shared", "refused-after-healing"},
+        WRONG
+        | ERRORS
+        | STUCK
+        | {"never-resized", "machine-shared", "refused-after-healing", "bystander-restarted"},
         "resized resized-source resized-destination resized-peer resized-everything",
+    ),
+    Promise(
+        "P112",
+        "Incremental backups outlive a node, and restore any time that they cover",
+        WRONG | ERRORS | {"backup-failed"},
+        "series",
     ),
 ]

@@ -25,6 +25,7 @@ class Director(healing.Director):
             "deletion": lambda it: not (source.disk / it).exists(),
         }.get(step)
         name = f"resize, and lose {victim} at the {step}" if victim else "resize"
+        others = self._processes_but(workers)
         with self.fault(name, workers, None if victim else SILENT):
             if victim:
                 command = self._begin_resize(arguments)
@@ -44,6 +45,12 @@ class Director(healing.Director):
                 raise Stuck
         self._follow_seats()
         self.expect("never-resized", "the moved workers", destination.workers, workers)
+        if victim in (None, "command"):
+            what = "the processes of the workers that stay"
+            self.expect("bystander-restarted", what, self._processes_but(workers), others)
+
+    def _processes_but(self, moving):
+        return {w: sorted(m.pids(w)) for m in self.machines for w in m.workers if w not in moving}
 
     def _begin_resize(self, arguments):
         words = self.system.binary, "resize", "--dir", self.system.operator, *arguments

@@ -11,7 +11,7 @@ from pathlib import Path
 import scenarios
 from machines import System, wait_until
 from record import Client, Writer, now
-from resizing import Director
+from series import Director
 from suite import WORKLOADS
 
 RESTORED = """
@@ -63,14 +63,14 @@ def read_all(workload, client, kind, between=None):
     return t.outcome == "ok"
 
 
-def read_backup(director, names, path, began, ended):
+def read_backup(director, names, path, began, ended, *options):
     """Restores it into a system of another size, whose rows then count as a read made during the
     backup."""
     system, directory = director.system, director.system.root / "restored"
     directory.mkdir()
     (directory / "machine").write_text("127.0.0.1")
     (directory / "topology.toml").write_text(RESTORED)
-    for verb, *arguments in ("up", "--detach"), ("restore", "--from", path):
+    for verb, *arguments in ("up", "--detach"), ("restore", "--from", path, *options):
         status, output = system.command(verb, *arguments, directory=directory)
         if status:
             director.flag("backup-failed", f"`{verb}` ended with {status}: {output[-400:]}")

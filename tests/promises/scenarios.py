@@ -238,6 +238,13 @@ SCENARIOS = {
         ("torment", 15),
         shape=Shape(workloads="probe tallies"),
     ),
+    "series": scenario(
+        ("back_up_changes", "kill_workers"),
+        ("back_up_changes", "kill_workers", "empty"),
+        ("back_up_changes", "lose_machine", True),
+        ("back_up_changes", "kill_gateway"),
+        shape=Shape(workloads="probe append bank batch"),
+    ),
     "racks": scenario(
         *[("lose_rack", how) for how in ("power cut", "cut off", "destroy", "pause")],
         shape=Shape((1, 1, 1, 1, 2), cluster_size=3, racks="ababc"),
