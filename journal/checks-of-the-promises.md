@@ -6,7 +6,7 @@ Every full run of those is listed, the bad ones too. Each was made once, on a re
 32-core machine that was idle unless its section says otherwise, by somebody who had written none of
 the code that it checked. At `e762e96` it saw eleven promises broken. [Thirteen more
 scenarios](#the-later-scenarios) judge six more promises, and [another six](#since-c70c74a5) judge
-eight. [The last five](#at-88bcdc52) judge four.
+eight. [Five more](#at-88bcdc52) judge four.
 
 | commit | seed | transactions | broken |
 | --- | --- | --- | --- |
@@ -543,3 +543,51 @@ Three are not, or not wholly:
 One change to the product followed that check. In one run of the system tests in three, `restart`
 gave up just after the worker that it awaited had been healed. It now polls once more after healing
 ends. Why that poll missed the worker was not found. The check was not run again.
+
+### At `9c741f77`
+
+This commit has resizing, incremental views and incremental backups, but no policies. Somebody who
+wrote none of that added P103 to P109 and P112 to P121 to the list, and the scenario `series`. Two
+to five scenarios ran at a time on eight cores, with a development build and `--pace 0.3`, while the
+machine's load average was from 200 to 420. **Waits were ignored, so these runs say nothing of P50
+to P53.** The old program was `c70c74a5`.
+
+| seed | scenarios | broken |
+| --- | --- | --- |
+| 9701 | `tallies`, `summaries`, `backup`, `upgrade`, `upgrade-away`, `mixed`, `torment`, `riot`, `resized-peer` | none |
+| 9701 | `resized`, `resized-destination`, `resized-everything` | none by the verdict, but their logs show the bug of P102 |
+| 9701 | `resized-source` | **P102: five requests got `58000`.** |
+| 9701 | `beyond-memory` | **P96: a grouping got `53200`.** |
+| 9702 | `series` | none |
+| 9703, 9704 | `series`, `tallies` | none |
+| 9705, 9706 | `resized`, with only *probe* and *bank* | none |
+| 9707 | `resized` | none |
+| 9708 | `resized` | **P102: workers that were not to move were restarted.** |
+
+That is 23 runs, and 15 of the 60 scenarios. Of 114,973 transactions, 103,966 committed and 719 were
+left in doubt. No commit was lost, no answer was wrong, and nothing hung. The user's check of an
+upgrade found no difference in 117 comparisons.
+
+**P102. A system's first resize can kill most of its workers at once.** It did in five runs of nine,
+and in at least two it killed all eight. They start again within a few seconds, so requests mostly
+just wait, which was not judged. In `resized-source` the source was destroyed before a peer had
+confirmed its copy, and that slice was refused. The cause was found by reading:
+
+- `System::with_machines` calls `System::new`, which reads the seats from the disk. If the machine's
+  own member has already saved the first roster, that puts the new shares into the topology.
+- It then puts back the supervisor's seats, which have no roster, but keeps those shares. So the
+  workers are numbered anew, and the supervisor kills those that seem to have lost their seats.
+
+The logs agree: the workers that were killed are those of the source and of every later machine.
+From seed 9705 on, `resized` requires that the workers which stay keep their processes.
+
+**P96.** A grouping of 1.6 million texts of 128 bytes ran for 32 s beside a large join, through two
+kills and a pause. It then needed 53.6 MiB, and could have 53.4. It was the only grouping that the
+run sent. Alone and without faults, one of that size was answered twice of twice. It resembles [an
+earlier failure](bugs/grouping-by-wide-keys-does-not-spill.md), in which a shuffle's buffers filled
+while one worker was slow. But the attempts are not logged, so neither the cause nor whether it is
+new is known.
+
+**`series` can fail.** With the time of any one of a run's four restores moved by 0.2 s, either way,
+the check found an anomaly. `plant.py` had its six errors for P110 to P112 caught, and was not given
+the others. The backups are small, so some may have ended before their fault began.
