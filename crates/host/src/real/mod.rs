@@ -13,6 +13,7 @@ mod movable;
 mod network;
 mod other_release;
 mod outbox;
+mod pacer;
 mod pool;
 mod priority;
 pub mod privacy;
