@@ -43,6 +43,7 @@ mod exchange;
 mod failure;
 pub mod fuzzing;
 mod gateway;
+mod label_index;
 mod memory;
 mod node;
 mod operators;

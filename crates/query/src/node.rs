@@ -19,6 +19,7 @@ use understudy_host::Host;
 use understudy_placement::NodeId;
 
 use crate::deposit::Deposits;
+use crate::label_index::LabelIndex;
 use crate::memory::QueryMemory;
 use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::row_index::RowIndex;
@@ -78,11 +79,12 @@ impl BuiltJoin {
     }
 }
 
-/// The hash table of a broadcast, for the ordinary operators or for a compiled plan.
+/// The hash table of a broadcast, for the ordinary operators, a compiled plan or a lookup.
 #[derive(Clone)]
 pub(crate) enum HashTable {
     OfJoin(Arc<BuiltJoin>),
     OfRows(Arc<RowIndex>),
+    Labels(Arc<LabelIndex>),
 }
 
 #[derive(Clone)]
@@ -93,6 +95,7 @@ impl<Key> Weighter<Key, HashTable> for ByBytes {
         match table {
             HashTable::OfJoin(built) => built.bytes as u64,
             HashTable::OfRows(index) => index.bytes() as u64,
+            HashTable::Labels(index) => index.bytes() as u64,
         }
     }
 }

@@ -337,6 +337,12 @@ impl Engine {
         self.gateway.node.hash_tables().len()
     }
 
+    #[cfg(test)]
+    pub(crate) fn kept_label_indexes(&self) -> usize {
+        let tables = self.gateway.node.hash_tables().iter();
+        tables.filter(|(_, table)| matches!(table, crate::node::HashTable::Labels(_))).count()
+    }
+
     /// About how many rows the table had when this gateway last sampled it.
     pub fn estimated_rows(&self, table: TableId) -> Option<f64> {
         self.gateway.sizes.known(table).map(|size| size.live_rows)

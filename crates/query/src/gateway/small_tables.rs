@@ -20,13 +20,12 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::pushback::suits_gateway;
 use super::{Attempt, direct};
-use crate::batches::{Batches, compact};
+use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::operators::{
     Fragment, Gather, Operation, Plan, Scan, is_light, nodes_of, over_rows, relabel,
 };
 use crate::planner::{BroadcastRows, CacheDependency, TableCache, TableSize, Tuning};
-use crate::transport::{CachedBroadcast, encode_batches};
 
 /// The gateway tests this many rows in less time than it takes to ask one worker for them.
 const MAX_ROWS: f64 = 50e3;
@@ -143,9 +142,7 @@ async fn cached_or_fetched(
         }
         batches.push(relabel(batch, &schema)?);
     }
-    let rows = compact(&concat_batches(&schema, &batches)?)?;
-    let broadcast = CachedBroadcast::new(encode_batches([&rows])?);
-    let columns = Arc::new(BroadcastRows { rows, broadcast });
+    let columns = BroadcastRows::new(&concat_batches(&schema, &batches)?)?;
     cache.insert(fingerprint, columns.clone(), CacheDependency { table, since: snapshot });
     Ok(Some(columns))
 }

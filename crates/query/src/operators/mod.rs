@@ -71,6 +71,7 @@ pub(crate) use joins::spilled_join::Spilling;
 pub(crate) use lightness::is_light;
 pub(crate) use measured::{Steps, measured, step_for, steps_of};
 pub(crate) use order::is_sorted;
+pub(crate) use reading::labelling::lookup_keys;
 pub(crate) use reading::parallel::probes;
 pub(crate) use reading::scan::{ConditionOfRows, Restriction, Scan, ScanOrigin};
 pub(crate) use shipping::kept::{Kept, pack, pack_merging};
@@ -214,6 +215,7 @@ pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
         return Ok(plan.clone());
     }
     let plan = control::recursion::with_own_recursion(&order::without_assumed_order(plan)?)?;
+    let plan = reading::labelling::with_labelling(&plan)?;
     let plan =
         joins::deduplicate::before_semi_joins(&aggregates::grouping::with_own_groupings(&plan)?)?;
     let plan = bounds::sort_memory::with_sized_batches(&plan)?;

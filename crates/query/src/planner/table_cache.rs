@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
+use datafusion::common::Result;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
@@ -27,7 +28,9 @@ use understudy_council::Client;
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-use crate::transport::CachedBroadcast;
+use crate::batches::compact;
+use crate::operators::lookup_keys;
+use crate::transport::{CachedBroadcast, encode_batches};
 
 /// So few that the cache has one shard, and an entry may take any part of it.
 const EXPECTED_ENTRIES: usize = 32;
@@ -40,6 +43,15 @@ const BYPASS_AFTER_CHANGE: Duration = Duration::from_secs(10);
 pub(crate) struct BroadcastRows {
     pub rows: RecordBatch,
     pub broadcast: Arc<CachedBroadcast>,
+    pub lookup_keys: Vec<usize>,
+}
+
+impl BroadcastRows {
+    pub fn new(rows: &RecordBatch) -> Result<Arc<BroadcastRows>> {
+        let rows = compact(rows)?;
+        let broadcast = CachedBroadcast::new(encode_batches([&rows])?);
+        Ok(Arc::new(BroadcastRows { lookup_keys: lookup_keys(&rows), rows, broadcast }))
+    }
 }
 
 /// The condition that a table is as it was at the snapshot `since`.

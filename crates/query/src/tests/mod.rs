@@ -9,6 +9,7 @@ mod admission;
 mod answers;
 mod failures;
 mod joins;
+mod labelling;
 mod limits;
 mod long_queries;
 mod measure;

@@ -15,7 +15,7 @@ use understudy_values::held_bytes;
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};
 use crate::node::{Node, provided};
 use crate::operators::reading::parallel::scan_beneath_threads;
-use crate::operators::{Given, Operation, Plan};
+use crate::operators::{GatewayBroadcast, Given, Operation, Plan};
 
 /// With more rows than this, starting the ordinary operators is a small part of the work.
 pub(super) const MAX_ROWS: usize = 16 << 10;
@@ -97,6 +97,8 @@ impl Inputs {
     pub fn into_plans(self) -> Vec<Plan> {
         let from_start = |Input { plan, batches, progress, .. }| {
             let rest = match progress {
+                // A join must see that it is a broadcast, in order to find its kept index.
+                _ if GatewayBroadcast::of(&plan).is_some() => return plan,
                 Progress::Unread if plan.children().is_empty() => return plan,
                 // Its operators have been made ready to run, which must not be done twice.
                 Progress::Unread => start(&plan, &self.context),
@@ -121,6 +123,11 @@ fn start(plan: &Plan, context: &Arc<TaskContext>) -> Batches {
 impl Input {
     async fn read(&mut self, context: &Arc<TaskContext>, max_bytes: usize) {
         let Progress::Unread = self.progress else { return };
+        // Even to measure a large broadcast's texts takes longer than most tasks do.
+        let broadcast = GatewayBroadcast::of(&self.plan).and_then(|it| it.batches(context).ok());
+        if broadcast.is_some_and(|all| all.iter().any(|batch| batch.num_rows() > MAX_ROWS)) {
+            return;
+        }
         let (mut rest, mut rows) = (start(&self.plan, context), 0);
         self.progress = loop {
             match rest.next().await {

@@ -136,13 +136,12 @@ impl Join {
         if let Some(HashTable::OfRows(index)) = tables.get(&name) {
             return Ok(Some(Operand { rows: index.rows.clone(), index: Some(index) }));
         }
+        if broadcast.encoded_bytes(&inputs.context)? as u64 > tables.capacity() / MAX_SHARE as u64 {
+            return Ok(None);
+        }
         // It outlives the query.
         uncounted(|| {
             let batches = broadcast.batches(&inputs.context)?;
-            let bytes: usize = batches.iter().map(bytes_of).sum();
-            if bytes as u64 > tables.capacity() / MAX_SHARE as u64 {
-                return Ok(None);
-            }
             let rows = concat_batches(&self.sides[side], &batches)?;
             let index = self.index_of(&rows, side)?;
             tables.insert(name, HashTable::OfRows(index.clone()));

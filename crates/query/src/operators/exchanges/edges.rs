@@ -140,6 +140,8 @@ pub(crate) struct GatewayBroadcast {
     pub payload: Payload,
     /// Whether only the leading task produces them, so that they appear once in all.
     pub once: bool,
+    /// The columns that are [keys](crate::operators::lookup_keys) of these very rows.
+    pub lookup_keys: Vec<usize>,
     /// At the gateway, which then need not decode them.
     #[serde(skip)]
     pub rows: Option<RecordBatch>,
@@ -170,17 +172,24 @@ impl GatewayBroadcast {
         Ok(match &self.payload {
             _ if let Some(rows) = &self.rows => vec![rows.clone()],
             Payload::Inline(_, encoded) => decode_batches(encoded)?,
-            Payload::Cached(_, Some(broadcast)) => broadcast.batches()?,
-            Payload::Cached(name, None) => {
-                let running = provided::<RunningTask>(context)?;
-                running
-                    .broadcasts
-                    .iter()
-                    .find(|broadcast| broadcast.name == *name)
-                    .ok_or(Failure::BroadcastMissing)?
-                    .batches()?
-            }
+            Payload::Cached(..) => self.cached(context)?.batches()?,
         })
+    }
+
+    pub fn encoded_bytes(&self, context: &TaskContext) -> Result<usize> {
+        Ok(match &self.payload {
+            Payload::Inline(_, encoded) => encoded.len(),
+            Payload::Cached(..) => self.cached(context)?.encoded().len(),
+        })
+    }
+
+    fn cached(&self, context: &TaskContext) -> Result<Arc<CachedBroadcast>> {
+        if let Payload::Cached(_, Some(broadcast)) = &self.payload {
+            return Ok(broadcast.clone());
+        }
+        let running = provided::<RunningTask>(context)?;
+        let named = running.broadcasts.iter().find(|it| it.name == self.name());
+        Ok(named.ok_or(Failure::BroadcastMissing)?.clone())
     }
 
     /// At the gateway: the cached broadcasts that `plan` names.

@@ -3,6 +3,7 @@
 mod arithmetic;
 pub(super) mod best;
 mod choices;
+pub(super) mod labelling;
 pub(super) mod numerics;
 pub(super) mod parallel;
 mod parts;

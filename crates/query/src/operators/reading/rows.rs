@@ -294,6 +294,11 @@ impl Rows {
         Ok(is_done)
     }
 
+    /// Adds a column.
+    pub(super) fn push(&mut self, values: Values) {
+        self.columns.push(Held::Computed(values));
+    }
+
     /// Replaces the columns.
     pub(super) fn project(&mut self, expressions: &[Expression]) -> Result<()> {
         let held = |expression: &Expression| match expression.downcast_ref::<Column>() {

@@ -53,7 +53,7 @@ impl Source {
         let Some(scan) = scan_of_blocks(plan).and_then(Scan::shared_of) else {
             return Ok(Source::of_batches(plan.execute(0, context)?));
         };
-        let steps = steps_up_to(plan, &provided(&context)?);
+        let steps = steps_up_to(plan, &provided(&context)?, &context);
         Ok(Source { steps, ..Source::of_scan(scan, &context)? })
     }
 

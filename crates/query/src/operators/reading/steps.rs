@@ -17,6 +17,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_storage::Chosen;
 
+use super::labelling::Labelling;
 use super::rows::{Rows, can_compute};
 use super::source::Source;
 use crate::batches::Batches;
@@ -52,15 +53,19 @@ pub(crate) fn scan_of_blocks(plan: &Plan) -> Option<&Plan> {
     } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
         suits(filter.predicate())
     } else {
-        keeps_columns(plan)
+        keeps_columns(plan) || Labelling::of(plan).is_some()
     };
     if runs_on_blocks && plan.fetch().is_none() { scan_of_blocks(input) } else { None }
 }
 
 /// What the nodes from a [scan of blocks](scan_of_blocks) up to `plan` do.
-pub(super) fn steps_up_to(plan: &Plan, running: &Arc<RunningTask>) -> Vec<Step> {
+pub(super) fn steps_up_to(
+    plan: &Plan,
+    running: &Arc<RunningTask>,
+    context: &Arc<TaskContext>,
+) -> Vec<Step> {
     let Some(input) = plan.children().pop() else { return Vec::new() };
-    let mut steps = steps_up_to(input, running);
+    let mut steps = steps_up_to(input, running, context);
     if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         steps.push(Step::Project(projection.expr().iter().map(|it| it.expr.clone()).collect()));
     } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
@@ -78,6 +83,8 @@ pub(super) fn steps_up_to(plan: &Plan, running: &Arc<RunningTask>) -> Vec<Step> 
         steps.push(Step::Filter(Box::new(move |rows| {
             test_keys(rows, &schema, tests.get_or_insert_with(|| filter.tests(Some(&running))))
         })));
+    } else if let Some(labelling) = Labelling::shared_of(plan) {
+        steps.push(Step::Filter(labelling.step(context.clone())));
     }
     steps.extend(Measured::of(plan).cloned().map(Step::Measure));
     steps

@@ -20,13 +20,11 @@ use understudy_values::held_bytes;
 
 use super::placement::{Place, Placed};
 use super::{Distributor, Fetch};
-use crate::batches::compact;
 use crate::operators::{
     GatewayBroadcast, LastRound, Operation, Outline, Payload, Plan, Scan, nodes_of,
 };
 use crate::planner::lineage::{is_deterministic, scanned_row_by_row};
 use crate::planner::{BroadcastRows, CacheDependency};
-use crate::transport::{CachedBroadcast, encode_batches};
 
 /// The most that a gateway broadcast is expected to carry to all tasks together.
 const MAX_TOTAL_INLINE_BYTES: f64 = (256 << 20) as f64;
@@ -142,6 +140,7 @@ impl Distributor<'_> {
         let broadcast_input = GatewayBroadcast {
             payload,
             once,
+            lookup_keys: fetched.lookup_keys.clone(),
             rows: Some(fetched.rows.clone()),
             number,
             source: Some(source),
@@ -183,11 +182,7 @@ impl Distributor<'_> {
         }
         let rows = concat_batches(&source.schema(), &batches)?;
         let is_sorted = rows.num_rows() > 1 && self.is_cached_by_workers(placed);
-        let rows = compact(&if is_sorted { in_order(rows) } else { rows })?;
-        Ok(Some(Arc::new(BroadcastRows {
-            broadcast: CachedBroadcast::new(encode_batches([&rows])?),
-            rows,
-        })))
+        BroadcastRows::new(&if is_sorted { in_order(rows) } else { rows }).map(Some)
     }
 }
 

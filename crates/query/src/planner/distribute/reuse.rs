@@ -212,8 +212,14 @@ fn compiled(plan: &Plan, values: &Values) -> Result<Plan> {
 fn without_rows(node: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     let Some(broadcast) = GatewayBroadcast::of(node) else { return with_like_inputs(node, inputs) };
     let payload = Payload::Inline(0, Bytes::new());
-    Ok(GatewayBroadcast { payload, rows: None, source: None, ..*broadcast }
-        .in_place_of(node, inputs))
+    Ok(GatewayBroadcast {
+        payload,
+        lookup_keys: Vec::new(),
+        rows: None,
+        source: None,
+        ..*broadcast
+    }
+    .in_place_of(node, inputs))
 }
 
 /// Rebuilds a plan and the fragments that it gathers, from the leaves up.
