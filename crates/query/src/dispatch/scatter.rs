@@ -9,6 +9,10 @@
 //! taken eight times as long as most of the others. So a paused worker costs a dashboard some
 //! milliseconds, and not the second or two that it takes to be sure that the worker has failed.
 //!
+//! A probe costs about as much as a short task, so probing every worker of a slow system would make
+//! it slower still. None is sent while answers are still pouring in, nor to a worker that has
+//! meanwhile answered some other call.
+//!
 //! A hedge may be late too, and is then hedged in its turn, though never back to a worker that was
 //! late already. When an intermediate aggregator is silent, its whole machine is suspected.
 //!
@@ -35,6 +39,7 @@ use datafusion::common::Result;
 use futures::future::{BoxFuture, select_ok, try_join_all};
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 use understudy_placement::{Roles, SliceId, WorkerId};
@@ -194,6 +199,7 @@ pub(crate) struct Scatter<W> {
     requests: usize,
     answered: AtomicUsize,
     started: Instant,
+    latest_answer: Mutex<Instant>,
     /// How long half of the requests took to answer, once they have.
     median: OnceLock<Duration>,
     /// The same for three quarters.
@@ -219,6 +225,7 @@ impl<W: Work> Scatter<W> {
             requests: requests.len(),
             answered: AtomicUsize::new(0),
             started: Instant::now(),
+            latest_answer: Mutex::new(Instant::now()),
             median: OnceLock::new(),
             usual: OnceLock::new(),
         });
@@ -316,10 +323,14 @@ impl<W: Work> Scatter<W> {
             max_wait = self.probe_delay().min(max_wait * 2);
             sleep_until(sent + max_wait).await;
         }
-        max_wait = max_wait.max(MIN_HEDGE_DELAY);
+        self.until_answers_pause().await;
+        let (mut max_wait, mut looked_at) = (max_wait.max(MIN_HEDGE_DELAY), sent);
         loop {
+            let has_replied = node.peers.has_replied_since(worker, looked_at);
+            looked_at = Instant::now();
             let is_straggling = self.is_straggling(sent.elapsed());
-            if is_straggling || !node.peers.answers_within(worker, max_wait).await {
+            if is_straggling || !(has_replied || node.peers.answers_within(worker, max_wait).await)
+            {
                 let mut avoiding = retry_state.clone();
                 avoiding.avoid(worker);
                 if is_aggregator && !is_straggling {
@@ -348,7 +359,15 @@ impl<W: Work> Scatter<W> {
         self.median.get().map_or(longest, |&median| longest.min(median * LAGGING))
     }
 
+    async fn until_answers_pause(&self) {
+        let due = || *self.latest_answer.lock() + MIN_PROBE_DELAY;
+        while Instant::now() < due() {
+            sleep_until(due()).await;
+        }
+    }
+
     fn note_answer(&self) {
+        *self.latest_answer.lock() = Instant::now();
         let answered = self.answered.fetch_add(1, Ordering::Relaxed) + 1;
         for (quarters, time) in [(2, &self.median), (3, &self.usual)] {
             if answered * 4 >= self.requests * quarters {

@@ -59,6 +59,8 @@ pub(crate) struct Peers {
     max_plan_bytes: AtomicUsize,
     /// When each worker last answered a probe.
     answered_at: Mutex<HashMap<WorkerId, Instant>>,
+    /// When each last answered any other call. One whose disk has stalled may still do that.
+    replied_at: Mutex<HashMap<WorkerId, Instant>>,
     /// With when that was worked out.
     machines: Mutex<Option<(Arc<Machines>, Instant)>>,
 }
@@ -91,6 +93,7 @@ impl Peers {
             probes: Mutex::default(),
             max_plan_bytes: usize::MAX.into(),
             answered_at: Mutex::default(),
+            replied_at: Mutex::default(),
             machines: Mutex::default(),
         })
     }
@@ -152,7 +155,10 @@ impl Peers {
         Box::pin(async move {
             tokio::select! {
                 biased;
-                answer = answer => if let Ok(answer) = answer { return answer },
+                answer = answer => if let Ok(answer) = answer {
+                    peers.replied_at.lock().insert(worker, Instant::now());
+                    return answer;
+                },
                 () = peers.until_lost(worker, turn) => {}
             }
             drop(peers.probe(worker, Duration::ZERO));
@@ -205,6 +211,12 @@ impl Peers {
 
     pub fn is_suspect(&self, worker: WorkerId) -> bool {
         self.probes.lock().get(&worker).is_some_and(|probe| probe.suspect_from <= Instant::now())
+    }
+
+    /// Whether it has shown since `moment` that it runs, so that a probe would tell no more.
+    pub fn has_replied_since(&self, worker: WorkerId, moment: Instant) -> bool {
+        let has_replied = self.replied_at.lock().get(&worker).is_some_and(|&at| at > moment);
+        has_replied && !self.is_suspect(worker)
     }
 
     /// Whether it answers a probe within `limit` of when that was sent, or has done so as lately.

@@ -10,7 +10,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::concat_batches;
@@ -22,15 +22,18 @@ use understudy_values::held_bytes;
 use super::Server;
 use super::read::{BYTES_PER_ROW, MAX_TESTS};
 use crate::operators::{Operation, Plan, Scan, nodes_of, over_rows};
-use crate::pools::PriorityPool;
+use crate::pools::{PriorityPool, processor_time};
 use crate::transport::{CachedBroadcast, Count, QueryId, Reply, RowCounts, ScannedRows, Task};
 
 /// These take about a fifth of a millisecond, on a thread that may also carry commits.
 const MAX_ROWS: usize = 6 << 10;
 
-/// Work offers its thread every half a millisecond by the clock. The first time may only mean that
-/// the thread was preempted.
-const MAX_YIELDS: usize = 1;
+/// Work offers its thread every half a millisecond by the clock, which on a busy machine may only
+/// mean that the thread was preempted. To give up then would add work just when there is too much,
+/// so these limits are on processor time.
+const MAX_TIME_AT_A_YIELD: Duration = Duration::from_millis(1);
+/// Work that seems to yield more often than this is really waiting.
+const MAX_YIELDS: usize = 8;
 
 /// A function such as `LIKE` can take seconds over one batch without offering its thread, and no
 /// request to cancel reaches a glance. So the function's own checkpoints stop it after this long.
@@ -51,9 +54,9 @@ impl Server {
         if !is_plain || task.slices.is_empty() || template.glances.skips_run() {
             return None;
         }
-        let began = Instant::now();
-        let budget =
-            Budget::watched(move |_| (began.elapsed() > MAX_TIME).then_some(Stopped::Abandoned));
+        let began = processor_time();
+        let used = move || processor_time().saturating_sub(began);
+        let budget = Budget::watched(move |_| (used() > MAX_TIME).then_some(Stopped::Abandoned));
         budget.set_owner(query.number);
         let glance = || {
             let plan = template.for_glance(packed, broadcasts)?;
@@ -67,7 +70,7 @@ impl Server {
         let ((rows_read, rows), counts) = (outcome?, RowCounts::default());
         let count = Count { rows_read, rows_sent: rows.rows as u64 };
         counts.add([((task.fragment, self.worker.id()), count)]);
-        Some(Reply::Glance(rows, counts.page(Default::default(), true, began.elapsed())))
+        Some(Reply::Glance(rows, counts.page(Default::default(), true, used())))
     }
 
     /// The rows of each of the plan's scans.
@@ -89,10 +92,12 @@ impl Server {
 
     fn compute(&self, plan: Plan, mut room: usize) -> Option<RecordBatch> {
         let context = self.context_of_glances.get_or_init(|| self.node.context(self.node.config()));
+        let deadline = processor_time() + MAX_TIME_AT_A_YIELD;
         let mut stream = plan.execute(0, context.clone()).ok()?;
         let (mut batches, mut yields_left) = (Vec::new(), MAX_YIELDS);
         loop {
             match stream.next().now_or_never() {
+                None if processor_time() > deadline => return None,
                 None => yields_left = yields_left.checked_sub(1)?,
                 Some(None) if batches.len() == 1 => return batches.pop(),
                 Some(None) => return concat_batches(&plan.schema(), &batches).ok(),
