@@ -93,8 +93,10 @@ impl System {
             )));
         }
         let topology = Topology { machines, ..self.topology.clone() };
-        let system = System::new(&self.directory, topology, &self.machine.host)?;
-        Ok(system.with_seats(self.seats.clone()))
+        topology.validate()?;
+        // The seats on disk may be newer, and their shares would renumber the workers.
+        let machine = topology.machine(&self.machine.host)?.clone();
+        Ok(System { topology, machine, ..self.clone() })
     }
 
     pub fn has_shares_of(&self, machines: &[Machine]) -> bool {
