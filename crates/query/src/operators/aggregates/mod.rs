@@ -8,5 +8,6 @@ pub(super) mod ranges;
 mod retraction;
 mod stretches;
 pub(super) mod view_bundles;
+mod view_demand;
 mod view_grouping;
 pub(super) mod view_groups;

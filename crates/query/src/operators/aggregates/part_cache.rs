@@ -14,10 +14,11 @@ use understudy_placement::SliceId;
 use understudy_storage::{PartIdentity, PartView, Seen};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::view_demand::Demand;
 use crate::batches::compact;
 use crate::transport::QueryId;
 
-pub(super) const MAX_ENTRY_BYTES: usize = 1 << 20;
+const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// In a large cache, an entry may take this fraction of it instead. It must fit one shard.
 const LARGEST_SHARE: usize = 32;
 const SHARDS: usize = 4;
@@ -79,8 +80,7 @@ impl Entry {
 pub(crate) struct PartCache {
     /// The first query to run each plan. That may have several tasks on this worker.
     seen: Cache<u128, QueryId>,
-    /// Likewise for each stretch of segments that could have a [bundle](super::view_bundles).
-    stretches: Cache<u128, QueryId>,
+    pub(super) demand: Demand,
     entries: Cache<EntryKey, Arc<Entry>, ByBytes>,
     claimed: Mutex<HashSet<EntryKey>>,
 }
@@ -103,11 +103,6 @@ impl Weighter<EntryKey, Arc<Entry>> for ByBytes {
     }
 }
 
-fn is_repeated(first_users: &Cache<u128, QueryId>, name: u128, query: QueryId) -> bool {
-    let Ok(first) = first_users.get_or_insert_with(&name, || Ok::<_, Infallible>(query));
-    first != query
-}
-
 impl PartCache {
     pub fn new(bytes: usize) -> PartCache {
         let options = OptionsBuilder::new()
@@ -117,22 +112,22 @@ impl PartCache {
             .build()
             .expect("both capacities are given");
         let entries = Cache::with_options(options, ByBytes, Default::default(), Default::default());
-        let [seen, stretches] = [PLANS_REMEMBERED; 2].map(Cache::new);
-        PartCache { seen, stretches, entries, claimed: Mutex::default() }
+        let (seen, demand) = (Cache::new(PLANS_REMEMBERED), Demand::new());
+        PartCache { seen, demand, entries, claimed: Mutex::default() }
     }
 
     /// Whether another query has run this plan here.
     pub(super) fn is_repeated(&self, fingerprint: u128, query: QueryId) -> bool {
-        is_repeated(&self.seen, fingerprint, query)
+        let Ok(first) = self.seen.get_or_insert_with(&fingerprint, || Ok::<_, Infallible>(query));
+        first != query
     }
 
-    pub(super) fn is_stretch_repeated(&self, name: u128, query: QueryId) -> bool {
-        is_repeated(&self.stretches, name, query)
+    pub(super) fn capacity_bytes(&self) -> usize {
+        self.entries.capacity() as usize
     }
 
-    /// Unlike `get`, it does not help the entry to stay.
-    pub(super) fn peek(&self, key: &EntryKey) -> Option<Arc<Entry>> {
-        self.entries.peek(key)
+    pub(super) fn most_entry_bytes(&self) -> usize {
+        MAX_ENTRY_BYTES.max(self.capacity_bytes() / LARGEST_SHARE)
     }
 
     pub(super) fn get(&self, key: &EntryKey) -> Option<Arc<Entry>> {
@@ -175,7 +170,7 @@ impl PartCache {
     ) -> Result<Arc<Entry>> {
         let entry =
             Arc::new(Entry { states: states.iter().map(compact).collect::<Result<_>>()?, rows });
-        if entry.bytes() <= MAX_ENTRY_BYTES.max(self.entries.capacity() as usize / LARGEST_SHARE) {
+        if entry.bytes() <= self.most_entry_bytes() {
             self.entries.insert(key, entry.clone());
         }
         Ok(entry)

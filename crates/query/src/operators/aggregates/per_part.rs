@@ -31,6 +31,7 @@ use super::part_cache::{Covered, Entry, EntryKey, Named, PartCache};
 use super::ranges::{Ranges, with_cuts};
 use super::retraction::Retraction;
 use super::stretches::{Sorted, Sorter, Stretch, entry_at, key_of};
+use super::view_bundles::bundled;
 use crate::batches::Batches;
 use crate::node::provided;
 use crate::operators::compiled::{for_many_rows, top_operator};
@@ -144,6 +145,12 @@ impl Run {
 
     fn aggregate(&self, parts: Parts) -> Result<Batches> {
         self.aggregate_with(self.merging.children()[0], parts)
+    }
+
+    fn aggregate_bundles(&self, bundles: Vec<RecordBatch>) -> Result<Batches> {
+        let shared = Shared::new(&self.scan, Some(Parts::new()));
+        *shared.bundles.lock() = bundles;
+        Ok(self.merging.children()[0].execute(0, shared.provide(&self.context)?)?)
     }
 
     /// The plan's state is not reset between runs, so that they share the hash tables of its joins.
@@ -286,12 +293,14 @@ impl Run {
         let (scan, cache) = (Scan::of(&self.scan).expect("it is a scan"), &*self.running.cache);
         let PerPart { repeats_ranges, groups, .. } = *self.node;
         let sorter = Sorter { cache, fingerprint: self.fingerprint, scan, repeats_ranges, groups };
-        let mut sorted = sorter.sort(scan.parts(&self.running).await?);
+        let parts = scan.parts(&self.running).await?;
+        let (bundles, parts) = bundled(scan, parts, &self.running, &self.context).await?;
+        let mut sorted = sorter.sort(parts);
         for known in std::mem::take(&mut sorted.known) {
             self.resolve(known, &mut sorted).await?;
         }
         let Sorted { found, missing, missing_rows, rest, .. } = sorted;
-        if missing.is_empty() && found.len() == 1 && rest.is_empty() {
+        if missing.is_empty() && found.len() == 1 && rest.is_empty() && bundles.is_empty() {
             return Ok(batches_of(found));
         }
         let is_long = scan.is_long_in(&self.running);
@@ -299,8 +308,11 @@ impl Run {
             _ = self.for_parts.set(for_many_rows(self.merging.children()[0])?);
         }
         let threads = || threads_for(&self.running).max(1);
-        let rest =
+        let mut rest =
             if is_long { self.aggregate_many(rest, threads())? } else { self.aggregate(rest)? };
+        if !bundles.is_empty() {
+            rest = rest.chain(self.aggregate_bundles(bundles)?).boxed();
+        }
         if missing.is_empty() && found.is_empty() {
             return Ok(rest);
         }

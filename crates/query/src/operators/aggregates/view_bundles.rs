@@ -7,7 +7,8 @@
 //! A scan's segments are put in the table's order, and cut into ever shorter stretches as in a skip
 //! list: a hash of each segment decides at which levels a stretch begins with it. Scans of other
 //! periods, and those after a flush or a merge, therefore have most of their stretches in common. A
-//! stretch gets a bundle when a second query has it, and only in the cache.
+//! stretch gets a bundle when a second query has it, and only in the cache. If that does not last,
+//! the next try waits for twice as many queries.
 //!
 //! The premise is that of a group's row: nothing above the scan can tell apart rows that agree in
 //! the keys that it reads. A bundle says which rows it is of, and is corrected for other readers.
@@ -21,20 +22,23 @@ use datafusion::execution::TaskContext;
 use futures::future::BoxFuture;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::part_cache::{Covered, Entry, EntryKey, MAX_ENTRY_BYTES};
+use super::part_cache::{Covered, Entry, EntryKey};
 use super::view_grouping::Grouping;
-use super::view_groups::{Grouped, ViewGroups, changes_since, has_groups};
+use super::view_groups::{Grouped, ViewGroups, bytes_of, changes_since, has_groups, in_own_arrays};
 use crate::operators::reading::scan::Parts;
 use crate::operators::{RunningTask, Scan};
 use crate::pools::leave_caller;
 
 /// A stretch is cut into about `1 << LEVEL_BITS` shorter ones.
 const LEVEL_BITS: u32 = 2;
+/// A segment that is this many times smaller than the largest may soon be merged away. Those
+/// are bundled apart, so that the bundles of the others outlast the feed's flushes.
+const SIZES_TO_SETTLE: usize = 4;
 
 /// Gives the rows of the bundles that there are for some of a scan's parts, and the other parts.
 pub(crate) async fn bundled(
     scan: &Scan,
-    parts: Parts,
+    mut parts: Parts,
     running: &RunningTask,
     context: &Arc<TaskContext>,
 ) -> Result<(Vec<RecordBatch>, Parts)> {
@@ -46,23 +50,32 @@ pub(crate) async fn bundled(
         scan.filter.conditions.iter().partition(|it| Some(it.column) == leading);
     let used = scan.projection.iter().map(id_at).chain(others.iter().map(|it| it.column));
     let unused_keys = view.keys_beyond(&Vec::from_iter(used));
-    let (mut segments, mut rest) = (Vec::new(), Parts::new());
+    // The groups of one day and store lie in one segment of each slice, so few would merge.
+    let leading_key = leading.and_then(|it| view.position_of_key(it));
+    let are_local = leading_key.is_some_and(|it| !unused_keys.contains(&it))
+        && view.key_sources.len() > unused_keys.len() + 1;
+    let bundler = Bundler { view, unused_keys, running, context };
+    if are_local || running.cache.demand.is_too_large(bundler.name_of(&[])) {
+        return Ok((Vec::new(), parts));
+    }
+    let largest = parts.iter().map(|(_, part)| part.stored_rows()).max().unwrap_or(0);
+    parts.sort_by_cached_key(|(_, part)| Some(part.bounds(leading?)?.0.clone()));
+    let ([mut settled, mut small], mut rest) = ([Vec::new(), Vec::new()], Parts::new());
     for (slice, part) in parts {
         let is_whole = on_leading.iter().all(|it| part.passes_all(it));
         match is_whole.then(|| Grouped::of(scan, slice, &part)).flatten() {
-            Some(segment) if segment.may_have_groups(running) => segments.push(segment),
-            _ => rest.push((slice, part)),
+            Some(segment) if part.stored_rows() * SIZES_TO_SETTLE < largest => small.push(segment),
+            Some(segment) => settled.push(segment),
+            None => rest.push((slice, part)),
         }
     }
-    segments.sort_by(|one, other| {
-        let [one, other] = [one, other].map(|it| it.part().1.bounds(leading?));
-        one.cmp(&other)
-    });
     let mut rows = Vec::new();
-    for piece in (Bundler { view, unused_keys, running, context }).cover(&segments).await.pieces {
-        match piece {
-            Piece::Bundle(entry) => rows.extend(view.rows(&entry.states, &others, scan)?),
-            Piece::Alone(segment) => rest.push((segment.part().0, segment.part().1.clone())),
+    for segments in [&settled, &small] {
+        for piece in bundler.cover(segments).await {
+            match piece {
+                Piece::Bundle(entry) => rows.extend(view.rows(&entry.states, &others, scan)?),
+                Piece::Alone(segment) => rest.push(segment.to_part()),
+            }
         }
     }
     Ok((rows, rest))
@@ -71,19 +84,6 @@ pub(crate) async fn bundled(
 enum Piece<'s> {
     Bundle(Arc<Entry>),
     Alone(&'s Grouped),
-}
-
-/// What stands for a stretch.
-struct Cover<'s> {
-    pieces: Vec<Piece<'s>>,
-    /// False if merging has been tried for some of it, and gave no bundle.
-    may_merge: bool,
-}
-
-impl Cover<'_> {
-    fn by(bundle: Arc<Entry>) -> Self {
-        Cover { pieces: vec![Piece::Bundle(bundle)], may_merge: true }
-    }
 }
 
 struct Bundler<'b> {
@@ -95,40 +95,34 @@ struct Bundler<'b> {
 
 impl Bundler<'_> {
     /// A bundle that cannot be made is done without. A lasting failure is then met by the scan.
-    fn cover<'f, 's: 'f>(&'f self, stretch: &'s [Grouped]) -> BoxFuture<'f, Cover<'s>> {
+    fn cover<'f, 's: 'f>(&'f self, stretch: &'s [Grouped]) -> BoxFuture<'f, Vec<Piece<'s>>> {
         Box::pin(async move {
             let level_of = |segment: &Grouped| segment.hash.trailing_zeros() / LEVEL_BITS;
             let Some(level) = stretch.iter().skip(1).map(level_of).max() else {
-                return Cover {
-                    pieces: stretch.iter().map(Piece::Alone).collect(),
-                    may_merge: true,
-                };
+                return stretch.iter().map(Piece::Alone).collect();
             };
             let (cache, name) = (&self.running.cache, self.name_of(stretch));
-            let known = cache.get(&self.key(name));
-            let may_merge = known.as_deref().is_none_or(has_groups);
-            if let Some(bundle) = known.filter(|_| may_merge)
+            if let Some(bundle) = cache.get(&self.key(name))
                 && let Ok(Some(bundle)) = self.update(bundle, stretch).await
             {
-                return Cover::by(bundle);
+                return vec![Piece::Bundle(bundle)];
             }
-            let mut cover = Cover { pieces: Vec::new(), may_merge };
+            let mut pieces = Vec::new();
             let shorter = Vec::from_iter(stretch.chunk_by(|_, next| level_of(next) < level));
             for shorter in shorter {
-                let Cover { pieces, may_merge } = self.cover(shorter).await;
-                cover.pieces.extend(pieces);
-                cover.may_merge &= may_merge;
+                pieces.extend(self.cover(shorter).await);
             }
-            if cover.may_merge && cache.is_stretch_repeated(name, self.running.caller.query) {
-                match self.merge(&cover.pieces, stretch).await {
-                    Ok(Some(bundle)) => return Cover::by(bundle),
-                    _ => cover.may_merge = false,
-                }
+            if cache.demand.is_due(name, self.running.caller.query)
+                && !cache.demand.is_too_large(self.name_of(&[]))
+                && let Ok(Some(bundle)) = self.merge(&pieces, stretch).await
+            {
+                return vec![Piece::Bundle(bundle)];
             }
-            cover
+            pieces
         })
     }
 
+    /// That of no segments stands for all the view's bundles that have these keys.
     fn name_of(&self, stretch: &[Grouped]) -> u128 {
         let mut hasher = Xxh3::new();
         (self.view.name.fingerprint, &self.unused_keys).hash(&mut hasher);
@@ -153,43 +147,36 @@ impl Bundler<'_> {
             return Ok(Some(bundle));
         }
         let corrected = self.grouping().await?.correct(bundle.states.clone(), changes).await?;
-        corrected.map(|groups| self.keep(stretch, Some(groups))).transpose()
+        corrected.map(|groups| self.keep(stretch, groups)).transpose()
     }
 
     async fn merge(&self, pieces: &[Piece<'_>], stretch: &[Grouped]) -> Result<Option<Arc<Entry>>> {
         let grouping = self.grouping().await?;
-        let mut groups = Vec::new();
+        let (mut groups, most_bytes) = (Vec::new(), self.running.cache.most_entry_bytes());
         for (nth, piece) in pieces.iter().enumerate() {
-            let entry = match piece {
-                Piece::Bundle(bundle) => Some(bundle.clone()),
-                Piece::Alone(segment) => segment.fetch(self.running, self.context).await,
-            };
-            let Some(entry) = entry.filter(|it| has_groups(it)) else { return Ok(None) };
-            groups.extend(entry.states.iter().cloned());
+            groups.extend(match piece {
+                Piece::Bundle(bundle) => bundle.states.clone(),
+                Piece::Alone(segment) => match segment.fetch(self.running, self.context).await {
+                    Some(entry) if has_groups(&entry) => entry.states.clone(),
+                    // Groups that are too many for one segment may be few for a stretch.
+                    _ => grouping.of(vec![segment.to_part()], Vec::new()).await?,
+                },
+            });
             // Merging on the way bounds the memory, and the work that may be lost.
-            if nth + 1 == pieces.len() || bytes_of(&groups) > 4 * MAX_ENTRY_BYTES {
+            if nth + 1 == pieces.len() || bytes_of(&groups) > 2 * most_bytes {
                 groups = grouping.of(Parts::new(), groups).await?;
-                if bytes_of(&groups) > MAX_ENTRY_BYTES {
-                    return self.keep(stretch, None).map(|_| None);
+                if bytes_of(&groups) > most_bytes {
+                    self.running.cache.demand.note_too_large(self.name_of(&[]));
+                    return Ok(None);
                 }
             }
         }
-        self.keep(stretch, Some(groups)).map(Some)
+        self.keep(stretch, groups).map(Some)
     }
 
-    /// With no groups, the entry says that they are too many for the cache.
-    fn keep(&self, stretch: &[Grouped], groups: Option<Vec<RecordBatch>>) -> Result<Arc<Entry>> {
-        let rows = stretch.iter().filter(|_| groups.is_some()).map(Grouped::rows_seen).collect();
-        let key = self.key(self.name_of(stretch));
-        let entry = self.running.cache.keep_under(key, rows, &groups.unwrap_or_default())?;
-        if entry.bytes() > MAX_ENTRY_BYTES {
-            self.keep(stretch, None)?;
-        }
-        Ok(entry)
+    fn keep(&self, stretch: &[Grouped], groups: Vec<RecordBatch>) -> Result<Arc<Entry>> {
+        let whole = in_own_arrays(&groups)?;
+        let (cache, rows) = (&self.running.cache, stretch.iter().map(Grouped::rows_seen).collect());
+        cache.keep_under(self.key(self.name_of(stretch)), rows, whole.as_slice())
     }
-}
-
-fn bytes_of(groups: &[RecordBatch]) -> usize {
-    let columns = groups.iter().flat_map(RecordBatch::columns);
-    columns.filter_map(|column| column.to_data().get_slice_memory_size().ok()).sum()
 }

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::arrow::array::{AsArray, BooleanArray, RecordBatch, new_null_array};
-use datafusion::arrow::compute::filter_record_batch;
+use datafusion::arrow::compute::{concat_batches, filter_record_batch};
 use datafusion::arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::SliceId;
 use understudy_rows::{ColumnId, Condition, Filter, Test, Value};
 use understudy_storage::{GroupsName, PartIdentity, PartView, Seen, passing};
+use understudy_values::held_bytes;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::part_cache::{Covered, Entry, EntryKey, Named};
@@ -51,6 +52,10 @@ pub(crate) const MIN_ROWS_PER_GROUP: usize = 8;
 const FEW_GROUPS: usize = 64;
 /// The groups of a smaller segment are computed about as quickly as a file is read.
 const MIN_ROWS_FOR_FILE: usize = 4096;
+/// Groups that a file has are cached only if so many like them would fit. Larger ones would push
+/// out the bundles, which cost far more to make again.
+const FILED_ENTRIES_IN_CACHE: usize = 2048;
+const BATCH_ROWS: usize = 8192;
 
 /// What a worker must know of an incremental view.
 #[derive(Debug, Serialize, Deserialize)]
@@ -123,7 +128,9 @@ impl ViewGroups {
                     None => new_null_array(&column.column_type.arrow(), groups.num_rows()),
                 }
             });
-            batches.push(RecordBatch::try_new(schema.clone(), columns.collect())?);
+            let whole = RecordBatch::try_new(schema.clone(), columns.collect())?;
+            let from = |first| whole.slice(first, BATCH_ROWS.min(whole.num_rows() - first));
+            batches.extend((0..whole.num_rows()).step_by(BATCH_ROWS).map(from));
         }
         Ok(batches)
     }
@@ -175,6 +182,10 @@ impl Grouped {
         (self.segment.slice, &self.segment.part)
     }
 
+    pub(super) fn to_part(&self) -> (SliceId, PartView) {
+        (self.segment.slice, self.segment.part.clone())
+    }
+
     pub(super) fn rows_seen(&self) -> (PartIdentity, Option<Seen>) {
         (self.segment.identity, Some(self.seen.clone()))
     }
@@ -185,10 +196,6 @@ impl Grouped {
 
     fn in_cache(&self, running: &RunningTask) -> Option<Arc<Entry>> {
         running.cache.get(&self.key())
-    }
-
-    pub(super) fn may_have_groups(&self, running: &RunningTask) -> bool {
-        running.cache.peek(&self.key()).is_none_or(|it| has_groups(&it))
     }
 
     /// Its entry, if that needs no work.
@@ -206,22 +213,26 @@ impl Grouped {
             return Some(entry);
         }
         leave_caller().await;
-        let groups = match self.groups(running, context).await.map_err(Failure::from) {
-            Ok(groups) => groups,
+        let (groups, is_filed) = match self.groups(running, context).await.map_err(Failure::from) {
+            Ok(found) => found,
             // A value that the view's expressions reject would be met again each time.
-            Err(Failure::Sql(error)) if error.state.code().starts_with("22") => None,
+            Err(Failure::Sql(error)) if error.state.code().starts_with("22") => (None, false),
             Err(_) => return None,
         };
         let rows = Vec::from_iter(groups.is_some().then(|| self.rows_seen()));
-        running.cache.keep_under(self.key(), rows, &groups.unwrap_or_default()).ok()
+        let (states, cache) = (groups.unwrap_or_default(), &running.cache);
+        if is_filed && bytes_of(&states) * FILED_ENTRIES_IN_CACHE > cache.capacity_bytes() {
+            return Some(Arc::new(Entry { states, rows }));
+        }
+        cache.keep_under(self.key(), rows, in_own_arrays(&states).ok()?.as_slice()).ok()
     }
 
-    /// `None` if they are too many to be of use.
+    /// `None` if they are too many to be of use. It also says whether a file should have them.
     async fn groups(
         &self,
         running: &RunningTask,
         context: &Arc<TaskContext>,
-    ) -> Result<Option<Vec<RecordBatch>>> {
+    ) -> Result<(Option<Vec<RecordBatch>>, bool)> {
         let (part, name) = (&self.segment.part, self.view.name);
         let cached = self.in_cache(running);
         let mut known = cached.and_then(|it| Some((rows_of(&it)?.clone(), it.states.clone())));
@@ -230,18 +241,18 @@ impl Grouped {
             && known.is_none()
             && let Some((seen, bytes)) = part.read_groups(name)
         {
-            let [KEPT, encoded @ ..] = &bytes[..] else { return Ok(None) };
+            let [KEPT, encoded @ ..] = &bytes[..] else { return Ok((None, true)) };
             known = decode_batches(encoded).ok().map(|groups| (seen, groups));
         }
         if let Some((_, groups)) = known.take_if(|(seen, _)| *seen == self.seen) {
-            return Ok(Some(groups));
+            return Ok((Some(groups), has_file));
         }
         let grouping = Grouping::new(&self.view, &[], running, context)?;
         if let Some((seen, groups)) = known
             && let Some(changes) = changes_since([(self, &seen)])
             && let Some(corrected) = grouping.correct(groups, changes).await?
         {
-            return Ok(Some(corrected));
+            return Ok((Some(corrected), false));
         }
         let groups = grouping.of(vec![(self.segment.slice, part.clone())], Vec::new()).await?;
         let most = FEW_GROUPS.max(part.stored_rows() / MIN_ROWS_PER_GROUP);
@@ -251,7 +262,7 @@ impl Grouped {
         } else if has_file {
             part.write_groups(name, &self.seen, &[]);
         }
-        Ok(are_few.then_some(groups))
+        Ok((are_few.then_some(groups), has_file))
     }
 
     /// What `scan` gives for the groups of this segment's entry, or `None` if it has none.
@@ -275,6 +286,17 @@ pub(super) fn changes_since<'s>(
         }
     }
     Some(changes)
+}
+
+pub(super) fn bytes_of(groups: &[RecordBatch]) -> usize {
+    groups.iter().flat_map(RecordBatch::columns).map(|column| held_bytes(column)).sum()
+}
+
+/// A copy for the cache, which would charge each slice of a buffer for the whole of it.
+pub(super) fn in_own_arrays(groups: &[RecordBatch]) -> Result<Option<RecordBatch>> {
+    let Some(first) = groups.first() else { return Ok(None) };
+    // Arrow does not copy a lone batch.
+    Ok(Some(concat_batches(first.schema_ref(), groups.iter().chain([&first.slice(0, 0)]))?))
 }
 
 pub(super) fn has_groups(entry: &Entry) -> bool {

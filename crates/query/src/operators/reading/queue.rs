@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use parking_lot::Mutex;
@@ -24,13 +25,15 @@ pub(crate) struct Shared {
     /// `None` until the scan has opened its views.
     pub(super) queue: Mutex<Option<Queue>>,
     pub(super) leaders: Mutex<Leaders>,
+    /// Rows that stand for parts which have been left out of the queue.
+    pub bundles: Mutex<Vec<RecordBatch>>,
 }
 
 impl Shared {
     /// If `parts` are given, the scan reads only those.
     pub fn new(scan: &Plan, parts: Option<Parts>) -> Arc<Shared> {
         let queue = Mutex::new(parts.map(Queue::new));
-        Arc::new(Shared { scan: Some(scan.clone()), queue, leaders: Mutex::default() })
+        Arc::new(Shared { scan: Some(scan.clone()), queue, ..Shared::default() })
     }
 
     pub fn provide(self: &Arc<Self>, context: &TaskContext) -> Result<Arc<TaskContext>> {

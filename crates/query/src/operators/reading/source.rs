@@ -103,10 +103,7 @@ impl Source {
                 if let Some(opening) = &mut blocks.opening {
                     let opened = ready!(opening.poll_unpin(task));
                     blocks.opening = None;
-                    let bundles = opened?;
-                    if let Some(groups) = &mut blocks.groups {
-                        groups.ready = bundles;
-                    }
+                    opened?;
                 }
                 ready!(blocks.poll_groups(task))?;
                 checkpoint()?;
@@ -173,25 +170,24 @@ impl Turn {
     }
 }
 
-/// Fills the queue, unless that has been done. No second thread is started until then. It gives
-/// the groups that stand for any parts that it has left out.
+/// Fills the queue, unless that has been done. No second thread is started until then.
 async fn open(
     scan: Arc<Scan>,
     running: Arc<RunningTask>,
     shared: Arc<Shared>,
     context: Arc<TaskContext>,
-) -> Result<Vec<RecordBatch>> {
-    let mut groups = Vec::new();
+) -> Result<()> {
     if shared.queue.lock().is_none() {
-        let mut parts = scan.parts(&running).await?;
-        (groups, parts) = bundled(&scan, parts, &running, &context).await?;
+        let parts = scan.parts(&running).await?;
+        let (bundles, parts) = bundled(&scan, parts, &running, &context).await?;
+        *shared.bundles.lock() = bundles;
         *shared.queue.lock() = Some(Queue::new(parts));
         if scan.is_long_in(&running) {
             // This lets the other threads be started at once.
             tokio::task::yield_now().await;
         }
     }
-    Ok(groups)
+    Ok(())
 }
 
 /// One thread's share of a scan.
@@ -199,7 +195,7 @@ struct Blocks {
     scan: Arc<Scan>,
     running: Arc<RunningTask>,
     shared: Arc<Shared>,
-    opening: Option<BoxFuture<'static, Result<Vec<RecordBatch>>>>,
+    opening: Option<BoxFuture<'static, Result<()>>>,
     preferred: Option<Arc<Ranking>>,
     selector: Option<Selector>,
     /// That of the part which the selector has open.
@@ -261,7 +257,8 @@ impl Blocks {
 
     /// Goes on to the next block that has rows, or to the end of a part.
     fn turn(&mut self, settle: &mut dyn FnMut(&Zone<'_>) -> bool) -> Result<Turn> {
-        if let Some(batch) = self.groups.as_mut().and_then(|it| it.ready.pop()) {
+        let next = |it: &mut Groups| it.ready.pop().or_else(|| self.shared.bundles.lock().pop());
+        if let Some(batch) = self.groups.as_mut().and_then(next) {
             return Ok(self
                 .sparse
                 .push(batch)?
