@@ -6,6 +6,8 @@ pub enum Bug {
     AcknowledgeBeforeFallbackSyncs,
     /// A delete takes whole segments, though some of their rows lie outside its range.
     DeleteAnySegment,
+    /// A reader takes a view's groups as they were kept, though it sees other rows.
+    TrustKeptGroups,
     /// A stale copy answers reads.
     ServeBeforeCatchUp,
     /// A returning copy follows the log from where it joined, without what it had missed.
@@ -114,12 +116,13 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 53] = [
+    pub const ALL: [Bug; 54] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
         Bug::SkipReadCheck,
         Bug::SkipOneUndo,
+        Bug::TrustKeptGroups,
         Bug::AcceptOldEpoch,
         Bug::KeepOldCatalog,
         Bug::SkipEscrowTest,

@@ -21,6 +21,7 @@ mod sweep;
 mod system;
 mod tables;
 mod tempo;
+mod views;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -36,7 +37,8 @@ pub use observer::print_logs;
 pub use plan::{
     FIRST_DAMAGE_SEED, FIRST_HEALING_SEED, FIRST_INTERRUPTED_HEALING_SEED,
     FIRST_INTERRUPTED_RESIZING_SEED, FIRST_LOSSY_SEED, FIRST_RESIZING_SEED,
-    FIRST_SMALL_BUDGET_SEED, FIRST_WEAK_THIRD_COPY_SEED, FIRST_WRONG_EVICTION_SEED,
+    FIRST_SMALL_BUDGET_SEED, FIRST_VIEW_SEED, FIRST_WEAK_THIRD_COPY_SEED,
+    FIRST_WRONG_EVICTION_SEED,
 };
 pub use specimens::{Specimens, specimens};
 pub use sweep::{Totals, sweep};

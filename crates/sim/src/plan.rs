@@ -83,6 +83,8 @@ impl Workload {
     ];
 }
 
+/// The seeds from this one up to the lossy ones read segments through an incremental view.
+pub const FIRST_VIEW_SEED: u64 = 9_000_000_000;
 /// The seeds from this one up have a lossy machine. Their systems are larger and their faults last
 /// longer, so they are kept apart from the rest.
 pub const FIRST_LOSSY_SEED: u64 = 10_000_000_000;
@@ -124,6 +126,7 @@ pub struct Plan {
     pub history_retention: Duration,
     /// The clocks of the council's members are set back and forth.
     pub has_wrong_clocks: bool,
+    pub has_views: bool,
     pub scrub_rest: Duration,
     pub rebuild_bytes_per_second: u64,
 }
@@ -138,7 +141,7 @@ impl Plan {
         if seed < FIRST_LOSSY_SEED {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
-            return Plan { machines, ..plan };
+            return Plan { machines, has_views: seed >= FIRST_VIEW_SEED, ..plan };
         }
         if seed >= FIRST_HEALING_SEED {
             let (workers, cluster_size, machines, council_members) =
@@ -277,6 +280,7 @@ impl Plan {
             },
             history_retention: Duration::ZERO,
             has_wrong_clocks: false,
+            has_views: false,
             scrub_rest: Duration::from_millis(dice.pick(&[200, 2_000, 600_000])),
             rebuild_bytes_per_second: u64::MAX,
         }

@@ -20,6 +20,7 @@ use understudy_worker::Worker;
 
 use crate::dice::Dice;
 use crate::tables::Item;
+use crate::views::rows_through_view;
 
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
 const WATCH_AFTER: Duration = Duration::from_secs(1);
@@ -46,12 +47,14 @@ enum Reply {
     Produced(Result<u64>),
 }
 
-pub fn serve(worker: &Worker) {
+pub fn serve(worker: &Worker, has_views: bool) {
     let served = worker.clone();
-    worker.host().serve(Service::Query, move |_, request| answer(served.clone(), request));
+    worker
+        .host()
+        .serve(Service::Query, move |_, request| answer(served.clone(), request, has_views));
 }
 
-async fn answer(worker: Worker, request: Request) -> Reply {
+async fn answer(worker: Worker, request: Request, has_views: bool) -> Reply {
     match request {
         Request::Produce(batch) => {
             Reply::Produced(produce(worker.host(), worker.council(), batch).await)
@@ -61,7 +64,11 @@ async fn answer(worker: Worker, request: Request) -> Reply {
             // A real scan takes time, in which its segments may be compacted away.
             sleep(Duration::from_millis(worker.host().random() % 4)).await;
             let rows = opened.and_then(|view| {
-                view.rows(&filter).map_err(|error| worker.scan_failed(slice, error))
+                let rows = match has_views {
+                    true => rows_through_view(worker.host(), &view, &filter),
+                    false => view.rows(&filter),
+                };
+                rows.map_err(|error| worker.scan_failed(slice, error))
             });
             Reply::Scanned(rows.map(|rows| rows.into_iter().map(Item::from_row).collect()))
         }

@@ -3,8 +3,8 @@
 use understudy_sim::{
     Bug, FIRST_DAMAGE_SEED, FIRST_HEALING_SEED, FIRST_INTERRUPTED_HEALING_SEED,
     FIRST_INTERRUPTED_RESIZING_SEED, FIRST_LOSSY_SEED, FIRST_RESIZING_SEED,
-    FIRST_SMALL_BUDGET_SEED, FIRST_WEAK_THIRD_COPY_SEED, FIRST_WRONG_EVICTION_SEED, Violation,
-    simulate, specimens, sweep,
+    FIRST_SMALL_BUDGET_SEED, FIRST_VIEW_SEED, FIRST_WEAK_THIRD_COPY_SEED,
+    FIRST_WRONG_EVICTION_SEED, Violation, simulate, specimens, sweep,
 };
 
 const SEEDS: u64 = 400;
@@ -214,6 +214,24 @@ fn catches_keeping_a_provisional_snapshot() {
 #[test]
 fn catches_ignoring_a_read_set() {
     catches(Bug::IgnoreReadSets);
+}
+
+#[test]
+fn an_incremental_view_equals_its_table_under_every_fault() {
+    let totals = sweep(FIRST_VIEW_SEED..FIRST_VIEW_SEED + 24, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for path in [
+        "probes: a view's groups have rows that the reader does not see",
+        "probes: a view's groups lack rows that the reader sees",
+    ] {
+        assert!(totals.counts.contains_key(path), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn catches_trusting_a_views_groups_for_other_rows() {
+    let is_wrong = |violation: &Violation| matches!(violation, Violation::WrongAnswer(_));
+    catches_as(FIRST_VIEW_SEED, Bug::TrustKeptGroups, is_wrong);
 }
 
 /// Before the council judged machines, two thirds of such seeds refused a request or lost a slice.

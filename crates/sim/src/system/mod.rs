@@ -171,7 +171,7 @@ impl System {
             Ok(worker) => worker,
             Err(error) => host.halt(error).await,
         };
-        query::serve(&worker);
+        query::serve(&worker, self.plan.has_views);
         if generation == self.machines.seats().generation(host.node) {
             self.workers.lock().insert(worker.id(), worker.clone());
         }
