@@ -34,6 +34,8 @@ const LEVEL_BITS: u32 = 2;
 /// A segment that is this many times smaller than the largest may soon be merged away. Those
 /// are bundled apart, so that the bundles of the others outlast the feed's flushes.
 const SIZES_TO_SETTLE: usize = 4;
+/// Scans of various periods need about so many bundles, which repay their making only if all stay.
+const BUNDLES_FOR_ALL_PERIODS: usize = 64;
 
 /// Gives the rows of the bundles that there are for some of a scan's parts, and the other parts.
 pub(crate) async fn bundled(
@@ -54,8 +56,9 @@ pub(crate) async fn bundled(
     let leading_key = leading.and_then(|it| view.position_of_key(it));
     let are_local = leading_key.is_some_and(|it| !unused_keys.contains(&it))
         && view.key_sources.len() > unused_keys.len() + 1;
-    let bundler = Bundler { view, unused_keys, running, context };
-    if are_local || running.cache.demand.is_too_large(bundler.name_of(&[])) {
+    let bundler =
+        Bundler { view, unused_keys, has_period: !on_leading.is_empty(), running, context };
+    if are_local || running.cache.demand.is_too_large(bundler.kind()) {
         return Ok((Vec::new(), parts));
     }
     let largest = parts.iter().map(|(_, part)| part.stored_rows()).max().unwrap_or(0);
@@ -89,6 +92,7 @@ enum Piece<'s> {
 struct Bundler<'b> {
     view: &'b ViewGroups,
     unused_keys: Vec<usize>,
+    has_period: bool,
     running: &'b RunningTask,
     context: &'b Arc<TaskContext>,
 }
@@ -113,7 +117,7 @@ impl Bundler<'_> {
                 pieces.extend(self.cover(shorter).await);
             }
             if cache.demand.is_due(name, self.running.caller.query)
-                && !cache.demand.is_too_large(self.name_of(&[]))
+                && !cache.demand.is_too_large(self.kind())
                 && let Ok(Some(bundle)) = self.merge(&pieces, stretch).await
             {
                 return vec![Piece::Bundle(bundle)];
@@ -122,7 +126,19 @@ impl Bundler<'_> {
         })
     }
 
-    /// That of no segments stands for all the view's bundles that have these keys.
+    /// Stands for all the view's bundles that have these keys and this limit on their size.
+    fn kind(&self) -> u128 {
+        self.name_of(&[]) ^ u128::from(self.has_period)
+    }
+
+    fn most_bytes(&self) -> usize {
+        let cache = &self.running.cache;
+        match self.has_period {
+            true => cache.capacity_bytes() / BUNDLES_FOR_ALL_PERIODS,
+            false => cache.most_entry_bytes(),
+        }
+    }
+
     fn name_of(&self, stretch: &[Grouped]) -> u128 {
         let mut hasher = Xxh3::new();
         (self.view.name.fingerprint, &self.unused_keys).hash(&mut hasher);
@@ -152,7 +168,7 @@ impl Bundler<'_> {
 
     async fn merge(&self, pieces: &[Piece<'_>], stretch: &[Grouped]) -> Result<Option<Arc<Entry>>> {
         let grouping = self.grouping().await?;
-        let (mut groups, most_bytes) = (Vec::new(), self.running.cache.most_entry_bytes());
+        let (mut groups, most_bytes) = (Vec::new(), self.most_bytes());
         for (nth, piece) in pieces.iter().enumerate() {
             groups.extend(match piece {
                 Piece::Bundle(bundle) => bundle.states.clone(),
@@ -166,7 +182,7 @@ impl Bundler<'_> {
             if nth + 1 == pieces.len() || bytes_of(&groups) > 2 * most_bytes {
                 groups = grouping.of(Parts::new(), groups).await?;
                 if bytes_of(&groups) > most_bytes {
-                    self.running.cache.demand.note_too_large(self.name_of(&[]));
+                    self.running.cache.demand.note_too_large(self.kind());
                     return Ok(None);
                 }
             }
