@@ -40,6 +40,8 @@ use crate::operators::{MIN_ROWS_PER_GROUP, WEIGHT};
 const SEGMENT_ROWS: f64 = 262_144.0;
 /// A worker reads fewer rows than this at a glance, which is quicker than starting a task.
 const MIN_ROWS_PER_WORKER: f64 = 6_000.0;
+/// Rows cost up to twice as much in a plan that may meet groups too.
+const MAX_CUT_SHARE: f64 = 0.5;
 /// Nothing is known of a computed key's values, but it was presumably chosen to have few.
 const MAX_COMPUTED_VALUES: f64 = 32.0;
 
@@ -193,10 +195,14 @@ impl<'p> Match<'p> {
             && matches!(*self.aggregate.input, LogicalPlan::TableScan(_))
             && filter.conditions.iter().all(is_on_leading)
             && !self.calls.iter().any(is_sum);
+        // A segment at each end of such a range is read row by row.
+        let is_cut = !self.view.groups.can_answer(&filter, |_| false);
+        let cut_share = if is_cut { 2.0 * segment_rows * slices / rows } else { 0.0 };
         let pays = share * MIN_ROWS_PER_GROUP as f64 <= 1.0
             && rows >= MIN_ROWS_PER_WORKER * workers as f64
+            && cut_share <= MAX_CUT_SHARE
             && !zone_maps_suffice;
-        (pays || table.views.are_forced).then_some((rows, share.min(1.0)))
+        (pays || table.views.are_forced).then_some((rows, (share + cut_share).min(1.0)))
     }
 
     fn rewrite(&self, share: f64) -> Result<LogicalPlan> {
