@@ -38,7 +38,7 @@ the chosen option was built, so that no measurement decided it.
 | [How does DDL commit?](committing-ddl.md) | In the council's deciding entry, with forward validation of its reads | The old way made a snapshot wait in 216 of 400 seeds | Yes; it replaced prepared catalog changes |
 | [How can `INSERT .. SELECT` read a table that the feed is changing?](backdating.md) | Commit it at its snapshot, and reserve its target | An insert into the source: 2,560 ms before, 3.7 after | Yes |
 | [How is a summary rebuilt while it is read?](sources.md) | Read its sources as of the snapshot, with no validation, for `REFRESH` or by a setting | dbt beside a feed and dashboards: 15 to 19 of 21 models not built before, none in ten runs after | Yes |
-| [How is a summary never stale?](incremental-views.md) | Keep its groups with each segment, and let a scan give one row for a group | A report over two years: 8 to 13 times less processor time, in a development build | Yes |
+| [How is a summary never stale?](incremental-views.md) | Keep its groups with each segment, and let a scan give one row for a group | Long reports gain up to 50 times on deep workers, and little on wide ones | Yes |
 | [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |
 
 ## Replication and failures
