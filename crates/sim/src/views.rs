@@ -1,8 +1,8 @@
 //! A stand-in for an incremental view whose groups are whole rows, each with its count.
 //!
 //! As in the query engine, the first reader of a segment keeps its groups in a derived file, and
-//! later ones correct them by the rows that they see otherwise. The groups are then spread into rows
-//! again, so the checkers judge the view as they do any other read.
+//! later ones correct them by the rows that they see otherwise. The groups are then spread into
+//! rows again, so the checkers judge the view as they do any other read.
 
 use std::collections::BTreeMap;
 
