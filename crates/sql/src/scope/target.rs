@@ -111,6 +111,8 @@ impl Guard {
             &self.relation.column_names(),
             &[],
             None,
+            None,
+            [],
         )?;
         let mut rows = rows_of(scope, whole, &self.relation)?;
         let row = rows.schema().columns();

@@ -45,16 +45,16 @@ impl Scope {
         let locks = owners.is_empty() && self.notes.lock().locks_rows;
         let Some(actor) = self.limited_reader(reader, &relation)? else {
             locks.then(|| self.note_locked(None)).transpose()?;
-            return self.describe_whole(relation, known, owners, as_of);
+            return self.describe_whole(relation, known, owners, as_of, &[]);
         };
-        let mut described = self.describe_whole(relation.clone(), known, owners, as_of)?;
+        let denied = self.denied_columns(&actor, &relation)?;
+        let mut described = self.describe_whole(relation.clone(), known, owners, as_of, &denied)?;
         let policies = self.policies_for(&actor, &relation, (reader, owners), as_of)?;
         locks.then(|| self.note_locked(policies.as_ref())).transpose()?;
         if let Some(policies) = policies {
             let commands = [Privileges::SELECT, Privileges::UPDATE];
             described = policies.visible(self, described, &commands[..=usize::from(locks)])?;
         }
-        let denied = self.denied_columns(&actor, &relation)?;
         self.notes.lock().has_denied_expressions |=
             relation.live_view().is_some() && !denied.is_empty();
         Ok(described.without(denied, denied_for(&relation)))
@@ -76,6 +76,7 @@ impl Scope {
         known: &[(ColumnId, String)],
         owners: &[RoleId],
         as_of: Option<Timestamp>,
+        denied: &[usize],
     ) -> Result<binder::Relation> {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
         match &relation.body {
@@ -130,7 +131,11 @@ impl Scope {
                 if let Some(timestamp) = as_of {
                     return self.table_as_of(&table, columns, timestamp);
                 }
-                let source = table.source_with(self.views_of(table.oid)?);
+                // `EXPLAIN ANALYZE` counts a view's groups, which tells of the values of its keys.
+                let denied = Vec::from_iter(denied.iter().map(|&at| table.shape.columns[at].id));
+                let mut offered = self.views_of(table.oid)?;
+                offered.views.retain(|view| !denied.iter().any(|&it| view.is_grouped_by(it)));
+                let source = table.source_with(offered);
                 Ok(binder::Relation::Table { source, columns, primary_key })
             }
         }

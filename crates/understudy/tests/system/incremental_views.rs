@@ -293,6 +293,55 @@ async fn a_view_gives_nobody_more_than_was_granted() {
     assert_eq!(message, "must be owner of table sale");
 }
 
+async fn start_with_ann() -> (System, Client, Client) {
+    let (system, client) = start("3").await;
+    rows(&client, "CREATE USER ann PASSWORD 'secret'").await;
+    let ann = connect(&system.url().replace("understudy@", "ann:secret@")).await;
+    (system, client, ann)
+}
+
+#[tokio::test]
+async fn no_view_shows_the_rows_that_a_policy_hides() {
+    let (_system, client, ann) = start_with_ann().await;
+    // This fills every cache with the groups of all the rows.
+    compare(&client, COVERED[2], true).await;
+    let hers = with_views(&client, "off", &format!("{} WHERE note = 'n1'", COVERED[2])).await;
+    let policy = "GRANT SELECT ON sale TO ann; ALTER TABLE sale ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY hers ON sale USING (note = 'n1')";
+    rows(&client, policy).await;
+    for _ in 0..3 {
+        assert_eq!(with_views(&ann, "always", COVERED[2]).await, hers);
+    }
+    assert_eq!(refusal(&ann, COVERED[0]).await.0, "42501");
+
+    // By its name, a view has the rows that its owner may see.
+    rows(&client, "ALTER MATERIALIZED VIEW takings OWNER TO ann").await;
+    for reader in [&ann, &client] {
+        assert_eq!(with_views(reader, "always", "SELECT sum(sales) FROM takings").await, ["20000"]);
+    }
+    compare(&client, COVERED[2], true).await;
+}
+
+#[tokio::test]
+async fn no_view_shows_anything_of_a_column_that_is_not_granted() {
+    let (_system, client, ann) = start_with_ann().await;
+    let by_store = "SELECT store, sum(units) FROM sale GROUP BY 1";
+    rows(&client, "GRANT SELECT (store, units) ON sale TO ann").await;
+    // `EXPLAIN ANALYZE` would count the groups, and so the days.
+    compare(&ann, by_store, false).await;
+    rows(&client, "GRANT SELECT (sold_on) ON sale TO ann").await;
+    compare(&ann, by_store, true).await;
+    assert_eq!(refusal(&ann, "SELECT sum(amount) FROM sale").await.0, "42501");
+
+    rows(&client, "GRANT SELECT (store, sales) ON takings TO ann").await;
+    compare(&ann, "SELECT store, sales FROM takings", true).await;
+    for query in ["SELECT amount FROM takings", "SELECT store FROM takings WHERE amount > 0"] {
+        assert_eq!(refusal(&ann, query).await.0, "42501", "{query}");
+    }
+    rows(&client, "ALTER MATERIALIZED VIEW takings OWNER TO ann").await;
+    assert_eq!(refusal(&ann, "SELECT amount FROM takings").await.0, "42501");
+}
+
 #[tokio::test]
 async fn a_view_survives_failover_restart_and_damage_and_its_files_go_with_it() {
     let (system, client) = start("3").await;

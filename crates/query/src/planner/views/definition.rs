@@ -178,6 +178,10 @@ impl IncrementalView {
         Ok(IncrementalView { name, keys, tests: route.tests, totals, totals_types, groups })
     }
 
+    pub fn is_grouped_by(&self, column: ColumnId) -> bool {
+        self.groups.key_sources.iter().any(|sources| sources.contains(&column))
+    }
+
     pub(crate) fn column_of_total(nth: usize) -> ColumnId {
         ColumnId(WEIGHT.0 + nth as u32)
     }
