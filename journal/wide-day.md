@@ -1,0 +1,48 @@
+# Where does the wide day's processor time go?
+
+**The problem.** The day on 128 workers is not held, and had never been profiled.
+
+**The method.** An optimised build of `74868e0f` ran on six cores of a machine whose load was about
+500, with 20 million lines and 4 million rows of stock. Reports and ad hoc queries of lines covered
+five times their usual days, so as to read the usual rows. One client sent each kind for 2 s.
+A visit cost about three times what it has on a quiet machine, so only the proportions carry over.
+
+| query | ms for each worker | ms at the gateway | cores at the full rate |
+| --- | --- | --- | --- |
+| a store's or a product's dashboard | 0.35 | 17 | 7.6 |
+| the chain today | 1.4 | 36 | 1.9 |
+| categories | 8.0 | 90 | 5.0 |
+| a category by region | 5.3 | 114 | 5.4 |
+| best sellers | 6.8 | 34 | 3.2 |
+| the other reports | 0.8 to 2.5 | 34 to 70 | 1.6 |
+| ad hoc queries that only read | 2.7 to 24 | 60 to 1,064 | 5.4 |
+| a scratch table, of the usual days | 55 | 347 | 4.4 |
+
+The feed alone took about four cores for 3,700 changes a second, and its profile was flat. So the
+day cannot be scaled down to six cores by its rates.
+
+## What was changed
+
+**None of the gains has been measured,** and the day has not been run again.
+
+| found | changed |
+| --- | --- |
+| Joins and their scans were about half of the first two reports. The products' hash table was too large to keep, so every worker built it for each query. | Such a join is a [lookup in a kept array](../crates/query/src/label_index.rs), on stored blocks. |
+| A sixth of the best sellers' time went on measuring the products' names. | The lookup does not read the broadcast as a stream. |
+| That report was shuffled, since it was estimated at 570,000 groups. | Among many workers the gateway takes up to 800,000. |
+| A worker that had not answered in 21 ms was probed, which took 9% of the gateway's time in a report. | No probe is sent while answers pour in, or if the worker has answered another call. |
+| Over a third of the chain's dashboard ran in the quick pool, for 500 rows a worker. By the code, preemption made glances give up. | Their limits are on processor time. |
+
+## A cold gateway
+
+[An example](../crates/host/examples/cold_start.rs) has one gateway call 3,200 idle nodes at once,
+over TLS. In a development build it needed 20 s once, and was unfinished after 40 s in four more
+runs. It opened 10,600 to 14,500 connections, where 9,600 would do. No node seemed down, so it does
+not reproduce the prototype's `58000`.
+
+Each connection that was 250 ms late sorted all the nodes and began up to six more handshakes. New
+connections and searches for a proxy are now [paced](../crates/host/src/real/pacer.rs), and a node
+is not silent until its first ping has had its turn. The example has not been run since.
+
+One machine of 17 was also cut off, among 136 workers. That system was overloaded before the fault,
+so the run says nothing of the stall of 20 s. No answer was wrong.
