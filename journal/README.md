@@ -70,6 +70,7 @@ the chosen option was built, so that no measurement decided it.
 | [How are its columns encoded?](segment-encodings.md) | End to end, with `fastlanes` and FSST, and cached as they are stored | A sale line: 5.8 bytes, against 13.4 in Parquet | Yes |
 | [How does a slice cope with 19,000 segments?](many-segments.md) | Segment groups with zone maps | An insert: 21 ms before, 4.8 after | Yes |
 | [How is a key found when all those segments overlap?](tablet-index.md) | A replicated hash index from keys to segments, built in the background | An insert: 278 ms before, 0.24 after | Yes |
+| [How does a load in order stay in order?](loads-in-order.md) | Merge only segments that overlap or are neighbours | 60 million rows: 295 processor seconds before, 70 after | Yes |
 | [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and kept on disk | A lookup beyond the cache: 1,269 ms before, 16 after | Yes |
 | [How is the oldest month deleted?](expiring-history.md) | By the segment, from zone maps, and outside the undo budget | 6 million rows: 1,525 ms before, 66 after | Yes |
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |

@@ -54,6 +54,18 @@ worker stored 3.7 times its memory. Ten times was not measured. What remains goe
 TPC-H's Q1 was thought to have become a quarter slower since `c70c74a5`. That did not repeat: on the
 same files it took 264 ms of processor time then and 268 just before this work, with like profiles.
 
+### Later changes
+
+- **In [a patch that is not merged](unmerged-trials.md), a segment's blocks share a dictionary,**
+  whose values a filter then tests once. A test of runs visits only those at which its answer
+  changes, and a runtime filter passes a whole block if it holds every number in the block's range.
+  These were timed only in development builds, with other changes. On 6 million rows `LIKE` fell
+  from 279 ms of processor time to 38, but a plain sum fell from 72 to 16, so the gain is not known.
+- **The kernel no longer reads ahead** of a scan. A cold sum read 96 MiB instead of 108, and took no
+  less time that could be measured. Cold scans were bound by the processor on that machine.
+
+With only the second, and the machine overloaded, the warm mean was 0.93 and `LIKE` was 3.8.
+
 ## Choices
 
 | question | chosen | instead of, and why |

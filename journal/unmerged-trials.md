@@ -1,12 +1,13 @@
 # Work that is kept as patches
 
-None of this is in the product. Each patch is against `efdfa3b9`, and none has had the whole suite,
-an independent review or the recorded check. The figures and documents inside them are drafts. They
-overlap in the catalog and the documents, so apply one at a time, with `git apply --3way`.
+None of this is in the product. No patch has had the whole suite, an independent review or the
+recorded check. The documents inside them are drafts. Apply one at a time, with `git apply --3way`.
 
 | patch | what it holds |
 | --- | --- |
 | [late heartbeats](trials/late-heartbeats.patch) | Part of a cure for eviction on a slow network, described below. |
+| [shared dictionaries](trials/shared-dictionaries.patch) | One dictionary for a segment's blocks, which is a new stored encoding, and a load's keys hashed once for all Bloom filters. Its own tests pass, but its gain is not known. It conflicts in `reading/steps.rs`. |
+| [join filters](trials/join-filters.patch) | Precomputed parts of join filters, more outer joins on workers, and better estimates. Two of its tests fail, and it has not been fuzzed. |
 
 ## Eviction on a slow network
 
@@ -26,11 +27,3 @@ Its code was not kept, so these figures cannot be repeated. They are leads.
 - **3,200 workers on 400 machines of two cores** failed twice, at a third of the load from a cold
   start. In the second run the dashboards' p50 was 114 ms and their p99 over 10 s. There were 905
   failed requests, and 205 refusals with `58000` although the workers lived.
-- **The late and wide days.** Every dashboard that scanned had a median of 3 to 4 s, while those by
-  key took 5 ms. That suggests a shared queue. It was not profiled.
-- **Summaries.** Groups kept with each segment gained 0.9 to 23 times, and cost the feed 1.07 times.
-- **Analysts' queries.** With our own joins, groupings, sorts and windows, the geometric mean
-  against the faster peer was 1.66, and the worst 16.
-- **`COPY` of one large file** slowed as the table grew, in `TabletIndex::locate`. By the code, a
-  merge takes segments of one size without checking that they are neighbours, so their ranges come
-  to overlap. Deleting the oldest month then took 236 times as long as in DuckDB.
