@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::ListArray;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use datafusion::arrow::array::{ListArray, UInt32Array};
 use datafusion::arrow::buffer::{Buffer, OffsetBuffer};
-use datafusion::arrow::compute::BatchCoalescer;
+use datafusion::arrow::compute::{BatchCoalescer, take_arrays};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::common::scalar::copy_array_data;
@@ -148,6 +148,13 @@ pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
         batch.columns().iter().map(compact_column).collect::<Result<_>>()?,
         &options,
     )?)
+}
+
+/// A [compact] copy of some rows. Unlike Arrow's own function, it takes a batch with no columns.
+pub(crate) fn copy_rows(batch: &RecordBatch, rows: &UInt32Array) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+    let columns = take_arrays(batch.columns(), rows, None)?;
+    compact(&RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
 }
 
 fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {

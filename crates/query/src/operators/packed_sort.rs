@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
-use datafusion::arrow::compute::{concat, take_record_batch};
+use datafusion::arrow::compute::concat;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -15,7 +15,7 @@ use understudy_functions::sorted_positions;
 use understudy_values::{held_bytes, reserve};
 
 use super::{Given, Operation, Plan, columns_for};
-use crate::batches::{Batches, MAX_EXPANDED_BYTES, compact};
+use crate::batches::{Batches, MAX_EXPANDED_BYTES, compact, copy_rows};
 
 /// What a row takes while it is sorted, and what each key of text adds to that.
 const BYTES_PER_ROW: usize = 32;
@@ -74,7 +74,7 @@ pub(super) fn sorted(
             (rows.min(limit.unwrap_or(rows)), context.session_config().batch_size());
         let piece = move |start: usize| {
             let _held = &memory;
-            compact(&take_record_batch(&all, &positions.slice(start, step.min(count - start)))?)
+            copy_rows(&all, &positions.slice(start, step.min(count - start)))
         };
         Ok(stream::iter((0..count).step_by(step).map(piece)).boxed())
     };

@@ -11,7 +11,6 @@ use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
-use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -25,7 +24,7 @@ use understudy_budget::Budget;
 use understudy_values::held_bytes;
 
 use super::kept_values::{array_keys, limit_kept_values};
-use crate::batches::{Batches, compact};
+use crate::batches::{Batches, copy_rows};
 use crate::node::{Node, provided};
 use crate::operators::packed_sort::sorted;
 use crate::operators::{Given, Operation, Plan, with_like_inputs};
@@ -162,7 +161,7 @@ pub(crate) fn cut(batch: RecordBatch, rows: usize) -> Batches {
     }
     let piece = move |start: usize| {
         let positions = UInt32Array::from_iter_values(start as u32..count.min(start + rows) as u32);
-        compact(&take_record_batch(&batch, &positions)?)
+        copy_rows(&batch, &positions)
     };
     stream::iter((0..count).step_by(rows).map(piece)).boxed()
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{
     ArrayRef, AsArray, Int32Array, RecordBatch, UInt32Array, make_comparator,
 };
-use datafusion::arrow::compute::{SortOptions, cast, concat_batches, take_record_batch};
+use datafusion::arrow::compute::{SortOptions, cast, concat_batches};
 use datafusion::arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use understudy_functions::{KeyTable, sorted_positions};
 use understudy_values::held_bytes;
 
-use crate::batches::{Batches, compact};
+use crate::batches::{Batches, copy_rows};
 use crate::operators::bounds::sort_memory::cut;
 use crate::operators::{Operation, Plan};
 
@@ -123,7 +123,7 @@ impl Held {
 
     fn keep(&mut self, batch: &RecordBatch, rows: Vec<u32>) -> Result<()> {
         if !rows.is_empty() {
-            let kept = compact(&take_record_batch(batch, &UInt32Array::from(rows))?)?;
+            let kept = copy_rows(batch, &UInt32Array::from(rows))?;
             self.bytes += kept.columns().iter().map(|column| held_bytes(column)).sum::<usize>();
             self.batches.push(kept);
         }

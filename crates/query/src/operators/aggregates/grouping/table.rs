@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
-use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use datafusion::common::{DataFusionError, Result, resources_datafusion_err};
 use datafusion::execution::TaskContext;
@@ -15,7 +14,7 @@ use understudy_values::held_bytes;
 use super::groups::Groups;
 use super::sums;
 use super::totals::{Function, Total};
-use crate::batches::compact;
+use crate::batches::copy_rows;
 use crate::operators::Expression;
 use crate::operators::bounds::sort_memory::BATCH_SHARE;
 use crate::operators::reading::rows::Rows;
@@ -181,7 +180,7 @@ impl Finished {
                 return Ok(all.clone());
             }
             let rows = UInt32Array::from_iter_values(start as u32..count.min(start + step) as u32);
-            compact(&take_record_batch(all, &rows)?)
+            copy_rows(all, &rows)
         }))
     }
 }
