@@ -111,8 +111,7 @@ impl Guard {
             &self.relation.column_names(),
             &[],
             None,
-            None,
-            [],
+            &[],
         )?;
         let mut rows = rows_of(scope, whole, &self.relation)?;
         let row = rows.schema().columns();
