@@ -591,3 +591,18 @@ new is known.
 **`series` can fail.** With the time of any one of a run's four restores moved by 0.2 s, either way,
 the check found an anomaly. `plant.py` had its six errors for P110 to P112 caught, and was not given
 the others. The backups are small, so some may have ended before their fault began.
+
+### After the fix of the first resize
+
+A development build with `fba20bd0` and the four changes for [the wide day](wide-day.md) ran four
+scenarios at a time on twelve cores, with `--pace 0.3`. The load average reached 330, so **waits
+were ignored.**
+
+| seed | scenarios | broken |
+| --- | --- | --- |
+| 9721 | `detour`, `one-port`, `partial`, `resized` | none |
+| 9722, 9723 | `resized` | none |
+
+Of 32,204 transactions, 29,672 committed and none was left in doubt. No resize restarted a
+bystander. The longest write during a fault took 2.1 s. `9c741f77` also passed the first three
+scenarios with seed 9721, on a quieter machine, and its longest took 2.4 s.

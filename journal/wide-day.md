@@ -23,7 +23,7 @@ day cannot be scaled down to six cores by its rates.
 
 ## What was changed
 
-**None of the gains has been measured,** and the day has not been run again.
+**The day has not been run again.** The lookup and the grouping were [measured alone](#a-review).
 
 | found | changed |
 | --- | --- |
@@ -46,3 +46,44 @@ is not silent until its first ping has had its turn. The example has not been ru
 
 One machine of 17 was also cut off, among 136 workers. That system was overloaded before the fault,
 so the run says nothing of the stall of 20 s. No answer was wrong.
+
+## A review
+
+Development builds of `9c741f77` and of these changes each ran 48 workers on the same twelve cores,
+at a load average of about 210. Each query was sent to both in turn, with a new constant each time.
+The figures are medians of five, in ms. The later build also has our own hash table for groupings
+(`9880049e`), so not all of a difference is due to these changes.
+
+| query | processor time before | after | elapsed before | after |
+| --- | --- | --- | --- | --- |
+| 2 million rows joined to 200,000, in 16 groups | 358 | 228 | 92 | 60 |
+| the same, joined to 2,000 | 263 | 213 | 82 | 56 |
+| the top ten of 500,000 groups of 550,000 rows | 408 | 268 | 146 | 128 |
+| `rank()` over those rows, in 1,000 partitions | 408 | 229 | 158 | 182 |
+
+Two rounds under more load saved 35 to 46% of the joins' processor time, and 34 to 52% of the
+others'.
+
+**Gathering more rows saves processor time in all, but gives the work to the gateway's one thread.**
+It applies to windows too. Another round measured the gateway alone:
+
+| query | gateway's time before | after | elapsed before | after |
+| --- | --- | --- | --- | --- |
+| the top ten groups | 20 | 76 | 141 | 109 |
+| the same with a text key and three aggregates | 35 | 278 | 304 | 385 |
+| `rank()` | 24 | 155 | 153 | 199 |
+
+While the machine was quieter, the shuffled `rank()` took only 51 ms from start to end.
+
+**Lookups gave PostgreSQL's rows** in all of 478 comparisons, on 2 workers and on 48. The keys were
+null, repeated, extreme, of mixed widths or dates, and some changed under a prepared statement. Many
+of these must be left to the hash join, and how many were lookups was not counted.
+
+**Pacing may delay recovery among hundreds of nodes.** This was found by reading, and not
+reproduced. The limits of 3 s for a connection and 200 ms for the check of a refusal both count the
+wait for a search's turn, and heartbeats share that queue. Searches for silent nodes leave it at 160
+a second. So behind about 32 of them a firewall's refusal is believed, with no proxy asked. Every 64
+connections to silent nodes also delay a new one to a healthy node by 100 ms.
+
+**No duplicate key was missed** in 180 batches of 12,000 rows that each had one, in tables of up to
+26 million rows. But none of those tables got a tablet index, so this did not test doing without it.
