@@ -1,12 +1,13 @@
 # Work that is kept as patches
 
-None of this is in the product. No patch has had the whole suite, an independent review or the
-recorded check. The documents inside them are drafts. Apply one at a time, with `git apply --3way`.
+None of this is in the product. No patch is ready to be merged. The documents inside them are
+drafts. Apply one at a time, with `git apply --3way`.
 
 | patch | what it holds |
 | --- | --- |
 | [late heartbeats](trials/late-heartbeats.patch) | Part of a cure for eviction on a slow network, described below. |
 | [shared dictionaries](trials/shared-dictionaries.patch) | One dictionary for a segment's blocks, which is a new stored encoding, and a load's keys hashed once for all Bloom filters. Its own tests pass, but its gain is not known. It conflicts in `reading/steps.rs`. |
+| [paced connections](trials/paced-connections.patch), [grouping at the gateway](trials/grouping-at-the-gateway.patch) | Two changes for many workers, which [a review rejected](wide-day.md#a-review). |
 | [join filters](trials/join-filters.patch) | Precomputed parts of join filters, more outer joins on workers, and better estimates. Two of its tests fail, and it has not been fuzzed. |
 
 ## Eviction on a slow network

@@ -29,20 +29,20 @@ day cannot be scaled down to six cores by its rates.
 | --- | --- |
 | Joins and their scans were about half of the first two reports. The products' hash table was too large to keep, so every worker built it for each query. | Such a join is a [lookup in a kept array](../crates/query/src/label_index.rs), on stored blocks. |
 | A sixth of the best sellers' time went on measuring the products' names. | The lookup does not read the broadcast as a stream. |
-| That report was shuffled, since it was estimated at 570,000 groups. | Among many workers the gateway takes up to 800,000. |
+| That report was shuffled, since it was estimated at 570,000 groups. | Rejected: [the gateway takes up to 800,000](trials/grouping-at-the-gateway.patch). |
 | A worker that had not answered in 21 ms was probed, which took 9% of the gateway's time in a report. | No probe is sent while answers pour in, or if the worker has answered another call. |
 | Over a third of the chain's dashboard ran in the quick pool, for 500 rows a worker. By the code, preemption made glances give up. | Their limits are on processor time. |
 
 ## A cold gateway
 
-[An example](../crates/host/examples/cold_start.rs) has one gateway call 3,200 idle nodes at once,
-over TLS. In a development build it needed 20 s once, and was unfinished after 40 s in four more
-runs. It opened 10,600 to 14,500 connections, where 9,600 would do. No node seemed down, so it does
-not reproduce the prototype's `58000`.
+An example in [a rejected patch](trials/paced-connections.patch) has one gateway call 3,200 idle
+nodes at once, over TLS. In a development build it needed 20 s once, and was unfinished after 40 s
+in four more runs. It opened 10,600 to 14,500 connections, where 9,600 would do. No node seemed
+down, so it does not reproduce the prototype's `58000`.
 
-Each connection that was 250 ms late sorted all the nodes and began up to six more handshakes. New
-connections and searches for a proxy are now [paced](../crates/host/src/real/pacer.rs), and a node
-is not silent until its first ping has had its turn. The example has not been run since.
+Each connection that was 250 ms late sorted all the nodes and began up to six more handshakes. That
+patch paces new connections and searches for a proxy, and with it a node is not silent until its
+first ping has had its turn. The example has not been run since.
 
 One machine of 17 was also cut off, among 136 workers. That system was overloaded before the fault,
 so the run says nothing of the stall of 20 s. No answer was wrong.
@@ -65,7 +65,7 @@ Two rounds under more load saved 35 to 46% of the joins' processor time, and 34 
 others'.
 
 **Gathering more rows saves processor time in all, but gives the work to the gateway's one thread.**
-It applies to windows too. Another round measured the gateway alone:
+So it was taken out again. It applied to windows too. Another round measured the gateway alone:
 
 | query | gateway's time before | after | elapsed before | after |
 | --- | --- | --- | --- | --- |
@@ -79,11 +79,12 @@ While the machine was quieter, the shuffled `rank()` took only 51 ms from start 
 null, repeated, extreme, of mixed widths or dates, and some changed under a prepared statement. Many
 of these must be left to the hash join, and how many were lookups was not counted.
 
-**Pacing may delay recovery among hundreds of nodes.** This was found by reading, and not
-reproduced. The limits of 3 s for a connection and 200 ms for the check of a refusal both count the
-wait for a search's turn, and heartbeats share that queue. Searches for silent nodes leave it at 160
-a second. So behind about 32 of them a firewall's refusal is believed, with no proxy asked. Every 64
-connections to silent nodes also delay a new one to a healthy node by 100 ms.
+**Pacing may delay recovery among hundreds of nodes, so it was taken out too.** This was found by
+reading, and not reproduced. The limits of 3 s for a connection and 200 ms for the check of a
+refusal both count the wait for a search's turn, and heartbeats share that queue. Searches for
+silent nodes leave it at 160 a second. So behind about 32 of them a firewall's refusal is believed,
+with no proxy asked. Every 64 connections to silent nodes also delay a new one to a healthy node by
+100 ms.
 
 **No duplicate key was missed** in 180 batches of 12,000 rows that each had one, in tables of up to
 26 million rows. But none of those tables got a tablet index, so this did not test doing without it.

@@ -269,8 +269,7 @@ impl Host {
                 sleep(WAIT).await;
             }
             let Watch { clock, alive_until, .. } = self.watches.0.lock()[&node];
-            let can_hear = clock - alive_until < SELF_CHECK_AFTER || !self.doubts_own_network();
-            if can_hear && self.network.has_pinged(node) {
+            if clock - alive_until < SELF_CHECK_AFTER || !self.doubts_own_network() {
                 self.revise(node, |watch| watch.clock += began.elapsed().min(2 * WAIT));
             }
             if has_failed {

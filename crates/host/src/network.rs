@@ -156,11 +156,6 @@ pub trait Network: Send + Sync {
     /// part of another. Only the first call counts.
     fn join(&self, system: SystemId);
 
-    /// False while the first ping to `node` still waits here, behind those to thousands of others.
-    fn has_pinged(&self, _node: NodeId) -> bool {
-        true
-    }
-
     /// The system's council members, gateways and workers, in order.
     fn nodes(&self) -> Vec<NodeId>;
 

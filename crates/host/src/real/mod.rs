@@ -13,7 +13,6 @@ mod movable;
 mod network;
 mod other_release;
 mod outbox;
-mod pacer;
 mod pool;
 mod priority;
 pub mod privacy;

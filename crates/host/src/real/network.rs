@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -17,7 +16,7 @@ use understudy_placement::NodeId;
 
 use super::connection::Connection;
 use super::frame::Greeting;
-use super::proxy::{Pacers, Way};
+use super::proxy::Way;
 use super::threads::RuntimeHandles;
 use crate::network::Channel;
 use crate::{Handler, MachineId, Network, NetworkError, Service, SystemId};
@@ -104,14 +103,13 @@ pub struct TcpNetwork {
     connections: RwLock<Connections>,
     most_connections: usize,
     ways: Mutex<HashMap<NodeId, Arc<Way>>>,
-    pacers: Arc<Pacers>,
     pub itself: Weak<TcpNetwork>,
     handlers: RwLock<foldhash::HashMap<Service, Handler>>,
 }
 
 impl TcpNetwork {
     pub fn new(node: NodeId, book: AddressBook, runtimes: RuntimeHandles) -> Arc<TcpNetwork> {
-        let (connections, ways, pacers, handlers) = Default::default();
+        let (connections, ways, handlers) = Default::default();
         Arc::new_cyclic(|itself| TcpNetwork {
             node,
             book,
@@ -121,7 +119,6 @@ impl TcpNetwork {
             most_connections: getrlimit(RLIMIT_NOFILE)
                 .map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
             ways,
-            pacers,
             itself: itself.clone(),
             handlers,
         })
@@ -151,8 +148,7 @@ impl TcpNetwork {
         let (peers, from) = (self.book.peers(), self.node);
         let (system, identity) = (peers.system, self.identity.get().copied());
         let greeting = Greeting { system, identity, from, seat: peers.seat_of(from), to, channel };
-        let new_way = || Arc::new(Way::new(self.pacers.clone()));
-        let way = self.ways.lock().entry(to).or_insert_with(new_way).clone();
+        let way = self.ways.lock().entry(to).or_default().clone();
         let (opened, running) = Connection::new(self, greeting, way);
         connections.insert(key, opened.clone());
         // The woken thread preempts this one, and the heartbeats would then wait for the lock.
@@ -183,10 +179,6 @@ impl Network for TcpNetwork {
             // These began with a greeting that had no identity. Their calls are still answered.
             self.connections.write().retain(|(_, channel), _| *channel == Channel::Council);
         }
-    }
-
-    fn has_pinged(&self, node: NodeId) -> bool {
-        self.ways.lock().get(&node).is_some_and(|way| way.has_been_pinged.load(Ordering::Relaxed))
     }
 
     fn nodes(&self) -> Vec<NodeId> {

@@ -8,13 +8,9 @@
 //! A firewall may refuse one machine's calls and take another's, so a proxy is tried after a
 //! refusal too. And a path with the wrong MTU lets a connection open and then loses its data, so
 //! after one has failed the direct way must first carry a full packet there and back.
-//!
-//! A gateway may need thousands of connections at the same moment, so a node [paces](super::pacer)
-//! them. It does the same with its searches for a proxy, each of which can cost six handshakes.
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -32,7 +28,6 @@ use understudy_placement::NodeId;
 
 use super::frame::{self, Frame, FrameReader, Greeting};
 use super::outbox::Sink;
-use super::pacer::Pacer;
 use super::{Peers, Tls};
 use crate::network::Channel;
 
@@ -49,10 +44,6 @@ const DIRECT_RETRY: Duration = Duration::from_secs(5);
 const REFUSAL_STANDS: Duration = Duration::from_secs(1);
 /// For how long proxies that do not answer may put off the news of a death.
 const REFUSAL_CHECK_LIMIT: Duration = Duration::from_millis(200);
-
-/// So many handshakes take a thread some tens of milliseconds.
-const OPENED_AT_ONCE: usize = 64;
-const SEARCHES_AT_ONCE: usize = 16;
 
 pub type Source = Box<dyn AsyncRead + Send + Unpin>;
 
@@ -75,28 +66,9 @@ impl Stream for tokio_rustls::client::TlsStream<TcpStream> {
     }
 }
 
-/// What all of a node's connections share.
-pub struct Pacers {
-    /// These have a thread of their own, and must not wait for the others.
-    heartbeats: Pacer,
-    /// Nor must the few to the council, without which nothing is answered.
-    council: Pacer,
-    others: Pacer,
-    searches: Pacer,
-}
-
-impl Default for Pacers {
-    fn default() -> Pacers {
-        let [heartbeats, council, others] = [OPENED_AT_ONCE; 3].map(Pacer::new);
-        Pacers { heartbeats, council, others, searches: Pacer::new(SEARCHES_AT_ONCE) }
-    }
-}
-
 /// What the connections to one node share.
+#[derive(Default)]
 pub struct Way {
-    pacers: Arc<Pacers>,
-    /// Whether a connection for heartbeats has had its turn to be opened.
-    pub has_been_pinged: AtomicBool,
     /// When one times out all the direct ones end, so that they need not each take as long to find
     /// out.
     pub cut_off: Notify,
@@ -110,14 +82,6 @@ pub struct Way {
     pub proxy: Mutex<Option<NodeId>>,
 }
 
-impl Way {
-    pub fn new(pacers: Arc<Pacers>) -> Way {
-        let (has_been_pinged, cut_off, detoured, is_in_doubt, refused_at, proxy) =
-            Default::default();
-        Way { pacers, has_been_pinged, cut_off, detoured, is_in_doubt, refused_at, proxy }
-    }
-}
-
 pub struct Opened {
     pub stream: Box<dyn Stream>,
     /// How many bytes fill a packet.
@@ -125,25 +89,11 @@ pub struct Opened {
     pub proxy: Option<NodeId>,
 }
 
-/// The greeting has been sent. No time limit counts the wait for a turn.
-pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<Opened> {
-    let is_for_pings = greeting.channel == Channel::Heartbeats;
-    let pacer = match greeting.to {
-        NodeId::Council(_) => &way.pacers.council,
-        _ if is_for_pings => &way.pacers.heartbeats,
-        _ => &way.pacers.others,
-    };
-    let opening = async {
-        way.has_been_pinged.fetch_or(is_for_pings, Ordering::Relaxed);
-        // It is large, and would otherwise take up room for as long as the connection lasts.
-        Box::pin(open_at_once(peers, greeting, way)).await
-    };
-    pacer.run(opening).await
-}
-
+/// The greeting has been sent.
+///
 /// Once the node's machine has accepted the socket the way is open, and a slow handshake means only
 /// a busy process. Detours would then multiply the handshakes just when there are too many.
-async fn open_at_once(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<Opened> {
+pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<Opened> {
     let direct = async {
         let connecting = async {
             let has_detour = || elsewhere(peers, greeting).next().is_some();
@@ -160,8 +110,7 @@ async fn open_at_once(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Resu
     };
     let proxied = async {
         sleep(PROXY_AFTER).await;
-        let search = through_any(peers, greeting, way, PROXIES_TRIED, NEXT_PROXY_AFTER);
-        way.pacers.searches.run(search).await
+        through_any(peers, greeting, way, PROXIES_TRIED, NEXT_PROXY_AFTER).await
     };
     let socket = tokio::select! {
         biased;
@@ -187,7 +136,7 @@ async fn despite_refusal(peers: &Peers, greeting: &Greeting, way: &Way) -> Optio
         return None;
     }
     let asking = through_any(peers, greeting, way, PROXIES_ASKED_ABOUT_A_REFUSAL, Duration::ZERO);
-    let opened = timeout(REFUSAL_CHECK_LIMIT, way.pacers.searches.run(asking)).await.ok().flatten();
+    let opened = timeout(REFUSAL_CHECK_LIMIT, asking).await.ok().flatten();
     *way.refused_at.lock() = opened.is_none().then(Instant::now);
     opened
 }

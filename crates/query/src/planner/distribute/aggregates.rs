@@ -26,9 +26,6 @@ pub(super) const MAX_CACHED_GROUPS: f64 = 10_000.0;
 const MAX_GROUPS_OF_STRETCH: f64 = 100_000.0;
 const ROWS_PER_GROUP: f64 = 8.0;
 
-/// The gateway takes more rows where a shuffle is dearer, but it has only one thread for them.
-const MAX_GATHER_ALLOWANCE: f64 = 4.0;
-
 impl Distributor<'_> {
     pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
         let below = aggregate.input();
@@ -122,8 +119,7 @@ impl Distributor<'_> {
         }
         let keys: Vec<_> =
             keys.iter().filter(|key| is_hashable(key, &placed.plan)).cloned().collect();
-        let allowance = self.relative_cost_of_exchange().min(MAX_GATHER_ALLOWANCE);
-        if keys.is_empty() || rows <= self.context.tuning.gather_rows * allowance {
+        if keys.is_empty() || rows <= self.context.tuning.gather_rows {
             return self.gather(placed, None);
         }
         self.exchange(placed, RowPartitioning::Shuffle(keys, Hashing::OneLevel), rows)

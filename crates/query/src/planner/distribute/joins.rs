@@ -174,10 +174,6 @@ impl Distributor<'_> {
         })
     }
 
-    pub(super) fn relative_cost_of_exchange(&self) -> f64 {
-        (self.estimator.workers as f64 / WORKERS_OF_USUAL_EXCHANGE).max(1.0)
-    }
-
     /// The ways to join on workers, the cheapest first.
     fn strategies(
         &self,
@@ -187,7 +183,8 @@ impl Distributor<'_> {
         has_left: bool,
     ) -> Vec<Strategy> {
         let Tuning { gather_bytes, round_bytes, exchange_bytes, .. } = self.context.tuning;
-        let exchange_bytes = exchange_bytes * self.relative_cost_of_exchange();
+        let exchange_bytes =
+            exchange_bytes * (self.estimator.workers as f64 / WORKERS_OF_USUAL_EXCHANGE).max(1.0);
         let bytes = [0, 1].map(|side| estimates[side].bytes(&join.sides[side].schema()));
         let on_workers = [0, 1].map(|side| sides[side].is_on_workers());
         if on_workers != [true, true]
