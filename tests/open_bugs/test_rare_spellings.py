@@ -29,6 +29,8 @@ def client():
         "SELECT NOT exists FROM t",
         "SELECT 'a' LIKE 'a' ESCAPE ('!')",
         "SELECT 'a' LIKE ANY ((SELECT 'a'))",
+        "SELECT count(*) OVER (ORDER BY a ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t",
+        "SELECT count(*) FROM t GROUP BY GROUPING SETS ((), ())",
     ],
 )
 def test_a_valid_statement_is_answered(client, statement):
