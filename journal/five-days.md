@@ -179,14 +179,64 @@ the time divided between the two, and whether the `COPY` was advancing, was not 
 run of 200 million lines, on eight busy cores, took 175 s to write the file. Its `COPY` advanced
 steadily, and was unfinished after 150 s. So it is slow rather than stuck.
 
+### Fourth series: new is `00d18f2c`
+
+The standard day had the commands and seeds of the third series. Every run held the load, with no
+failed request and none wrong of its 7,368 to 7,654 answers, and the tables matched. In the three
+rounds the cores waited 125, 20 and 1 s for the host under the old program, in about 85 s each, and
+65, 6 and 1 s under the new, in about 205 s with its late day. So the third is the fairest pair.
+
+| | old, prepared | new, prepared | old, text | new, text |
+| --- | --- | --- | --- | --- |
+| dashboard p50 | 6.8, 5.8, 5.4 | 3.7, 4.0, 3.4 | 5.7, 6.1, 5.4 | 4.2, 3.8, 3.6 |
+| dashboard p99 | 246, 111, 148 | 15.6, 17.3, 14.9 | 118, 218, 147 | 19.3, 19.9, 14.7 |
+| in the worst 10 s | 306, 131, 199 | 15.8, 19.3, 15.5 | 125, 265, 197 | 21.4, 25.9, 16.0 |
+| report p50 | 34, 27, 29 | 22, 23, 21 | 29, 33, 29 | 23, 23, 21 |
+| report p99 | 789, 512, 757 | 191, 220, 165 | 395, 1,084, 573 | 203, 204, 152 |
+| ad hoc p50 | 236, 227, 229 | 186, 196, 193 | 222, 248, 218 | 194, 180, 189 |
+| ad hoc p99, in s | 1.59, 1.67, 2.34 | 1.45, 2.15, 1.52 | 1.11, 2.17, 1.67 | 1.49, 1.65, 1.84 |
+| basket p50 | 19.3, 13.4, 11.5 | 10.1, 10.1, 8.7 | 13.7, 14.4, 11.2 | 10.3, 9.4, 8.5 |
+| basket p99 | 2,624, 265, 69 | 51, 50, 28 | 253, 562, 115 | 40, 60, 28 |
+| upload p50 | 25.8, 19.5, 17.3 | 15.6, 15.4, 14.1 | 20.0, 21.0, 17.2 | 15.9, 14.7, 13.5 |
+| upload p99 | 127, 124, 68 | 64, 68, 46 | 86, 154, 92 | 51, 73, 44 |
+
+The dashboards' p99 is 6 to 16 times lower in each pair, and 10 in the third round. That of ad hoc
+queries again did not improve. The feed made 49,129 to 50,469 changes a second under the old program
+and 49,143 to 50,438 under the new, where `b360584d` made 49,092 to 50,443.
+
+**The standard day shows no clear gain over `b360584d`,** which was not run beside it. The p99 of
+text reports is lower with each seed. Those of dashboards, uploads and most baskets are higher in
+the first two rounds and about level in the third. The old program too was mostly slower here than
+in the third series, so the machine may account for that.
+
+**The late day is still not held,** even with [its own changes](late-day.md). It ran on the new
+program only, as in the third series. No answer was wrong, and every request was sent. All failures
+but one in each run were timeouts. That one was not recorded, and the final tables were not
+compared, unlike in the third series. Probably reading them back outlasted the patience of 10 s.
+
+| | seed 91 | seed 92 | seed 93 |
+| --- | --- | --- | --- |
+| queries; changes, a second | 246; 48,856 | 245; 49,361 | 235; 50,282 |
+| requests that failed; answers checked | 583; 4,029 | 641; 3,800 | 887; 3,696 |
+| the first failure | category by region | product today | product today |
+| dashboard p50; p99 | 12; 10,002 | 19; 10,002 | 21; 10,002 |
+| report p50; p99 | 10,001; 10,006 | 10,001; 10,004 | 10,001; 10,003 |
+| ad hoc p50; p99 | 8,829; 10,003 | 10,001; 10,002 | 10,001; 10,005 |
+| basket p50; p99 | 24; 899 | 31; 975 | 21; 399 |
+| upload p50; p99 | 38; 261 | 43; 245 | 34; 175 |
+
+It answers more queries than the third series' 183 a second, but the feed waits longer: the p99 was
+126 for baskets and 139 for uploads. These runs cover only the first 15 s after loading, so they do
+not say whether the day is held once its indexes and caches exist. The other days were not run.
+
 ## The distance from the goals
 
-| | goal | third series |
+| | goal | third series, unless marked |
 | --- | --- | --- |
-| standard day, dashboard p99, prepared; text | 10 ms | 12 to 16; 14 to 18 |
+| standard day, dashboard p99, prepared; text | 10 ms | fourth: 15 to 17; 15 to 20 |
 | the same, in the worst 10 s of a worker's death and return | 20 ms | 19, in one run |
-| prepared, basket p99; report p99 | 25 ms; 200 | 29 to 38; 163 to 259 |
-| late day, dashboard p99 | 10 ms | not held |
+| prepared, basket p99; report p99 | 25 ms; 200 | fourth: 28 to 51; 165 to 220 |
+| late day, dashboard p99 | 10 ms | fourth: not held |
 | deep day, dashboard p99 | 50 ms | not held |
 | wide day, dashboard p99 | twice that of 16 workers | not held |
 | crowded day | the feed held | held, with a worker's death; basket p99 3.5 s |

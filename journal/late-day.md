@@ -46,8 +46,8 @@ With searches of over a second there was no steady gain, probably because their 
 
 `bench day` on that system, with 100 queries and 6,250 changes a second for 30 s, had 552 timeouts
 before and 39 after, warm-up included. The dashboards' p99 fell from over 10 s to 1.4 s, and no
-answer was wrong. Other programs outranked its long queries. **Whether the late day is held on 32
-idle cores has not been measured.**
+answer was wrong. Other programs outranked its long queries. **On 32 idle cores the late day is
+[still not held](five-days.md#fourth-series-new-is-00d18f2c).**
 
 ## What failed
 
