@@ -8,6 +8,7 @@ use futures::future::join_all;
 use nix::sys::statvfs::statvfs;
 
 use crate::batch::{ROWS, load};
+use crate::stopping::Nodes;
 use crate::support::{System, eventually, refusal, rows, succeed};
 
 /// A setting by which more than the reserve is free, and less than twice it.
@@ -240,6 +241,9 @@ async fn rows_are_not_spilled_for_tasks_that_have_ended_without_reading_them() {
         rows(&client, &format!("BEGIN; {declare}; MOVE 1 IN c")).await;
         // The other three tasks end meanwhile.
         tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let nodes = Nodes::of(&system);
+        let settled = async { while !nodes.are_idle().await {} };
+        _ = tokio::time::timeout(std::time::Duration::from_secs(60), settled).await;
         let before = spilled();
         rows(&client, "MOVE 75000 IN c").await;
         let after = spilled();

@@ -72,6 +72,8 @@ fn a_machine_that_was_only_cut_off_saves_the_rows_of_a_peer_that_is_destroyed() 
     fleet.start(&entries);
     fleet.psql(SALES);
     let processes @ [_, worker] = processes_of_third_machine(&fleet);
+    // An open file stays with its process, whose number a busy machine soon gives to another.
+    let old_process = fs::File::open(format!("/proc/{worker}/stat")).unwrap();
     processes.into_iter().for_each(|pid| kill(pid, Signal::SIGSTOP).unwrap());
     let rebuild = json!([{"node": "worker-2", "from": "127.0.0.3", "to": "127.0.0.4"}]);
     eventually("it is being rebuilt", || healing(&fleet)["rebuilds"] == rebuild);
@@ -93,7 +95,7 @@ fn a_machine_that_was_only_cut_off_saves_the_rows_of_a_peer_that_is_destroyed() 
     fleet.disks[0].wait_until_serving();
     assert_eq!(fleet.psql(TOTAL), "300100|300100\n");
     assert_eq!([fleet.nodes_on(2), fleet.nodes_on(3)], [["worker-2"], ["worker-1"]]);
-    assert!(kill(worker, None).is_err(), "the old process lives on");
+    assert!(std::io::read_to_string(old_process).is_err(), "the old process lives on");
     eventually("the half-built directory is deleted", || !fleet.has_directory(3, "worker-2"));
     fleet.disks[0].check();
 }

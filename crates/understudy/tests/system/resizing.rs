@@ -152,7 +152,11 @@ fn a_wrong_topology_a_full_disk_and_an_interruption_lose_nothing() {
     // At this rate the files take over a minute.
     fleet.stop([1]);
     succeed(fleet.up(1).args(["--set", "rebuild_rate=64KiB"]));
-    let mut running: Child = resize(&fleet).stderr(Stdio::piped()).spawn().unwrap();
+    let mut running: Child =
+        resize(&fleet).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // Copying may have begun for the last attempt, so it does not show that this one is running.
+    let mut progress = BufReader::new(running.stdout.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("Moves left")));
     eventually("some bytes are copied", || moves(&fleet)[0]["copied_bytes"].as_u64() > Some(0));
     kill(Pid::from_raw(running.id() as i32), Signal::SIGINT).unwrap();
     let mut said = String::new();

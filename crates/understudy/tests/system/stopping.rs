@@ -30,7 +30,7 @@ enum Way {
 }
 
 /// The gateway and the workers.
-struct Nodes(Vec<i64>);
+pub struct Nodes(Vec<i64>);
 
 /// The fields of a `stat` file that follow the name, which begin with the state.
 fn stat(path: &str) -> Vec<String> {
@@ -39,7 +39,7 @@ fn stat(path: &str) -> Vec<String> {
 }
 
 impl Nodes {
-    fn of(system: &System) -> Nodes {
+    pub fn of(system: &System) -> Nodes {
         let nodes = system.nodes().into_iter();
         let computing = nodes.filter(|node| !node["name"].as_str().unwrap().starts_with("council"));
         Nodes(computing.map(|node| node["pid"].as_i64().unwrap()).collect())
@@ -63,7 +63,7 @@ impl Nodes {
     }
 
     /// Watches for a moment. A thread that is waiting for a core all that while counts as busy too.
-    async fn are_idle(&self) -> bool {
+    pub async fn are_idle(&self) -> bool {
         let (before, mut always_runnable) = (self.processor_time(), self.runnable_threads());
         for _ in 0..4 {
             sleep(Duration::from_millis(50)).await;
