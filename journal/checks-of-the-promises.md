@@ -606,3 +606,36 @@ were ignored.**
 Of 32,204 transactions, 29,672 committed and none was left in doubt. No resize restarted a
 bystander. The longest write during a fault took 2.1 s. `9c741f77` also passed the first three
 scenarios with seed 9721, on a quieter machine, and its longest took 2.4 s.
+
+### At `b36e493c`
+
+Somebody who wrote none of the code ran a development build with seed 9801 and `--pace 0.3`. Four
+scenarios ran at a time on twenty cores, and up to seven during a diagnosis. The load average was
+from 85 to 404 when read. **Waits were ignored, so these runs say nothing of P50 to P53.**
+
+- **48 scenarios broke nothing:** `resized`, `resized-source`, `resized-destination`,
+  `resized-peer`, `resized-everything`, `series`, `tallies`, `upgrade`, `upgrade-away`,
+  `beyond-memory`, `mixed`, `torment`, `riot`, `wide`, `one-port`, `partial`, `everything`,
+  `backup`, `secure`, `summaries`, `machines`, `planned`, `partitions`, `replace`, `disks`,
+  `detour`, `salvage`, `damage`, `past-budget`, `two-workers`, `foreign`, `racks`, `past`,
+  `survivor`, `redo`, `leader`, `clocks`, `hung-disk`, `two-down`, `pairs`, `three`, `workers`,
+  `undo`, `requests`, `full-disk`, `together`, `bad-disk`, `lossy`.
+- **Four did not finish, and have no verdict:** `healed`, `healed-and-back`, `half-healed`,
+  `half-healed-leader`.
+- **Eight were not run,** for lack of time: `calm`, `gateways`, `long-partitions`, `one-way`,
+  `large-packets`, `budget`, `pairs-past-budget`, `saturated`. Nor was `plant.py`.
+
+**The check as committed fails in all four healing scenarios.** It could not parse `status --json`,
+whose standard error it mixes with the output. Each was run once more, with the same seed and a copy
+of the check that keeps the two apart and logs them. In 54 calls, spread over all four, `status`
+exited 0 with valid JSON, but warned like this: `council-1 refuses this process: operator wanted
+council-1, and this is operator`. By reading, the cause is the signpost of `9c741f77`: a supervisor
+now answers on the port that a moved member has left. The known issues list that warning only for
+`resize`. These four runs broke nothing. Neither the warning nor the check has been fixed.
+
+In the 52 runs that finished, 269,483 of 302,639 transactions committed and 1,357 were left in
+doubt. No commit was lost, except as `salvage` allows. No answer was wrong, and nothing hung. The
+user's check of an upgrade found no difference in 117 comparisons.
+
+`beyond-memory` answered groupings of 0.8 and 1.3 million texts. The one that broke P96 at
+`9c741f77` had 1.6 million, so this pass does not show that failure to be gone.
