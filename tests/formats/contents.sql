@@ -55,3 +55,12 @@ INSERT INTO stock SELECT n, 100 FROM generate_series(1, 200) n;
 CREATE TABLE account (id int PRIMARY KEY, balance bigint NOT NULL);
 INSERT INTO account SELECT n, 0 FROM generate_series(0, 39) n;
 CREATE TABLE transfer (id int PRIMARY KEY, payer int, payee int);
+
+CREATE MATERIALIZED VIEW parities WITH (incremental) AS
+    SELECT n % 2 AS parity, count(*), sum(n) FROM heap GROUP BY 1;
+CREATE TABLE note (id int PRIMARY KEY, author text, body text);
+INSERT INTO note VALUES (1, 'ada', 'mine'), (2, 'root2', 'theirs');
+ALTER TABLE note ENABLE ROW LEVEL SECURITY;
+CREATE POLICY own ON note TO reader USING (author = current_user);
+CREATE POLICY early ON note AS RESTRICTIVE FOR SELECT USING (doubled(id) < 100);
+GRANT SELECT (id, body) ON note TO reader;

@@ -15,3 +15,6 @@ SELECT has_table_privilege('heap', 'INSERT'), nspowner::regrole::text FROM pg_na
 SELECT rolname, rolsuper, rolconnlimit, rolconfig::text FROM pg_roles WHERE rolname IN ('ada', 'reader', 'root2') ORDER BY 1
 SELECT count(*), sum(on_hand) FROM stock FOR SYSTEM_TIME AS OF 'MOMENT'
 SELECT count(*), sum(price) FROM sale FOR SYSTEM_TIME AS OF 'MOMENT'
+SELECT * FROM parities ORDER BY parity
+SELECT policyname, permissive, cmd FROM pg_policies WHERE tablename = 'note' ORDER BY 1
+SELECT has_column_privilege('ada', 'note', 'body', 'SELECT'), has_column_privilege('ada', 'note', 'author', 'SELECT')
