@@ -13,11 +13,15 @@ use understudy_values::{Format, Result, SqlState, SqlType};
 /// A message from the client, with the names or the statement that it starts with in UTF-8.
 pub fn decoded_message(message: BytesMut, encoding: Encoding) -> Result<BytesMut> {
     let texts = match message[0] {
-        _ if encoding == Encoding::Utf8 => return Ok(message),
         b'Q' | b'C' | b'D' | b'E' | b'f' => 1,
         b'P' | b'B' => 2,
         _ => return Ok(message),
     };
+    if encoding == Encoding::Utf8 {
+        // The library would quietly replace bad bytes, and they would be stored that way.
+        let mut parts = message[5..].split(|&byte| byte == 0).take(texts);
+        return parts.try_for_each(|part| encoding.decode(part).map(drop)).map(|()| message);
+    }
     let mut decoded = BytesMut::from(&message[..5]);
     for (nth, part) in message[5..].splitn(texts + 1, |&byte| byte == 0).enumerate() {
         decoded.put_bytes(0, usize::from(nth > 0));

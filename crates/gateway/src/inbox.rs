@@ -28,8 +28,8 @@ pub enum Stage {
 
 /// A message that was too large for the memory that is free, or not in the client's encoding.
 pub struct Unreadable {
-    /// Whether it was a simple query, whose answer must end in `ReadyForQuery`.
-    pub is_query: bool,
+    /// The byte that gives its type.
+    pub kind: u8,
     pub error: SqlError,
 }
 
@@ -54,11 +54,11 @@ impl Inbox {
         length: usize,
         encoding: Encoding,
     ) -> Result<std::result::Result<Message, Unreadable>> {
+        let kind = self.buffer[0];
         if length > READ_AHEAD_BYTES {
             // It is copied once when it is decoded.
             if let Err(error) = reserve(2 * length) {
-                let is_query = self.buffer[0] == b'Q';
-                return self.skip(length).await.map(|()| Err(Unreadable { is_query, error }));
+                return self.skip(length).await.map(|()| Err(Unreadable { kind, error }));
             }
             self.buffer.reserve(length.saturating_sub(self.buffer.len()) + READ_BYTES);
         }
@@ -68,10 +68,9 @@ impl Inbox {
             // What is left of a buffer would keep all of it.
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
-        let is_query = message[0] == b'Q';
         match decoded_message(message, encoding) {
             Ok(message) => decode(message, Stage::LoggedIn).map(Ok),
-            Err(error) => Ok(Err(Unreadable { is_query, error })),
+            Err(error) => Ok(Err(Unreadable { kind, error })),
         }
     }
 
@@ -153,7 +152,6 @@ fn decode(mut bytes: BytesMut, stage: Stage) -> Result<Message> {
     context.awaiting_frontend_startup = stage == Stage::Greeting;
     context.awaiting_frontend_ssl = false;
     if stage != Stage::Greeting {
-        require_utf8(&bytes)?;
         pass_fields(bytes[0], &bytes[5..])
             .ok_or_else(|| violation("insufficient data left in message"))?;
     }
@@ -188,20 +186,4 @@ fn pass_fields(kind: u8, mut body: &[u8]) -> Option<()> {
         }
         _ => Some(()),
     }
-}
-
-/// The library would quietly replace bad bytes in a statement's text, and they would be stored that
-/// way.
-fn require_utf8(message: &[u8]) -> Result {
-    let texts = match message[0] {
-        b'Q' => 1,
-        b'P' => 2,
-        _ => 0,
-    };
-    if message[5..].split(|&byte| byte == 0).take(texts).all(|text| str::from_utf8(text).is_ok()) {
-        return Ok(());
-    }
-    Err(Interruption::Fatal(
-        SqlState::CHARACTER_NOT_IN_REPERTOIRE.error("invalid byte sequence for encoding \"UTF8\""),
-    ))
 }

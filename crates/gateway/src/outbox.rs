@@ -8,7 +8,7 @@ use bytes::{BufMut, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
 use tokio::io::{AsyncWriteExt, WriteHalf};
-use understudy_sql::Encoding;
+use understudy_sql::{Encoding, is_changed_result};
 use understudy_values::{ColumnEncoder, Format, ResultColumn, SqlError};
 
 use crate::encoding::TextIn;
@@ -137,6 +137,8 @@ impl Outbox {
 }
 
 fn fields(severity: &str, error: SqlError) -> Vec<(u8, String)> {
+    // JDBC and asyncpg know this error by the name of the routine that raises it in PostgreSQL.
+    let routine = is_changed_result(&error).then(|| "RevalidateCachedQuery".to_owned());
     let fields = [
         (b'S', Some(severity.to_owned())),
         (b'V', Some(severity.to_owned())),
@@ -145,6 +147,7 @@ fn fields(severity: &str, error: SqlError) -> Vec<(u8, String)> {
         (b'D', error.detail),
         (b'H', error.hint),
         (b'P', error.position.map(|position| position.to_string())),
+        (b'R', routine),
     ];
     // A message may quote the client's own bytes, and a zero among them would end the field early.
     fields.into_iter().filter_map(|(code, text)| Some((code, text?.replace('\0', "\\0")))).collect()

@@ -13,6 +13,7 @@ mod names;
 mod precedence;
 mod references;
 mod respelling;
+pub mod scanning;
 mod text;
 mod tokens;
 

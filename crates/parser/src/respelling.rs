@@ -66,7 +66,7 @@ pub fn respelled(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     understudy_values::reserve(size_of_val(tokens.as_slice()))?;
     let mut tokens = relexed(tokens)?;
     order_final_clauses(&mut tokens)?;
-    let tokens = with_flat_grouping_sets(with_exclusions_as_names(tokens))?;
+    let tokens = with_flat_grouping_sets(with_exclusions_as_names(tokens)?)?;
     bracketed(with_grouping_items_enclosed(tokens)?)
 }
 
@@ -140,14 +140,16 @@ pub const EXCLUSION_MARK: char = '\0';
 
 /// `sqlparser` has no place for a frame's `EXCLUDE` clause, so that travels in the name of the
 /// window that is inherited from: the mark, the clause's words, the mark, and any real name.
-fn with_exclusions_as_names(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+fn with_exclusions_as_names(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     use Keyword::{CURRENT, EXCLUDE, FOLLOWING, PRECEDING, ROW};
     if !tokens.iter().any(|token| keyword(&token.token) == Some(EXCLUDE)) {
-        return tokens;
+        return Ok(tokens);
     }
-    let (mut result, mut open) = (Vec::<TokenWithSpan>::new(), Vec::new());
+    understudy_values::reserve(size_of_val(tokens.as_slice()))?;
+    let (mut result, mut open) = (Vec::<TokenWithSpan>::with_capacity(tokens.len()), Vec::new());
     let (mut at, word) = (0, |at: usize| keyword(&tokens.get(at)?.token));
     while let Some(token) = tokens.get(at) {
+        checkpoint()?;
         match token.token {
             Token::LParen => open.push(result.len() + 1),
             Token::RParen => drop(open.pop()),
@@ -166,6 +168,10 @@ fn with_exclusions_as_names(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             at += 1;
             continue;
         };
+        // The name is inserted before all that the window holds, other windows included.
+        if open.len() > super::MAX_TREE_DEPTH {
+            return Err(understudy_values::error::too_deep());
+        }
         let inherited = match &result[first].token {
             Token::Word(name) if name.keyword == Keyword::NoKeyword => {
                 let name = super::identifier(&name.to_ident(token.span));
@@ -178,7 +184,7 @@ fn with_exclusions_as_names(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         result.insert(first, TokenWithSpan::new(Token::make_word(&name, None), token.span));
         at += 1 + clause.split(' ').count();
     }
-    result
+    Ok(result)
 }
 
 /// `sqlparser` takes a parenthesis that begins an item of `ROLLUP`, `CUBE` or `GROUPING SETS` for
@@ -228,8 +234,7 @@ pub fn operator_text(token: &Token) -> Option<String> {
     {
         return None;
     }
-    Some(token.to_string())
-        .filter(|text| text.chars().all(|character| "+-*/<>=~!@#%^&|`?".contains(character)))
+    Some(token.to_string()).filter(|text| text.bytes().all(super::scanning::is_operator_byte))
 }
 
 /// A run of operator characters is one operator, except that it ends in a sign only if it has one

@@ -9,6 +9,7 @@ use understudy_values::{Result, SqlError};
 use super::effort::Effort;
 use super::grammar::Grammar;
 use super::respelling::respelled;
+use super::scanning::with_comments_set_apart;
 use super::{depth, precedence, references, reserved_words, with_position};
 use crate::ast;
 
@@ -97,6 +98,7 @@ impl<'t> Tokens<'t> {
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     // The texts of the tokens, which may double too.
     understudy_values::reserve(2 * text.len())?;
+    let text = &*with_comments_set_apart(text);
     let (mut tokens, mut count) = (Vec::new(), 0usize);
     let counted = |token| {
         let growth =

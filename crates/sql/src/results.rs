@@ -1,6 +1,7 @@
 //! The rows and notices that a statement gives its client.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::array::RecordBatch;
 use futures::StreamExt;
@@ -30,6 +31,26 @@ pub struct Rows {
     /// The plan and whether it locks its rows, if they need a watch once they are left open.
     pub(crate) to_watch: Option<(Arc<Plan>, bool)>,
     pub(crate) watch: Option<Arc<Watch>>,
+    /// Present if the rows are taken from a cursor.
+    pub(crate) delivery: Option<Delivery>,
+}
+
+/// Tells a cursor if rows that were taken from it are dropped on their way to the client.
+pub(crate) struct Delivery {
+    has_lost_rows: Arc<AtomicBool>,
+    is_under_way: bool,
+}
+
+impl Delivery {
+    pub fn new(has_lost_rows: Arc<AtomicBool>) -> Delivery {
+        Delivery { has_lost_rows, is_under_way: false }
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        self.has_lost_rows.fetch_or(self.is_under_way, Ordering::Relaxed);
+    }
 }
 
 pub(crate) enum Tag {
@@ -45,8 +66,18 @@ impl Rows {
 
     /// Honours cancel and `statement_timeout`. May be dropped and called again without losing rows.
     pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        self.set_under_way(true);
         let batches = &mut self.batches;
-        self.interrupt.guard(async { batches.next().await.transpose() }).await
+        let batch = self.interrupt.guard(async { batches.next().await.transpose() }).await?;
+        self.set_under_way(batch.is_some());
+        Ok(batch)
+    }
+
+    /// Notes whether the client still lacks rows that it has asked for.
+    pub(crate) fn set_under_way(&mut self, is_under_way: bool) {
+        if let Some(delivery) = &mut self.delivery {
+            delivery.is_under_way = is_under_way;
+        }
     }
 
     /// For the first `count` of some rows from [`next`](Self::next), just before the client is

@@ -317,7 +317,8 @@ const MAX_SEARCHED_SCHEMAS: usize = 1000;
 
 /// The schemas of a `search_path`, each once.
 fn search_path(list: &str) -> Result<Vec<String>> {
-    let (mut schemas, mut seen) = (identifiers(list), foldhash::HashSet::default());
+    let mut schemas = Vec::from_iter(identifiers(list).take(MAX_SEARCHED_SCHEMAS + 1));
+    let mut seen = foldhash::HashSet::default();
     if schemas.len() > MAX_SEARCHED_SCHEMAS {
         let message = format!("search_path can have at most {MAX_SEARCHED_SCHEMAS} schemas");
         return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
@@ -329,11 +330,17 @@ fn search_path(list: &str) -> Result<Vec<String>> {
 /// The changes that a running statement has asked for with `set_config`. The session makes them
 /// once it has ended.
 #[derive(Clone, Default)]
-pub struct PendingSettings(Arc<Mutex<LastValues>>);
+pub struct PendingSettings(Arc<Mutex<Requests>>);
 
-/// By name and by whether it is local to the transaction, so that the session's change is made
-/// first.
-type LastValues = BTreeMap<(String, bool), String>;
+/// A variable's name, and whether a change of it is local to the transaction.
+type Setting = (String, bool);
+
+#[derive(Default)]
+struct Requests {
+    count: u64,
+    /// The number and the value of the last call for each, since one may be made for every row.
+    last: BTreeMap<Setting, (u64, String)>,
+}
 
 impl PendingSettings {
     /// Returns the value as `SHOW` will.
@@ -341,14 +348,17 @@ impl PendingSettings {
         let (name, mut changed) = (name.to_ascii_lowercase(), current.clone());
         changed.set(&name, value)?;
         let shown = changed.get(&name)?.1.to_owned();
-        let mut requests = self.0.lock();
-        requests.remove(&(name.clone(), true));
-        requests.insert((name, local), value.to_owned());
+        let Requests { count, last } = &mut *self.0.lock();
+        *count += 1;
+        last.insert((name, local), (*count, value.to_owned()));
         Ok(shown)
     }
 
-    pub fn take(&self) -> LastValues {
-        std::mem::take(&mut self.0.lock())
+    /// The changes, in the order of their calls.
+    pub fn take(&self) -> Vec<(Setting, String)> {
+        let mut requests = Vec::from_iter(std::mem::take(&mut self.0.lock().last));
+        requests.sort_by_key(|(_, (number, _))| *number);
+        requests.into_iter().map(|(setting, (_, value))| (setting, value)).collect()
     }
 }
 
@@ -441,9 +451,9 @@ fn show_milliseconds(milliseconds: u64) -> String {
 }
 
 /// Splits a list of identifiers at the commas that are outside quotes.
-fn identifiers(list: &str) -> Vec<String> {
+fn identifiers(list: &str) -> impl Iterator<Item = String> {
     let mut quoted = false;
-    let parts = list.split(|character| {
+    let parts = list.split(move |character| {
         quoted ^= character == '"';
         character == ',' && !quoted
     });
@@ -452,5 +462,5 @@ fn identifiers(list: &str) -> Vec<String> {
         Some(inner) => inner.replace("\"\"", "\""),
         None => part.to_ascii_lowercase(),
     };
-    parts.map(|part| unquote(part.trim())).collect()
+    parts.map(move |part| unquote(part.trim()))
 }

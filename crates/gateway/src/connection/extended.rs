@@ -9,7 +9,9 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
-use understudy_sql::{BindPoint, Parsed, Prepared, Response, SavepointNumber, TransactionStatus};
+use understudy_sql::{
+    BindPoint, Parsed, Prepared, Response, SavepointNumber, TransactionStatus, changed_result,
+};
 use understudy_values::{Format, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::Connection;
@@ -29,6 +31,8 @@ pub struct Portal {
     statement: Prepared,
     excerpt: Excerpt,
     formats: Vec<Format>,
+    /// Whether it has other columns than its statement had, and the client has not asked for them.
+    needs_description: bool,
     progress: Progress,
     /// It may show any change from before the next savepoint, so it must not outlive a rollback to
     /// this one or an earlier one.
@@ -44,6 +48,11 @@ enum Progress {
 impl Connection<'_> {
     pub async fn parse(&mut self, parse: Parse) -> Result {
         self.current = Excerpt::of(&parse.query);
+        let name = parse.name.unwrap_or_default();
+        // If this one is refused, a client that goes on must not run the last one again.
+        if name.is_empty() {
+            self.session.close_statement("");
+        }
         let Ok([statement]) = <[_; 1]>::try_from(self.session.parse(&parse.query)?) else {
             return Err(SqlError::syntax(
                 "cannot insert multiple commands into a prepared statement",
@@ -60,7 +69,6 @@ impl Connection<'_> {
             parse.type_oids.iter().map(declared).collect::<std::result::Result<Vec<_>, _>>()?;
         let prepared = self.session.prepare(&statement, &declared).await;
         let prepared = prepared.map_err(|error| error.located_in(&parse.query))?;
-        let name = parse.name.unwrap_or_default();
         self.session.name_statement(&name, prepared)?;
         if self.excerpts.len() == MAX_EXCERPTS {
             self.excerpts.clear();
@@ -74,7 +82,7 @@ impl Connection<'_> {
         self.excerpts.hasher().hash_one(statement_name)
     }
 
-    pub fn bind(&mut self, bind: Bind) -> Result {
+    pub async fn bind(&mut self, bind: Bind) -> Result {
         let (name, statement_name) =
             (bind.portal_name.unwrap_or_default(), bind.statement_name.unwrap_or_default());
         self.current =
@@ -89,8 +97,8 @@ impl Connection<'_> {
                 .error(format!("a session may have {MAX_PORTALS} portals open"))
                 .into());
         }
-        let statement = self.session.named_statement(&statement_name)?;
-        let (types, supplied) = (statement.parameter_types(), bind.parameters.len());
+        let named = self.session.named_statement(&statement_name)?;
+        let (types, supplied) = (named.parameter_types(), bind.parameters.len());
         if supplied != types.len() {
             let complaint = format!(
                 "bind message supplies {supplied} parameters, but prepared statement \
@@ -100,7 +108,8 @@ impl Connection<'_> {
             return Err(SqlState::PROTOCOL_VIOLATION.error(complaint).into());
         }
         self.portals.remove(&name);
-        self.session.start_binding(&name, &statement)?;
+        let statement = self.session.start_binding(&name, &named).await?;
+        let needs_description = statement.columns() != named.columns();
         let (context, encoding) = (self.session.context(), self.session.encoding());
         let values = (bind
             .parameters
@@ -120,7 +129,10 @@ impl Connection<'_> {
         };
         let (excerpt, savepoint) = (self.current.clone(), self.session.last_savepoint());
         let progress = Progress::Bound(values, self.session.bind_point(&statement));
-        self.portals.insert(name, Portal { statement, excerpt, formats, progress, savepoint });
+        self.portals.insert(
+            name,
+            Portal { statement, excerpt, formats, needs_description, progress, savepoint },
+        );
         self.outbox.put(BindComplete::new())
     }
 
@@ -134,8 +146,9 @@ impl Connection<'_> {
                 let formats = vec![Format::Text; statement.columns().map_or(0, <[_]>::len)];
                 describe_rows(self.outbox, statement.columns(), &formats)
             }
-            TARGET_TYPE_BYTE_PORTAL => match self.portals.get(&name) {
+            TARGET_TYPE_BYTE_PORTAL => match self.portals.get_mut(&name) {
                 Some(portal) => {
+                    portal.needs_description = false;
                     describe_rows(self.outbox, portal.statement.columns(), &portal.formats)
                 }
                 None => {
@@ -154,12 +167,15 @@ impl Connection<'_> {
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         self.current = portal.excerpt.clone();
         let unsent = match portal.progress {
+            _ if portal.needs_description && portal.statement.columns().is_some() => {
+                return Err(changed_result().into());
+            }
             Progress::Bound(values, point) => {
                 self.start_queries_before(portal.statement.parsed()).await?;
                 portal.savepoint = self.session.last_savepoint();
                 let response =
                     self.session.execute(&portal.statement, &values, point.as_ref()).await?;
-                check_types(&response, &portal.statement)?;
+                check_columns(&response, &portal.statement)?;
                 self.respond(response, portal.formats.clone(), limit).await?
             }
             _ if self.session.status() == TransactionStatus::Failed => {
@@ -199,7 +215,7 @@ impl Connection<'_> {
                 let response =
                     Box::pin(self.session.start_early(&portal.statement, values, point.as_ref()))
                         .await?;
-                check_types(&response, &portal.statement)?;
+                check_columns(&response, &portal.statement)?;
                 if let Response::Rows(mut rows) = response {
                     self.session.leave_open(&mut rows);
                     let unsent = Unsent::new(rows, portal.formats.clone());
@@ -250,15 +266,16 @@ fn formats(codes: &[i16], count: usize) -> std::result::Result<Vec<Format>, SqlE
     }
 }
 
-/// A table can change between a statement's description and its execution, and the client would
-/// then misread the rows.
-fn check_types(response: &Response, statement: &Prepared) -> Result {
-    let oid = |column: &ResultColumn| column.sql_type.oid();
-    let described = statement.columns().unwrap_or_default().iter().map(oid);
+/// A table can change even between a statement's `Bind` and its `Execute`, and the client would then
+/// misread the rows.
+fn check_columns(response: &Response, statement: &Prepared) -> Result {
+    fn label(column: &ResultColumn) -> (&str, u32) {
+        (&column.name, column.sql_type.oid())
+    }
+    let described = statement.columns().unwrap_or_default().iter().map(label);
     match response {
-        Response::Rows(rows) if !rows.columns().iter().map(oid).eq(described) => {
-            let complaint = "cached plan must not change result type";
-            Err(SqlState::FEATURE_NOT_SUPPORTED.error(complaint).into())
+        Response::Rows(rows) if !rows.columns().iter().map(label).eq(described) => {
+            Err(changed_result().into())
         }
         _ => Ok(()),
     }

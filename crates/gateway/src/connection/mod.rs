@@ -177,7 +177,16 @@ impl Connection<'_> {
                 self.dispatch(message).await,
             ),
             Err(_) if self.expecting == Expecting::Sync => return Ok(()),
-            Err(Unreadable { is_query, error }) => (is_query, Err(error.into())),
+            // The rest of a copy that has already failed.
+            Err(Unreadable { kind: b'd' | b'f', .. }) if self.expecting != Expecting::CopyData => {
+                return Ok(());
+            }
+            Err(Unreadable { kind, error }) => {
+                if matches!(kind, b'P' | b'Q') {
+                    self.session.close_statement("");
+                }
+                (kind == b'Q', Err(error.into()))
+            }
         };
         match outcome {
             Err(Interruption::Statement(error)) => {
@@ -220,11 +229,14 @@ impl Connection<'_> {
             (Expecting::Sync, _) => Ok(()),
             (_, Message::Query(query)) => self.simple_query(&query.query).await,
             (_, Message::Parse(parse)) => self.parse(parse).await,
-            (_, Message::Bind(bind)) => self.bind(bind),
+            (_, Message::Bind(bind)) => self.bind(bind).await,
             (_, Message::Describe(describe)) => self.describe(describe),
             (_, Message::Execute(execute)) => self.execute(execute).await,
             (_, Message::Close(close)) => self.close(close),
-            (_, Message::Flush(_)) => self.outbox.flush().await,
+            (_, Message::Flush(_)) => {
+                self.session.await_client();
+                self.outbox.flush().await
+            }
             // The rest of a copy that has already failed.
             (_, Message::CopyData(_) | Message::CopyDone(_) | Message::CopyFail(_)) => Ok(()),
             _ => Err(violation("unexpected message")),
@@ -241,6 +253,7 @@ impl Connection<'_> {
     /// Ends a statement. A simple query commits before its last tag, so that no client sees both a
     /// tag and a failure to commit.
     pub async fn complete(&mut self, tag: String) -> Result {
+        self.session.complete_statement()?;
         if self.script.as_ref().is_some_and(VecDeque::is_empty) {
             self.session.sync().await?;
         }

@@ -15,6 +15,7 @@ impl Connection<'_> {
     pub async fn simple_query(&mut self, text: &str) -> Result {
         self.current = Excerpt::of(text);
         self.portals.remove("");
+        self.session.close_statement("");
         self.script = Some(self.session.parse(text)?.into());
         self.continue_script().await.map_err(|interruption| match interruption {
             Interruption::Statement(error) => error.located_in(text).into(),

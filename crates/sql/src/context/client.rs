@@ -140,6 +140,7 @@ impl ClientState {
             interrupt: self.interrupt.clone(),
             to_watch: None,
             watch: None,
+            delivery: None,
         }
     }
 

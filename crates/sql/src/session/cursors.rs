@@ -2,17 +2,18 @@
 //! transaction ends. One that is `WITH HOLD` is run to its end at once, and read from a spool.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use tokio::sync::Mutex;
 use understudy_budget::Charge;
 use understudy_query::{KeptOnDisk, Spool, UserId};
-use understudy_values::{Result, ResultColumn, SqlError, SqlState};
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, checkpoint};
 
 use super::Session;
 use crate::open_rows::Watch;
-use crate::results::{Batches, Rows, Tag};
+use crate::results::{Batches, Delivery, Rows, Tag};
 use crate::statements::Response;
 
 /// Each holds a query open on the workers.
@@ -26,6 +27,7 @@ pub(super) struct Cursor {
     columns: Arc<[ResultColumn]>,
     /// Shared with the answers to `FETCH`, which are read after the statement has returned.
     unread: Arc<Mutex<Unread>>,
+    has_lost_rows: Arc<AtomicBool>,
     /// The rows that a held cursor has in memory, and on disk.
     _spooled: Option<(Arc<Charge>, KeptOnDisk)>,
 }
@@ -34,22 +36,41 @@ struct Unread {
     remainder: Option<RecordBatch>,
     batches: Batches,
     watch: Option<Arc<Watch>>,
+    /// How many fetches have begun. Only the latest may take rows.
+    fetches: u64,
+    /// How many more rows belong to that one.
+    owed: u64,
 }
 
 impl Unread {
-    async fn take(&mut self, most: u64) -> Result<Option<RecordBatch>> {
+    /// Gives the new fetch's number. If the last one's portal was not read to its end, the cursor
+    /// still moves past its rows.
+    async fn begin_fetch(&mut self, count: u64) -> Result<u64> {
+        while self.take().await?.is_some() {
+            checkpoint()?;
+        }
+        (self.fetches, self.owed) = (self.fetches + 1, count);
+        Ok(self.fetches)
+    }
+
+    /// The next rows of the latest fetch.
+    async fn take(&mut self) -> Result<Option<RecordBatch>> {
+        if self.owed == 0 {
+            return Ok(None);
+        }
         if self.remainder.is_none() {
             // If the fetch is cancelled, the query must stop too. A savepoint would otherwise keep
             // it running.
             let mut batches = std::mem::replace(
                 &mut self.batches,
-                futures::stream::repeat_with(unusable).boxed(),
+                futures::stream::repeat_with(|| Err(unusable())).boxed(),
             );
             self.remainder = batches.next().await.transpose()?;
             self.batches = batches;
         }
         let Some(batch) = self.remainder.take() else { return Ok(None) };
-        let taken = most.min(batch.num_rows() as u64) as usize;
+        let taken = self.owed.min(batch.num_rows() as u64) as usize;
+        self.owed -= taken as u64;
         self.remainder =
             (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
         let batch = batch.slice(0, taken);
@@ -58,9 +79,9 @@ impl Unread {
     }
 }
 
-fn unusable() -> Result<RecordBatch> {
-    Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
-        .error("the cursor cannot be read after a failed fetch"))
+fn unusable() -> SqlError {
+    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+        .error("the cursor cannot be read after a failed fetch")
 }
 
 impl Session {
@@ -71,6 +92,7 @@ impl Session {
 
     /// For rows that stay open while other statements run.
     pub fn leave_open(&mut self, rows: &mut Rows) {
+        rows.set_under_way(false);
         if let Some((plan, locks_rows)) = rows.to_watch.take() {
             rows.watch = Some(self.client.open_rows.watch(&plan, locks_rows));
         }
@@ -113,6 +135,8 @@ impl Session {
             remainder: None,
             batches: rows.batches.fuse().boxed(),
             watch: rows.watch,
+            fetches: 0,
+            owed: 0,
         }));
         let open = self.open()?;
         open.cursors.push(Cursor {
@@ -121,6 +145,7 @@ impl Session {
             depth: open.depth(),
             columns: rows.columns,
             unread,
+            has_lost_rows: Arc::default(),
             _spooled: spooled,
         });
         Ok(())
@@ -128,20 +153,26 @@ impl Session {
 
     pub(super) fn fetch(&self, name: &str, count: u64, verb: &'static str) -> Result<Response> {
         let cursor = self.cursor(name)?;
-        let batches = futures::stream::try_unfold(
-            (cursor.unread.clone(), count),
-            |(unread, wanted)| async move {
-                let batch = if wanted > 0 { unread.lock().await.take(wanted).await? } else { None };
-                Ok::<_, SqlError>(
-                    batch.map(|batch| (batch.clone(), (unread, wanted - batch.num_rows() as u64))),
-                )
-            },
-        );
-        Ok(Response::Rows(self.client.rows(
-            cursor.columns.clone(),
-            batches.boxed(),
-            Tag::Counting(verb),
-        )))
+        if cursor.has_lost_rows.load(Ordering::Relaxed) {
+            return Err(unusable());
+        }
+        let next = |(shared, number, wanted): (Arc<Mutex<Unread>>, _, u64)| async move {
+            let mut unread = shared.lock().await;
+            let number = match number {
+                _ if wanted == 0 => return Ok(None),
+                None => unread.begin_fetch(wanted).await?,
+                Some(number) if number == unread.fetches => number,
+                Some(_) => return Err(SqlError::unsupported("resuming a FETCH after a later one")),
+            };
+            Ok(unread.take().await?.map(|batch| {
+                let wanted = wanted - batch.num_rows() as u64;
+                (batch, (shared.clone(), Some(number), wanted))
+            }))
+        };
+        let batches = futures::stream::try_unfold((cursor.unread.clone(), None, count), next);
+        let rows = self.client.rows(cursor.columns.clone(), batches.boxed(), Tag::Counting(verb));
+        let delivery = Some(Delivery::new(cursor.has_lost_rows.clone()));
+        Ok(Response::Rows(Rows { delivery, ..rows }))
     }
 
     /// `None` closes them all.

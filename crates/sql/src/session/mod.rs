@@ -5,6 +5,7 @@
 //! query's rows are a stream, which the caller reads afterwards. The wire protocol, including
 //! portals, belongs to the `gateway` crate.
 
+mod binding;
 mod cursors;
 mod prepared;
 mod run;
@@ -22,6 +23,7 @@ use understudy_functions::Encoding;
 use understudy_query::{MessageTurn, UserId};
 use understudy_values::{Context, Result, SqlError, SqlState, checkpoint};
 
+pub use binding::{changed_result, is_changed_result};
 pub use prepared::Prepared;
 pub use transactions::SavepointNumber;
 use transactions::{SavepointMarks, SessionTransaction};
@@ -133,16 +135,16 @@ impl Session {
         self.client.interrupt.watch_connection(has_hung_up);
     }
 
-    /// Call this before decoding parameters. It fails if the session has no room for another
-    /// portal.
-    pub fn start_binding(&mut self, portal: &str, prepared: &Prepared) -> Result<()> {
-        self.activity().end_statement(&self.registry, None);
-        self.start_clock();
-        if portal.is_empty() && prepared.parsed().command.may_free_memory() {
-            Ok(())
-        } else {
-            self.client.memory.check()
-        }
+    /// Call this once a statement has given all its rows. What it has asked of `set_config` then
+    /// holds for the client's next message.
+    pub fn complete_statement(&mut self) -> Result<()> {
+        self.apply_pending_settings()
+    }
+
+    /// Call this when the client is given all that it has asked for, although its request is not
+    /// over. A cancel then finds nothing to stop.
+    pub fn await_client(&self) {
+        self.client.interrupt.go_idle();
     }
 
     /// Call this when telling the client that it may send its next request.

@@ -1,6 +1,6 @@
 //! Prepared statements: describing them, naming them, and starting them with their values.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use datafusion::common::ScalarValue;
 use understudy_budget::Charge;
@@ -25,6 +25,8 @@ pub struct Prepared {
     statement: Parsed,
     parameter_types: Arc<[SqlType]>,
     columns: Option<Arc<[ResultColumn]>>,
+    /// The plan that gave the columns, for as long as anything else keeps it.
+    described_by: Weak<Plan>,
     reads_rows: bool,
     gains_by_early_start: bool,
     /// The plan of the query or change, or of the one inside an `EXPLAIN` or `DECLARE`. A statement
@@ -39,13 +41,14 @@ pub struct Prepared {
 
 impl Prepared {
     /// One that has no parameters, and the columns of `plan`, which it does not keep.
-    fn new(statement: Parsed, plan: Option<&Plan>, context: Context) -> Prepared {
+    fn new(statement: Parsed, plan: Option<&Arc<Plan>>, context: Context) -> Prepared {
         Prepared {
             statement,
             parameter_types: Arc::default(),
             columns: plan.and_then(|plan| plan.columns.clone()),
-            reads_rows: plan.is_some_and(Plan::reads_rows),
-            gains_by_early_start: plan.is_some_and(Plan::gains_by_early_start),
+            described_by: plan.map(Arc::downgrade).unwrap_or_default(),
+            reads_rows: plan.is_some_and(|plan| plan.reads_rows()),
+            gains_by_early_start: plan.is_some_and(|plan| plan.gains_by_early_start()),
             plan: None,
             charge: None,
             context,
@@ -54,6 +57,14 @@ impl Prepared {
 
     pub(super) fn plan(&self) -> Option<&Arc<Plan>> {
         self.plan.as_ref()
+    }
+
+    pub(super) fn described_by(&self) -> Option<Arc<Plan>> {
+        self.described_by.upgrade()
+    }
+
+    pub(super) fn with_columns(&self, columns: Option<Arc<[ResultColumn]>>) -> Prepared {
+        Prepared { columns, ..self.clone() }
     }
 
     pub(super) fn with<'e>(&'e self, values: &'e [ScalarValue]) -> Execution<'e> {
@@ -89,20 +100,26 @@ impl Session {
     ) -> Result<Prepared> {
         let interrupt = self.start_statement(parsed)?;
         self.client.report_truncation(&parsed.truncated_names);
-        let preparing = async {
-            loop {
-                let refusal = match self.describe(parsed, declared).await {
-                    Err(refusal) => refusal,
-                    prepared => return prepared,
-                };
-                // The error may say that a table is missing, which is a read of the catalog.
-                let refused = self.confirm(Err(refusal), false).await;
-                if !self.can_repeat(&parsed.command) {
-                    return refused;
-                }
+        interrupt.guard(self.describe_for_client(parsed, declared)).await
+    }
+
+    /// As [`describe`](Self::describe), but the client may be told of a failure.
+    pub(super) async fn describe_for_client(
+        &mut self,
+        parsed: &Parsed,
+        declared: &[Option<SqlType>],
+    ) -> Result<Prepared> {
+        loop {
+            let refusal = match self.describe(parsed, declared).await {
+                Err(refusal) => refusal,
+                prepared => return prepared,
+            };
+            // The error may say that a table is missing, which is a read of the catalog.
+            let refused = self.confirm(Err(refusal), false).await;
+            if !self.can_repeat(&parsed.command) {
+                return refused;
             }
-        };
-        interrupt.guard(preparing).await
+        }
     }
 
     /// Finds the types of a statement's parameters and results, which may require planning it.

@@ -29,7 +29,7 @@ use crate::statements::{
     BindPoint, Response, current_plan, execute, make_generic, plan_as_bound, run_candidate,
     shared_candidate,
 };
-use crate::syntax::{Command, Parsed};
+use crate::syntax::{Command, Discard, Parsed};
 
 /// Two workers share two slices, and the salvage of each ends the snapshots of those who wait.
 const MAX_SNAPSHOT_RESTARTS: usize = 2;
@@ -121,6 +121,10 @@ impl Session {
             let outcome = interrupt.guard(pin!(self.attempt(&execution, &mut retries))).await;
             match outcome {
                 Err(error) if self.may_retry(&statement.command, &error, &mut retries) => {}
+                // A later error in the pipeline must not bring the last user's state back.
+                Ok(done) if matches!(*statement.command, Command::Discard(Discard::All)) => {
+                    return Box::pin(self.sync()).await.map(|()| done);
+                }
                 outcome => return self.end_statement(outcome),
             }
         }

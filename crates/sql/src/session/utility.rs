@@ -86,7 +86,9 @@ impl Session {
             Command::Execute { name, arguments } => {
                 let prepared = self.named_statement(name)?;
                 let values = self.arguments(name, arguments, prepared.parameter_types()).await?;
-                if let Command::Control(_) | Command::Execute { .. } = *prepared.parsed().command {
+                if let Command::Control(_) | Command::Discard(_) | Command::Execute { .. } =
+                    *prepared.parsed().command
+                {
                     return Err(SqlError::unsupported("EXECUTE of this kind of statement"));
                 }
                 self.resume(&prepared);
@@ -202,7 +204,10 @@ impl Session {
 
     async fn discard(&mut self, what: Discard) -> Result<&'static str> {
         if what == Discard::All {
-            if self.status() != TransactionStatus::Idle {
+            // It commits at once, and must not take other statements with it.
+            let is_alone =
+                !self.request.is_script && self.open.as_ref().is_none_or(|it| it.is_unseen());
+            if self.status() != TransactionStatus::Idle || !is_alone {
                 return Err(SqlState::ACTIVE_SQL_TRANSACTION
                     .error("DISCARD ALL cannot run inside a transaction block"));
             }

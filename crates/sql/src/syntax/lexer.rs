@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 
+use understudy_parser::scanning::{comment_end, is_operator_byte, is_word_byte, quoted_end};
+use understudy_values::checkpoint;
+
 /// What stands for a literal in a skeleton. No statement can hold a zero byte.
 pub const NUMBER_MARK: &str = "\0n";
 pub const STRING_MARK: &str = "\0s";
-
-const OPERATOR_BYTES: &[u8] = b"+-*/<>=~!@#%^&|`?";
 
 /// One statement of a query string.
 #[derive(Debug, PartialEq)]
@@ -47,19 +48,22 @@ impl Literal {
 /// The statements of `sql` that are not empty, or `None` if it must be left to the parser.
 pub fn lex(sql: &str) -> Option<Vec<Lexed<'_>>> {
     let (mut statements, mut rest) = (Vec::new(), sql);
-    loop {
+    while !rest.is_empty() {
         let bytes = rest.as_bytes();
-        match bytes {
-            [] => return Some(statements),
-            [b';' | b' ' | b'\t' | b'\r' | b'\n', ..] => rest = &rest[1..],
-            [b'-', b'-', ..] | [b'/', b'*', ..] => rest = &rest[comment_end(bytes, 0)?..],
+        let length = match bytes {
+            [byte, ..] if *byte == b';' || byte.is_ascii_whitespace() => 1,
+            [b'-', b'-', ..] | [b'/', b'*', ..] => comment_end(bytes, 0)?,
             _ => {
-                let statement = first_statement(rest)?;
-                rest = &rest[statement.text.len()..];
-                statements.push(statement);
+                // The parser's own checkpoints then give the reason.
+                checkpoint().ok()?;
+                statements.push(first_statement(rest)?);
+                statements.last()?.text.len()
             }
-        }
+        };
+        assert!(length > 0, "each step of the lexer takes some of the text");
+        rest = &rest[length..];
     }
+    Some(statements)
 }
 
 fn first_statement(text: &str) -> Option<Lexed<'_>> {
@@ -70,7 +74,7 @@ fn first_statement(text: &str) -> Option<Lexed<'_>> {
         let before = at.checked_sub(1).map_or(b' ', |before| bytes[before]);
         let (end, replacement) = match bytes[at..] {
             [] | [b';', ..] => break,
-            [0, ..] => return None,
+            [byte, ..] if byte.is_ascii_control() && !byte.is_ascii_whitespace() => return None,
             [b'"', ..] => (quoted_end(bytes, at)?, None),
             // A prefix such as `E` or `U&` changes what a backslash means.
             [b'\'', ..] if is_word_byte(before) || before == b'&' => {
@@ -91,7 +95,7 @@ fn first_statement(text: &str) -> Option<Lexed<'_>> {
                 parameters = parameters.max(text[at + 1..end].parse::<u16>().ok()?.into());
                 (!bytes.get(end).is_some_and(|&next| is_word_byte(next))).then_some((end, None))?
             }
-            [b'-', b'-', ..] | [b'/', b'*', ..] if OPERATOR_BYTES.contains(&before) => return None,
+            [b'-', b'-', ..] | [b'/', b'*', ..] if is_operator_byte(before) => return None,
             // Two strings are joined only if there is a line break between them.
             [b'-', b'-', ..] | [b'/', b'*', ..] => {
                 let end = comment_end(bytes, at)?;
@@ -116,10 +120,6 @@ fn first_statement(text: &str) -> Option<Lexed<'_>> {
     Some(Lexed { text, skeleton, literals, parameters })
 }
 
-pub fn is_word_byte(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'$' || !byte.is_ascii()
-}
-
 fn digits_end(bytes: &[u8], at: usize) -> usize {
     at + bytes[at..].iter().take_while(|byte| byte.is_ascii_digit()).count()
 }
@@ -133,32 +133,6 @@ fn number_end(bytes: &[u8], at: usize) -> usize {
         [b'e' | b'E', b'0'..=b'9', ..] => digits_end(bytes, end + 1),
         [b'e' | b'E', b'+' | b'-', b'0'..=b'9', ..] => digits_end(bytes, end + 2),
         _ => end,
-    }
-}
-
-/// The end of a string or a name, within which its quote is written twice.
-fn quoted_end(bytes: &[u8], mut at: usize) -> Option<usize> {
-    let quote = bytes[at];
-    while bytes.get(at) == Some(&quote) {
-        let length = bytes[at + 1..].iter().position(|&byte| byte == quote || byte == 0)?;
-        at += length + 2;
-    }
-    (bytes[at - 1] == quote).then_some(at)
-}
-
-fn comment_end(bytes: &[u8], mut at: usize) -> Option<usize> {
-    if bytes[at] == b'-' {
-        return Some(at + bytes[at..].iter().take_while(|byte| !b"\r\n".contains(byte)).count());
-    }
-    let mut depth = 0;
-    loop {
-        match bytes[at..] {
-            [] => return None,
-            [b'/', b'*', ..] => (at, depth) = (at + 2, depth + 1),
-            [b'*', b'/', ..] if depth == 1 => return Some(at + 2),
-            [b'*', b'/', ..] => (at, depth) = (at + 2, depth - 1),
-            _ => at += 1,
-        }
     }
 }
 
@@ -200,7 +174,7 @@ mod tests {
             let tokens = SqlText::as_written(text).and_then(|text| text.tokens()).ok()?;
             Some(Vec::from_iter(tokens.into_iter().map(|token| token.token)))
         };
-        let alphabet: Vec<char> = "'\"-/*1.e$;\n\\".chars().collect();
+        let alphabet: Vec<char> = "'\"-/*1.e$;\n\\\x0c".chars().collect();
         for number in 0..alphabet.len().pow(5) {
             let digit = |place| alphabet[number / alphabet.len().pow(place) % alphabet.len()];
             let sql: String = (0..5).map(digit).collect();
@@ -219,5 +193,22 @@ mod tests {
             });
             assert_eq!(found, expected, "{sql:?}");
         }
+    }
+
+    /// Both passes must end, and agree on how many statements there are.
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "it stands for a client's text")]
+    fn any_character_may_stand_anywhere() {
+        let script = "SELECT 'a' || \"b\", 1.5 /* c */; -- d\nSELECT sum(k) OVER (ROWS 1 PRECEDING \
+                      EXCLUDE TIES) FROM t GROUP BY ROLLUP ((k)) FETCH FIRST (1) ROW ONLY;";
+        for (character, at) in
+            ('\0'..='ÿ').flat_map(|it| (0..=script.len()).map(move |at| (it, at)))
+        {
+            let sql = format!("{}{character}{}", &script[..at], &script[at..]);
+            if let (Some(lexed), Ok(parsed)) = (lex(&sql), crate::syntax::parse(&sql)) {
+                assert_eq!(lexed.len(), parsed.len(), "{sql:?}");
+            }
+        }
+        assert_eq!(skeletons("\x0cSELECT\x0c;\n\x0c\n").unwrap(), ["SELECT"]);
     }
 }

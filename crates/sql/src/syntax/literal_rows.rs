@@ -18,9 +18,10 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use datafusion::common::ScalarValue;
+use understudy_parser::scanning::is_word_byte;
 use understudy_values::{Context, Format, SqlType, checkpoint, decode, reserve};
 
-use super::lexer::{Lexed, NUMBER_MARK, STRING_MARK, is_word_byte};
+use super::lexer::{Lexed, NUMBER_MARK, STRING_MARK};
 
 /// Literals outside the list stay in the template, which may then be new each time. Planning it
 /// is worthwhile only for this many rows. A shorter list is left to the statement's shape.

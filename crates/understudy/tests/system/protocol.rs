@@ -374,3 +374,22 @@ async fn a_char_is_one_byte_in_the_binary_format() {
         assert_eq!((row.get::<_, i8>(0), row.get::<_, &str>(1)), (byte, text));
     }
 }
+
+#[test]
+fn a_session_answers_after_a_copy_whose_messages_were_too_large() {
+    let system = System::start(&["--workers", "2", "--set", "gateway_memory=256MiB"]);
+    let message = |kind: u8, body: &[u8]| {
+        [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+    };
+    let (start, data) = (b"CREATE TABLE t (v text); COPY t FROM STDIN\0", vec![b'\n'; 130 << 20]);
+    let (start, data) = (message(b'Q', start), message(b'd', &data));
+    let rest = [message(b'c', b""), message(b'Q', b"ROLLBACK\0"), message(b'X', b"")].concat();
+    let mut socket = TcpStream::connect(("127.0.0.1", system.port)).unwrap();
+    for bytes in [STARTUP, &start, &data, &data, &rest] {
+        socket.write_all(bytes).unwrap();
+    }
+    let mut reply = Vec::new();
+    socket.read_to_end(&mut reply).unwrap();
+    let reply = String::from_utf8_lossy(&reply);
+    assert!(reply.matches("C53200").count() == 1 && reply.contains("ROLLBACK"), "{reply}");
+}

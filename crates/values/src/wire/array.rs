@@ -10,6 +10,16 @@ use crate::{Result, SqlError, SqlState, SqlType};
 
 type Elements = Vec<Option<Vec<u8>>>;
 
+/// PostgreSQL's white space, which unlike Rust's has the vertical tab.
+fn is_space(byte: &u8) -> bool {
+    byte.is_ascii_whitespace() || *byte == b'\x0b'
+}
+
+fn trimmed(text: &[u8]) -> &[u8] {
+    let start = text.iter().take_while(|byte| is_space(byte)).count();
+    &text[start..text.iter().rposition(|byte| !is_space(byte)).map_or(start, |last| last + 1)]
+}
+
 pub fn write_text(elements: &ColumnEncoder, range: Range<usize>, out: &mut BytesMut) {
     out.put_u8(b'{');
     let mut text = BytesMut::new();
@@ -23,7 +33,7 @@ pub fn write_text(elements: &ColumnEncoder, range: Range<usize>, out: &mut Bytes
         }
         text.clear();
         elements.write(index, &mut text);
-        let special = |byte: &u8| byte.is_ascii_whitespace() || b"{},\"\\".contains(byte);
+        let special = |byte: &u8| is_space(byte) || b"{},\"\\".contains(byte);
         let quoted =
             text.is_empty() || text.eq_ignore_ascii_case(b"null") || text.iter().any(special);
         out.put_bytes(b'"', quoted.into());
@@ -76,38 +86,45 @@ pub fn split_text(text: &[u8]) -> Result<Elements> {
         let message = format!("malformed array literal: \"{}\"", String::from_utf8_lossy(text));
         SqlState::INVALID_TEXT_REPRESENTATION.error(message)
     };
-    if text.trim_ascii().starts_with(b"[") && text.windows(2).any(|pair| pair == b"]=") {
+    if trimmed(text).starts_with(b"[") && text.windows(2).any(|pair| pair == b"]=") {
         return Err(SqlError::unsupported("an array with bounds of its own"));
     }
-    let [b'{', inside @ .., b'}'] = text.trim_ascii() else { return Err(malformed()) };
-    if inside.trim_ascii().is_empty() {
+    let [b'{', inside @ .., b'}'] = trimmed(text) else { return Err(malformed()) };
+    if trimmed(inside).is_empty() {
         return Ok(Vec::new());
     }
     let (mut elements, mut element) = (Vec::new(), Vec::new());
     // Spaces are trimmed only beyond `protected`, the end of what was quoted or escaped.
-    let (mut in_quotes, mut protected) = (false, None);
+    let (mut in_quotes, mut was_quoted, mut protected) = (false, false, None);
     let mut bytes = inside.iter().copied().chain([b',']);
     while let Some(byte) = bytes.next() {
         match byte {
+            // Quotes must enclose a whole element.
+            _ if was_quoted && byte != b',' && !is_space(&byte) => return Err(malformed()),
+            b'"' if !in_quotes && !element.is_empty() => return Err(malformed()),
             b'\\' => {
                 element.push(bytes.next().ok_or_else(malformed)?);
                 protected = Some(element.len());
             }
-            b'"' => (in_quotes, protected) = (!in_quotes, Some(element.len())),
+            b'"' => {
+                (in_quotes, was_quoted, protected) = (!in_quotes, in_quotes, Some(element.len()))
+            }
             _ if in_quotes => element.push(byte),
             b'{' => return Err(several_dimensions()),
             b'}' => return Err(malformed()),
             b',' => {
                 crate::checkpoint()?;
                 let mut done = std::mem::take(&mut element);
-                done.truncate(done.trim_ascii_end().len().max(protected.unwrap_or(0)));
+                let spaces = done.iter().rev().take_while(|byte| is_space(byte)).count();
+                done.truncate((done.len() - spaces).max(protected.unwrap_or(0)));
+                was_quoted = false;
                 match protected.take() {
                     None if done.is_empty() => return Err(malformed()),
                     None if done.eq_ignore_ascii_case(b"null") => elements.push(None),
                     _ => elements.push(Some(done)),
                 }
             }
-            _ if byte.is_ascii_whitespace() && element.is_empty() => {}
+            _ if is_space(&byte) && element.is_empty() => {}
             _ => element.push(byte),
         }
     }
