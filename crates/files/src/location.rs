@@ -25,7 +25,7 @@ pub struct Location {
     pub(crate) confined_to: usize,
     /// Whether it was written with a slash at its end. In a store, a folder and an object may have
     /// the same name.
-    names_folder: bool,
+    pub(crate) names_folder: bool,
 }
 
 /// The setting `file_locations`.

@@ -1,9 +1,10 @@
 //! The encodings of text, which is UTF-8 everywhere past this module.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
-use bytes::BytesMut;
-use encoding_rs::{Decoder, DecoderResult, mem};
+use bytes::{BufMut, BytesMut};
+use encoding_rs::{Decoder, DecoderResult};
 use serde::{Deserialize, Serialize};
 use understudy_values::primitive::utf8;
 use understudy_values::{Result, SqlError, SqlState, reserve};
@@ -68,10 +69,19 @@ impl Encoding {
 
     /// `None` if there is nothing to convert.
     pub fn transcoder(self) -> Option<Transcoder> {
+        self.alphabet().map(Transcoder::SingleByte)
+    }
+
+    fn alphabet(self) -> Option<&'static Alphabet> {
+        static LATIN1: LazyLock<Alphabet> =
+            LazyLock::new(|| Alphabet::new(|byte| Some(byte.into())));
+        static OTHERS: LazyLock<[Alphabet; SINGLE_BYTE.len()]> = LazyLock::new(|| {
+            std::array::from_fn(|position| Alphabet::new(|byte| character_of(position, byte)))
+        });
         match self {
             Encoding::Utf8 => None,
-            Encoding::Latin1 => Some(Transcoder::Latin1),
-            Encoding::SingleByte(position) => Some(Transcoder::from(library(position))),
+            Encoding::Latin1 => Some(&LATIN1),
+            Encoding::SingleByte(position) => Some(&OTHERS[position]),
         }
     }
 
@@ -95,27 +105,25 @@ impl Encoding {
 
     /// Converts this encoding to UTF-8.
     pub fn decode(self, bytes: &[u8]) -> Result<Cow<'_, str>> {
-        match self {
-            Encoding::Utf8 => utf8(bytes).map(Cow::from),
-            _ if bytes.contains(&0) => Err(invalid_bytes(self.name())),
-            Encoding::Latin1 => reserve(2 * bytes.len()).map(|()| Ok(mem::decode_latin1(bytes)))?,
-            Encoding::SingleByte(position) => {
-                reserve(3 * bytes.len())?;
-                (library(position).decode_without_bom_handling_and_without_replacement(bytes))
-                    .ok_or_else(|| invalid_bytes(self.name()))
-            }
-        }
+        let Some(alphabet) = self.alphabet().filter(|_| !bytes.is_ascii()) else {
+            return utf8(bytes).map(Cow::from);
+        };
+        reserve(3 * bytes.len())?;
+        let characters = bytes.iter().map(|&byte| alphabet.character(byte).filter(|_| byte != 0));
+        characters.collect::<Option<_>>().ok_or_else(|| self.invalid_bytes())
     }
 
     fn bytes_of(self, text: &str) -> Option<Cow<'_, [u8]>> {
-        match self {
-            Encoding::Utf8 => Some(text.as_bytes().into()),
-            Encoding::Latin1 => mem::is_str_latin1(text).then(|| mem::encode_latin1_lossy(text)),
-            Encoding::SingleByte(position) => {
-                let (bytes, _, is_lossy) = library(position).encode(text);
-                (!is_lossy).then_some(bytes)
-            }
+        match self.alphabet().filter(|_| !text.is_ascii()) {
+            Some(alphabet) => text.chars().map(|character| alphabet.byte(character)).collect(),
+            None => Some(text.as_bytes().into()),
         }
+    }
+
+    /// The error for bytes that stand for nothing in it.
+    pub fn invalid_bytes(self) -> SqlError {
+        SqlState::CHARACTER_NOT_IN_REPERTOIRE
+            .error(format!("invalid byte sequence for encoding \"{}\"", self.name()))
     }
 
     /// As PostgreSQL spells it.
@@ -128,21 +136,59 @@ impl Encoding {
     }
 }
 
-fn invalid_bytes(encoding: &str) -> SqlError {
-    SqlState::CHARACTER_NOT_IN_REPERTOIRE
-        .error(format!("invalid byte sequence for encoding \"{encoding}\""))
-}
-
 fn library(position: usize) -> &'static encoding_rs::Encoding {
     encoding_rs::Encoding::for_label(SINGLE_BYTE[position].1.as_bytes())
         .expect("the library has this encoding")
 }
 
-/// Converts a stream, whose chunks end anywhere, to UTF-8.
+/// The library's tables are those of web browsers, which accept more than the code pages define.
+fn character_of(position: usize, byte: u8) -> Option<char> {
+    let (name, bytes) = (SINGLE_BYTE[position].0, [byte]);
+    let text = library(position).decode_without_bom_handling_and_without_replacement(&bytes)?;
+    match (name, byte, text.chars().next()?) {
+        ("KOI8U", 0xae, _) => Some('╝'),
+        ("KOI8U", 0xbe, _) => Some('╬'),
+        ("WIN1255", 0xca, _) => None,
+        (_, _, '\u{80}'..='\u{9f}') if name.starts_with("WIN") => None,
+        (_, _, character) => Some(character),
+    }
+}
+
+/// The characters of an encoding of single bytes.
+pub struct Alphabet {
+    characters: [Option<char>; 256],
+    /// In the order of the characters.
+    bytes: Vec<(char, u8)>,
+}
+
+impl Alphabet {
+    fn new(character: impl Fn(u8) -> Option<char>) -> Alphabet {
+        let mut bytes = Vec::from_iter((0..=255).filter_map(|byte| Some((character(byte)?, byte))));
+        bytes.sort_unstable();
+        Alphabet { characters: std::array::from_fn(|byte| character(byte as u8)), bytes }
+    }
+
+    fn character(&self, byte: u8) -> Option<char> {
+        self.characters[usize::from(byte)]
+    }
+
+    fn byte(&self, character: char) -> Option<u8> {
+        if character.is_ascii() {
+            return Some(character as u8);
+        }
+        let found = self.bytes.binary_search_by_key(&character, |pair| pair.0);
+        found.ok().map(|at| self.bytes[at].1)
+    }
+}
+
+/// Converts a stream, whose chunks end anywhere, to UTF-8. What cannot be converted becomes a byte
+/// that UTF-8 lacks. So it is refused with its own value, and spoils no other row.
 pub enum Transcoder {
-    Latin1,
+    SingleByte(&'static Alphabet),
     Library(Box<Decoder>),
 }
+
+const NOT_UTF8: u8 = 0xff;
 
 impl From<&'static encoding_rs::Encoding> for Transcoder {
     fn from(encoding: &'static encoding_rs::Encoding) -> Transcoder {
@@ -151,19 +197,31 @@ impl From<&'static encoding_rs::Encoding> for Transcoder {
 }
 
 impl Transcoder {
-    pub fn convert(&mut self, chunk: &[u8], is_last: bool, out: &mut BytesMut) -> Result<()> {
-        let Transcoder::Library(decoder) = self else {
-            out.extend_from_slice(mem::decode_latin1(chunk).as_bytes());
-            return Ok(());
-        };
-        let room = decoder.max_utf8_buffer_length_without_replacement(chunk.len());
-        let mut text = String::with_capacity(room.expect("a chunk fits in memory"));
-        let (outcome, _) = decoder.decode_to_string_without_replacement(chunk, &mut text, is_last);
-        if outcome != DecoderResult::InputEmpty {
-            return Err(invalid_bytes(decoder.encoding().name()));
+    pub fn convert(&mut self, mut chunk: &[u8], is_last: bool, out: &mut BytesMut) {
+        match self {
+            Transcoder::SingleByte(alphabet) => loop {
+                let (ascii, rest) = chunk.split_at(encoding_rs::Encoding::ascii_valid_up_to(chunk));
+                out.put_slice(ascii);
+                let [byte, rest @ ..] = rest else { return };
+                match alphabet.character(*byte) {
+                    Some(character) => out.put_slice(character.encode_utf8(&mut [0; 4]).as_bytes()),
+                    None => out.put_u8(NOT_UTF8),
+                }
+                chunk = rest;
+            },
+            Transcoder::Library(decoder) => loop {
+                let mut text = [0; 4096];
+                let (outcome, read, written) =
+                    decoder.decode_to_utf8_without_replacement(chunk, &mut text, is_last);
+                out.put_slice(&text[..written]);
+                chunk = &chunk[read..];
+                match outcome {
+                    DecoderResult::InputEmpty => return,
+                    DecoderResult::Malformed(..) => out.put_u8(NOT_UTF8),
+                    DecoderResult::OutputFull => {}
+                }
+            },
         }
-        out.extend_from_slice(text.as_bytes());
-        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@
 //! folder, the first to finish its query succeeds, and the others fail before they move anything.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
@@ -14,6 +15,8 @@ use understudy_files::{Location, Parts, WrittenFile, aside};
 use understudy_values::Result;
 
 const MOVES_AT_ONCE: usize = 16;
+const NOTE: &[u8] =
+    b"An export to this folder has not finished, and some of its files are missing.\n";
 
 /// Where an export goes. Dropping it removes whatever has not been published whole.
 pub struct Output {
@@ -27,7 +30,9 @@ pub struct Output {
     /// Removed last first.
     leftovers: Vec<Location>,
     /// Read-locked by each step of publishing, so that none happens after the cleaning up.
-    is_abandoned: Arc<RwLock<bool>>,
+    steps: Arc<RwLock<()>>,
+    /// Set before the client is told of a failure. No step begins afterwards.
+    is_abandoned: Arc<AtomicBool>,
 }
 
 impl Output {
@@ -53,6 +58,7 @@ impl Output {
             may_hold_lock: false,
             unfinished,
             leftovers,
+            steps: Arc::default(),
             is_abandoned: Arc::default(),
         })
     }
@@ -83,9 +89,7 @@ impl Output {
         self.leftovers.extend(moves.iter().map(|(_, to)| to.clone()));
 
         let (mark, folder) = (parts.mark(), parts.folder.clone());
-        let note =
-            b"An export to this folder has not finished, and some of its files are missing.\n";
-        self.step(move || mark.claim(note).and_then(|()| folder.sync_folder())).await?;
+        self.step(move || mark.claim(NOTE).and_then(|()| folder.sync_folder())).await?;
         let moving = stream::iter(moves).map(|(from, to)| self.step(move || from.rename(&to)));
         moving.buffer_unordered(MOVES_AT_ONCE).try_collect::<()>().await?;
         let unfinished = self.unfinished.clone();
@@ -105,22 +109,27 @@ impl Output {
     where
         F: FnOnce() -> Result<()> + Send + 'static,
     {
-        let is_abandoned = self.is_abandoned.clone();
+        let (steps, is_abandoned) = (self.steps.clone(), self.is_abandoned.clone());
         aside(move || {
-            let is_abandoned = is_abandoned.read();
-            if *is_abandoned { Ok(()) } else { work() }
+            let _step = steps.read();
+            if is_abandoned.load(Ordering::Acquire) { Ok(()) } else { work() }
         })
     }
 }
 
 impl Drop for Output {
     fn drop(&mut self) {
-        let (leftovers, is_abandoned) =
-            (std::mem::take(&mut self.leftovers), self.is_abandoned.clone());
+        self.is_abandoned.store(true, Ordering::Release);
+        let (leftovers, steps) = (std::mem::take(&mut self.leftovers), self.steps.clone());
+        let mark = self.parts.mark();
         if !leftovers.is_empty() {
             let locked = self.may_hold_lock.then(|| self.parts.clone());
             drop(aside(move || {
-                *is_abandoned.write() = true;
+                drop(steps.write());
+                // The last step may have removed the mark, which must outlast the files.
+                if leftovers.contains(&mark) {
+                    _ = mark.claim(NOTE);
+                }
                 let removed = leftovers.iter().rev().try_for_each(Location::remove);
                 locked.as_ref().map_or(Ok(()), Parts::unlock).and(removed)
             }));

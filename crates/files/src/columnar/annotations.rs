@@ -1,36 +1,47 @@
-//! The two of Parquet's types that the library does not pass on faithfully. It reads an interval
-//! without its months, and a UUID as mere bytes. Both are therefore read as bytes, in a field that
-//! says what they mean.
+//! What a column means beyond the type that the library gives it, as a note on its field.
+//!
+//! The library reads an interval without its months, and a UUID as mere bytes, so both are read as
+//! bytes here. The other meanings are the [habits](super::habits) of a file's writer.
 
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringViewArray,
 };
-use arrow::datatypes::{DataType, Field, IntervalMonthDayNano};
+use arrow::datatypes::{
+    DataType, DurationMicrosecondType, Field, Int32Type, Int64Type, IntervalMonthDayNano,
+    IntervalYearMonthType, TimestampMicrosecondType, TimestampNanosecondType,
+};
 use arrow::error::ArrowError;
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::basic::{ConvertedType, LogicalType};
 use parquet::errors::Result;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+use serde::{Deserialize, Serialize};
+
+use super::habits::from_julian;
 
 const METADATA_KEY: &str = "understudy:annotation";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Annotation {
+    /// Parquet's 12 bytes, or Spark's count of months or of microseconds.
     Interval,
     Uuid,
+    /// A period of pandas, which is a count of days, weeks, quarters or the like. It is refused.
+    Period,
+    /// A day before October 1582 counts in the Julian calendar.
+    Julian {
+        is_in_utc: bool,
+    },
+    /// Timestamps that are finer than ours. The greatest and the least may be the infinities.
+    Nanoseconds {
+        has_infinities: bool,
+    },
 }
 
 impl Annotation {
-    fn name(self) -> &'static str {
-        match self {
-            Annotation::Interval => "interval",
-            Annotation::Uuid => "uuid",
-        }
-    }
-
     /// For each of a file's columns, that of its values or its elements.
     pub fn of_columns(footer: &ParquetMetaData) -> Vec<Option<Annotation>> {
         // Arrow's own intervals have either months or the other parts, and its schema says which.
@@ -51,17 +62,18 @@ impl Annotation {
 
     /// The field with a note of its annotation, in place of any notes that the file made.
     pub fn note(annotation: Option<Annotation>, field: &Field) -> Field {
-        let note = annotation.map(|it| (METADATA_KEY.to_owned(), it.name().to_owned()));
+        let note =
+            annotation.map(|it| (METADATA_KEY.to_owned(), serde_json::json!(it).to_string()));
         field.clone().with_metadata(note.into_iter().collect::<std::collections::HashMap<_, _>>())
     }
 
     /// What [`note`](Self::note) was given.
     pub fn of(field: &Field) -> Option<Annotation> {
-        let name = field.metadata().get(METADATA_KEY)?;
-        [Annotation::Interval, Annotation::Uuid].into_iter().find(|it| it.name() == name)
+        serde_json::from_str(field.metadata().get(METADATA_KEY)?).ok()
     }
 
-    /// Turns the bytes, or lists of them, into intervals or into the texts of UUIDs.
+    /// Turns the values, or lists of them, into ones whose type says what they mean. A UUID becomes
+    /// its text.
     pub fn decode(self, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         match values.data_type() {
             DataType::List(_) => {
@@ -78,9 +90,34 @@ impl Annotation {
                 let texts = values.as_fixed_size_binary().iter().map(|it| it.map(uuid_text));
                 Ok(Arc::new(StringViewArray::from_iter(texts)))
             }
-            other => Err(ArrowError::CastError(format!("{other} is no {}", self.name()))),
+            DataType::Int32 if self == Annotation::Interval => {
+                let months = values.as_primitive::<Int32Type>();
+                Ok(Arc::new(months.reinterpret_cast::<IntervalYearMonthType>()))
+            }
+            DataType::Int64 if self == Annotation::Interval => {
+                let microseconds = values.as_primitive::<Int64Type>();
+                Ok(Arc::new(microseconds.reinterpret_cast::<DurationMicrosecondType>()))
+            }
+            other => match self {
+                Annotation::Nanoseconds { has_infinities } => {
+                    Ok(in_microseconds(values, has_infinities))
+                }
+                Annotation::Julian { is_in_utc } => from_julian(values, is_in_utc),
+                _ => Err(ArrowError::CastError(format!("{other} cannot be read as {self:?}"))),
+            },
         }
     }
+}
+
+/// Cuts the nanoseconds off timestamps. Arrow's own cast would round those before 1970 up.
+fn in_microseconds(values: &ArrayRef, has_infinities: bool) -> ArrayRef {
+    let moments = values.as_primitive::<TimestampNanosecondType>();
+    let cut = |moment: i64| match has_infinities && moment.unsigned_abs() == i64::MAX as u64 {
+        true => moment,
+        false => moment.div_euclid(1000),
+    };
+    let cut = moments.unary::<_, TimestampMicrosecondType>(cut);
+    Arc::new(cut.with_timezone_opt(moments.timezone()))
 }
 
 pub(super) fn has_arrow_schema(footer: &ParquetMetaData) -> bool {

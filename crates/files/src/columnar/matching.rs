@@ -1,15 +1,14 @@
 //! Finding in a Parquet file the columns that a load wants.
 
-use arrow::datatypes::Fields;
 use percent_encoding::percent_decode_str;
 use understudy_values::primitive::utf8;
 use understudy_values::{Result, SqlError, SqlState};
 
+use super::ParquetReader;
+use super::habits::Habits;
 use crate::text::malformed;
 use crate::{Location, fold_case};
 
-/// How Hive, and all that follow it, name the partition of the nulls.
-const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 const LIST_THEM: &str = "List the columns to load after the table's name.";
 
 /// Where the values of a column come from.
@@ -33,14 +32,16 @@ pub struct WantedColumns<'w> {
 impl WantedColumns<'_> {
     /// They are matched by name. Listed ones are matched by position if the file has none of them,
     /// unless its folders give them all.
-    pub fn find_in(&self, file: &Location, fields: &Fields) -> Result<Vec<ColumnSource>> {
+    pub fn find_in(&self, file: &Location, reader: &ParquetReader) -> Result<Vec<ColumnSource>> {
+        let (fields, habits) = (reader.fields(), &reader.habits);
         if self.names.is_empty() {
             return Err(SqlError::unsupported("loading a table without columns"));
         }
         let stored = Vec::from_iter(fields.iter().map(|field| field.name().as_str()));
         let data = Vec::from_iter((0..stored.len()).filter(|&at| !is_pandas_index(stored[at])));
         let found = self.positions_among(&stored)?;
-        let are_partitions = || self.names.iter().all(|name| self.partition(file, name).is_ok());
+        let are_partitions =
+            || self.names.iter().all(|name| self.partition(file, name, habits).is_ok());
         if found.iter().all(Option::is_none) && (stored.is_empty() || !are_partitions()) {
             return match self.are_listed && data.len() == found.len() {
                 true => Ok(data.into_iter().map(ColumnSource::Stored).collect()),
@@ -49,7 +50,7 @@ impl WantedColumns<'_> {
         }
         let source = |(name, found): (&&str, &Option<usize>)| match found {
             Some(index) => Ok(ColumnSource::Stored(*index)),
-            None => self.partition(file, name),
+            None => self.partition(file, name, habits),
         };
         let sources = self.names.iter().zip(&found).map(source).collect::<Result<_>>()?;
         match data.into_iter().find(|&index| !self.are_listed && !found.contains(&Some(index))) {
@@ -84,14 +85,16 @@ impl WantedColumns<'_> {
     }
 
     /// The innermost folder that gives the column a value decides.
-    fn partition(&self, file: &Location, name: &str) -> Result<ColumnSource> {
+    fn partition(&self, file: &Location, name: &str, habits: &Habits) -> Result<ColumnSource> {
         let decoded = |text| utf8(&Vec::from_iter(percent_decode_str(text))).map(str::to_owned);
         let is_wanted = |key: String| {
             key == name || (fold_case(&key) == fold_case(name) && !(self.is_in_table)(&key))
         };
         let mut pairs = file.components.iter().rev().skip(1).filter_map(|it| it.split_once('='));
         match pairs.find(|(key, _)| decoded(key).is_ok_and(is_wanted)) {
-            Some((_, NULL_PARTITION)) => Ok(ColumnSource::Partition(None)),
+            Some((_, value)) if habits.is_null_partition(value) => {
+                Ok(ColumnSource::Partition(None))
+            }
             Some((_, value)) => Ok(ColumnSource::Partition(Some(decoded(value)?))),
             None => {
                 Err(malformed(format!("missing data for column \"{name}\"")).with_hint(LIST_THEM))

@@ -2,6 +2,7 @@
 
 mod annotations;
 mod footer;
+mod habits;
 mod long_pages;
 mod matching;
 mod offset_index;

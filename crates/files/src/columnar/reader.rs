@@ -23,6 +23,7 @@ use understudy_values::{Result, SqlError, SqlState, checkpoint, reserve};
 
 use super::annotations::{Annotation, has_arrow_schema, with_intervals_as_bytes};
 use super::footer::read_footer;
+use super::habits::Habits;
 use super::offset_index;
 use super::pages::CheckedRowGroup;
 use crate::{Source, cut_by_size};
@@ -38,6 +39,7 @@ pub struct ParquetReader {
     source: Source,
     footer: ArrowReaderMetadata,
     fields: Fields,
+    pub(super) habits: Habits,
     is_backup: bool,
     /// For each row group of a backup, by its [offset index](super::offset_index).
     pub(super) max_batch_rows: Vec<usize>,
@@ -54,8 +56,9 @@ pub struct ParquetBatch {
 impl ParquetReader {
     /// Reads the columns as the types that the file gives them.
     pub fn new(source: Source) -> Result<ParquetReader> {
-        let (footer, fields) = decoding(&source, || {
+        let (footer, fields, habits) = decoding(&source, || {
             let mut footer = read_footer(&source).map_err(|error| source.fail(error))?;
+            let habits = Habits::of(footer.file_metadata()).map_err(|error| source.fail(error))?;
             let annotations = Annotation::of_columns(&footer);
             if annotations.contains(&Some(Annotation::Interval)) {
                 footer = with_intervals_as_bytes(&footer)?;
@@ -63,17 +66,26 @@ impl ParquetReader {
             let is_int96 = columns_with(&footer, |leaf| leaf.physical_type() == Type::INT96);
             let has_arrow_schema = has_arrow_schema(&footer);
             let plain = ArrowReaderMetadata::try_new(footer.into(), ArrowReaderOptions::new())?;
-            let fields = plain.schema().fields().iter().zip(is_int96);
+            let fields = plain.schema().fields().iter().zip(is_int96.iter().copied());
             let fields =
                 fields.map(|(field, is_int96)| preferred(field, is_int96, has_arrow_schema));
             let schema = Schema::new(fields.collect::<Fields>());
             let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
             let footer = ArrowReaderMetadata::try_new(plain.metadata().clone(), options)?;
-            let annotated = annotations.into_iter().zip(footer.schema().fields());
-            let fields = annotated.map(|(annotation, it)| Annotation::note(annotation, it));
-            Ok((footer.clone(), fields.collect()))
+            let annotated = annotations.into_iter().zip(footer.schema().fields()).zip(is_int96);
+            let fields = annotated.map(|((annotation, field), is_int96)| {
+                Annotation::note(annotation.or(habits.annotation(field, is_int96)), field)
+            });
+            Ok((footer.clone(), fields.collect(), habits))
         })?;
-        Ok(ParquetReader { source, footer, fields, is_backup: false, max_batch_rows: Vec::new() })
+        Ok(ParquetReader {
+            source,
+            footer,
+            fields,
+            habits,
+            is_backup: false,
+            max_batch_rows: Vec::new(),
+        })
     }
 
     /// For a file of a backup. Fails unless its columns can be read as those of `schema`.
@@ -89,7 +101,14 @@ impl ParquetReader {
             limits.collect::<Result<_>>().map_err(|error| source.fail(error))
         })?;
         let fields = schema.fields().clone();
-        Ok(ParquetReader { source, footer, fields, is_backup: true, max_batch_rows })
+        Ok(ParquetReader {
+            source,
+            footer,
+            fields,
+            habits: Habits::default(),
+            is_backup: true,
+            max_batch_rows,
+        })
     }
 
     /// The file's columns.

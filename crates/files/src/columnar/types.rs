@@ -41,6 +41,12 @@ impl FileColumn {
         };
         let keeps_bytes = matches!(target, SqlType::Uuid | SqlType::Bytea);
         let annotation = Annotation::of(field).filter(|it| *it != Annotation::Uuid || !keeps_bytes);
+        if annotation == Some(Annotation::Period) {
+            let what = format!("a period of pandas, as in the file's column \"{}\",", field.name());
+            return Err(
+                SqlError::unsupported(what).with_hint("Save it as a timestamp or a string.")
+            );
+        }
         // The type is tried on no rows. A failure on real ones would be blamed on their values.
         let mut sample = new_empty_array(field.data_type());
         if let Some(annotation) = annotation {

@@ -4,7 +4,8 @@
 //! rows are current. The log is not read here, so those files cannot be loaded as a set.
 //!
 //! A log may lie within the folder that is listed, where the listing passes it, or in any folder
-//! above that. Nothing is sought outside the location's prefix.
+//! above that. Those include the folders above the location's prefix, of which the user learns only
+//! that one is a table's.
 
 use understudy_values::{Result, SqlError, SqlState};
 
@@ -48,7 +49,10 @@ pub(super) fn may_be_log(folder_name: &str) -> bool {
 
 /// Fails if any file in the listing of `folder` belongs to a table.
 pub(super) fn refuse_tables(folder: &Location, listing: &Listing) -> Result<()> {
-    let above = (folder.confined_to..folder.components.len()).map(|length| folder.prefix(length));
+    let above = (0..folder.components.len()).map(|length| Location {
+        confined_to: folder.confined_to.min(length),
+        ..folder.prefix(length)
+    });
     let above = above.flat_map(|it| FORMATS.each_ref().map(|format| it.join(format.log_folder)));
     let has_files = |log: &Location| {
         let table = log.parent();

@@ -5,6 +5,7 @@
 //! where that descriptor really is, and the file is then reached through the descriptor alone.
 //! `object_store`'s own file system follows links wherever they lead, and so is not used.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -135,6 +136,7 @@ pub fn list(folder: &Location, wanted: &Wanted, found: &mut Listing) -> Result<(
                 .error(format!("the name {name:?} in \"{folder}\" is not UTF-8"))
         })?;
         let location = folder.join(&name);
+        found.has_links |= entry.file_type().is_ok_and(|kind| kind.is_symlink());
         if entry.path().is_dir() {
             found.pass_folders(&location, folder.components.len()..location.components.len());
             if wanted.may_lie_in(&location) {
@@ -145,6 +147,27 @@ pub fn list(folder: &Location, wanted: &Wanted, found: &mut Listing) -> Result<(
         }
     }
     Ok(())
+}
+
+/// Leaves out each file that is only a link's name for another of them, as under `latest` beside the
+/// folder that it leads to. One stays if its own folders put its rows in another partition.
+pub fn without_aliases(folder: &Location, files: Vec<StoredFile>) -> Result<Vec<StoredFile>> {
+    let real_path = |location: &Location| fs::canonicalize(location.to_string()).at(location);
+    let (root, depth) = (real_path(folder)?, folder.components.len());
+    let direct_path = |file: &Location| root.join(file.components[depth..].join("/"));
+    let listed =
+        BTreeMap::from_iter(files.iter().map(|it| (direct_path(&it.location), &it.location)));
+    let mut kept = Vec::new();
+    for file @ StoredFile { location, .. } in &files {
+        checkpoint()?;
+        let is_alias = listed.get(&real_path(location)?).is_some_and(|&original| {
+            let mut folders = location.components.iter().rev().skip(1);
+            original != location
+                && folders.all(|it| !it.contains('=') || original.components.contains(it))
+        });
+        kept.extend((!is_alias).then(|| file.clone()));
+    }
+    Ok(kept)
 }
 
 /// Some of the names in a folder, or `None` if there is no folder.

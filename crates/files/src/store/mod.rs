@@ -1,5 +1,7 @@
 //! What can be done at a location, whichever kind of store it is in. All of it blocks.
 
+mod answers;
+mod choosing;
 mod lakes;
 mod local;
 mod parts;
@@ -8,18 +10,20 @@ mod s3;
 mod source;
 #[cfg(test)]
 mod tests;
+mod upload;
 
 use std::fs::File;
 use std::io::{self, Read, Write};
 
-use glob::Pattern;
 use serde::{Deserialize, Serialize};
 use understudy_values::{Result, SqlError, SqlState};
 
+use choosing::{Listing, Wanted};
 use local::At;
 pub use parts::Parts;
-use s3::{Object, Upload};
+use s3::Object;
 pub use source::Source;
+use upload::Upload;
 
 use crate::Location;
 
@@ -57,46 +61,6 @@ impl Location {
         Ok(self.is_local() && unless_missing(local::file(self).map(|file| file.is_none()))?)
     }
 
-    /// The files that it names, in order: itself, those at any depth in a folder, or those that
-    /// match a pattern. The last two leave out names that begin with `.` or `_`, which by custom
-    /// are markers and unfinished work. They fail rather than give part of an export, or the files
-    /// of a table in a lake.
-    pub fn files(&self) -> Result<Vec<StoredFile>> {
-        match if self.names_folder() { None } else { self.file()? } {
-            // Some tools make an empty object to stand for a folder.
-            Some(file) if file.bytes == 0 && !self.is_local() => {
-                let within = self.listed_files()?;
-                Ok(if within.is_empty() { vec![file] } else { within })
-            }
-            Some(file) => Ok(vec![file]),
-            None => self.listed_files(),
-        }
-    }
-
-    fn listed_files(&self) -> Result<Vec<StoredFile>> {
-        let is_plain = |part: &&String| !part.contains(['*', '?', '[']);
-        let free = &self.components[self.confined_to..];
-        let depth = self.confined_to + free.iter().take_while(is_plain).count();
-        // A pattern that ends in a slash matches folders.
-        let parts = self.components[depth..].iter().map(String::as_str);
-        let parts = parts.chain(self.names_folder().then_some("**"));
-        let pattern = (depth < self.components.len())
-            .then(|| parts.map(Pattern::new).collect())
-            .transpose()
-            .map_err(|error| SqlError::invalid_parameter(format!("\"{self}\": {error}")))?;
-        let (folder, wanted) =
-            (self.prefix(depth), Wanted { depth, pattern, includes_hidden: false });
-        let mut possible_logs = Vec::new();
-        let files = parts::of_whole_exports(|| {
-            let listing = folder.list(&wanted)?;
-            possible_logs = listing.possible_logs;
-            Ok(listing.files)
-        })?;
-        let listing = Listing { files, possible_logs };
-        lakes::refuse_tables(&folder, &listing)?;
-        Ok(listing.files)
-    }
-
     /// The files at any depth in this folder that are not hidden.
     pub fn visible_contents(&self) -> Result<Vec<StoredFile>> {
         let wanted = Wanted { depth: self.components.len(), pattern: None, includes_hidden: false };
@@ -128,7 +92,7 @@ impl Location {
     pub fn create(&self, readers: Readers) -> Result<Target> {
         let sink = match self.is_local() {
             true => Sink::Local(local::create(self, readers)?),
-            false => Sink::Store(Box::new(Object::at(self)?.upload())),
+            false => Sink::Store(Box::new(Upload::new(Object::at(self)?))),
         };
         Ok(Target { location: self.clone(), sink, bytes: 0 })
     }
@@ -185,84 +149,6 @@ impl Location {
     }
 }
 
-/// What was found under a folder.
-#[derive(Default)]
-struct Listing {
-    files: Vec<StoredFile>,
-    /// The folders, wanted or not, that are named like the log of a table in a lake.
-    possible_logs: Vec<Location>,
-}
-
-impl Listing {
-    /// Notes the folders on the way to `location` whose names are at these positions in it.
-    fn pass_folders(&mut self, location: &Location, positions: std::ops::Range<usize>) {
-        for at in positions.filter(|&at| lakes::may_be_log(&location.components[at])) {
-            let log = location.prefix(at + 1);
-            if self.possible_logs.last() != Some(&log) {
-                self.possible_logs.push(log);
-            }
-        }
-    }
-}
-
-/// Which of the files under a folder are listed.
-struct Wanted {
-    /// How many components the folder has.
-    depth: usize,
-    /// One for each component. `**` stands for any number of folders.
-    pattern: Option<Vec<Pattern>>,
-    includes_hidden: bool,
-}
-
-impl Wanted {
-    fn includes(&self, file: &Location) -> bool {
-        let names = &file.components[self.depth..];
-        !self.hides(file) && self.pattern.as_ref().is_none_or(|it| matches(it, names))
-    }
-
-    fn may_lie_in(&self, folder: &Location) -> bool {
-        let reaches = |pattern: &[Pattern]| {
-            pattern.iter().any(is_any_depth) || pattern.len() > folder.components.len() - self.depth
-        };
-        !self.hides(folder) && self.pattern.as_deref().is_none_or(reaches)
-    }
-
-    fn hides(&self, location: &Location) -> bool {
-        let mut names = location.components[self.depth..].iter();
-        // A partition is named after its column, which may begin with an underscore.
-        let is_hidden =
-            |name: &String| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
-        !self.includes_hidden && names.any(is_hidden)
-    }
-}
-
-fn is_any_depth(part: &Pattern) -> bool {
-    part.as_str() == "**"
-}
-
-/// The library is given one name at a time. On a whole path it tries every way to place the stars
-/// within a folder's name, which can take years.
-fn matches(pattern: &[Pattern], names: &[String]) -> bool {
-    // Whether the parts so far match the first so many names.
-    let mut matched = Vec::from_iter((0..=names.len()).map(|count| count == 0));
-    for (nth, part) in pattern.iter().enumerate() {
-        let before = std::mem::replace(&mut matched, vec![false; names.len() + 1]);
-        // The last part must stand for the file's own name at least.
-        let may_be_empty = is_any_depth(part) && nth + 1 < pattern.len();
-        matched[0] = before[0] && may_be_empty;
-        for (at, name) in names.iter().enumerate() {
-            matched[at + 1] = match is_any_depth(part) {
-                true => before[at] || matched[at] || (may_be_empty && before[at + 1]),
-                false => before[at] && part.matches(name),
-            };
-        }
-        if !matched.contains(&true) {
-            break;
-        }
-    }
-    matched[names.len()]
-}
-
 /// A file that is being written. It does no buffering, and its errors hold an [`SqlError`].
 pub struct Target {
     location: Location,
@@ -285,7 +171,7 @@ impl Target {
     pub fn finish(self) -> Result<u64> {
         match self.sink {
             Sink::Local(file) => file.sync_all().at(&self.location)?,
-            Sink::Store(mut upload) => upload.finish()?,
+            Sink::Store(upload) => upload.finish()?,
         }
         Ok(self.bytes)
     }

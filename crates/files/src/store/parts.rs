@@ -68,7 +68,7 @@ impl Parts {
     }
 
     /// The export that a file belongs to, by its name.
-    fn of(file: &Location) -> Option<Parts> {
+    pub(super) fn of(file: &Location) -> Option<Parts> {
         let (_, rest) = file.name().strip_prefix("part-")?.split_once('-')?;
         let number = rest.split('.').next().filter(|digits| digits.len() == 8)?;
         Some(Parts { folder: file.parent(), number: u32::from_str_radix(number, 16).ok()? })

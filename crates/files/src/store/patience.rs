@@ -13,7 +13,8 @@ use object_store::client::{
 };
 use tokio::time::{Instant, sleep};
 use understudy_host::{Retry, Setback};
-use understudy_values::checkpoint;
+
+use super::answers::{Expected, Verdict};
 
 #[derive(Debug)]
 pub struct PatientConnector;
@@ -33,21 +34,21 @@ struct Patient {
 }
 
 impl Patient {
-    /// The whole answer, and whether it tells of a fault that may pass.
-    async fn attempt(&self, request: HttpRequest) -> Result<(HttpResponse, bool), HttpError> {
-        let wants_part = request.headers().contains_key("range");
+    /// The whole answer, and what it means.
+    async fn attempt(&self, request: HttpRequest) -> Result<(HttpResponse, Verdict), HttpError> {
+        let (wants_part, expected) =
+            (request.headers().contains_key("range"), Expected::of(&request));
         let response = self.client.execute(request).await?;
         self.has_answered.store(true, Relaxed);
         let status = response.status().as_u16();
         // That is the whole object, which may be of any size.
         if wants_part && status == 200 {
-            return Ok((response, false));
+            return Ok((response, Verdict { flaw: None, may_pass: false }));
         }
         let (head, body) = response.into_parts();
         let body = body.bytes().await?;
-        let may_pass = matches!(status, 408 | 429 | 500 | 502 | 503 | 504)
-            || (status == 400 && memchr::memmem::find(&body, b">RequestTimeout<").is_some());
-        Ok((HttpResponse::from_parts(head, body.into()), may_pass))
+        let verdict = expected.judge(status, &body);
+        Ok((HttpResponse::from_parts(head, body.into()), verdict))
     }
 }
 
@@ -56,17 +57,19 @@ impl HttpService for Patient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let mut retry = Retry::default();
         loop {
-            let outcome = self.attempt(request.clone()).await;
-            let may_pass = match &outcome {
-                Ok((_, may_pass)) => *may_pass,
+            let (may_pass, outcome) = match self.attempt(request.clone()).await {
+                Ok((response, Verdict { flaw: None, may_pass })) => (may_pass, Ok(response)),
+                Ok((_, Verdict { flaw: Some(flaw), may_pass })) => {
+                    (may_pass, Err(HttpError::new(HttpErrorKind::Decode, flaw)))
+                }
                 Err(error) => {
-                    error.kind() != HttpErrorKind::InvalidRequest && self.has_answered.load(Relaxed)
+                    let is_sound = error.kind() != HttpErrorKind::InvalidRequest;
+                    (is_sound && self.has_answered.load(Relaxed), Err(error))
                 }
             };
-            let is_wanted = may_pass && checkpoint().is_ok();
-            match is_wanted.then(|| retry.after(Setback::Passing, Instant::now())).flatten() {
+            match may_pass.then(|| retry.after(Setback::Passing, Instant::now())).flatten() {
                 Some(pause) => sleep(pause).await,
-                None => return outcome.map(|(response, _)| response),
+                None => return outcome,
             }
         }
     }
@@ -103,11 +106,15 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_fault_that_may_pass_is_waited_out() {
-        let mut faults = [(503, ""), (0, ""), (400, "<Code>RequestTimeout</Code>")].repeat(5);
+        let mut faults =
+            [(503, ""), (0, ""), (400, "<Error><Code>RequestTimeout</Code></Error>")].repeat(5);
         faults.push((200, ""));
         assert_eq!(status_after(faults).await, Some(200));
         assert_eq!(status_after(vec![(403, "")]).await, Some(403));
-        assert_eq!(status_after(vec![(400, "<Code>InvalidToken</Code>")]).await, Some(400));
+        assert_eq!(
+            status_after(vec![(400, "<Error><Code>InvalidToken</Code></Error>")]).await,
+            Some(400)
+        );
         assert_eq!(status_after(vec![(0, "")]).await, None);
     }
 }

@@ -6,32 +6,35 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
+use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
-use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{
     Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
 };
 use parking_lot::Mutex;
-use tokio::io::AsyncWriteExt;
 use tokio::runtime::Runtime;
+use understudy_budget::{Budget, Stopped};
 use understudy_host::HUNG_AFTER;
 use understudy_host::real::ThreadKind;
 use understudy_values::{Result, SqlError, SqlState};
 
+use super::answers::Flaw;
 use super::patience::PatientConnector;
-use super::{Listing, StoredFile, Wanted, not_found};
+use super::{Listing, Parts, StoredFile, Wanted, not_found};
 use crate::Location;
 
-/// An object has at most 10,000 parts, so this allows files of 160 GB.
-const PART_BYTES: usize = 16 << 20;
+/// How often a request that waits looks whether it is still wanted.
+const WANTED_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const SAMPLES_AT_ONCE: usize = 16;
 
-static CONNECTIONS: LazyLock<Runtime> = LazyLock::new(|| {
+pub(super) static CONNECTIONS: LazyLock<Runtime> = LazyLock::new(|| {
     // `reqwest` is built without ciphers of its own, and uses the ones that the process installs.
     #[expect(deprecated, reason = "`ring` is the provider that the server is built with")]
     let provider = rustls::crypto::ring::default_provider();
@@ -43,8 +46,8 @@ static BUCKETS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTree
 
 /// A key, and the store of its bucket.
 pub struct Object {
-    store: Arc<dyn ObjectStore>,
-    key: Path,
+    pub(super) store: Arc<dyn ObjectStore>,
+    pub(super) key: Path,
     location: Location,
 }
 
@@ -65,8 +68,11 @@ impl Object {
         Ok(Object { store: buckets[bucket].clone(), key, location: location.clone() })
     }
 
-    fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
-        CONNECTIONS.block_on(request).map_err(|error| failure(&self.location, &error))
+    pub(super) fn wait<T>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        while_wanted(request)?.map_err(|error| failure(&self.location, &error))
     }
 
     pub fn describe(&self) -> Result<ObjectMeta> {
@@ -89,8 +95,9 @@ impl Object {
             let (depth, length) = (self.location.components.len(), location.components.len());
             if location.is_within(&self.location) && length > depth {
                 found.pass_folders(&location, depth..length - 1);
-                // An empty object may only stand for a folder.
-                if object.size > 0 && wanted.includes(&location) {
+                // An empty object may only stand for a folder, unless an export has made it.
+                let is_file = object.size > 0 || Parts::of(&location).is_some();
+                if is_file && wanted.includes(&location) {
                     found.files.push(stored(location, &object));
                 }
             }
@@ -112,11 +119,23 @@ impl Object {
         self.wait(self.store.delete_stream(Box::pin(under)).try_collect::<Vec<_>>())?;
         self.wait(self.store.delete(&self.key))
     }
+}
 
-    pub fn upload(self) -> Upload {
-        let writer = BufWriter::with_capacity(self.store.clone(), self.key.clone(), PART_BYTES);
-        Upload { writer: Some(writer.with_max_concurrency(1)), object: self }
-    }
+/// Waits for requests, unless this thread's work is abandoned. That is tested before each of their
+/// steps, so none is begun or repeated once a statement's client has been told that it failed.
+fn while_wanted<T>(requests: impl Future<Output = T>) -> Result<T> {
+    let (budget, mut requests) = (Budget::current(), pin!(requests));
+    CONNECTIONS.block_on(async {
+        let mut checks = tokio::time::interval(WANTED_CHECK_PERIOD);
+        let step = |context: &mut std::task::Context| {
+            if budget.as_ref().is_some_and(Budget::is_abandoned) {
+                return Poll::Ready(Err(Stopped::Abandoned.into()));
+            }
+            while checks.poll_tick(context).is_ready() {}
+            requests.as_mut().poll(context).map(Ok)
+        };
+        std::future::poll_fn(step).await
+    })
 }
 
 /// For each folder, the first names in it, or `None` if it has none.
@@ -128,7 +147,7 @@ pub fn samples(folders: &[Location], most: usize) -> Result<Vec<Result<Option<Ve
         Ok((!names.is_empty()).then_some(names))
     };
     let folders = folders.iter().map(Object::at).collect::<Result<Vec<_>>>()?;
-    Ok(CONNECTIONS.block_on(stream::iter(folders).map(sample).buffered(SAMPLES_AT_ONCE).collect()))
+    while_wanted(stream::iter(folders).map(sample).buffered(SAMPLES_AT_ONCE).collect())
 }
 
 /// Makes a bucket that is held in this process's memory.
@@ -143,40 +162,16 @@ pub fn stored(location: Location, object: &ObjectMeta) -> StoredFile {
     StoredFile { location, bytes: object.size, version }
 }
 
-/// An object that is being written. It appears, whole, only when it is finished.
-pub struct Upload {
-    object: Object,
-    writer: Option<BufWriter>,
-}
-
-impl Upload {
-    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        let writer = self.writer.as_mut().expect("the upload is not finished");
-        self.object.wait(writer.put(Bytes::copy_from_slice(bytes)))
-    }
-
-    pub fn finish(&mut self) -> Result<()> {
-        let mut writer = self.writer.take().expect("an upload is finished once");
-        let generic = |error: std::io::Error| Error::Generic { store: "S3", source: error.into() };
-        self.object.wait(async { writer.shutdown().await.map_err(generic) })
-    }
-}
-
-impl Drop for Upload {
-    /// A store keeps the parts of an unfinished upload, and charges for them.
-    fn drop(&mut self) {
-        if let Some(mut writer) = self.writer.take() {
-            CONNECTIONS.spawn(async move { writer.abort().await });
-        }
-    }
-}
-
 fn failure(location: &Location, error: &Error) -> SqlError {
     let (state, reason) = match error {
         Error::NotFound { .. } => return not_found(location),
         Error::AlreadyExists { .. } => (SqlState::DUPLICATE_FILE, "it already exists"),
         Error::Precondition { .. } => (SqlState::IO_ERROR, "it changed while it was being read"),
-        Error::InvalidPath { .. } => (SqlState::INVALID_PARAMETER_VALUE, "it is not a valid key"),
+        // The key may be another that was listed with it. It is no secret of the store's.
+        Error::InvalidPath { source } => {
+            let message = format!("could not use \"{location}\": a key is not valid");
+            return SqlError::invalid_parameter(message).with_detail(source.to_string());
+        }
         Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
             (SqlState::INSUFFICIENT_PRIVILEGE, "the store refused the node's credentials")
         }
@@ -196,7 +191,10 @@ fn cause_of(error: &Error) -> Option<String> {
     let outermost: &(dyn std::error::Error + 'static) = error;
     let mut causes = std::iter::successors(Some(outermost), |&cause| cause.source());
     code.map(|(code, _)| code.to_owned()).or_else(|| {
-        Some(causes.find_map(|cause| cause.downcast_ref::<std::io::Error>())?.kind().to_string())
+        causes.find_map(|cause| match cause.downcast_ref::<std::io::Error>() {
+            Some(error) => Some(error.kind().to_string()),
+            None => cause.downcast_ref::<Flaw>().map(Flaw::to_string),
+        })
     })
 }
 

@@ -31,8 +31,14 @@ impl Folders {
     }
 
     fn names(&self, path: &str) -> Vec<String> {
-        self.at(path).files().unwrap().iter().map(|it| it.location.name().to_owned()).collect()
+        names_at(self.at(path), "")
     }
+}
+
+/// The files that are loaded into a table with this column.
+fn names_at(location: Location, column: &str) -> Vec<String> {
+    let files = location.files(|name| name == column).unwrap();
+    files.iter().map(|it| it.location.name().to_owned()).collect()
 }
 
 /// A new bucket with these objects, and a way to name what is in it.
@@ -83,7 +89,7 @@ fn no_link_leads_out() {
         assert!(is_refused(folders.at(path).open()), "{path}");
     }
     for path in ["", "f*", "folder", "folder/*", "*/secret"] {
-        assert!(is_refused(folders.at(path).files()), "{path}");
+        assert!(is_refused(folders.at(path).files(|_| false)), "{path}");
     }
     assert!(is_refused(folders.at("folder/new").create(Readers::Owner)));
     assert!(is_refused(folders.at("folder/new/deeper").create_folder()));
@@ -101,7 +107,7 @@ fn no_link_leads_out() {
 fn part_of_an_export_is_not_listed() {
     let folders = Folders::with(&["in/x/part-00000-0000002a.csv", "in/x/_incomplete-0000002a"]);
     for path in ["", "x", "x/part-*", "*/*.csv"] {
-        let error = folders.at(path).files().unwrap_err();
+        let error = folders.at(path).files(|_| false).unwrap_err();
         assert_eq!(error.state, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "{path}");
     }
     // The mark says nothing of a later export to the same folder.
@@ -112,7 +118,7 @@ fn part_of_an_export_is_not_listed() {
 #[test]
 fn an_export_that_ends_during_a_listing_is_listed_whole() {
     let folders = Folders::with(&["in/part-00000-0000002a.csv", "in/part-00001-0000002a.csv"]);
-    let whole = folders.at("").files().unwrap();
+    let whole = folders.at("").files(|_| false).unwrap();
     let mut listings = [whole[..1].to_vec(), whole].into_iter();
     let listed = super::parts::of_whole_exports(|| Ok(listings.next().unwrap()));
     assert_eq!(listed.unwrap().len(), 2);
@@ -121,7 +127,7 @@ fn an_export_that_ends_during_a_listing_is_listed_whole() {
 #[test]
 fn a_file_that_has_changed_but_kept_its_size_is_not_taken_for_the_one_that_was_found() {
     let folders = Folders::with(&["in/a.csv"]);
-    let found = folders.at("a.csv").files().unwrap().remove(0);
+    let found = folders.at("a.csv").files(|_| false).unwrap().remove(0);
     let opened = found.location.open().unwrap();
     opened.ensure_is(&found).unwrap();
     let file = fs::File::options().write(true).open(found.location.to_string()).unwrap();
@@ -135,7 +141,9 @@ fn a_name_that_ends_in_a_slash_is_a_folders() {
     let at = bucket("slashes", &["sales", "sales/a.csv", "stock/_day=1/b.csv", "stock.csv"]);
     at("stock").claim(b"").unwrap();
     let names = |key| {
-        Vec::from_iter(at(key).files().unwrap().iter().map(|it| it.location.name().to_owned()))
+        Vec::from_iter(
+            at(key).files(|_| false).unwrap().iter().map(|it| it.location.name().to_owned()),
+        )
     };
     assert_eq!(names("sales"), ["sales"]);
     assert_eq!(names("sales/"), ["a.csv"]);
@@ -168,14 +176,14 @@ fn the_files_of_a_table_in_a_lake_are_not_listed() {
             ("Iceberg", &["iceberg/", "iceberg/data/", "iceberg/data/day=1", "*/data/*/*"]),
         ] {
             for path in paths {
-                let error = at(path).files().unwrap_err();
+                let error = at(path).files(|_| false).unwrap_err();
                 assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED, "{path}");
                 assert!(error.message.contains(kind), "{path}: {error}");
             }
         }
-        assert_eq!(at("").files().unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
+        assert_eq!(at("").files(|_| false).unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
         for path in ["plain/data/", "p*/**/*.parquet", "delta/day=1/a.parquet"] {
-            assert_eq!(at(path).files().unwrap().len(), 1, "{path}");
+            assert_eq!(at(path).files(|_| false).unwrap().len(), 1, "{path}");
         }
     }
 }
@@ -210,5 +218,52 @@ fn a_claim_that_is_sent_again_succeeds_and_a_rival_does_not() {
     }
     for rival in [&b"min"[..], b"mint", b"mine too"] {
         assert_eq!(lock.claim(rival).unwrap_err().state, SqlState::DUPLICATE_FILE);
+    }
+}
+
+#[test]
+fn a_pattern_takes_the_folders_that_it_matches_unless_one_has_its_very_name() {
+    let keys =
+        ["1.parquet", "2.parquet/x/part", "2.parquet/_SUCCESS", "run1/a", "run[1]/b", "run2/c"];
+    let paths = keys.map(|key| format!("in/{key}"));
+    let folders = Folders::with(&paths.each_ref().map(String::as_str));
+    let places: [&dyn Fn(&str) -> Location; 2] =
+        [&|path| folders.at(path), &bucket("patterns", &keys)];
+    for at in places {
+        assert_eq!(names_at(at("*.parquet"), ""), ["1.parquet", "part"]);
+        assert_eq!(names_at(at("*.parquet/"), ""), ["part"]);
+        assert_eq!(names_at(at("run[1]/"), ""), ["b"]);
+        assert_eq!(names_at(at("run[1]/*"), ""), ["b"]);
+        assert_eq!(names_at(at("run[12]/"), ""), ["a", "c"]);
+    }
+}
+
+#[test]
+fn a_name_with_an_underscore_is_taken_only_for_a_partitions_folder() {
+    let folders = Folders::with(&["in/a", "in/_day=1.csv", "in/_try=1/b", "in/x/_day=1/c"]);
+    assert_eq!(folders.names(""), ["a", "c"]);
+    assert_eq!(names_at(folders.at(""), "_try"), ["b", "a", "c"]);
+    assert_eq!(names_at(folders.at(""), "_day"), ["a", "c"]);
+}
+
+#[test]
+fn a_link_beside_its_folder_adds_no_file_unless_it_is_another_partition() {
+    let folders = Folders::with(&["in/all/day=1/a", "in/other/b"]);
+    folders.link("in/all/current", "in/all/day=1");
+    folders.link("in/all/more", "in/other");
+    assert_eq!(folders.names("all"), ["a", "b"]);
+    assert_eq!(folders.at("all").files(|_| false).unwrap()[0].location.parent().name(), "day=1");
+    assert_eq!(folders.names("all/c*/"), ["a"]);
+    folders.link("in/all/day=2", "in/all/day=1");
+    assert_eq!(folders.names("all"), ["a", "a", "b"]);
+}
+
+#[test]
+fn a_table_is_recognized_by_a_log_above_the_allowed_prefix() {
+    let folders = Folders::with(&["_delta_log/0.json", "in/a.parquet"]);
+    drop(bucket("above", &["t/_delta_log/0.json", "t/day=1/a.parquet"])(""));
+    let prefix = "s3://above/t/day=1";
+    for folder in [folders.at(""), Locations::parse(prefix).unwrap().resolve(prefix).unwrap()] {
+        assert_eq!(folder.files(|_| false).unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
     }
 }

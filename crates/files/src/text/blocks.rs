@@ -57,7 +57,7 @@ impl BlockSplitter {
     }
 
     pub fn push(&mut self, chunk: &[u8]) -> Result<Option<TextBlock>> {
-        self.append(chunk, false)?;
+        self.append(chunk, false);
         if self.pending.len() < self.threshold {
             return Ok(None);
         }
@@ -68,7 +68,10 @@ impl BlockSplitter {
             CopyFormat::Csv => end_of_csv_rows(&self.pending, &self.options, line_end),
             CopyFormat::Binary => end_of_binary_rows(&self.pending),
         };
-        if end == 0 && self.pending.len() > MAX_ROW_BYTES {
+        let is_binary = self.options.format == CopyFormat::Binary;
+        if is_binary && matches!(self.pending[end..], [0xff, 0xff, _, ..]) {
+            return Err(malformed("data follows the trailer of binary COPY data"));
+        } else if end == 0 && self.pending.len() > MAX_ROW_BYTES {
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
                 .error("a row of COPY is longer than 256 MiB")
                 .with_hint("In CSV, a quote that is never closed has this effect."));
@@ -84,16 +87,15 @@ impl BlockSplitter {
     /// The last block, whose last row may be unfinished.
     pub fn finish(&mut self) -> Result<TextBlock> {
         self.begin()?;
-        self.append(&[], true)?;
+        self.append(&[], true);
         Ok(self.split(self.pending.len(), self.find_line_end(true)))
     }
 
-    fn append(&mut self, chunk: &[u8], is_last: bool) -> Result<()> {
+    fn append(&mut self, chunk: &[u8], is_last: bool) {
         match &mut self.transcoder {
-            Some(transcoder) => transcoder.convert(chunk, is_last, &mut self.pending)?,
+            Some(transcoder) => transcoder.convert(chunk, is_last, &mut self.pending),
             None => self.pending.extend_from_slice(chunk),
         }
-        Ok(())
     }
 
     fn split(&mut self, length: usize, line_end: u8) -> TextBlock {
@@ -125,7 +127,7 @@ impl BlockSplitter {
         self.pending.advance(mark.map_or(0, |(_, length)| length));
         if self.transcoder.is_some() {
             let start = self.pending.split();
-            self.append(&start, false)?;
+            self.append(&start, false);
         }
         Ok(())
     }
@@ -204,10 +206,11 @@ fn unquoted(data: &[u8], options: &CopyOptions) -> impl Iterator<Item = usize> {
     })
 }
 
-/// The trailer counts as a row with no fields. What is malformed is left for the decoder to report.
+/// The trailer is not a row, so it stays pending until the data ends, and nothing can follow it
+/// unnoticed. What is malformed is left for the decoder to report.
 fn end_of_binary_rows(data: &[u8]) -> usize {
     let after_row = |mut rest: &'_ [u8]| -> Option<usize> {
-        for _ in 0..rest.try_get_i16().ok()? {
+        for _ in 0..rest.try_get_i16().ok().filter(|&count| count != -1)? {
             let length = rest.try_get_i32().ok()?.max(0) as usize;
             rest = rest.get(length..)?;
         }

@@ -6,10 +6,8 @@ use arrow::array::RecordBatch;
 use bytes::{BufMut, Bytes, BytesMut};
 use understudy_values::{ColumnEncoder, Format, Result, ResultColumn, TimeZone, reserve};
 
+use super::signatures::could_mislead;
 use super::{CopyFormat, CopyOptions, ESCAPES, Encoding, Header, SIGNATURE, named_by};
-
-/// A load drops this from the start of its data, so a value that begins with it is protected.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Encodes the batches of one query.
 pub struct Encoder {
@@ -50,13 +48,33 @@ impl Encoder {
 
     fn names(&self) -> Result<Bytes> {
         let mut line = BytesMut::new();
-        for (index, column) in self.columns.iter().enumerate() {
-            line.extend((index > 0).then_some(self.options.delimiter));
-            self.put_text(column.name.as_bytes(), false, &mut line);
-        }
-        line.put_u8(b'\n');
-        self.transcode(&mut line, 0)?;
+        self.put_safely(&mut line, |protects, line| {
+            for (index, column) in self.columns.iter().enumerate() {
+                line.extend((index > 0).then_some(self.options.delimiter));
+                self.put_text(column.name.as_bytes(), protects && index == 0, line);
+            }
+            line.put_u8(b'\n');
+        })?;
         Ok(line.freeze())
+    }
+
+    /// Adds the line that `put` writes, in the statement's encoding. Any line may be a file's
+    /// first. So one that begins like a byte-order mark or an archive is written again, and `put`
+    /// is then told to protect its first value.
+    fn put_safely(
+        &self,
+        out: &mut BytesMut,
+        mut put: impl FnMut(bool, &mut BytesMut),
+    ) -> Result<()> {
+        let start = out.len();
+        put(false, out);
+        self.transcode(out, start)?;
+        if could_mislead(&out[start..]) {
+            out.truncate(start);
+            put(true, out);
+            self.transcode(out, start)?;
+        }
+        Ok(())
     }
 
     /// Puts the line that begins at `start` into the statement's encoding.
@@ -92,8 +110,9 @@ impl Encoder {
                 out.put_i16(encoders.len() as i16);
                 encoders.iter().for_each(|encoder| encoder.write_field(row, &mut out));
             } else {
-                self.put_line(&encoders, row, &mut value, &mut out);
-                self.transcode(&mut out, ends[row])?;
+                self.put_safely(&mut out, |protects, out| {
+                    self.put_line(&encoders, row, protects, &mut value, out)
+                })?;
             }
             ends.push(out.len());
         }
@@ -105,6 +124,7 @@ impl Encoder {
         &self,
         encoders: &[ColumnEncoder],
         row: usize,
+        protects_first: bool,
         value: &mut BytesMut,
         out: &mut BytesMut,
     ) {
@@ -117,17 +137,24 @@ impl Encoder {
             } else {
                 value.clear();
                 encoder.write(row, value);
-                self.put_text(value, self.force_quote[index], out);
+                let is_forced = self.force_quote[index] && self.options.format == CopyFormat::Csv;
+                self.put_text(value, is_forced || (protects_first && index == 0), out);
             }
         }
         out.put_u8(b'\n');
     }
 
-    fn put_text(&self, text: &[u8], force_quote: bool, out: &mut BytesMut) {
+    /// A protected value is quoted, or in the text format has its first character escaped.
+    fn put_text(&self, mut text: &[u8], is_protected: bool, out: &mut BytesMut) {
         let CopyOptions { format, delimiter, quote, escape, ref null, .. } = self.options;
         if format == CopyFormat::Text {
-            if text.starts_with(BYTE_ORDER_MARK) {
+            if is_protected && !text.is_empty() {
                 out.put_u8(b'\\');
+                // After a backslash, a letter or a digit might not stand for itself.
+                if let [first @ ..0x80, rest @ ..] = text {
+                    out.put_slice(format!("{first:03o}").as_bytes());
+                    text = rest;
+                }
             }
             for &byte in text {
                 match ESCAPES.iter().find(|escape| byte < b' ' && escape.1 == byte) {
@@ -138,11 +165,10 @@ impl Encoder {
             }
             return;
         }
-        let could_mislead = text == null.as_bytes()
+        let needs_quotes = text == null.as_bytes()
             || (text == b"\\." && self.columns.len() == 1)
-            || text.starts_with(BYTE_ORDER_MARK)
             || text.iter().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(byte));
-        if !force_quote && !could_mislead {
+        if !is_protected && !needs_quotes {
             return out.put_slice(text);
         }
         out.put_u8(quote);

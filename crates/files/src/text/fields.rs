@@ -73,7 +73,10 @@ impl<'b> Fields<'b> {
     #[inline]
     pub fn skip_empty_lines(&mut self) -> usize {
         let mut count = 0;
-        while let [byte @ (b'\n' | b'\r'), rest @ ..] = self.rest {
+        // Where lines end in CR, an LF shows that they were not meant to, and fails the next row.
+        while let [byte, rest @ ..] = self.rest
+            && [b'\r', self.line_end].contains(byte)
+        {
             (self.rest, count) = (rest, count + usize::from(*byte == self.line_end));
         }
         count
@@ -180,10 +183,11 @@ impl<'b> Fields<'b> {
     ///
     /// PostgreSQL lets a quote open anywhere, so two inch marks vanish, with every row between them
     /// inside one value. Here a line end may be quoted only by quotes around the whole value, and
-    /// quotes within a bare value are kept unless they enclose a delimiter.
+    /// quotes within a bare value are kept unless they enclose a delimiter. A value that begins
+    /// with a quote must end with that quote's partner.
     fn unquote(&mut self) -> Result<usize> {
         let (rest, quote) = (self.rest, self.options.quote);
-        let (mut at, mut is_bare, mut is_literal) = (0, None, true);
+        let (mut at, mut is_bare, mut is_literal, mut goes_on) = (0, None, true, false);
         self.unescaped.clear();
         while let Some(&byte) = rest.get(at).filter(|&&byte| !self.ends_field(byte)) {
             if byte != quote {
@@ -203,11 +207,17 @@ impl<'b> Fields<'b> {
                 if enclosed.contains(&self.line_end) {
                     return Err(stray_quote());
                 }
+                goes_on |= opens_value;
                 is_literal &= !enclosed.contains(&self.options.delimiter);
             }
             (at, is_literal) = (end, is_literal && is_bare);
         }
-        if is_literal {
+        if goes_on && !self.is_skipping {
+            return Err(malformed("a quoted CSV field goes on after its closing quote").with_hint(
+                "Double the quotes within a value. If they have a backslash before them, as from \
+                 Spark, give ESCAPE '\\'.",
+            ));
+        } else if is_literal {
             self.unescaped.clear();
             self.unescaped.extend_from_slice(&rest[..at]);
         }

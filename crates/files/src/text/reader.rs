@@ -11,7 +11,7 @@ use flate2::bufread::MultiGzDecoder;
 use memchr::memchr_iter;
 use understudy_values::{Result, SqlError, SqlState, reserve};
 
-use super::signatures::{GZIP, ZSTD};
+use super::signatures::{GZIP, is_zstd};
 use super::{BlockSplitter, CopyFormat, CopyOptions, Origin, TextBlock};
 use crate::Source;
 
@@ -54,7 +54,7 @@ impl TextReader {
         // Neither signature can begin a text, so a file's name need not say how it is compressed.
         let (input, is_shared): (Box<dyn Read + Send>, _) = if start.starts_with(GZIP) {
             (Box::new(MultiGzDecoder::new(buffered())), false)
-        } else if start.starts_with(ZSTD) {
+        } else if is_zstd(&start) {
             let decoder = zstd::Decoder::with_buffer(buffered());
             (Box::new(decoder.map_err(|error| source.explain(error))?), false)
         } else {

@@ -15,12 +15,12 @@ fn on_both<T>(client: impl Fn(&str) -> T) -> [T; 2] {
     [client(&postgres.database("understudy")), client(&system.url())]
 }
 
-fn python(name: &str) {
+fn python(name: &str) -> [String; 2] {
     on_both(|url| {
         succeed(
             Command::new(repository().join("target/clients/bin/python")).arg(script(name)).arg(url),
         )
-    });
+    })
 }
 
 pub fn psql(url: &str, commands: &[&str]) -> Command {
@@ -41,6 +41,18 @@ pub fn psql(url: &str, commands: &[&str]) -> Command {
 #[test]
 fn psycopg() {
     python("with_psycopg.py");
+}
+
+#[test]
+fn sequences_of_messages() {
+    python("with_messages.py");
+}
+
+#[test]
+fn every_byte_of_every_encoding() {
+    let [theirs, ours] = python("with_encodings.py");
+    assert_eq!(ours.lines().count(), 26 * 128);
+    assert_eq!(Vec::from_iter(theirs.lines().zip(ours.lines()).filter(|it| it.0 != it.1)), []);
 }
 
 #[test]

@@ -53,6 +53,7 @@ mod sql;
 mod standard_queries;
 mod starting;
 mod stopping;
+mod store_faults;
 mod stored_sql;
 mod support;
 mod third_copy;

@@ -296,3 +296,113 @@ async fn of_exports_that_overlap_in_one_folder_only_the_first_to_end_succeeds() 
     };
     eventually("the loser has left nothing", || fs::read_dir(&out).unwrap().all(is_part));
 }
+
+#[tokio::test]
+async fn text_that_could_be_misread_is_refused() {
+    let shop = Shop::open().await;
+    shop.both_refuse("A1,Flat 2\rYork,UK\r\nA2,Leeds\r\n", "CSV", &["22P04", "newline found"]);
+    for title in ["Goods,\n".to_owned(), "# a note,\n".repeat(20)] {
+        let data = format!("{title}name,sku\ncafé,A1\n");
+        shop.both_refuse(data, "CSV HEADER", &["22P04", "not on the first line"]);
+    }
+    shop.both_refuse("\nA1,café\nA2,tea\n", "CSV HEADER", &["22P04", "first line is empty"]);
+    for value in [r#""say \"hi\" now""#, r#""say "hi" now""#, r#""Big" pizza"#] {
+        shop.both_refuse(format!("A1,café\nA9,{value}\nA2,tea\n"), "CSV", &["closing quote"]);
+        let lenient = "COPY goods FROM 'DIR/goods' (FORMAT csv, ON_ERROR ignore)";
+        assert_eq!(shop.after(lenient, GOODS).await, CLEAN);
+    }
+    shop.python("import tarfile\nwith tarfile.open('a.tgz', 'w:gz') as tar: tar.add('goods')");
+    shop.refuses("COPY goods FROM 'DIR/a.tgz' (FORMAT csv, ON_ERROR ignore)", &["tar archive"]);
+
+    // The division makes psql fail, and so show all that it was told.
+    shop.save("name,code\ncafé,A1\n");
+    let warning = ["WARNING", "has \"name\" where the table has column \"sku\""];
+    shop.refuses("COPY goods FROM 'DIR/goods' CSV HEADER; SELECT 1 / 0", &warning);
+}
+
+#[tokio::test]
+async fn a_byte_or_a_value_that_cannot_be_stored_spoils_only_its_row() {
+    let shop = Shop::open().await;
+    let options = "FORMAT csv, ENCODING 'WIN1252'";
+    let data = b"A1,caf\xe9\nA9,M\x81ller\nA2,tea\n";
+    shop.both_refuse(data, &format!("({options})"), &["22021", "WIN1252", "line 2"]);
+    let lenient = format!("FROM 'DIR/goods' ({options}, ON_ERROR ignore)");
+    assert_eq!(shop.after(&format!("COPY goods {lenient}"), GOODS).await, CLEAN);
+    shop.save([utf16("\u{feff}A1,café\nA9,"), vec![0x3d, 0xd8], utf16("\nA2,tea\n")].concat());
+    assert_eq!(shop.after(&format!("COPY goods {lenient}"), GOODS).await, CLEAN);
+
+    // This is how pzstd begins a file.
+    shop.python(
+        r"frame = pa.compress(b'NaN\n2.5\n', 'zstd', asbytes=True)
+open('goods', 'wb').write(b'\x50\x2a\x4d\x18\4\0\0\0' + len(frame).to_bytes(4, 'little') + frame)",
+    );
+    let load = format!("CREATE TABLE price (amount numeric(4, 2)); COPY price {lenient}");
+    assert_eq!(shop.after(&load, "TABLE price").await, ["2.50"]);
+}
+
+#[tokio::test]
+async fn an_export_that_begins_like_another_kind_of_file_loads_back() {
+    let shop = Shop::open().await;
+    for first in ["ï»¿A", "ÿþA", "BZh91AY&SY"] {
+        for options in ["ENCODING 'LATIN1'", "CSV ENCODING 'LATIN1'"] {
+            shop.psql(&format!("COPY (SELECT '{first}', 'Ã©') TO 'DIR/goods' {options}")).unwrap();
+            let data = fs::read(shop.folder.path().join("goods")).unwrap();
+            shop.both_load(data, options, &[&format!("{first}=Ã©")]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_a_parquet_footer_says_of_its_values_is_heeded() {
+    let shop = Shop::open().await;
+    shop.python(
+        r#"import json, os, pandas
+def spark(name, values, **notes):
+    table = pa.table({'v': values})
+    with pq.ParquetWriter(name, table.schema, store_schema=False,
+                          use_deprecated_int96_timestamps=True) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({'org.apache.spark.' + it: notes[it] for it in notes})
+first_moment = pa.array([-719164 * 86400], pa.timestamp('s', 'UTC'))
+spark('legacy', pa.array([-719164, 0], pa.date32()), version='3.5.3', legacyDateTime='')
+spark('old', pa.array([[-719164]], pa.list_(pa.date32())), version='2.4.8')
+spark('corrected', pa.array([-719162], pa.date32()), version='3.5.3')
+spark('int96', first_moment, version='3.5.3', legacyINT96='', timeZone='UTC')
+spark('zoned', first_moment, version='3.5.3', legacyINT96='', timeZone='Europe/Paris')
+for name, values in ('day', pa.array([93_600_000_000])), ('year', pa.array([14], pa.int32())):
+    schema = json.dumps({'fields': [{'name': 'v', 'type': 'interval ' + name}]})
+    spark(name, values, **{'sql.parquet.row.metadata': schema})
+pandas.DataFrame({'v': pandas.period_range('2024-01', periods=1, freq='M')}).to_parquet('period')
+save('nanos', v=pa.array([-1, 2**63 - 1], pa.timestamp('ns')))
+duckdb.sql("COPY (SELECT 'infinity'::timestamp_ns AS v) TO 'endless' (FORMAT parquet)")
+for folder, writer in ('nulls', b'DuckDB version v1.4.5'), ('texts', b'DuckDB version v1.5.0'):
+    os.makedirs(folder + '/v=NULL')
+    own = pq.read_metadata('nanos').created_by.encode()
+    save('part', w=[1])
+    data = open('part', 'rb').read().replace(own, writer.ljust(len(own)))
+    open(folder + '/v=NULL/part', 'wb').write(data)"#,
+    );
+    let load = |file: &str, sql_type: &str| {
+        format!(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (v {sql_type});
+             COPY t (v) FROM 'DIR/{file}' (FORMAT parquet)"
+        )
+    };
+    for (file, sql_type, expected) in [
+        ("legacy", "date", &["0001-01-01", "1970-01-01"][..]),
+        ("old", "date[]", &["{0001-01-01}"]),
+        ("corrected", "date", &["0001-01-01"]),
+        ("int96", "timestamptz", &["0001-01-01 00:00:00+00"]),
+        ("day", "interval", &["26:00:00"]),
+        ("year", "text", &["1 year 2 mons"]),
+        ("nanos", "date", &["1969-12-31", "2262-04-11"]),
+        ("endless", "timestamp", &["infinity"]),
+        ("nulls", "text", &["none"]),
+        ("texts", "text", &["NULL"]),
+    ] {
+        let values = "SELECT coalesce(v::text, 'none') FROM t ORDER BY v";
+        assert_eq!(shop.after(&load(file, sql_type), values).await, expected, "{file}");
+    }
+    shop.refuses(&load("zoned", "timestamptz"), &["legacy calendar", "line 1"]);
+    shop.refuses(&load("period", "text"), &["0A000", "period of pandas"]);
+}

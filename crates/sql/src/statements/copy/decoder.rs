@@ -1,11 +1,14 @@
 //! From the values that `COPY` is given to whole, checked rows of its table.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::execution::SessionState;
 use understudy_binder::Binder;
-use understudy_files::text::{CopyFormat, CopyOptions, Fields, TextBlock, malformed, named_by};
+use understudy_files::Location;
+use understudy_files::text::{
+    CopyFormat, CopyOptions, Encoding, Fields, TextBlock, malformed, named_by,
+};
 use understudy_functions::pack_column;
 use understudy_query::row_ids;
 use understudy_values::{
@@ -30,6 +33,8 @@ pub(super) struct Decoder {
     defaults: Vec<(usize, CompiledExpression)>,
     /// Whether one of those calls `currval` or `lastval`, which must see its own row's number.
     reads_sequences: bool,
+    /// About the first header that may not match the columns.
+    pub warning: OnceLock<SqlError>,
 }
 
 pub(super) struct Given {
@@ -106,6 +111,7 @@ impl Decoder {
             lists_columns: !columns.is_empty(),
             defaults,
             reads_sequences: false,
+            warning: OnceLock::new(),
             constraints,
             options: options.clone(),
             context,
@@ -127,9 +133,19 @@ impl Decoder {
         self.given.iter().map(|given| &*columns[given.position].name).collect()
     }
 
-    pub fn read_header(&self, fields: &mut Fields) -> Result<()> {
-        let read = self.options.header.read(fields, &self.given_names(), self.lists_columns);
-        read.map_err(|error| self.suggest_encoding(error))
+    pub fn read_header(
+        &self,
+        fields: &mut Fields,
+        follows_empty_line: bool,
+        file: Option<&Location>,
+    ) -> Result<()> {
+        let (header, names) = (self.options.header, self.given_names());
+        let read = header.read(fields, &names, self.lists_columns, follows_empty_line);
+        if let Some(doubt) = read.map_err(|error| self.suggest_encoding(error))? {
+            let detail = file.map(|file| format!("It is in the file \"{file}\"."));
+            self.warning.get_or_init(|| SqlError { state: SqlState::WARNING, detail, ..doubt });
+        }
+        Ok(())
     }
 
     /// Passes over empty lines and counts them, unless an empty line is a row of one value.
@@ -141,6 +157,9 @@ impl Decoder {
 
     fn suggest_encoding(&self, error: SqlError) -> SqlError {
         match error.state == SqlState::CHARACTER_NOT_IN_REPERTOIRE {
+            true if self.options.encoding != Encoding::Utf8 => {
+                self.options.encoding.invalid_bytes()
+            }
             true if self.options.format != CopyFormat::Binary => error.with_hint(
                 "If the file is in an encoding such as WIN1252, name that as ENCODING. If it is \
                  in UTF-16, save it as UTF-8.",
@@ -154,7 +173,7 @@ impl Decoder {
         let mut line = self.skip_empty_lines(&mut fields) as u64;
         let bad = |line, column| move |error| BadRow { line, column, error };
         if block.has_header {
-            self.read_header(&mut fields).map_err(bad(line, None))?;
+            self.read_header(&mut fields, line > 0, None).map_err(bad(line, None))?;
             line += 1;
         }
         // The first row of each run of consecutive lines, and its line.

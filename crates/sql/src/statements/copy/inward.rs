@@ -96,6 +96,7 @@ impl CopyIn {
                 (count, None)
             }
         };
+        self.decoder.warning.get().into_iter().for_each(|it| context.client.warn(it.clone()));
         if table.has_cross_row_constraints() || !context.client.open_rows.is_empty() {
             context.next_statement().await?;
             enforce_constraints(context, [TableChange::inserting(table, changed_rows)]).await?;

@@ -47,7 +47,9 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
         Some(name) => Some(rejects::table_for(context, name).await?),
         None => None,
     };
-    let files = aside_with_budget(move || location.files()).await?;
+    let names = Vec::from_iter(table.columns.iter().map(|column| column.name.to_lowercase()));
+    let is_column = move |name: &str| names.contains(&name.to_lowercase());
+    let files = aside_with_budget(move || location.files(is_column)).await?;
     if files.is_empty() {
         let message = format!("no file matches \"{}\"", statement.path);
         return Err(SqlState::UNDEFINED_FILE.error(message));
@@ -87,6 +89,7 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
         }
         let more = round.loaded.into_inner();
         loaded.counts += more.counts;
+        loaded.warning = loaded.warning.or(more.warning);
         loaded.rejects.extend(more.rejects.into_iter().filter(|_| reject_table.is_some()));
         if needs_session {
             break;
@@ -96,6 +99,7 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
 
     context.next_statement().await?;
     enforce_constraints(context, [TableChange::loading(table)]).await?;
+    loaded.warning.into_iter().for_each(|warning| context.client.warn(warning));
     if let count @ 1.. = loaded.counts.rejected_rows {
         let rows = if count == 1 { "row was" } else { "rows were" };
         context.client.notice(format!("{count} bad {rows} skipped"));
@@ -125,6 +129,7 @@ impl Round<'_> {
     fn add(&self, mut more: Loaded) -> Result<()> {
         let sum = &mut *self.loaded.lock();
         sum.counts += more.counts;
+        sum.warning = sum.warning.take().or(more.warning);
         if self.rejected_before + sum.counts.rejected_rows > self.spec.reject_limit
             && let Some(last) = more.rejects.pop()
         {

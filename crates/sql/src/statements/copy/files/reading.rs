@@ -47,6 +47,11 @@ pub struct PieceReader<'r> {
 /// An error, with the position in the table of its column if it is about one value.
 type Fault = (Option<usize>, SqlError);
 
+/// A value that its column cannot hold here, such as `NaN`, is as bad as one that is invalid.
+fn is_of_one_row((column, error): &Fault) -> bool {
+    Reject::is_for(error) || (column.is_some() && error.state == SqlState::FEATURE_NOT_SUPPORTED)
+}
+
 /// Consecutive rows of a file, with a column for each that the statement is given.
 struct Rows<'r> {
     piece: &'r Piece,
@@ -113,7 +118,7 @@ impl PieceReader<'_> {
             are_listed: self.decoder.lists_columns,
             is_in_table: &|name| table.find(name).is_some(),
         };
-        let sources = wanted.find_in(&piece.file.location, reader.fields()).map_err(in_file)?;
+        let sources = wanted.find_in(&piece.file.location, &reader).map_err(in_file)?;
         let (mut chosen, mut conversions) = (Vec::new(), Vec::new());
         for (given, source) in self.decoder.given.iter().zip(&sources) {
             let (target, context) = (table.target(given.position), self.decoder.context);
@@ -195,7 +200,8 @@ impl PieceReader<'_> {
         };
         if block.text.has_header {
             let start = next_row(&mut fields);
-            decoder.read_header(&mut fields).map_err(|it| fatal_at(line_at(start), (None, it)))?;
+            let read = decoder.read_header(&mut fields, start > 0, Some(&piece.file.location));
+            read.map_err(|it| fatal_at(line_at(start), (None, it)))?;
         }
         loop {
             // Where each good row begins, and last where they end.
@@ -240,7 +246,7 @@ impl PieceReader<'_> {
             // After an open quote, say, nobody can tell where the next row begins.
             if let Err(error) = fields.skip_row(&bytes[starts[count]..]) {
                 return Err(fatal((None, error)));
-            } else if !Reject::is_for(&fault.1) {
+            } else if !is_of_one_row(&fault) {
                 return Err(fatal(fault));
             }
             let data = text_of(starts[count]..bytes.len() - fields.rest().len());
@@ -276,7 +282,7 @@ impl PieceReader<'_> {
                     consumer.accept(batch.slice(start, end - start), &line_of)
                 })
             }
-            Err((_, error)) if !Reject::is_for(&error) => Err(error),
+            Err(fault) if !is_of_one_row(&fault) => Err(fault.1),
             Err(fault) if range.len() == 1 => {
                 let (line, data) = ((rows.line_of)(range.start), (rows.data_of)(range.start));
                 consumer.reject(self.reject(rows.piece, line, fault, data))

@@ -58,6 +58,7 @@ pub struct Loaded {
     pub counts: Counts,
     /// Unless they are to be kept, only the last.
     pub rejects: Vec<Reject>,
+    pub warning: Option<SqlError>,
 }
 
 impl LoadSpec {
@@ -180,6 +181,7 @@ impl Job {
         pieces.iter().try_for_each(|piece| self.reader().read(piece, &mut loader))?;
         loader.send(None)?;
         loader.loaded.counts.bytes = pieces.iter().map(Piece::bytes).sum();
+        loader.loaded.warning = self.decoder.warning.get().cloned();
         Ok(loader.loaded)
     }
 

@@ -1,0 +1,110 @@
+//! Writing an object: in one request if it is small, and otherwise in parts.
+//!
+//! The request that makes the object appear is sent only by the thread that finishes the upload,
+//! and only while its work is wanted.
+
+use bytes::Bytes;
+use object_store::{Error, MultipartUpload, ObjectStoreExt, PutPayloadMut};
+use tokio::task::JoinSet;
+use understudy_values::{Result, SqlState};
+
+use super::s3::{CONNECTIONS, Object};
+
+/// An object has at most 10,000 parts, so this allows files of 160 GB.
+const PART_BYTES: usize = 16 << 20;
+
+/// An object that is being written. It appears, whole, only when it is finished.
+pub struct Upload {
+    object: Object,
+    unsent: PutPayloadMut,
+    /// Present from the first full part until the object has appeared.
+    parts: Option<Box<dyn MultipartUpload>>,
+    /// The one part that is sent while the next is filled.
+    in_flight: JoinSet<object_store::Result<()>>,
+    bytes: u64,
+    checksum: crc32fast::Hasher,
+}
+
+impl Upload {
+    pub fn new(object: Object) -> Upload {
+        let (unsent, in_flight, checksum) = Default::default();
+        Upload { object, unsent, parts: None, in_flight, bytes: 0, checksum }
+    }
+
+    pub fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
+        self.checksum.update(bytes);
+        self.bytes += bytes.len() as u64;
+        while !bytes.is_empty() {
+            if self.unsent.content_length() == PART_BYTES {
+                self.send_part()?;
+            }
+            let room = PART_BYTES - self.unsent.content_length();
+            let (fitting, rest) = bytes.split_at(room.min(bytes.len()));
+            self.unsent.push(Bytes::copy_from_slice(fitting));
+            bytes = rest;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        if self.parts.is_none() {
+            let (object, whole) = (&self.object, std::mem::take(&mut self.unsent).freeze());
+            return object.wait(object.store.put(&object.key, whole)).map(drop);
+        }
+        self.send_part()?;
+        self.await_part()?;
+        let parts = self.parts.as_mut().expect("a part has been sent");
+        match self.object.wait(parts.complete()) {
+            // Some stores forget an upload when they complete it, and their answer may be lost.
+            Err(error) if error.state == SqlState::UNDEFINED_FILE && self.has_appeared()? => {}
+            completed => drop(completed?),
+        }
+        self.parts = None;
+        Ok(())
+    }
+
+    fn send_part(&mut self) -> Result<()> {
+        self.await_part()?;
+        let object = &self.object;
+        let parts = match &mut self.parts {
+            Some(parts) => parts,
+            none => none.insert(object.wait(object.store.put_multipart(&object.key))?),
+        };
+        let sending = parts.put_part(std::mem::take(&mut self.unsent).freeze());
+        self.in_flight.spawn_on(sending, CONNECTIONS.handle());
+        Ok(())
+    }
+
+    fn await_part(&mut self) -> Result<()> {
+        self.object.wait(async {
+            let Some(ended) = self.in_flight.join_next().await else { return Ok(()) };
+            ended.map_err(|error| Error::Generic { store: "S3", source: error.into() })?
+        })
+    }
+
+    /// Whether the object is there, with just what was written here.
+    fn has_appeared(&self) -> Result<bool> {
+        let (found, mut checksum) = (self.object.describe()?, crc32fast::Hasher::new());
+        if found.size != self.bytes {
+            return Ok(false);
+        }
+        for start in (0..found.size).step_by(PART_BYTES) {
+            let end = found.size.min(start + PART_BYTES as u64);
+            checksum.update(&self.object.read(start..end, found.e_tag.clone())?);
+        }
+        Ok(checksum.finalize() == self.checksum.clone().finalize())
+    }
+}
+
+impl Drop for Upload {
+    /// A store keeps the parts of an unfinished upload, and charges for them.
+    fn drop(&mut self) {
+        if let Some(mut parts) = self.parts.take() {
+            let mut in_flight = std::mem::take(&mut self.in_flight);
+            CONNECTIONS.spawn(async move {
+                in_flight.shutdown().await;
+                parts.abort().await
+            });
+        }
+    }
+}

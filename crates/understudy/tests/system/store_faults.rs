@@ -1,0 +1,182 @@
+//! Loads and exports in a stand-in for S3 that misbehaves in ways which a real server cannot be
+//! made to.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Query};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use tokio_postgres::{Client, NoTls};
+
+use crate::support::{System, eventually, refusal, rows};
+
+/// Its rows take two parts of an upload.
+const LARGE: &str = "(SELECT repeat('x', 1000) FROM generate_series(1, 20000))";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    /// A copy is given up after its status has been sent, with this body.
+    Copy(&'static str),
+    ListingWithoutToken,
+    /// The second part of an upload is refused, for as long as the upload lasts.
+    Busy,
+    LostCompletion,
+}
+
+#[derive(Default)]
+struct Store {
+    objects: BTreeMap<String, Bytes>,
+    /// The parts of the one upload that is under way.
+    upload: Option<Vec<Bytes>>,
+    /// Those that have yet to happen, last first.
+    faults: Vec<Fault>,
+    refused_parts: usize,
+}
+
+impl Store {
+    fn meets(&mut self, fault: Fault) -> bool {
+        self.faults.pop_if(|next| *next == fault).is_some()
+    }
+
+    fn answer(&mut self, method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Response {
+        let Query(query) = Query::<BTreeMap<String, String>>::try_from_uri(&uri).unwrap();
+        let key = uri.path().strip_prefix("/lake/").unwrap_or_default().to_owned();
+        let done = |fields: &str| ([("etag", "t")], format!("<R>{fields}</R>")).into_response();
+        let source = headers.get("x-amz-copy-source").map(|it| it.to_str().unwrap());
+        let is_of_upload = query.contains_key("uploadId");
+        match (method.as_str(), source) {
+            ("GET", _) if query.contains_key("list-type") => {
+                let is_cut = self.meets(Fault::ListingWithoutToken);
+                let found =
+                    self.objects.iter().filter(|(key, _)| key.starts_with(&query["prefix"]));
+                let entries = String::from_iter(found.map(|(key, body)| {
+                    let (size, time) =
+                        (body.len(), "<LastModified>2024-01-01T00:00:00Z</LastModified>");
+                    let fields = format!("<Key>{key}</Key><ETag>t</ETag><Size>{size}</Size>");
+                    format!("<Contents>{fields}{time}</Contents>")
+                }));
+                done(&format!("{entries}<IsTruncated>{is_cut}</IsTruncated>"))
+            }
+            ("GET" | "HEAD", _) => match self.objects.get(&key).cloned() {
+                None => StatusCode::NOT_FOUND.into_response(),
+                Some(body) if headers.contains_key("range") => {
+                    let asked = headers["range"].to_str().unwrap().strip_prefix("bytes=").unwrap();
+                    let (first, last) = asked.split_once('-').unwrap();
+                    let range = format!("bytes {asked}/{}", body.len());
+                    let body = body.slice(first.parse::<usize>().unwrap()..=last.parse().unwrap());
+                    (StatusCode::PARTIAL_CONTENT, [("etag", "t"), ("content-range", &range)], body)
+                        .into_response()
+                }
+                Some(body) => ([("etag", "t")], body).into_response(),
+            },
+            (_, Some(source)) => match self.faults.pop_if(|next| matches!(next, Fault::Copy(_))) {
+                Some(Fault::Copy(body)) => body.into_response(),
+                _ => {
+                    let copy = self.objects[source.split_once("lake/").unwrap().1].clone();
+                    self.objects.insert(key, copy);
+                    done("<ETag>t</ETag>")
+                }
+            },
+            _ if is_of_upload && self.upload.is_none() => StatusCode::NOT_FOUND.into_response(),
+            ("PUT", _) if is_of_upload => {
+                if query["partNumber"] == "2" && self.faults == [Fault::Busy] {
+                    self.refused_parts += 1;
+                    return StatusCode::SERVICE_UNAVAILABLE.into_response();
+                }
+                self.upload.as_mut().unwrap().push(body);
+                done("")
+            }
+            ("PUT", _) => {
+                self.objects.insert(key, body);
+                done("")
+            }
+            ("POST", _) if is_of_upload => {
+                self.objects.insert(key, self.upload.take().unwrap().concat().into());
+                match self.meets(Fault::LostCompletion) {
+                    true => StatusCode::GATEWAY_TIMEOUT.into_response(),
+                    false => done("<ETag>t</ETag>"),
+                }
+            }
+            ("POST", _) if query.contains_key("uploads") => {
+                self.upload = Some(Vec::new());
+                done("<UploadId>u</UploadId>")
+            }
+            ("DELETE", _) if is_of_upload => {
+                self.upload = None;
+                done("")
+            }
+            _ => {
+                let listed = str::from_utf8(&body).unwrap().split("<Key>").skip(1);
+                done(&String::from_iter(listed.map(|rest| {
+                    let key = rest.split_once('<').unwrap().0;
+                    self.objects.remove(key);
+                    format!("<Deleted><Key>{key}</Key></Deleted>")
+                })))
+            }
+        }
+    }
+}
+
+async fn with_store(faults: &[Fault]) -> (System, Client, Arc<Mutex<Store>>) {
+    let store = Arc::new(Mutex::new(Store { faults: faults.to_vec(), ..Store::default() }));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let environment = [
+        ("AWS_ENDPOINT", format!("http://{}", listener.local_addr().unwrap())),
+        ("AWS_ALLOW_HTTP", "true".to_owned()),
+        ("AWS_ACCESS_KEY_ID", "dummy".to_owned()),
+        ("AWS_SECRET_ACCESS_KEY", "dummy".to_owned()),
+    ];
+    let served = store.clone();
+    let answer = move |method, uri, headers, body| {
+        std::future::ready(served.lock().unwrap().answer(method, uri, headers, body))
+    };
+    let routes = Router::new().fallback(answer).layer(DefaultBodyLimit::disable());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let system =
+        System::start_in(&environment, &["--workers", "2", "--set", "file_locations=s3://lake"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t AS SELECT k FROM generate_series(1, 100) k").await;
+    (system, client, store)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_failure_with_a_status_of_200_is_taken_for_a_success() {
+    let mut faults = vec![Fault::Copy("<Error><Code>SlowDown</Code></Error>"); 30];
+    faults.extend([Fault::Copy(""), Fault::Copy("<?xml version=\"1.0\"?>")]);
+    let (_system, client, store) = with_store(&faults).await;
+    rows(&client, "COPY t TO 's3://lake/out/'; COPY (TABLE t LIMIT 0) TO 's3://lake/none/'").await;
+    assert_eq!(store.lock().unwrap().faults, []);
+    let load = "COPY t FROM 's3://lake/out/'; COPY t FROM 's3://lake/none/'";
+    assert_eq!(rows(&client, &format!("{load}; SELECT count(*) FROM t")).await, ["200"]);
+
+    store.lock().unwrap().faults.push(Fault::ListingWithoutToken);
+    let (state, message) = refusal(&client, load).await;
+    assert!(state == "58030" && message.contains("cut the listing short"), "{state}: {message}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cancelled_export_gives_up_its_upload_and_replaces_no_later_one() {
+    let (_system, client, store) = with_store(&[Fault::Busy]).await;
+    let (token, watched) = (client.cancel_token(), store.clone());
+    tokio::spawn(async move {
+        let is_busy = move || watched.lock().unwrap().refused_parts > 0;
+        tokio::task::spawn_blocking(|| eventually("a part is refused", is_busy)).await.unwrap();
+        token.cancel_query(NoTls).await.unwrap();
+    });
+    assert_eq!(refusal(&client, &format!("COPY {LARGE} TO 's3://lake/report'")).await.0, "57014");
+    rows(&client, "COPY (SELECT 'new') TO 's3://lake/report'").await;
+    store.lock().unwrap().faults.clear();
+    eventually("the upload has ended", || store.lock().unwrap().upload.is_none());
+    assert_eq!(store.lock().unwrap().objects["report"].slice(..4), "new\n");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_outlasts_the_lost_answer_that_ends_its_upload() {
+    let (_system, client, store) = with_store(&[Fault::LostCompletion]).await;
+    rows(&client, &format!("COPY {LARGE} TO 's3://lake/report'")).await;
+    let store = store.lock().unwrap();
+    assert_eq!((store.objects["report"].len(), store.faults.len()), (20_000 * 1001, 0));
+}

@@ -1,0 +1,26 @@
+# A load passed over files that it should take, and took others
+
+**Found by** independent reviews of loads and of upgrades, by models.
+
+**How it showed.** `sales/*.parquet` skipped Spark's folder `february.parquet/`.
+`_rejected_day=1.csv` and `_attempt=1/` were loaded. `run[1]/` gave the files of `run1/`. A link
+beside its folder loaded it twice. An export of no rows to a store did not load back. A lake's table
+was not recognized if its log lay above the prefix in `file_locations`.
+
+**Cause.** A pattern's last part matched only files. Any name with `_` and `=` counted as a
+partition. A folder's name was never tried as it stood, links were not compared, every empty object
+was taken for a folder, and nothing was sought above the prefix.
+
+**Fix.** `store/choosing.rs` now has these rules. A pattern takes the folders that it matches. A
+folder such as `_day=1` is a partition if the table has that column, or if nothing else lies beside
+it. A folder that exists is taken literally. A link to a file that is listed anyway is left out,
+unless it lies in another partition. Logs are sought up to the root.
+
+**Test.** The last four tests in `crates/files/src/store/tests.rs`.
+
+**Cost.** `in/*` now also loads the folders in `in/`. A load from a store makes a few more requests.
+
+**Rejected.** Taking `_day=1` only if the table has the column would drop the rows of partitioned
+CSV files, whose partitions give no column.
+
+**What is left.** A log in a folder that the nodes may not list is still not seen.
