@@ -21,12 +21,12 @@ use crate::syntax::build;
 
 /// What an internal statement calls a transition table.
 #[derive(Clone, Copy)]
-pub struct TransitionName(&'static str);
+pub struct TransitionName(&'static str, usize);
 
 /// The table with the keys that were taken away.
-pub const TAKEN: TransitionName = TransitionName("taken");
+pub const TAKEN: TransitionName = TransitionName("taken", 0);
 /// The table with the references that were written.
-pub const WRITTEN: TransitionName = TransitionName("written");
+pub const WRITTEN: TransitionName = TransitionName("written", 0);
 
 /// A row for each row that was deleted or updated.
 #[derive(Clone)]
@@ -86,7 +86,7 @@ impl Transition {
             ["old", "new"].map(|age| column(name_of(age, id), sql_type))
         });
         let columns = [column("deleted".to_owned(), SqlType::Bool)].into_iter().chain(pairs);
-        scope.provide(name.0, self.rows.clone(), columns.collect());
+        scope.provide(&name.text(), self.rows.clone(), columns.collect());
     }
 }
 
@@ -95,20 +95,29 @@ fn name_of(age: &str, id: ColumnId) -> String {
 }
 
 impl TransitionName {
+    /// The table with the keys that one of the statement's earlier cascades has followed.
+    pub fn followed(nth: usize) -> TransitionName {
+        TransitionName("followed", nth)
+    }
+
+    fn text(self) -> String {
+        format!("{} {}", self.0, self.1)
+    }
+
     /// The table as an item of `FROM`. The next three methods name its columns.
     pub fn reference(self) -> ast::TableWithJoins {
-        build::table(&build::provided(self.0), None)
+        build::table(&build::provided(&self.text()), None)
     }
 
     pub fn is_deleted(self) -> ast::Expr {
-        build::column(self.0, "deleted")
+        build::column(&self.text(), "deleted")
     }
 
     pub fn old_value(self, id: ColumnId) -> ast::Expr {
-        build::column(self.0, &name_of("old", id))
+        build::column(&self.text(), &name_of("old", id))
     }
 
     pub fn new_value(self, id: ColumnId) -> ast::Expr {
-        build::column(self.0, &name_of("new", id))
+        build::column(&self.text(), &name_of("new", id))
     }
 }

@@ -23,9 +23,9 @@ use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState};
 
 pub use referred::{note_referred, write_for_checks};
-use search::{References, all_values, first_text, run_action};
+use search::{Cascade, References, all_values, first_text, run_action};
 pub use table_change::TableChange;
-use table_change::{Turn, can_be_bounded, useful_bound};
+use table_change::{Event, Turn, can_be_bounded, useful_bound};
 
 use super::outage::is_outage;
 use crate::catalog::{ForeignKey, Index, Oid, Table};
@@ -97,7 +97,7 @@ pub async fn enforce_constraints(
     for table_change in &table_changes {
         enforce_unique(context, table_change).await?;
     }
-    let mut moved = Vec::new();
+    let (mut moved, mut cascades) = (Vec::new(), Vec::new());
     while let Some(table_change) = table_changes.pop_front() {
         let (table, mut immediate) = (&table_change.table, Vec::new());
         table_change.tell(&context.client.open_rows);
@@ -134,6 +134,7 @@ pub async fn enforce_constraints(
                     let search = references.affected(
                         &transition,
                         None,
+                        &cascades,
                         event,
                         ReferentialAction::Restrict,
                     )?;
@@ -142,9 +143,18 @@ pub async fn enforce_constraints(
                         return Err(still_referenced(context, &references, &values));
                     }
                     watch_during_outage(context, &child);
-                    let action =
-                        references.affected(&transition, written()?.as_ref(), event, reaction)?;
+                    let action = references.affected(
+                        &transition,
+                        written()?.as_ref(),
+                        &cascades,
+                        event,
+                        reaction,
+                    )?;
                     let mut action = run_action(context, action).await?;
+                    if (event, reaction) == (Event::Update, ReferentialAction::Cascade) {
+                        let (key, parent) = (key.clone(), table.clone());
+                        cascades.push(Cascade { child: child.oid, key, parent, transition });
+                    }
                     locate(context, &mut action).await?;
                     enforce_unique(context, &action).await?;
                     if action.moves_rows() {
@@ -164,6 +174,7 @@ pub async fn enforce_constraints(
                         let search = references.affected(
                             &transition,
                             written()?.as_ref(),
+                            &cascades,
                             event,
                             ReferentialAction::Restrict,
                         )?;

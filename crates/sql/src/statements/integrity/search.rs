@@ -137,6 +137,14 @@ pub(super) fn distinct(table: &Table, column: ColumnId, bounds: &Bounds) -> Resu
     })
 }
 
+/// An `ON UPDATE CASCADE` that has been carried out.
+pub(super) struct Cascade {
+    pub child: Oid,
+    pub key: ForeignKey,
+    pub parent: Arc<Table>,
+    pub transition: Transition,
+}
+
 /// The rows of `child` that refer to `parent` by `key`, as far as they are within `bounds`.
 pub(super) struct References<'r> {
     pub child: &'r Arc<Table>,
@@ -251,6 +259,23 @@ impl References<'_> {
         Ok(build::binary(is_old, BinaryOperator::Or, build::all(follows).expect("there is a test")))
     }
 
+    /// Whether a child still refers to what it did before the cascade of another key, which may
+    /// have changed a column that the two share. `None` if that holds for every child.
+    fn was_not_moved_by(&self, cascade: &Cascade, name: TransitionName) -> Option<Expr> {
+        if cascade.child != self.child.oid || cascade.key.name == self.key.name {
+            return None;
+        }
+        let other = References { key: &cascade.key, parent: &cascade.parent, ..*self };
+        let shared = other.pairs().filter(|pair| self.key.columns.contains(&pair.0));
+        let differs = any_differs(name, &Vec::from_iter(shared.map(|pair| pair.1)))?;
+        let same =
+            |pair| build::binary(other.referring(pair), BinaryOperator::Eq, name.new_value(pair.1));
+        Some(build::not_exists(
+            name.reference(),
+            build::all(other.pairs().map(same).chain([differs])),
+        ))
+    }
+
     /// Returns the text of one reference to a row that does not exist. With `written`, which is of
     /// the child's own columns, it must be one that a row has newly been given.
     pub fn orphans(&self, written: Option<&Transition>) -> Result<Statement> {
@@ -280,11 +305,12 @@ impl References<'_> {
 
     /// Finds the references to keys that `event` took away. With `RESTRICT` the statement gives the
     /// text of one, and otherwise it carries out the action. It passes over those of `written` that
-    /// are not [within reach](Self::is_within_reach).
+    /// are not [within reach](Self::is_within_reach), and those that `cascades` have moved.
     pub fn affected(
         &self,
         transition: &Transition,
         written: Option<&NewReferences>,
+        cascades: &[Cascade],
         event: Event,
         reaction: ReferentialAction,
     ) -> Result<Statement> {
@@ -305,6 +331,13 @@ impl References<'_> {
         if let Some(written) = written {
             tests.push(self.is_within_reach(written, event, &mut parameters)?);
             transitions.push((WRITTEN, written.rows.clone(), self.child.clone()));
+        }
+        for (nth, cascade) in cascades.iter().enumerate() {
+            let name = TransitionName::followed(nth);
+            if let Some(test) = self.was_not_moved_by(cascade, name) {
+                tests.push(test);
+                transitions.push((name, cascade.transition.clone(), cascade.parent.clone()));
+            }
         }
         let assign = |value: fn(ColumnId) -> Expr| {
             let column = |id| self.child.definition.name_of(id).to_owned();

@@ -1,0 +1,21 @@
+# A second foreign key's action took the rows that the first had moved
+
+**Found by** an independent review of the core, by a model.
+
+**How it showed.** `message (store, sender)` and `(store, receiver)` both referred to `person` with
+`CASCADE`. `UPDATE person SET store = store - 1` moved some messages twice. A `MERGE` that deleted
+store 1 and renumbered the rest also deleted the messages of store 2.
+
+**Cause.** Each key's action joined the old keys to the children as they then were. After the first
+action those held new keys, which were other rows' old ones.
+
+**Fix.** A statement remembers its cascades. The action of another key passes over the children that
+one of them has moved in a shared column. The check at the end still finds any that have no parent.
+
+**Test.** `tests/sql/keys_that_share_a_column.slt`. No test had two keys with a column in common.
+
+**Cost.** One more join for each such earlier cascade. Not measured.
+
+**What is left.** If one statement changes both the shared column and the second key's own, the
+second does not follow. The row then gets `23503`, or refers to whichever row has that key.
+PostgreSQL also matches children by their present values.
