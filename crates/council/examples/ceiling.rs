@@ -174,6 +174,7 @@ impl Gateway {
                 positions: positions.clone(),
                 recorded: Default::default(),
                 used: Vec::new(),
+                replaced: Vec::new(),
                 when,
             })
             .await?;

@@ -99,6 +99,12 @@ pub enum CouncilError {
     /// The process was started at a seat that its node does not have.
     #[error("the council has seated {0} elsewhere, so this process must not run")]
     Reseated(NodeId),
+    /// A writer has used a copy that the transaction replaces, and the new one is stale (40001).
+    #[error(
+        "could not serialize access: a concurrent transaction acted on the old rows of a \
+         materialized view, whose sources have changed during this refresh"
+    )]
+    OldCopyUsed,
 }
 
 fn describe(down: &[CouncilId]) -> String {

@@ -13,7 +13,7 @@ use understudy_rows::TableId;
 
 use crate::member::image::{Frame, Image, Record};
 use crate::seats::Seats;
-use crate::state::{Backdated, Mark, Scale, State};
+use crate::state::{Backdated, Mark, Resource, Scale, State};
 
 understudy_formats::stored_types! {
     "frame" => Frame,
@@ -34,6 +34,12 @@ pub fn backdated<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Backdated>, D
     changed_in(Format(9), from, |old: Vec<(TableId, Range<Timestamp>)>| {
         old.into_iter().map(convert).collect()
     })
+}
+
+pub fn replaced<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Vec<(Resource, Timestamp)>, D::Error> {
+    changed_in(Format(10), from, |()| Vec::new())
 }
 
 pub fn answered_after<'de, D: Deserializer<'de>>(from: D) -> Result<Option<(i64, i64)>, D::Error> {

@@ -154,6 +154,10 @@ pub(crate) struct TimestampReply {
     /// For each watched table, a timestamp above which none has been given to a commit to it.
     pub last_changed: Vec<Timestamp>,
     pub under: Vote,
+    /// The council's clock, or the time of the last commit if the clock has gone back behind that.
+    pub now: i64,
+    /// See [`IssuedTimestamp::time`].
+    pub time: i64,
 }
 
 impl Question {
@@ -175,6 +179,8 @@ impl Question {
 /// A timestamp, and how new the map and the catalog were when it was issued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IssuedTimestamp {
+    /// A time for which `AS OF` shows just the commits below it, in microseconds since 1970.
+    pub time: i64,
     /// Above every timestamp that was issued before it was asked for.
     pub timestamp: Timestamp,
     /// The client's map is at least this new by the time that it has the timestamp.

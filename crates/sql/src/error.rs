@@ -26,6 +26,7 @@ pub fn failed_to_commit(error: TransactionError, avoidable: &[TableId]) -> SqlEr
     let is_avoidable = match &error {
         TransactionError::Conflict { table } => avoidable.contains(table),
         TransactionError::Council(CouncilError::TargetUsed) => !avoidable.is_empty(),
+        TransactionError::Council(CouncilError::OldCopyUsed) => true,
         _ => false,
     };
     if is_avoidable { suggest_sources(failed(error)) } else { failed(error) }

@@ -154,13 +154,19 @@ pub enum TransactionError {
         /// See [`Coordinator::limit_rows`](crate::Coordinator::limit_rows).
         max_bytes: usize,
     },
+    /// The transaction needs rows that are newer than a snapshot which it may not leave.
+    #[error(
+        "could not serialize access: rows have changed since the snapshot that this transaction \
+         has exported or imported"
+    )]
+    FixedSnapshot,
 }
 
 impl TransactionError {
     /// The code by which a PostgreSQL client decides whether to retry.
     pub fn sqlstate(&self) -> &'static str {
         match self {
-            Self::Conflict { .. } | Self::Lost(_) => "40001",
+            Self::Conflict { .. } | Self::Lost(_) | Self::FixedSnapshot => "40001",
             Self::Deadlock => "40P01",
             Self::LockTimeout => "55P03",
             Self::DuplicateKey { .. } => "23505",
@@ -181,6 +187,7 @@ impl TransactionError {
                 | CouncilError::Aborted(_)
                 | CouncilError::WritesLost(_)
                 | CouncilError::TargetUsed
+                | CouncilError::OldCopyUsed
                 | CouncilError::Overtaken,
             ) => "40001",
             Self::Council(

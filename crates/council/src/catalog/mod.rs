@@ -56,6 +56,7 @@ pub struct CatalogChange {
 
 impl CatalogChange {
     /// As a key to be checked, this stands for every change that [is listed](Self::is_listed).
+    /// Before a key, it stands for those changes to that key.
     pub const LISTING: &str = "?";
 
     /// An entry whose key begins with this is *dated*. Its commit replaces the first eight bytes of
@@ -66,7 +67,8 @@ impl CatalogChange {
     /// it does.
     pub fn affects(&self, key: &str) -> bool {
         key == self.key
-            || (key == Self::LISTING && self.is_listed)
+            || (key.strip_prefix(Self::LISTING))
+                .is_some_and(|rest| self.is_listed && (rest.is_empty() || rest == self.key))
             || key.strip_suffix('*').is_some_and(|prefix| self.key.starts_with(prefix))
     }
 }

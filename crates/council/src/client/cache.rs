@@ -8,6 +8,7 @@ use roaring::RoaringTreemap;
 use tokio::sync::watch;
 use understudy_placement::{Epoch, GatewayId, Layout, Map, MapVersion, Roles, SliceId, Timestamp};
 
+use super::clock::Clock;
 use super::reservations::Reservations;
 use super::watched::WatchedTables;
 use crate::catalog::Catalog;
@@ -27,6 +28,7 @@ pub(super) struct StateCache {
     pub reservations: Mutex<Reservations>,
     pub watched: Mutex<WatchedTables>,
     pub rest: RwLock<OtherState>,
+    pub clock: Clock,
 }
 
 #[derive(Default)]
@@ -70,6 +72,7 @@ impl StateCache {
             reservations: Mutex::default(),
             watched: Mutex::default(),
             rest: RwLock::default(),
+            clock: Clock::new(),
         }
     }
 

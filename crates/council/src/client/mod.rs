@@ -4,6 +4,7 @@
 //! by the update that comes with every timestamp, and by one long poll of the leader.
 
 mod cache;
+mod clock;
 mod commits;
 mod fast_path;
 mod history;
@@ -544,12 +545,14 @@ async fn fetch_timestamps(
     let known = cache.cursor(Subscription::MapAndCatalog);
     let watched = cache.watched.lock().wanted();
     let wanted = TimestampRequest { count, known, watched: watched.clone(), gateway };
-    let TimestampReply { first, update, last_changed, under } =
+    let asked = cache.clock.uptime();
+    let TimestampReply { first, update, last_changed, under, now, time } =
         match fast_path.timestamps(wanted.clone(), &link.seen).await {
             Some(issued) => issued,
             None => link.ask(Question::Timestamps(wanted)).await,
         };
     fast_path.learn(under);
+    cache.clock.learn(asked, now, link.host.time_of_day());
     cache.reservations.lock().note_start(first);
     let last = Timestamp(first.0 + u64::from(count) - 1);
     let changes = watched.into_iter().zip(last_changed);
@@ -558,6 +561,6 @@ async fn fetch_timestamps(
     cache.learn(Subscription::MapAndCatalog, update);
     let timestamps = (first.0..).take(count as usize).map(Timestamp);
     timestamps
-        .map(|timestamp| IssuedTimestamp { timestamp, map_version, catalog_version })
+        .map(|timestamp| IssuedTimestamp { timestamp, time, map_version, catalog_version })
         .collect()
 }

@@ -32,6 +32,8 @@ pub(super) struct Clock {
     offsets: Mutex<Option<Offsets>>,
     /// The last entry before the clock last went back a little.
     before_step: Mutex<Option<Dated>>,
+    /// While commits are on their way through the log, a time that is not after theirs.
+    logging_since: Mutex<Option<i64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +51,12 @@ struct Offsets {
 
 impl Clock {
     pub fn new() -> Clock {
-        Clock { started: Instant::now(), offsets: Mutex::default(), before_step: Mutex::default() }
+        Clock {
+            started: Instant::now(),
+            offsets: Mutex::default(),
+            before_step: Mutex::default(),
+            logging_since: Mutex::default(),
+        }
     }
 
     /// In microseconds, by the monotonic clock.
@@ -74,7 +81,33 @@ impl MemberContext {
             Some(offsets) => offsets.agreed,
             None => self.compare_clocks().await,
         };
-        if is_own(agreed) { self.host.time_of_day() } else { self.clock.uptime() + agreed }
+        self.time_by(agreed)
+    }
+
+    fn time_by(&self, agreed: i64) -> i64 {
+        let (least, greatest) = self.clock.own_offset(&self.host);
+        match (least - TOLERANCE..=greatest + TOLERANCE).contains(&agreed) {
+            true => self.host.time_of_day(),
+            false => self.clock.uptime() + agreed,
+        }
+    }
+
+    /// The time of day by the last comparison of the clocks.
+    fn time_at_once(&self) -> i64 {
+        let offsets = *self.clock.offsets.lock();
+        offsets.map_or_else(|| self.host.time_of_day(), |it| self.time_by(it.agreed))
+    }
+
+    /// Says whether the entry that is about to be dated and logged has commits.
+    pub(super) fn set_logging_commits(&self, is_logging: bool) {
+        let mut since = self.clock.logging_since.lock();
+        *since = is_logging.then(|| self.time_at_once());
+    }
+
+    /// The time of day, and a time that is before that of every commit which is yet to be applied.
+    pub(super) fn time_before_next_commit(&self) -> (i64, i64) {
+        let now = self.time_at_once();
+        (now, self.clock.logging_since.lock().unwrap_or(now) - 1)
     }
 
     /// What the clock shows, and the least that the time `ago` microseconds before can be called if

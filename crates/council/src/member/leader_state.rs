@@ -373,6 +373,7 @@ impl LeaderState {
 
     /// Issues timestamps. The caller may use them only if a confirmation also succeeds.
     fn timestamps(&self, wanted: &TimestampRequest) -> Option<Bytes> {
+        let (now, before_next_commit) = self.context.time_before_next_commit();
         // One state gives both the timestamps and the update, which therefore holds every change
         // below them.
         let state = self.context.machine.state();
@@ -387,8 +388,11 @@ impl LeaderState {
         issued_to.extend(wanted.gateway.map(|process| (process, self.last_issued(&state))));
         drop(issued_to);
         let last_changed = wanted.watched.iter().map(|&it| state.changes.latest(it)).collect();
+        let last_commit = state.history.time_of(first).unwrap_or(i64::MIN);
         let issued = TimestampReply {
             first,
+            now: now.max(last_commit),
+            time: before_next_commit.max(last_commit),
             update: state.update(Subscription::MapAndCatalog, wanted.known),
             last_changed,
             under: self.vote,
@@ -528,10 +532,13 @@ async fn append(
     noted_at: Arc<AtomicI64>,
 ) -> Vec<Bytes> {
     let count = commands.len();
+    context.set_logging_commits(commands.iter().any(Command::has_proposals));
     if !context.retention.is_zero() {
         commands.push(Command::DateEntry(context.time_for_entry(&noted_at).await));
     }
-    match raft.client_write(Commands(commands)).await {
+    let written = raft.client_write(Commands(commands)).await;
+    context.set_logging_commits(false);
+    match written {
         Ok(mut written) if written.log_id.leader_id == vote.leader_id => {
             written.data.truncate(count);
             written.data

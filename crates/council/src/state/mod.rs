@@ -165,6 +165,10 @@ pub(crate) enum Command {
 }
 
 impl Command {
+    pub fn has_proposals(&self) -> bool {
+        matches!(self, Command::Commit { proposals, .. } if !proposals.is_empty())
+    }
+
     /// The size of its [large](When::large_size) proposals.
     pub fn large_size(&self) -> usize {
         let Command::Commit { proposals, .. } = self else { return 0 };
@@ -496,10 +500,8 @@ impl State {
         }
     }
 
-    fn decide_commit(
-        &mut self,
-        Proposal { transaction, participants, mut positions, recorded, used, when }: Proposal,
-    ) -> CommitDecision {
+    fn decide_commit(&mut self, proposal: Proposal) -> CommitDecision {
+        let transaction = proposal.transaction;
         match self.decisions.of(transaction) {
             Decision::Decided(Outcome::Committed(timestamp)) => {
                 return CommitDecision::Committed(timestamp);
@@ -507,7 +509,7 @@ impl State {
             Decision::Decided(Outcome::Aborted) => {
                 // The first answer may have been lost with its leader, so its reason is worked out
                 // again.
-                let reason = self.validate(transaction, &positions, &recorded, &used, &when).err();
+                let reason = self.validate(&proposal).err();
                 return CommitDecision::Refused(
                     reason.unwrap_or(CouncilError::Aborted(transaction)),
                 );
@@ -515,9 +517,11 @@ impl State {
             Decision::Forgotten => return CommitDecision::Forgotten,
             Decision::Undecided => {}
         }
-        if let Err(error) = self.validate(transaction, &positions, &recorded, &used, &when) {
-            // Both refusals are for good, so a late copy of this proposal is refused too.
-            let may_try_again = match (&error, &when) {
+        if let Err(error) = self.validate(&proposal) {
+            // These refusals are for good, so a late copy of this proposal is refused too.
+            let may_try_again = match (&error, &proposal.when) {
+                // It may yet validate the reads behind its copies.
+                (CouncilError::OldCopyUsed, _) => true,
                 // It has not tried to validate its reads yet, and may do so now.
                 (CouncilError::TargetUsed, When::AtSnapshot { catalog_changes, .. }) => {
                     !catalog_changes.is_empty()
@@ -533,6 +537,7 @@ impl State {
             }
             return CommitDecision::Refused(error);
         }
+        let Proposal { participants, mut positions, recorded, used, replaced, when, .. } = proposal;
         self.slices.positions.record(&positions).expect("they have just been checked");
         let slices = SliceMask::of(participants);
         let listed =
@@ -564,6 +569,8 @@ impl State {
                 snapshot
             }
         };
+        let replaced = replaced.into_iter().map(|(resource, _)| resource);
+        self.usage.refuse_uses_before(replaced, Timestamp(self.timestamps.floor));
         self.usage.note_commit(transaction, &used, timestamp);
         if !is_backdated {
             self.usage.revoke_unspared(&used, timestamp);
@@ -575,14 +582,9 @@ impl State {
         CommitDecision::Committed(timestamp)
     }
 
-    fn validate(
-        &self,
-        transaction: TransactionId,
-        positions: &Positions,
-        recorded: &Positions,
-        used: &[Resource],
-        when: &When,
-    ) -> Result<(), CouncilError> {
+    fn validate(&self, proposal: &Proposal) -> Result<(), CouncilError> {
+        let Proposal { transaction, ref positions, ref recorded, ref used, ref when, .. } =
+            *proposal;
         let logs = &self.slices.positions;
         if let Some(slice) = logs.first_lost(positions).or_else(|| logs.first_given_up(recorded)) {
             return Err(CouncilError::WritesLost(slice));
@@ -601,6 +603,9 @@ impl State {
                 if !self.usage.can_backdate(transaction, snapshot) =>
             {
                 Err(CouncilError::TargetUsed)
+            }
+            _ if proposal.replaced.iter().any(|&(it, since)| self.usage.was_used(it, since)) => {
+                Err(CouncilError::OldCopyUsed)
             }
             _ => Ok(()),
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-use super::{Backdated, State};
+use super::{Backdated, Resource, State};
 use crate::catalog::{CatalogChange, CatalogEntry, Replacement};
 use crate::{CouncilError, HistoryAccount, fair_cuts};
 
@@ -113,7 +113,7 @@ impl State {
         let writes = Vec::from_iter(made.chain(written.iter().copied()).map(write));
         // An inserter that is waiting at an early stamp would be hidden too, in that table alone.
         let hidden = writes.iter().filter(|it| !it.is_overtaken && written.contains(&it.table));
-        self.usage.refuse_inserts_before(hidden.map(|it| it.table), undecided.end);
+        self.usage.refuse_uses_before(hidden.map(|it| Resource::inserts(it.table)), undecided.end);
         self.history.note_backdated(writes);
     }
 

@@ -62,6 +62,10 @@ pub struct Proposal {
     pub recorded: Positions,
     /// What it has read or written. No later commit to these may be backdated to before this one.
     pub used: Vec<Resource>,
+    /// The copies that it replaces with rows which were read at an earlier timestamp, each with
+    /// that timestamp. It is refused if a later commit has used one.
+    #[serde(deserialize_with = "crate::old_formats::replaced")]
+    pub replaced: Vec<(Resource, Timestamp)>,
     /// How its timestamp is chosen.
     pub when: When,
 }
@@ -161,7 +165,8 @@ pub enum CommitDecision {
     /// It is still undecided, and has this early stamp.
     Stamped(Timestamp),
     /// It is aborted, for this reason. Only one that changes the catalog, and merely cannot be
-    /// backdated, is left undecided, as is one that has listed a catalog which has since changed.
+    /// backdated, is left undecided, as is one that has listed a catalog which has since changed,
+    /// or whose [old copy](Proposal::replaced) has been used.
     Refused(CouncilError),
     /// Another process has taken the gateway's place, and the outcome is no longer kept.
     Forgotten,

@@ -171,9 +171,18 @@ impl Usage {
         self.last_used.get(&Resource::inserts(table)).is_some_and(|&at| at > snapshot)
     }
 
-    /// Has a commit that inserts into one of the tables refused, if its stamp is before `now`.
-    pub fn refuse_inserts_before(&mut self, tables: impl Iterator<Item = TableId>, now: Timestamp) {
-        self.last_backdated.extend(tables.map(|table| (Resource::inserts(table), now)));
+    /// Whether a commit that is ordered after `since` may have used the resource.
+    pub fn was_used(&self, resource: Resource, since: Timestamp) -> bool {
+        self.used_upto > since || self.last_used.get(&resource).is_some_and(|&at| at > since)
+    }
+
+    /// Has a commit that uses one of the resources refused, if its stamp is before `now`.
+    pub fn refuse_uses_before(
+        &mut self,
+        resources: impl Iterator<Item = Resource>,
+        now: Timestamp,
+    ) {
+        self.last_backdated.extend(resources.map(|resource| (resource, now)));
     }
 
     /// Records that the transaction was backdated, by a decision taken at `now`.

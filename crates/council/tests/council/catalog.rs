@@ -73,6 +73,7 @@ async fn propose(client: &Client, transaction: TransactionId, when: When) -> Com
             positions: Positions::default(),
             recorded: Default::default(),
             used: Vec::new(),
+            replaced: Vec::new(),
             when,
         })
         .await

@@ -203,6 +203,7 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             positions: Default::default(),
             recorded: Default::default(),
             used: Vec::new(),
+            replaced: Vec::new(),
             when: When::Early { written: vec![TableId(1)] },
         };
         let Ok(CommitDecision::Stamped(commit)) = writer.commit(early).await else { panic!() };
@@ -224,6 +225,7 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
                 positions: Default::default(),
                 recorded: Default::default(),
                 used: Vec::new(),
+                replaced: Vec::new(),
                 when,
             })
             .await

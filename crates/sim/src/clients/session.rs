@@ -84,7 +84,7 @@ impl Session {
     pub async fn begin_copy(&mut self) -> Result<TableId> {
         self.transaction.next_statement().await?;
         let table = self.transaction.create_table().await?;
-        self.transaction.begin_copy(table);
+        self.transaction.begin_copy(table).await?;
         Ok(table)
     }
 

@@ -36,7 +36,7 @@ impl Scope {
             ("pg_export_snapshot", []) => {
                 let (Identity { exported, process_id, .. }, host) =
                     (&*self.identity, self.services.host());
-                let name = exported.add(*process_id, host.random(), self.catalog.snapshot());
+                let name = exported.name(*process_id, host.random());
                 (text(Some(&name)), SqlType::Text)
             }
             ("current_user" | "current_role" | "user", []) => {

@@ -6,18 +6,23 @@
 use parking_lot::Mutex;
 use understudy_placement::Timestamp;
 
-/// Those of one session's running transaction, whose own snapshot keeps them readable.
+/// That of one session's running transaction, whose own snapshot keeps it readable. It is named
+/// when a statement is planned, and has no timestamp until the statement has ended, because the
+/// transaction's snapshot may still move until then.
 #[derive(Debug, Default)]
-pub struct ExportedSnapshots(Mutex<Vec<(String, Timestamp)>>);
+pub struct ExportedSnapshots(Mutex<Option<(String, Option<Timestamp>)>>);
 
 impl ExportedSnapshots {
-    /// Returns the snapshot's name.
-    pub fn add(&self, process_id: i32, secret: u64, snapshot: Timestamp) -> String {
-        let mut all = self.0.lock();
-        if all.last().is_none_or(|(_, last)| *last != snapshot) {
-            all.push((format!("{process_id:08X}-{secret:016X}"), snapshot));
+    pub fn name(&self, process_id: i32, secret: u64) -> String {
+        let new = || (format!("{process_id:08X}-{secret:016X}"), None);
+        self.0.lock().get_or_insert_with(new).0.clone()
+    }
+
+    /// Call this when a statement has ended. It calls `export` if the snapshot has just been named.
+    pub fn complete(&self, export: impl FnOnce() -> Option<Timestamp>) {
+        if let Some((_, snapshot @ None)) = &mut *self.0.lock() {
+            *snapshot = export();
         }
-        all[all.len() - 1].0.clone()
     }
 
     /// The process id of the session that would have given this name.
@@ -27,11 +32,11 @@ impl ExportedSnapshots {
 
     /// Calls `hold` with the snapshot, whose transaction cannot end meanwhile.
     pub fn import<T>(&self, name: &str, hold: impl FnOnce(Timestamp) -> T) -> Option<T> {
-        self.0.lock().iter().find(|(known, _)| known == name).map(|&(_, snapshot)| hold(snapshot))
+        self.0.lock().as_ref().filter(|(known, _)| known == name)?.1.map(hold)
     }
 
     /// Call this before the transaction ends.
     pub fn clear(&self) {
-        self.0.lock().clear();
+        self.0.lock().take();
     }
 }

@@ -245,7 +245,7 @@ impl Session {
         } else if !is_read_only {
             return Err(SqlError::unsupported("importing a snapshot without READ ONLY"));
         }
-        let start = |snapshot| open.transaction.start_at(snapshot);
+        let start = |snapshot| open.transaction.import_snapshot(snapshot);
         let started = exporter.and_then(|it| it.identity.exported.import(name, start));
         let unknown = || {
             SqlError::invalid_parameter(format!("invalid snapshot identifier: \"{name}\""))
@@ -308,6 +308,7 @@ impl Session {
     pub(super) fn end_statement<T>(&mut self, outcome: Result<T>) -> Result<T> {
         let Some(open) = &mut self.open else { return outcome };
         open.has_answered = open.has_snapshot;
+        self.client.identity.exported.complete(|| open.transaction.export_snapshot());
         if open.transaction.has_written() {
             let layout = self.services.council().map().layout.clone();
             for warning in crate::statements::skew_warnings(&mut open.transaction, &layout)? {

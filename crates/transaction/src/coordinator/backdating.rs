@@ -90,8 +90,13 @@ impl Transaction {
     }
 
     /// Declares the catalog entries that have been looked up since the last read of rows. Call it
-    /// before showing the client anything that depends on them, even an error.
+    /// before showing the client anything that depends on them, even an error, or that it has a
+    /// lock.
     pub async fn declare_catalog_reads(&mut self) -> Result<()> {
+        if !self.locks.unchecked.is_empty() {
+            let now = Box::pin(self.coordinator.timestamp()).await?;
+            self.check_locked_tables(now)?;
+        }
         self.declare_reads(&[]).await
     }
 
@@ -140,7 +145,7 @@ impl Transaction {
     pub(super) fn may_backdate(&mut self) -> bool {
         let tables = Vec::from_iter(self.reads.tables());
         let is_worthwhile = self.has_written_in_bulk() || self.only_creates();
-        !self.snapshot.is_shared()
+        self.snapshot.is_own()
             && tables.into_iter().any(|table| is_worthwhile || !self.may_lock(table))
     }
 
@@ -289,8 +294,8 @@ impl Transaction {
         // That relies on the move, which may yet fail or be cut short.
         self.backdating.is_ruled_out = is_sparable;
         coordinator.council().reserve(id, self.first_snapshot(), targets.clone()).await?;
-        let now = coordinator.timestamp().await?;
-        if self.can_move_freely(now).await {
+        let now = coordinator.moment().await?;
+        if self.can_move_freely(now.at).await {
             self.move_snapshot(now).await?;
             self.backdating.is_ruled_out = false;
         } else {

@@ -38,8 +38,11 @@ pub struct Catalog {
 struct CatalogReads {
     /// The entries that the transaction relies on.
     used: KeysByTimestamp,
-    /// Those that it has read only for its [sources](super::sources), and that may change.
+    /// Those that it has read for the queries of its [copies](super::sources), and that may change.
     loose: KeysByTimestamp,
+    /// The entries that were last looked up for a source, each with the key that stands for its
+    /// definition alone. A plan that has yet to say why it wants one relies on its storage too.
+    sources: BTreeMap<String, String>,
     /// The parts of the catalog that were listed for the client.
     listed: KeysByTimestamp,
     /// The entries of `used` that the transaction has yet to declare as read.
@@ -53,6 +56,10 @@ struct CatalogReads {
 impl CatalogReads {
     fn keys(&self) -> impl Iterator<Item = &String> {
         self.used.0.values().chain(self.loose.0.values()).flatten()
+    }
+
+    fn to_check<'r>(&'r self, key: &'r String, sources: &BTreeSet<&str>) -> &'r String {
+        self.sources.get(key).filter(|_| sources.contains(key.as_str())).unwrap_or(key)
     }
 }
 
@@ -75,19 +82,6 @@ impl KeysByTimestamp {
     fn add(&mut self, read_at: Timestamp, key: &str) -> bool {
         let keys = self.0.entry(read_at).or_default();
         !keys.contains(key) && keys.insert(key.to_owned())
-    }
-
-    /// Moves the keys that pass `test`, each under its timestamp.
-    fn give(&mut self, to: &mut KeysByTimestamp, test: impl Fn(&str) -> bool) {
-        for (&read_at, keys) in &mut self.0 {
-            keys.extract_if(.., |key| test(key)).for_each(|key| _ = to.add(read_at, &key));
-        }
-    }
-
-    fn check(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
-        self.0
-            .range(..upto)
-            .try_for_each(|(&read_at, keys)| council.check_catalog(keys, read_at, upto))
     }
 
     /// Call this only after a successful check at `snapshot`.
@@ -127,16 +121,18 @@ impl Catalog {
         Catalog { is_for_sources: true, ..self.clone() }
     }
 
-    /// Stops relying on an entry that the transaction has read, unless it has changed it.
-    pub(super) fn loosen(&self, key: &str) {
-        let CatalogReads { used, loose, .. } = &mut *self.reads.lock();
-        used.give(loose, |it| it == key && !self.own.contains_key(key));
+    /// Notes that the entry was last looked up in order to read a source.
+    pub(super) fn note_source(&self, key: &str) {
+        let definition = format!("{}{key}", CatalogChange::LISTING);
+        self.reads.lock().sources.insert(key.to_owned(), definition);
     }
 
-    /// Relies after all on some of the entries that were read for sources.
-    pub(super) fn tighten(&self, test: impl Fn(&str) -> bool) {
+    /// Relies after all on the entries that were read for copies.
+    pub(super) fn tighten(&self) {
         let CatalogReads { used, loose, .. } = &mut *self.reads.lock();
-        loose.give(used, test);
+        for (read_at, keys) in std::mem::take(&mut loose.0) {
+            used.0.entry(read_at).or_default().extend(keys);
+        }
     }
 
     /// The entry, noting that the transaction relies on it, or on its absence.
@@ -148,6 +144,9 @@ impl Catalog {
     /// Notes the use of an entry that was taken from a cache.
     pub fn rely_on(&self, key: &str) {
         let mut reads = self.reads.lock();
+        if !self.is_for_sources {
+            reads.sources.remove(key);
+        }
         let keys = if self.is_for_sources { &mut reads.loose } else { &mut reads.used };
         if keys.add(self.snapshot, key) {
             reads.newly_used.push(Resource::catalog_key(key));
@@ -224,13 +223,23 @@ impl Catalog {
         (self.own.is_empty() && !self.committed.has_gaps()).then(|| self.committed.version())
     }
 
-    pub(super) fn used(&self) -> Vec<String> {
-        self.reads.lock().used.0.values().flatten().cloned().collect()
+    /// The keys to check. The entries of `sources` may have been given new storage.
+    pub(super) fn used(&self, sources: &BTreeSet<&str>) -> Vec<String> {
+        let reads = self.reads.lock();
+        reads.used.0.values().flatten().map(|key| reads.to_check(key, sources)).cloned().collect()
     }
 
-    /// Fails if an entry that the transaction relies on has changed by `upto`.
-    pub(super) fn check_used(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
-        self.reads.lock().used.check(council, upto)
+    /// Fails if one of [those](Self::used) has changed by `upto`.
+    pub(super) fn check_used(
+        &self,
+        council: &Client,
+        sources: &BTreeSet<&str>,
+        upto: Timestamp,
+    ) -> Result<(), CouncilError> {
+        let reads = self.reads.lock();
+        reads.used.0.range(..upto).try_for_each(|(&read_at, keys)| {
+            council.check_catalog(keys.iter().map(|it| reads.to_check(it, sources)), read_at, upto)
+        })
     }
 
     /// Fails if a part of the catalog that the client was shown has changed by `upto`. Changes up
@@ -253,14 +262,14 @@ impl Catalog {
         !self.reads.lock().listed.0.is_empty()
     }
 
-    /// Moves to a later snapshot, unless something that has been read is different there.
+    /// Moves to a later snapshot, unless a listing is different there. The entries in use must have
+    /// been [checked](Self::check_used) up to it.
     pub(super) fn advance(
         &mut self,
         council: &Client,
         snapshot: Timestamp,
         listings_held_at: Option<Timestamp>,
     ) -> Result<(), CouncilError> {
-        self.check_used(council, snapshot)?;
         self.check_listed(council, Extent::Entries, listings_held_at, snapshot)?;
         let CatalogReads { used, listed, .. } = &mut *self.reads.lock();
         (self.committed, self.snapshot) = (council.catalog_at(snapshot)?, snapshot);

@@ -182,7 +182,7 @@ impl Transaction {
             probe!("transaction: a commit first takes a lock that was cut short");
             Box::pin(self.finish_locks()).await?;
         }
-        self.adopt_used_copies().await?;
+        self.adopt_binding_reads().await?;
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
         let must_validate = self.is_noticeable() && !self.reads.is_empty();
@@ -282,7 +282,7 @@ impl Transaction {
     }
 
     async fn place_at_snapshot(&mut self) -> Result<Option<Place>> {
-        let is_ready = !self.snapshot.is_shared() && self.ready_to_backdate().await?;
+        let is_ready = self.snapshot.is_own() && self.ready_to_backdate().await?;
         Ok(is_ready.then_some(Place::AtSnapshot))
     }
 
@@ -300,6 +300,31 @@ impl Transaction {
 
     async fn reach_outcome(&mut self, id: TransactionId, decision: Decision) -> Result<Timestamp> {
         self.coordinator.registry().set_phase(id, Phase::Proposed);
+        match self.try_decision(id, decision).await {
+            Err(TransactionError::Council(CouncilError::OldCopyUsed)) => {
+                Box::pin(self.validate_copies_and_propose(id)).await
+            }
+            decided => decided,
+        }
+    }
+
+    /// For one that replaces a copy which a writer has used. It may still commit after that writer,
+    /// if the new copy is not out of date.
+    async fn validate_copies_and_propose(&mut self, id: TransactionId) -> Result<Timestamp> {
+        let proposing = async {
+            self.adopt_copied_reads().await?;
+            self.prepare_read_sets().await?;
+            self.propose(id).await
+        };
+        match proposing.await.map_err(as_target_used) {
+            Err(TransactionError::Council(
+                CouncilError::TargetUsed | CouncilError::Aborted(_) | CouncilError::Conflict { .. },
+            )) => Err(CouncilError::OldCopyUsed.into()),
+            decided => decided,
+        }
+    }
+
+    async fn try_decision(&mut self, id: TransactionId, decision: Decision) -> Result<Timestamp> {
         let (is_costly, validates_forward, may_backdate) = match decision {
             Decision::Backdated => {
                 match Box::pin(self.backdate(id)).await {
@@ -359,7 +384,11 @@ impl Transaction {
     async fn propose_from(&mut self, id: TransactionId, checked: Timestamp) -> Result<Timestamp> {
         let catalog_changes = self.catalog_changes();
         let relies_on_catalog = self.wrote_shared() || !catalog_changes.is_empty();
-        let mut catalog_keys = if relies_on_catalog { self.catalog.used() } else { Vec::new() };
+        let mut catalog_keys = if relies_on_catalog {
+            self.catalog.used(&self.keys_of_mere_sources())
+        } else {
+            Vec::new()
+        };
         if self.must_check_listings() {
             catalog_keys.push(CatalogChange::LISTING.to_owned());
         }
@@ -418,16 +447,13 @@ impl Transaction {
     }
 
     async fn backdate(&mut self, id: TransactionId) -> Result<Timestamp> {
-        assert!(
-            !self.snapshot.is_shared(),
-            "a backdated commit does not reuse its snapshot from another commit"
-        );
+        assert!(self.snapshot.is_own(), "nobody else has a backdated commit's timestamp");
         probe!("transaction: a commit is backdated");
         // Its listings hold at its snapshot like any reader's, provided that all are declared.
         self.declare_new_listings().await?;
         let when = When::AtSnapshot {
             snapshot: self.snapshot(),
-            catalog_keys: self.catalog.used(),
+            catalog_keys: self.catalog.used(&self.keys_of_mere_sources()),
             catalog_changes: self.catalog_changes(),
             author: self.catalog.author,
             written: self.writes.tables(),
@@ -452,7 +478,8 @@ impl Transaction {
         if self.planted(Bug::CommitWithoutPositions) {
             positions = Positions::default();
         }
-        Proposal { transaction, participants, positions, recorded, used, when }
+        let replaced = self.replaced_copies();
+        Proposal { transaction, participants, positions, recorded, used, replaced, when }
     }
 
     fn completion(&mut self) -> Option<Completion> {

@@ -31,6 +31,8 @@ pub(super) struct Definitions {
     /// The keys whose changes a listing of the catalog would show.
     listed: BTreeSet<String>,
     private: BTreeSet<TableId>,
+    /// The tables that it has given to entries which others can notice.
+    published: BTreeSet<TableId>,
     /// The tables whose rows are discarded when it ends.
     created: BTreeSet<TableId>,
     /// The catalog has changed since the buffer was last flushed.
@@ -40,6 +42,11 @@ pub(super) struct Definitions {
 impl Definitions {
     pub fn is_private(&self, table: TableId) -> bool {
         self.private.contains(&table)
+    }
+
+    /// Whether others can see the table's rows, at the latest once the transaction has committed.
+    pub fn is_shown(&self, table: TableId) -> bool {
+        !self.is_private(table) || self.published.contains(&table)
     }
 }
 
@@ -64,7 +71,8 @@ impl Transaction {
             (_, None) => _ = self.definitions.new_entries.insert(key.clone()),
         }
         if audience != Audience::OwnSession {
-            self.sources.note_write();
+            self.sources.note_definition();
+            self.definitions.published.extend(entry.as_ref().and_then(|entry| entry.table));
         }
         if audience == Audience::Everybody && self.catalog.peek(&key) != entry.as_ref() {
             self.definitions.listed.insert(key.clone());

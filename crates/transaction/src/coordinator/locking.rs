@@ -62,6 +62,8 @@ pub(super) struct Locks {
     /// costly to abort.
     pub cover_reads: bool,
     pub timeout: Option<Duration>,
+    /// The tables that it has locked and not written since their definitions were last checked.
+    pub unchecked: Vec<TableId>,
 }
 
 impl Locks {
@@ -71,6 +73,12 @@ impl Locks {
 
     pub fn is_escalated(&self, table: TableId) -> bool {
         self.escalated.contains(&table)
+    }
+
+    fn note_granted(&mut self, table: TableId) {
+        if !self.unchecked.contains(&table) {
+            self.unchecked.push(table);
+        }
     }
 
     /// Whether it has locked any range of the table.
@@ -137,6 +145,9 @@ impl Transaction {
         let earlier = unfinished.len();
         unfinished.extend((!revisited.is_empty()).then(|| (table.clone(), revisited)));
         let mut rows = self.take_locks(table, keys).await?;
+        if !self.definitions.is_private(table.id) && !self.writes.touch(table.id) {
+            self.locks.note_granted(table.id);
+        }
         self.writes.sent.unfinished_locks.truncate(earlier);
         self.writes.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
@@ -288,7 +299,7 @@ impl Transaction {
         filter: &Filter,
         mode: LockMode,
     ) -> Result<()> {
-        if table.as_of.is_none() {
+        if table.as_of.is_none() && !self.sources.are_checked() {
             self.claim(table.id).await?;
         }
         let whole = Filter::default();
@@ -346,8 +357,18 @@ impl Transaction {
         }
         self.locks.open_call = None;
         self.locks.ranges.push((table.clone(), filter.clone(), mode));
+        self.locks.note_granted(table.id);
         self.snapshot.is_behind = true;
         Ok(())
+    }
+
+    /// A lock is on a table's storage, and keeps nobody out if that had been replaced when it was
+    /// granted. `now` must have been asked for since then.
+    pub(super) fn check_locked_tables(&mut self, now: Timestamp) -> Result<()> {
+        match std::mem::take(&mut self.locks.unchecked).is_empty() {
+            true => Ok(()),
+            false => self.check_catalog(now),
+        }
     }
 
     fn range_requests(

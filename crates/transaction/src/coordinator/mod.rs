@@ -31,7 +31,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use understudy_council::Client;
+use understudy_council::{Client, IssuedTimestamp};
 use understudy_host::{Host, Service, codec};
 use understudy_placement::{Incarnation, NodeId, Timestamp, TransactionId};
 
@@ -49,6 +49,7 @@ use crate::Result;
 use crate::protocol::{GatewayRequest, LockOrder};
 use crate::router::Router;
 use registry::Registry;
+use snapshot::Moment;
 
 /// How far a call that arrived out of order advances its gateway's logical clock, for each time
 /// that this has happened.
@@ -208,12 +209,16 @@ impl Coordinator {
 
     /// A new timestamp. The cached catalog then has every commit from before the call.
     pub async fn timestamp(&self) -> Result<Timestamp> {
+        Ok(self.moment().await?.at)
+    }
+
+    async fn moment(&self) -> Result<Moment> {
         let asked = Instant::now();
-        let timestamp = self.council().timestamp().await?.timestamp;
+        let IssuedTimestamp { timestamp, time, .. } = self.council().timestamp().await?;
         let mut newest = self.0.newest_timestamp.lock();
         *newest = Some((timestamp, asked)).max(*newest);
         self.0.last_lock_order.fetch_max(timestamp.0, Ordering::Relaxed);
-        Ok(timestamp)
+        Ok(Moment { at: timestamp, time: Some(time) })
     }
 
     fn newest_timestamp(&self) -> Timestamp {

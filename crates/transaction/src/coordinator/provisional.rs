@@ -22,6 +22,7 @@ use understudy_host::{Bug, probe};
 use understudy_placement::Timestamp;
 
 use super::Transaction;
+use super::snapshot::Moment;
 use crate::{CatalogVersion, Result, TransactionError};
 
 /// Well within the time for which the council's client keeps a timestamp readable without a hold.
@@ -37,7 +38,7 @@ fn catalog_has_changed() -> TransactionError {
 
 /// What it takes to confirm a provisional snapshot.
 pub(super) struct Provisional {
-    timestamp: Shared<BoxFuture<'static, Result<Timestamp>>>,
+    timestamp: Shared<BoxFuture<'static, Result<Moment>>>,
     catalog: Option<CatalogVersion>,
 }
 
@@ -52,9 +53,9 @@ impl Transaction {
         // A change that is known of already would only make the statement run twice.
         let is_current = |recent: &Timestamp| council.last_catalog_change() <= *recent;
         let Some(snapshot) = recent.filter(is_current) else { return };
-        if self.start_at(snapshot).is_ok() {
+        if self.start_at(snapshot.into()).is_ok() {
             let coordinator = self.coordinator.clone();
-            let timestamp = async move { coordinator.timestamp().await }.boxed().shared();
+            let timestamp = async move { coordinator.moment().await }.boxed().shared();
             // Polling it once sends the request.
             timestamp.clone().now_or_never();
             self.provisional = Some(Provisional { timestamp, catalog: self.catalog.version() });
@@ -69,7 +70,7 @@ impl Transaction {
         let coordinator = self.coordinator.clone();
         Some(async move {
             sleep(CHECK_AFTER).await;
-            let newest = |now: Timestamp| coordinator.council().catalog_at(now.max(snapshot)).ok();
+            let newest = |now: Moment| coordinator.council().catalog_at(now.at.max(snapshot)).ok();
             let newest = timestamp.await.ok().and_then(newest);
             if newest.is_none_or(|newest| catalog == Some(newest.version())) {
                 pending().await
@@ -86,10 +87,10 @@ impl Transaction {
         if self.planted(Bug::KeepProvisionalSnapshot) {
             return Ok(());
         }
-        let newest = self.council().catalog_at(now.max(self.snapshot()))?;
+        let newest = self.council().catalog_at(now.at.max(self.snapshot()))?;
         if newest.has_gaps() || catalog != Some(newest.version()) {
             return Err(catalog_has_changed());
-        } else if now > self.snapshot() {
+        } else if now.at > self.snapshot() {
             Box::pin(self.move_snapshot(now)).await?;
         }
         self.provisional = None;

@@ -327,8 +327,10 @@ impl Transaction {
         if timestamp <= self.snapshot() {
             return Ok(());
         }
-        let now = self.coordinator.timestamp().await?;
-        if !self.reads.is_empty() && self.check_catalog(timestamp).is_ok() {
+        let now = self.coordinator.moment().await?;
+        if (!self.reads.is_empty() || self.snapshot.is_fixed())
+            && self.check_catalog(timestamp).is_ok()
+        {
             let mut wanted = Reads::default();
             wanted.add(&Arc::new(TableShape { as_of: None, ..table.clone() }), filter.clone());
             match self.check_unchanged(&wanted, self.snapshot(), timestamp).await {
@@ -374,13 +376,19 @@ impl Transaction {
         ReadView { holds_locks, snapshot: self.snapshot(), own, outcomes, earlier }
     }
 
-    pub(super) fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
+    fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
+        if table.as_of.is_none() && !self.note_source(table, filter) {
+            self.note_plain_read(table, filter);
+        }
+    }
+
+    pub(super) fn note_plain_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
         // A lock keeps rows as they were when it was taken, which may be after a pinned snapshot.
         let is_safe = match self.snapshot.is_pinned() {
             true => self.definitions.is_private(table.id),
             false => self.is_guarded(table.id, filter, LockMode::Shared),
         };
-        if table.as_of.is_none() && !self.note_source(table, filter) && !is_safe {
+        if !is_safe {
             self.reads.add(table, filter.clone());
         }
     }
@@ -413,6 +421,6 @@ impl Transaction {
 
     /// Fails if a catalog entry that the transaction relies on has changed by `upto`.
     pub(super) fn check_catalog(&self, upto: Timestamp) -> Result<()> {
-        Ok(self.catalog.check_used(self.council(), upto)?)
+        Ok(self.catalog.check_used(self.council(), &self.keys_of_mere_sources(), upto)?)
     }
 }

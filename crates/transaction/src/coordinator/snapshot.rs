@@ -7,8 +7,9 @@
 //! 2. It moves only if everything read so far is the same at the new timestamp, so the client never
 //!    sees a mixture of two states.
 //! 3. The rows and the catalog move together, in [`Transaction::move_snapshot`].
+//! 4. A snapshot that is exported or imported is *fixed*. It never moves, and no commit gets its
+//!    timestamp.
 
-use tokio::time::Instant;
 use understudy_council::Hold;
 use understudy_host::{Bug, probe};
 use understudy_placement::Timestamp;
@@ -20,11 +21,24 @@ use super::reading::Reads;
 use crate::protocol::LockMode;
 use crate::{Result, TransactionError};
 
+/// A timestamp to read at.
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    pub at: Timestamp,
+    /// The time of day that the council issued with it, if it was issued as a snapshot.
+    pub time: Option<i64>,
+}
+
+impl From<Timestamp> for Moment {
+    fn from(at: Timestamp) -> Moment {
+        Moment { at, time: None }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Snapshot {
     at: Timestamp,
-    /// When it last took or moved the snapshot.
-    taken: Option<Instant>,
+    time: Option<i64>,
     /// Keeps the first snapshot readable, since a cursor may still be using it after the snapshot
     /// has moved.
     hold: Option<Hold>,
@@ -37,11 +51,12 @@ pub(super) struct Snapshot {
     is_pinned: bool,
     /// Its snapshot is another's commit timestamp, which its own commit must not share.
     is_shared: bool,
+    is_fixed: bool,
 }
 
 impl Snapshot {
-    pub fn taken(&self) -> Option<Instant> {
-        self.taken
+    pub fn moment(&self) -> Moment {
+        Moment { at: self.at, time: self.time }
     }
 
     pub fn is_taken(&self) -> bool {
@@ -49,11 +64,20 @@ impl Snapshot {
     }
 
     pub fn is_pinned(&self) -> bool {
-        self.is_pinned
+        self.is_pinned || self.is_fixed
     }
 
     pub fn is_shared(&self) -> bool {
         self.is_shared
+    }
+
+    pub fn is_fixed(&self) -> bool {
+        self.is_fixed
+    }
+
+    /// Whether the transaction may commit at this timestamp.
+    pub fn is_own(&self) -> bool {
+        !self.is_shared && !self.is_fixed
     }
 }
 
@@ -63,14 +87,28 @@ impl Transaction {
         self.snapshot.at
     }
 
-    /// Takes the first snapshot. It may be that of another transaction on this gateway, if that is
-    /// still open and this one will not write.
-    pub fn start_at(&mut self, at: Timestamp) -> Result<()> {
+    /// Takes the first snapshot.
+    pub(super) fn start_at(&mut self, Moment { at, time }: Moment) -> Result<()> {
         let hold = self.council().hold(at);
         self.catalog.advance(self.coordinator.council(), at, None)?;
-        (self.snapshot.at, self.snapshot.hold) = (at, Some(hold));
-        self.snapshot.taken = Some(Instant::now());
+        (self.snapshot.at, self.snapshot.time, self.snapshot.hold) = (at, time, Some(hold));
         Ok(())
+    }
+
+    /// Fixes the snapshot, and gives the timestamp at which others see what this transaction does.
+    /// `None` if it has no snapshot of its own yet.
+    pub fn export_snapshot(&mut self) -> Option<Timestamp> {
+        (self.snapshot.is_taken() && self.provisional.is_none()).then(|| {
+            (self.snapshot.is_fixed, self.backdating.is_ruled_out) = (true, true);
+            self.moment_of_sources().at
+        })
+    }
+
+    /// Starts at a snapshot that was exported on this gateway, by a transaction that is still open.
+    /// This one must not write.
+    pub fn import_snapshot(&mut self, at: Timestamp) -> Result<()> {
+        self.snapshot.is_fixed = true;
+        self.start_at(at.into())
     }
 
     /// Fails unless there is a snapshot, and all that has been read of the catalog agrees with it.
@@ -88,7 +126,9 @@ impl Transaction {
 
     /// Makes the snapshot show the newest rows of every locked range.
     pub(super) async fn refresh_snapshot(&mut self) -> Result<()> {
-        let now = self.coordinator.timestamp().await?;
+        let moment = self.coordinator.moment().await?;
+        let now = moment.at;
+        self.check_locked_tables(now)?;
         let is_listed = Box::pin(self.check_listings(Extent::Entries, now)).await.is_err();
         let mut must_move = !is_listed && !self.sources.hold_snapshot();
         if !must_move {
@@ -104,7 +144,7 @@ impl Transaction {
             }
         }
         if must_move {
-            self.move_snapshot_or_pin(now).await?;
+            self.move_snapshot_or_pin(moment).await?;
         }
         self.snapshot.is_behind = false;
         Ok(())
@@ -112,8 +152,11 @@ impl Transaction {
 
     /// Moves the snapshot of both the rows and the catalog forward, if all that the transaction has
     /// read of either is the same at `to`. Otherwise it fails, and the snapshot stays.
-    pub(super) async fn move_snapshot(&mut self, to: Timestamp) -> Result<()> {
+    pub(super) async fn move_snapshot(&mut self, Moment { at: to, time }: Moment) -> Result<()> {
         assert!(to > self.snapshot.at, "a snapshot only moves forward");
+        if self.snapshot.is_fixed {
+            return Err(TransactionError::FixedSnapshot);
+        }
         probe!("transaction: a snapshot moves");
         self.declare_move(to).await?;
         if !self.reads.is_empty() {
@@ -125,18 +168,18 @@ impl Transaction {
             Box::pin(self.check_listings(Extent::Entries, to)).await?;
         }
         let old_catalog = self.planted(Bug::KeepOldCatalog).then(|| self.catalog.committed.clone());
+        self.check_catalog(to)?;
         self.catalog.advance(self.coordinator.council(), to, self.listings.held_at.take())?;
         old_catalog.into_iter().for_each(|old| self.catalog.committed = old);
-        (self.snapshot.at, self.snapshot.is_shared) = (to, false);
-        self.snapshot.taken = Some(Instant::now());
+        (self.snapshot.at, self.snapshot.time, self.snapshot.is_shared) = (to, time, false);
         self.update_bulk(|active| active.bulk.iter_mut().for_each(|bulk| bulk.snapshot = to));
         Ok(())
     }
 
     /// Moves the snapshot to `now` or, if its reads have been overwritten and it may still be
     /// backdated, leaves it where it is. The ranges that it has locked are then read as they were.
-    pub(super) async fn move_snapshot_or_pin(&mut self, now: Timestamp) -> Result<()> {
-        if !self.snapshot.is_pinned {
+    async fn move_snapshot_or_pin(&mut self, now: Moment) -> Result<()> {
+        if !self.snapshot.is_pinned() {
             match self.move_snapshot(now).await {
                 Err(TransactionError::Conflict { .. }) if self.may_backdate() => {}
                 moved => return moved,
@@ -148,14 +191,19 @@ impl Transaction {
         // has asked to lock for update must be the newest.
         let current =
             self.locks.ranges(|it, mode| mode == LockMode::Exclusive || self.writes.touch(it));
-        self.check_unchanged(&current, self.snapshot.at, now).await.map_err(as_target_used)
+        match self.check_unchanged(&current, self.snapshot.at, now.at).await {
+            Err(TransactionError::Conflict { .. }) if self.snapshot.is_fixed => {
+                Err(TransactionError::FixedSnapshot)
+            }
+            checked => checked.map_err(as_target_used),
+        }
     }
 
     /// Rows that were committed at `newest` must not be seen beside older rows, or an older
     /// catalog.
     pub(super) async fn move_snapshot_past(&mut self, newest: Timestamp) -> Result<()> {
         if !self.reads.is_empty() {
-            return self.move_snapshot(self.coordinator.timestamp().await?).await;
+            return self.move_snapshot(self.coordinator.moment().await?).await;
         }
         // With no reads to check, this seldom needs a message.
         self.share_snapshot(newest).await
@@ -181,7 +229,7 @@ impl Transaction {
 
     /// Moves the snapshot to another transaction's commit.
     pub(super) async fn share_snapshot(&mut self, commit: Timestamp) -> Result<()> {
-        self.move_snapshot(commit).await?;
+        self.move_snapshot(commit.into()).await?;
         self.snapshot.is_shared = true;
         Ok(())
     }

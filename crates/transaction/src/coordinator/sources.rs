@@ -1,32 +1,35 @@
-//! Reads that are taken as of a snapshot, with no lock and no validation.
+//! Reads that are taken as of a snapshot, with no lock, and that seldom need validation.
 //!
 //! A *source* is a table that is read in this way. There are two reasons for it.
 //!
-//! - A *copy*, such as a materialized view, is known to show the past. Its query's reads are no
-//!   reads of the transaction, unless that goes on to read the copy and to write something else.
+//! - A *copy*, such as a materialized view, is known to show the past.
 //! - A session may ask for every table that its transaction does not write to be read as of the
 //!   start. The snapshot may still move, for the sake of the tables that it does write.
+//!
+//! Every such read is noted, with its kind and its timestamp. [`Transaction::binding_reads`] alone
+//! decides which of them must hold after all. Those are *adopted*: they become plain reads.
 //!
 //! The invariants are these:
 //!
 //! 1. A source is declared like any read, so no commit is backdated to before one that missed it.
 //! 2. The tables that are read as of the start are all read at one timestamp.
-//! 3. Before the transaction locks or writes such a table, its reads of it are validated from that
-//!    timestamp, and become plain reads. So no update is lost.
-//! 4. The check of a constraint has no sources.
+//! 3. What the transaction has learned of a table that it locks or writes is validated, even if it
+//!    learned that through a copy. So no update is lost.
+//! 4. The check of a constraint has no sources, and its locks leave a source a source.
+//! 5. A copy replaces another unvalidated only if no writer has used the old one meanwhile. Such a
+//!    writer comes before the new copy in the serial order, which must then not lack its changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::time::Instant;
-use understudy_council::Resource;
+use understudy_council::{CouncilError, Resource};
 use understudy_host::{Bug, probe};
 use understudy_placement::Timestamp;
 use understudy_rows::{Filter, TableId, TableShape};
 
 use super::Transaction;
 use super::reading::Reads;
+use super::snapshot::Moment;
 use crate::Result;
 
 /// What a transaction's reads are for.
@@ -37,33 +40,49 @@ pub enum ReadsFor {
     Statement,
     /// The check of a constraint, or a foreign key's action.
     Constraint,
-    /// The rows of the [copy](Transaction::begin_copy) that is being made.
-    Copy,
+    /// The rows of this table, which is being made a [copy](Transaction::begin_copy).
+    Copy(TableId),
 }
 
 #[derive(Default)]
 pub(super) struct Sources {
     reads_for: ReadsFor,
     are_as_of_start: bool,
-    /// The timestamp of invariant 2, and what has been read at it.
-    start: Option<Timestamp>,
-    started: Option<Instant>,
-    reads: Reads,
+    /// The timestamp of invariant 2.
+    start: Option<Moment>,
+    /// The reads that have not been adopted.
+    reads: BTreeMap<Occasion, Reads>,
+    /// The key of the catalog entry that owned each source.
+    keys: BTreeMap<TableId, String>,
     /// The tables that are no sources, since they have been locked or are about to be written.
     targets: BTreeSet<TableId>,
+    /// In the order in which they were begun.
     copies: Vec<CopiedRows>,
     /// The tables that constraints have read.
     checked: BTreeSet<TableId>,
+    /// The council has found that a writer used a copy which this transaction replaces.
+    old_copy_was_used: bool,
     /// The snapshot could not move, because of a table that might have been a source.
     pub were_overwritten: bool,
 }
 
+/// When and why some sources were read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Occasion {
+    at: Timestamp,
+    is_as_of_start: bool,
+    /// Without one, the rows were shown to the transaction itself.
+    copy: Option<TableId>,
+}
+
 struct CopiedRows {
     table: TableId,
-    at: Timestamp,
-    reads: Reads,
+    /// The earlier copies that its query read.
+    origins: BTreeSet<TableId>,
     is_read: bool,
-    is_followed_by_write: bool,
+    /// What the transaction has changed since it began this copy, other than by making copies.
+    written_since: BTreeSet<TableId>,
+    is_followed_by_definition: bool,
 }
 
 impl Sources {
@@ -73,14 +92,36 @@ impl Sources {
     }
 
     pub fn are_copied(&self) -> bool {
-        self.reads_for == ReadsFor::Copy
+        matches!(self.reads_for, ReadsFor::Copy(_))
     }
 
-    /// For a change that others can notice.
-    pub fn note_write(&mut self) {
+    pub fn are_checked(&self) -> bool {
+        self.reads_for == ReadsFor::Constraint
+    }
+
+    /// For any table. Whether others can notice the write is known only at the commit.
+    pub fn note_write(&mut self, table: TableId) {
         if !self.are_copied() {
-            self.copies.iter_mut().for_each(|copy| copy.is_followed_by_write = true);
+            self.copies.iter_mut().for_each(|copy| _ = copy.written_since.insert(table));
         }
+    }
+
+    /// For a change to the catalog that others can notice.
+    pub fn note_definition(&mut self) {
+        if !self.are_copied() {
+            self.copies.iter_mut().for_each(|copy| copy.is_followed_by_definition = true);
+        }
+    }
+
+    /// The copies that pass `test`, and all those that they were made from.
+    fn copies_behind(&self, test: impl Fn(&CopiedRows) -> bool) -> BTreeSet<TableId> {
+        let mut found = BTreeSet::new();
+        for copy in self.copies.iter().rev() {
+            if found.contains(&copy.table) || test(copy) {
+                found.extend(copy.origins.iter().chain([&copy.table]));
+            }
+        }
+        found
     }
 }
 
@@ -95,15 +136,22 @@ impl Transaction {
     }
 
     fn fix_start(&mut self) -> Timestamp {
-        let snapshot = self.snapshot();
-        self.sources.started = self.sources.started.or(self.snapshot.taken());
-        *self.sources.start.get_or_insert(snapshot)
+        self.sources.start.get_or_insert(self.snapshot.moment()).at
     }
 
-    /// About how long ago the sources were as they are now read.
-    pub fn age_of_sources(&self) -> Duration {
-        let started = self.sources.started.filter(|_| self.sources.are_as_of_start);
-        started.or(self.snapshot.taken()).map(|it| it.elapsed()).unwrap_or_default()
+    /// The moment at which the tables that it does not write are now read.
+    pub(super) fn moment_of_sources(&self) -> Moment {
+        let start = self.sources.start.filter(|_| self.sources.are_as_of_start);
+        start.unwrap_or(self.snapshot.moment())
+    }
+
+    /// A time for which `AS OF` shows the sources as they are now read, in microseconds since 1970.
+    pub async fn time_of_sources(&mut self) -> Result<i64> {
+        let (Moment { at, time }, council) = (self.moment_of_sources(), self.council());
+        match time {
+            Some(time) => Ok(time),
+            None => Ok(council.time_of(at).await?.unwrap_or_else(|| council.time_of_day())),
+        }
     }
 
     /// Says what the reads from now on are for, and gives what they were for until now.
@@ -113,20 +161,36 @@ impl Transaction {
 
     /// Says that the rest of the statement makes a [new table](Self::create_table) a copy of what
     /// it reads.
-    pub fn begin_copy(&mut self, table: TableId) {
-        let (at, reads) = (self.snapshot(), Reads::default());
-        let copy = CopiedRows { table, at, reads, is_read: false, is_followed_by_write: false };
-        self.sources.copies.push(copy);
-        self.sources.reads_for = ReadsFor::Copy;
+    pub async fn begin_copy(&mut self, table: TableId) -> Result<()> {
+        // No time of day tells one commit from the others of its log entry.
+        if self.snapshot.is_shared() && !self.snapshot.is_fixed() && self.reads.is_empty() {
+            Box::pin(self.move_snapshot(self.coordinator.moment().await?)).await?;
+        }
+        self.sources.copies.push(CopiedRows {
+            table,
+            origins: BTreeSet::new(),
+            is_read: false,
+            written_since: BTreeSet::new(),
+            is_followed_by_definition: false,
+        });
+        self.sources.reads_for = ReadsFor::Copy(table);
+        Ok(())
     }
 
     /// Fails if a copy's catalog entry has changed since the sources were as they are now read. To
     /// make the copy again would then take its rows back in time.
-    pub fn check_copy_is_older(&self, key: &String) -> Result<()> {
-        match self.sources.start.filter(|_| self.sources.are_as_of_start) {
-            Some(start) => Ok(self.council().check_catalog([key], start, self.snapshot())?),
-            None => Ok(()),
+    pub fn check_copy_is_older(&self, key: &str) -> Result<()> {
+        self.check_entry_was_the_same(key, self.moment_of_sources().at)
+    }
+
+    /// The entries are compared, since a backdated change may have been decided at any time.
+    fn check_entry_was_the_same(&self, key: &str, at: Timestamp) -> Result<()> {
+        if at < self.snapshot()
+            && self.council().catalog_at(at)?.get(key) != self.catalog.committed.get(key)
+        {
+            return Err(CouncilError::Conflict { key: key.to_owned() }.into());
         }
+        Ok(())
     }
 
     /// Whether a read of the table would now take no lock, and would not be validated.
@@ -137,82 +201,157 @@ impl Transaction {
 
     fn is_read_at_start(&self, table: TableId) -> bool {
         self.sources.are_as_of_start
-            && self.sources.reads_for != ReadsFor::Constraint
-            && !self.sources.targets.contains(&table)
+            && !self.sources.are_checked()
             && !self.definitions.is_private(table)
-            && !self.writes.touch(table)
+            && !self.is_target(table)
+    }
+
+    fn is_target(&self, table: TableId) -> bool {
+        self.sources.targets.contains(&table) || self.writes.touch(table)
+    }
+
+    /// The source, and the storage that its catalog entry owns at the snapshot.
+    fn with_successor(&self, source: TableId) -> impl Iterator<Item = TableId> {
+        let entry = self.sources.keys.get(&source).and_then(|key| self.catalog.committed.get(key));
+        entry.and_then(|entry| entry.table).into_iter().chain([source])
     }
 
     /// Makes sure that the table is no source from now on. Locking or writing it does this too.
     pub async fn claim(&mut self, table: TableId) -> Result<()> {
-        if let Some(start) = self.sources.start {
-            if let Some(key) = self.catalog.key_of_table(table) {
-                self.catalog.tighten(|it| it == key);
-            }
-            let reads = self.sources.reads.of(table);
-            if !reads.is_empty() && !self.planted(Bug::WriteUnvalidatedSource) {
-                probe!("transaction: a source is written");
-                Box::pin(self.adopt_reads(reads, start)).await?;
-            }
-            self.sources.reads.remove(table);
+        self.sources.targets.insert(table);
+        if self.sources.reads.is_empty() {
+            return Ok(());
         }
-        if self.sources.are_as_of_start || self.reads.has(table) {
-            self.sources.targets.insert(table);
-        }
-        Ok(())
+        // The table is about to be read at the snapshot, which must agree with what has been seen.
+        let mut binding = self.binding_reads();
+        binding.retain(|&(occasion, source)| {
+            occasion.is_as_of_start && self.with_successor(source).any(|it| it == table)
+        });
+        self.adopt(binding).await
     }
 
-    /// Makes plain reads of those that were made at `made_at`, if they still hold at the snapshot.
-    async fn adopt_reads(&mut self, reads: Reads, made_at: Timestamp) -> Result<()> {
-        self.check_catalog(self.snapshot())?;
-        self.declare_reads(&Vec::from_iter(reads.tables())).await?;
-        if made_at < self.snapshot() {
-            self.check_unchanged(&reads, made_at, self.snapshot()).await?;
-        }
-        self.reads.merge(reads);
-        Ok(())
+    /// Adopts the reads that must hold at the commit.
+    pub(super) async fn adopt_binding_reads(&mut self) -> Result<()> {
+        self.adopt(self.binding_reads()).await
     }
 
-    /// Adopts the reads behind each copy that the transaction may have acted on.
-    pub(super) async fn adopt_used_copies(&mut self) -> Result<()> {
-        let mut copied_from = BTreeSet::new();
-        while let Some(copy) = self.sources.copies.pop() {
-            if (copy.is_read && copy.is_followed_by_write || copied_from.contains(&copy.table))
+    /// The same, once the council has found that [a replaced copy](Self::replaced_copies) was used.
+    pub(super) async fn adopt_copied_reads(&mut self) -> Result<()> {
+        self.sources.old_copy_was_used = true;
+        self.adopt_binding_reads().await
+    }
+
+    /// The reads of sources that must hold, given all that the transaction has done.
+    fn binding_reads(&self) -> Vec<(Occasion, TableId)> {
+        let sources = &self.sources;
+        let is_acted_on = |copy: &CopiedRows| {
+            let has_written = copy.written_since.iter().any(|&it| self.definitions.is_shown(it));
+            copy.is_read
+                && (has_written || copy.is_followed_by_definition)
                 && !self.planted(Bug::ActOnUnvalidatedCopy)
-            {
-                probe!("transaction: a copy's sources are validated");
-                copied_from.extend(copy.reads.tables());
-                self.catalog.tighten(|_| true);
-                let mut shared = copy.reads;
-                let private = shared.tables().filter(|&it| self.definitions.is_private(it));
-                Vec::from_iter(private).into_iter().for_each(|table| shared.remove(table));
-                Box::pin(self.adopt_reads(shared, copy.at)).await?;
+        };
+        let seen = sources.copies_behind(|copy| copy.is_read);
+        let current = sources.copies_behind(|copy| {
+            is_acted_on(copy) || sources.old_copy_was_used && self.replaced_by(copy).is_some()
+        });
+        let is_binding = |&(occasion, table): &(Occasion, TableId)| match occasion {
+            Occasion { is_as_of_start: true, copy, .. } => {
+                copy.is_none_or(|copy| seen.contains(&copy))
+                    && self.with_successor(table).any(|it| self.is_target(it))
+                    && !self.planted(Bug::WriteUnvalidatedSource)
             }
+            Occasion { copy, .. } => copy.is_some_and(|copy| current.contains(&copy)),
+        };
+        self.unadopted_reads().filter(is_binding).collect()
+    }
+
+    fn unadopted_reads(&self) -> impl Iterator<Item = (Occasion, TableId)> {
+        let all = self.sources.reads.iter();
+        all.flat_map(|(&occasion, reads)| reads.tables().map(move |table| (occasion, table)))
+    }
+
+    /// Makes plain reads of these, if they still hold at the snapshot. After a failure they are
+    /// still binding, whatever is rolled back.
+    async fn adopt(&mut self, binding: Vec<(Occasion, TableId)>) -> Result<()> {
+        for (occasion, table) in binding {
+            if occasion.is_as_of_start {
+                probe!("transaction: a source is written");
+            } else {
+                probe!("transaction: a copy's sources are validated");
+                self.catalog.tighten();
+            }
+            if let Some(key) = self.sources.keys.get(&table) {
+                self.check_entry_was_the_same(key, occasion.at)?;
+                self.catalog.rely_on(key);
+            }
+            self.check_catalog(self.snapshot())?;
+            Box::pin(self.declare_reads(&[table])).await?;
+            let reads = self.sources.reads[&occasion].of(table);
+            if occasion.at < self.snapshot() {
+                Box::pin(self.check_unchanged(&reads, occasion.at, self.snapshot())).await?;
+            }
+            self.reads.merge(reads);
+            self.sources.reads.entry(occasion).and_modify(|reads| reads.remove(table));
         }
         Ok(())
+    }
+
+    /// The committed storage whose place the copy takes.
+    fn replaced_by(&self, copy: &CopiedRows) -> Option<TableId> {
+        let mut entries = self.catalog.own.iter();
+        let (key, _) = entries.find(|(_, it)| it.iter().any(|it| it.table == Some(copy.table)))?;
+        self.catalog.committed.get(key)?.table
+    }
+
+    /// For invariant 5: each old copy, with the timestamp after which no writer may have used it.
+    pub(super) fn replaced_copies(&self) -> Vec<(Resource, Timestamp)> {
+        let replacement = |copy: &CopiedRows| {
+            let (old, behind) =
+                (self.replaced_by(copy)?, self.sources.copies_behind(|it| it.table == copy.table));
+            let is_behind = |(occasion, _): &(Occasion, _)| {
+                !occasion.is_as_of_start && occasion.copy.is_some_and(|it| behind.contains(&it))
+            };
+            let read_at = self.unadopted_reads().filter(is_behind).map(|(it, _)| it.at).min()?;
+            Some((Resource::table(old), read_at))
+        };
+        self.sources.copies.iter().filter_map(replacement).collect()
+    }
+
+    /// The catalog entries that may be given new storage meanwhile, since the transaction has used
+    /// their rows only as sources.
+    pub(super) fn keys_of_mere_sources(&self) -> BTreeSet<&str> {
+        let is_relied_on = |it| self.is_target(it) || self.reads.has(it) || self.locks.cover(it);
+        let (mut mere, mut relied_on) = (BTreeSet::new(), BTreeSet::new());
+        for (&table, key) in &self.sources.keys {
+            match self.with_successor(table).any(is_relied_on) {
+                true => relied_on.insert(key.as_str()),
+                false => mere.insert(key.as_str()),
+            };
+        }
+        &mere - &relied_on
     }
 
     /// Must be called before the transaction reads these sources, once its snapshot is ready.
     pub(super) async fn declare_sources(&mut self, tables: &[TableId]) -> Result<()> {
         for &table in tables {
-            let at = match self.is_read_at_start(table) {
-                true => self.fix_start(),
-                false => self.snapshot(),
-            };
+            let at = self.timestamp_for(table);
             self.declare_at(&[Resource::table(table)], at).await?;
             let Some(key) = self.catalog.key_of_table(table) else { continue };
             // Storage that the table has been given since then has none of the rows that it had.
-            self.council().check_catalog([&key], at, self.snapshot())?;
-            if !(self.reads.has(table) || self.writes.touch(table) || self.locks.cover(table)) {
-                self.catalog.loosen(&key);
-            }
+            self.check_entry_was_the_same(&key, at)?;
+            self.catalog.note_source(&key);
+            self.sources.keys.insert(table, key);
         }
         Ok(())
     }
 
+    fn timestamp_for(&mut self, source: TableId) -> Timestamp {
+        if self.is_read_at_start(source) { self.fix_start() } else { self.snapshot() }
+    }
+
     /// Those of the tables that are to be read at an earlier timestamp than the snapshot.
     pub(super) fn earlier_tables(&self, tables: &[TableId]) -> Option<(Timestamp, Vec<TableId>)> {
-        let start = self.sources.start.filter(|&start| start < self.snapshot())?;
+        let start = self.sources.start.map(|it| it.at).filter(|&start| start < self.snapshot())?;
         let earlier =
             Vec::from_iter(tables.iter().copied().filter(|&it| self.is_read_at_start(it)));
         if earlier.is_empty() || self.planted(Bug::MoveSourcesAlong) {
@@ -224,34 +363,38 @@ impl Transaction {
 
     /// Notes any read, and says whether it is one of a source.
     pub(super) fn note_source(&mut self, table: &Arc<TableShape>, filter: &Filter) -> bool {
-        let (is_at_start, at) = (self.is_read_at_start(table.id), self.snapshot());
-        let Sources { reads_for, are_as_of_start, reads, copies, checked, .. } = &mut self.sources;
-        match reads_for {
+        let Sources { reads_for, copies, checked, .. } = &mut self.sources;
+        let mut copy = None;
+        match *reads_for {
             ReadsFor::Constraint => _ = checked.insert(table.id),
-            ReadsFor::Statement if is_at_start => reads.add(table, filter.clone()),
-            _ if *are_as_of_start => {}
             ReadsFor::Statement => {
                 copies.iter_mut().for_each(|it| it.is_read |= it.table == table.id)
             }
-            ReadsFor::Copy => {
-                let copy = copies.last_mut().expect("a copy has been begun");
-                copy.at = if copy.reads.is_empty() { at } else { copy.at };
-                copy.reads.add(table, filter.clone());
+            ReadsFor::Copy(made) => {
+                copy = Some(made);
+                let origin = copies.iter().map(|it| it.table).find(|&it| it == table.id);
+                let made = copies.iter_mut().filter(|it| it.table == made);
+                made.for_each(|it| it.origins.extend(origin));
             }
         }
-        self.is_source(table.id)
+        if !self.is_source(table.id) {
+            return false;
+        }
+        let (at, is_as_of_start) = (self.timestamp_for(table.id), self.is_read_at_start(table.id));
+        let reads = self.sources.reads.entry(Occasion { at, is_as_of_start, copy }).or_default();
+        reads.add(table, filter.clone());
+        true
     }
 
     /// The tables that its commit may validate, and would not if sources were read as of the start.
     pub fn avoidable_reads(&self) -> Vec<TableId> {
-        let Sources { are_as_of_start, copies, checked, targets, .. } = &self.sources;
+        let Sources { are_as_of_start, copies, checked, .. } = &self.sources;
         let is_any_read = copies.iter().any(|it| it.is_read);
-        let copied = copies.iter().filter(|_| is_any_read).flat_map(|it| it.reads.tables());
+        let copied = self.unadopted_reads().filter(|(it, _)| is_any_read && !it.is_as_of_start);
         let is_avoidable = |table: &TableId| {
-            let is_target = self.writes.touch(*table) || targets.contains(table);
-            !(*are_as_of_start || is_target || checked.contains(table))
+            !(*are_as_of_start || self.is_target(*table) || checked.contains(table))
         };
-        self.reads.tables().chain(copied).filter(is_avoidable).collect()
+        self.reads.tables().chain(copied.map(|(_, table)| table)).filter(is_avoidable).collect()
     }
 
     /// Whether one of those has been found changed.

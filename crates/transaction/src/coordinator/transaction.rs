@@ -74,7 +74,7 @@ impl Transaction {
     pub async fn next_statement(&mut self) -> Result<()> {
         self.has_opaque_listing();
         if !self.snapshot.is_taken() {
-            self.start_at(self.coordinator.timestamp().await?)?;
+            self.start_at(self.coordinator.moment().await?)?;
         }
         self.close_grants();
         self.confirm_bulk_inserts().await?;

@@ -586,3 +586,28 @@ async fn an_insert_that_waits_for_its_table_keeps_no_number_from_before_setval()
         }
     }
 }
+
+#[tokio::test]
+async fn no_lock_is_granted_on_storage_that_has_been_replaced() {
+    let (system, changer, locker) = start().await;
+    let watcher = system.connect().await;
+    let update = "SET LOCAL lock_timeout = 1; UPDATE a SET v = 2 WHERE k = 1";
+    for change in ["TRUNCATE a; INSERT INTO a VALUES (1, 1)", "ALTER TABLE a ALTER v TYPE bigint"] {
+        for lock in ["LOCK TABLE a IN EXCLUSIVE MODE", LOCKS[0], LOCKS[1]] {
+            rows(&changer, TABLES).await;
+            rows(&changer, &format!("BEGIN; {change}")).await;
+            rows(&locker, "BEGIN").await;
+            let commit = async {
+                until(&watcher, BLOCKED_SESSIONS, &["1"]).await;
+                rows(&changer, "COMMIT").await
+            };
+            tokio::join!(rows(&locker, lock), commit);
+            assert_eq!(answer(&changer, update).await, "55P03", "{change}; {lock}");
+
+            rows(&locker, "COMMIT; BEGIN; SELECT * FROM b").await;
+            rows(&changer, "TRUNCATE a").await;
+            assert_eq!(answer(&locker, lock).await, "40001", "{lock}");
+            rows(&locker, "ROLLBACK").await;
+        }
+    }
+}

@@ -4,7 +4,8 @@
 use futures::future::join_all;
 use tokio_postgres::Client;
 
-use crate::support::{System, rows, until};
+use crate::roles::url_for;
+use crate::support::{System, connect, rows, until};
 
 const SALE: &str = "UPDATE sales SET amount = amount + 1 WHERE id = 1";
 const TOTAL: &str = "SELECT sum(amount) FROM sales";
@@ -44,7 +45,8 @@ async fn a_refresh_commits_whatever_befalls_its_sources_and_whoever_reads_it() {
     assert_eq!(rows(&job, "COMMIT; SELECT * FROM both_totals").await, ["100 100"]);
 
     rows(&job, &format!("BEGIN; {REFRESH}")).await;
-    assert_eq!(rows(&feed, &format!("{SALE}; {SUMMARY}")).await, ["100"]);
+    rows(&feed, SALE).await;
+    assert_eq!(rows(&feed, SUMMARY).await, ["100"]);
     rows(
         &job,
         "REFRESH MATERIALIZED VIEW CONCURRENTLY both_totals; INSERT INTO totals VALUES (2, 0)",
@@ -59,7 +61,8 @@ async fn a_refresh_commits_whatever_befalls_its_sources_and_whoever_reads_it() {
     rows(&feed, &format!("INSERT INTO sales VALUES (3, 1); {SUMMARY}")).await;
     assert_eq!(rows(&job, &format!("{TOTAL}; {SUMMARY}; ROLLBACK")).await, ["7", "7"]);
     rows(&job, &format!("BEGIN; {REFRESH}")).await;
-    rows(&feed, &format!("INSERT INTO sales VALUES (4, 1); {SUMMARY}")).await;
+    rows(&feed, "INSERT INTO sales VALUES (4, 1)").await;
+    rows(&feed, SUMMARY).await;
     assert_eq!(rows(&job, &format!("{SUMMARY}; COMMIT")).await, ["1"]);
 }
 
@@ -206,4 +209,134 @@ async fn tables_that_share_a_view_can_be_dropped_at_once() {
         let drop = async |(thread, name)| rows(thread, &format!("DROP TABLE {name} CASCADE")).await;
         join_all(threads.iter().zip(&names).map(drop)).await;
     }
+}
+
+#[tokio::test]
+async fn a_table_in_new_storage_is_written_like_any_other() {
+    let (_system, job, feed) = start().await;
+    for (emptying, table) in [
+        ("TRUNCATE totals", "totals"),
+        ("ALTER TABLE totals ALTER amount TYPE int", "totals"),
+        ("CREATE TABLE report (id int, amount bigint)", "report"),
+    ] {
+        let fill = format!("INSERT INTO {table} SELECT 2, total FROM summary");
+        rows(&job, &format!("BEGIN; {emptying}; {REFRESH}; {fill}")).await;
+        rows(&feed, &format!("SELECT *, to_regclass('report') FROM totals; {SALE}")).await;
+        conflict(&job, "COMMIT").await;
+    }
+    rows(&job, &format!("BEGIN; CREATE TEMP TABLE own (n bigint); {REFRESH}")).await;
+    rows(&feed, SALE).await;
+    rows(&feed, SUMMARY).await;
+    rows(&job, "INSERT INTO own SELECT total FROM summary; COMMIT").await;
+}
+
+#[tokio::test]
+async fn no_update_is_lost_through_a_view_whenever_the_setting_is_on() {
+    let (_system, job, feed) = start().await;
+    rows(&job, "CREATE MATERIALIZED VIEW derived AS SELECT total FROM summary").await;
+    for settings in [["on", "on"], ["on", "off"], ["off", "on"]] {
+        let [first, then] = settings.map(|it| format!("SET sources_as_of_start = {it}"));
+        for (earlier, view) in [
+            ("SELECT 1", "summary"),
+            ("SELECT 1", "derived"),
+            ("UPDATE sales SET amount = 1 WHERE id = 2", "summary"),
+        ] {
+            let refreshes = format!("{REFRESH}; REFRESH MATERIALIZED VIEW derived");
+            rows(&job, &format!("{first}; BEGIN; {earlier}; {refreshes}; {then}")).await;
+            rows(&feed, SALE).await;
+            let update = format!("UPDATE sales SET amount = total FROM {view} WHERE id = 1");
+            conflict(&job, &format!("{update}; COMMIT")).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_refresh_leaves_the_other_reads_of_its_transaction_validated() {
+    let (_system, job, feed) = start().await;
+    let write = "UPDATE totals SET amount = 1 WHERE id = 1";
+    let trial = "INSERT INTO sales SELECT generate_series(201, 205), 0";
+    rows(&job, &format!("BEGIN; SAVEPOINT s; {trial}; {REFRESH}; ROLLBACK TO s")).await;
+    rows(&feed, "SELECT * FROM totals; INSERT INTO sales VALUES (203, 0)").await;
+    conflict(&job, &format!("{write}; COMMIT")).await;
+
+    for read in ["SELECT * FROM sales WHERE id = 1 FOR UPDATE", "DELETE FROM sales WHERE id = 0"] {
+        rows(&job, "BEGIN; SELECT * FROM totals").await;
+        rows(&feed, "TRUNCATE sales; INSERT INTO sales SELECT id - 1, amount FROM totals").await;
+        conflict(&job, &format!("{read}; {write}; {REFRESH}; COMMIT")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_source_is_not_read_in_storage_that_a_backdated_commit_gave_it() {
+    let (system, job, feed) = start().await;
+    let schema = "CREATE TABLE status AS SELECT 0 AS n; CREATE USER ann;
+        GRANT SELECT ON sales TO ann; GRANT ALL ON totals TO ann";
+    rows(&feed, schema).await;
+    let ann = connect(&url_for(&system, "ann")).await;
+    rows(&job, &format!("{AS_OF_START}; BEGIN; {TOTAL}")).await;
+    rows(&ann, "BEGIN; TRUNCATE totals; INSERT INTO totals SELECT * FROM sales").await;
+    rows(&feed, "UPDATE status SET n = 1").await;
+    rows(&job, "UPDATE status SET n = 2").await;
+    rows(&ann, "COMMIT").await;
+    conflict(&job, "SELECT count(*) FROM totals").await;
+}
+
+#[tokio::test]
+async fn the_parent_of_a_foreign_key_stays_a_source() {
+    let (_system, job, feed) = start().await;
+    rows(&feed, "CREATE TABLE refunds (sale int REFERENCES sales)").await;
+    for locking in [
+        "INSERT INTO refunds SELECT generate_series(1, 10)",
+        "CREATE TABLE returns (sale int REFERENCES sales)",
+    ] {
+        let start = rows(&job, &format!("{AS_OF_START}; BEGIN; {TOTAL}")).await;
+        rows(&feed, SALE).await;
+        assert_eq!(rows(&job, &format!("{locking}; {TOTAL}; COMMIT")).await, start, "{locking}");
+    }
+}
+
+#[tokio::test]
+async fn a_refresh_makes_no_cycle_with_a_writer_that_has_read_the_old_view() {
+    let (_system, job, feed) = start().await;
+    for write in [SALE, "TRUNCATE sales"] {
+        rows(&job, &format!("BEGIN; {REFRESH}")).await;
+        rows(&feed, &format!("{SUMMARY}; {write}")).await;
+        assert!(conflict(&job, "COMMIT").await, "{write}");
+    }
+    // This writer leaves the sources alone, and so simply comes first.
+    rows(&job, &format!("BEGIN; {REFRESH}")).await;
+    rows(&feed, &format!("{SUMMARY}; INSERT INTO totals VALUES (2, 0)")).await;
+    rows(&job, &format!("COMMIT; {AS_OF_START}; BEGIN; {REFRESH}")).await;
+    rows(&feed, &format!("{SUMMARY}; INSERT INTO sales VALUES (1, 1)")).await;
+    rows(&job, "COMMIT").await;
+}
+
+#[tokio::test]
+async fn a_view_equals_its_query_as_of_the_time_of_its_rows() {
+    let (system, job, feed) = start().await;
+    let compare = async || {
+        let time =
+            "SELECT rows_as_of FROM understudy.materialized_views WHERE view_name = 'summary'";
+        let then = format!("{TOTAL} FOR SYSTEM_TIME AS OF '{}'", rows(&job, time).await[0]);
+        assert_eq!(rows(&job, SUMMARY).await, rows(&job, &then).await);
+    };
+    let moves = "UPDATE totals SET amount = 1 WHERE id = 1";
+    rows(&job, "BEGIN; CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM sales").await;
+    rows(&feed, moves).await;
+    rows(&feed, SALE).await;
+    rows(&job, &format!("{moves}; {REFRESH}; COMMIT")).await;
+    compare().await;
+
+    let till = system.connect().await;
+    let selling = tokio::spawn(async move {
+        loop {
+            rows(&till, SALE).await;
+        }
+    });
+    for _ in 0..10 {
+        rows(&job, REFRESH).await;
+        compare().await;
+    }
+    assert!(!selling.is_finished(), "a sale has failed");
+    selling.abort();
 }

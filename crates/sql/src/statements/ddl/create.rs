@@ -24,7 +24,7 @@ use crate::catalog::{
     oid_literals,
 };
 use crate::context::StatementContext;
-use crate::error::no_parameter;
+use crate::error::{failed, no_parameter};
 use crate::expression::Compiler;
 use crate::scope::{Needed, Purpose, Scope};
 use crate::statements::bulk::run_bulk_write;
@@ -97,7 +97,7 @@ pub(super) async fn create_table(
     let oid = catalog::take_oid(context.transaction, definition.id.number());
     definition.is_incremental = new.is_incremental;
     if remembered.is_some() && !new.with_no_data && !new.is_incremental {
-        context.transaction.begin_copy(definition.id);
+        context.transaction.begin_copy(definition.id).await.map_err(failed)?;
     }
     fill_in(&mut definition, &context.scope(), (&schema, &name), &columns, layout)?;
     if let Some(like) = new.like.as_ref().filter(|like| like.comments) {

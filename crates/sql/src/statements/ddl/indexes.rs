@@ -5,7 +5,7 @@ use understudy_binder::Binder;
 use understudy_parser::SqlText;
 use understudy_parser::ast::BinaryOperator;
 use understudy_rows::ColumnId;
-use understudy_transaction::LockMode;
+use understudy_transaction::{LockMode, ReadsFor};
 use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, TimeZone};
 
 use super::columns::{boolean, compile_stored};
@@ -163,7 +163,9 @@ pub(super) async fn add_foreign_key(
             .error("a foreign key cannot join a temporary table and a permanent one"));
     }
     let (ours, theirs) = (Table::new(relation.clone())?, Table::new(parent.clone())?);
+    let purpose = context.transaction.read_for(ReadsFor::Constraint);
     context.lock_table(&theirs, LockMode::Exclusive).await?;
+    context.transaction.read_for(purpose);
     let columns = ours.ids(&spec.columns)?;
     let referenced = match spec.referenced[..] {
         [] if theirs.row_id().is_some() => {

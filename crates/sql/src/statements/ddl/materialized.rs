@@ -6,7 +6,7 @@
 //!
 //! The view is a [copy](understudy_transaction::Transaction::begin_copy) of its query's rows at the
 //! transaction's snapshot, in new storage. So neither its sources' writers nor its own readers can
-//! conflict with a refresh.
+//! conflict with a refresh, unless such a reader writes too.
 
 use understudy_values::Result;
 
@@ -15,7 +15,6 @@ use understudy_rows::Filter;
 use understudy_transaction::LockMode;
 
 use super::create::fill;
-use crate::activity::now;
 use crate::catalog::{self, Relation, Table, relation_key};
 use crate::context::StatementContext;
 use crate::error::failed;
@@ -55,7 +54,7 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     let (view, own) =
         (relation.view().expect("the kind was checked").clone(), relation.name.clone());
     let rows_id = context.transaction.create_table().await.map_err(failed)?;
-    context.transaction.begin_copy(rows_id);
+    context.transaction.begin_copy(rows_id).await.map_err(failed)?;
     // If the snapshot has to move, it must do so before the query is bound.
     context.transaction.view(&[]).await.map_err(failed)?;
     context.transaction.check_copy_is_older(&relation_key(relation.oid)).map_err(failed)?;
@@ -94,7 +93,7 @@ pub(super) async fn fill_view(
     rows: LogicalPlan,
 ) -> Result<u64> {
     let count = fill(context, Table::new(view.clone())?, rows).await?;
-    let time = now() - context.transaction.age_of_sources().as_micros() as i64;
+    let time = context.transaction.time_of_sources().await.map_err(failed)?;
     catalog::set_time_of_rows(context.transaction, view.oid, Some(time));
     Ok(count)
 }

@@ -45,8 +45,7 @@ impl Transaction {
         }
         if !newer.is_empty()
             && taken.is_empty()
-            && let Err(error) =
-                Box::pin(self.move_snapshot(self.coordinator.timestamp().await?)).await
+            && let Err(error) = Box::pin(self.move_snapshot(self.coordinator.moment().await?)).await
         {
             return Err(Box::pin(self.explain_failed_move(error, newer)).await);
         }
@@ -62,7 +61,7 @@ impl Transaction {
                 let newer = Reads::of_keys(&table, [&key]);
                 return Err(Box::pin(self.explain_failed_move(error, newer)).await);
             }
-            self.note_read(&table, &Filter::for_key(&table, &key));
+            self.note_plain_read(&table, &Filter::for_key(&table, &key));
         }
         Ok(())
     }
@@ -110,14 +109,14 @@ impl Transaction {
                     self.findings.vacancies.push((statement, table, filter))
                 }
                 Finding::Taken { table, key, .. } => {
-                    self.note_read(&table, &Filter::for_key(&table, &key))
+                    self.note_plain_read(&table, &Filter::for_key(&table, &key))
                 }
                 Finding::AfterSnapshot(_) => {}
             }
         }
         let undone = self.findings.vacancies.extract_if(.., |(statement, ..)| *statement >= from);
         for (_, table, filter) in Vec::from_iter(undone) {
-            self.note_read(&table, &filter);
+            self.note_plain_read(&table, &filter);
         }
     }
 

@@ -151,10 +151,10 @@ impl Transaction {
     }
 
     pub(super) fn note_write(&mut self, table: TableId) {
-        if !self.definitions.is_private(table) {
-            self.writes.are_shared = true;
-            self.sources.note_write();
-        }
+        self.writes.are_shared |= !self.definitions.is_private(table);
+        self.sources.note_write(table);
+        // The commit checks the definition of a table that is written.
+        self.locks.unchecked.retain(|&it| it != table);
         self.writes.tables.insert(table);
         Arc::make_mut(&mut self.writes.last_changes).writes.insert(table, self.writes.statement);
     }
