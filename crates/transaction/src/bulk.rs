@@ -312,9 +312,12 @@ impl BulkWriter {
             let rows = BulkRows::SegmentsWithin(filter.clone());
             sender.send(slice, batch, BulkAction::Delete, snapshot, rows)
         };
-        let counts = try_join_all(slices.into_iter().map(send)).await?;
+        let count = try_join_all(slices.into_iter().map(send)).await?.into_iter().sum();
+        if count > 0 {
+            sender.enlist(Vec::new(), count).await?;
+        }
         sender.report(Vec::new()).await?;
-        Ok(counts.into_iter().sum())
+        Ok(count)
     }
 
     /// Ends once the writer's statement has. A writer learns that when it next sends rows, so this

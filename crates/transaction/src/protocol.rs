@@ -418,8 +418,9 @@ pub enum GatewayRequest {
 /// A transaction that is waiting for others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Waiter {
-    /// It has locked wide ranges or written in bulk, so it would be costly to abort.
-    pub heavy: bool,
+    /// How costly it would be to abort, if it has locked wide ranges or written in bulk. This is
+    /// the logarithm of its count of rows, so that it seldom changes between two searches.
+    pub weight: Option<u32>,
     pub start_order: LockOrder,
     pub blockers: Vec<Blocker>,
     /// How long ago the wait was last reported.

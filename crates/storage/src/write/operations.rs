@@ -268,4 +268,11 @@ impl SliceRows {
         let row = tablet.and_then(|it| it.escrow.rows.get(&key::index_key(&it.shape, key)));
         row.is_some_and(|row| row.adders.contains(&transaction))
     }
+
+    /// All the transactions that have one.
+    pub fn adders_to(&self, table: TableId, key: &Key) -> &[TransactionId] {
+        let tablet = self.tablet(table);
+        let row = tablet.and_then(|it| it.escrow.rows.get(&key::index_key(&it.shape, key)));
+        row.map_or(&[], |row| &row.adders)
+    }
 }

@@ -154,10 +154,10 @@ impl Coordinator {
 }
 
 /// A cycle through a barrier is broken by letting that waiter pass. Any other is broken by its
-/// cheapest member: a light transaction before a heavy one, and then the youngest.
+/// cheapest member: the one of least [weight](Waiter::weight), and then the youngest.
 fn choose_advice(graph: &Graph, waiter: TransactionId, blockers: &[Blocker]) -> Advice {
     let cost = |id: TransactionId| {
-        graph.get(&id).map(|waiter| (waiter.heavy, Reverse((waiter.start_order, id))))
+        graph.get(&id).map(|waiter| (waiter.weight, Reverse((waiter.start_order, id))))
     };
     let barriers = blockers.iter().filter(|blocker| blocker.barrier);
     let is_costlier =
@@ -208,7 +208,12 @@ mod tests {
             let blockers = vec![Blocker { transaction: id(on), barrier }];
             (
                 id(sequence),
-                Waiter { heavy, start_order: LockOrder(sequence), blockers, age: Duration::ZERO },
+                Waiter {
+                    weight: bool::then_some(heavy, 0),
+                    start_order: LockOrder(sequence),
+                    blockers,
+                    age: Duration::ZERO,
+                },
             )
         };
         let graph: Graph = (0..).zip(waits).map(waiter).collect();

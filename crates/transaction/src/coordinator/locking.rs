@@ -304,6 +304,10 @@ impl Transaction {
         }
         let whole = Filter::default();
         let filter = if self.is_too_long(filter) { &whole } else { filter };
+        // Otherwise the range would wait for those who are queued for these rows, as they do for it.
+        if table.as_of.is_none() {
+            Box::pin(self.lock_added_rows(table, filter)).await?;
+        }
         match self.lock_range(table, filter, mode).await {
             Err(TransactionError::LockBudget(_)) if self.may_lock(table.id) => {
                 Box::pin(self.escalate(table, mode)).await

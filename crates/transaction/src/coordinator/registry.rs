@@ -43,6 +43,8 @@ pub struct ActiveTransaction {
     phase: Phase,
     pub start_order: LockOrder,
     pub heavy: bool,
+    /// About how many rows all its bulk statements have changed.
+    bulk_rows: u64,
     /// A slice has said that somebody is waiting for it.
     pub is_awaited: bool,
     /// A search for deadlock has asked about it, so it may be in a cycle.
@@ -65,7 +67,8 @@ impl ActiveTransaction {
         let waits = self.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_EXPIRY);
         let age = waits.clone().map(|wait| wait.reported.elapsed()).max().unwrap_or_default();
         let blockers = waits.flat_map(|wait| wait.blockers.iter().copied()).collect();
-        Waiter { heavy: self.heavy, start_order: self.start_order, blockers, age }
+        let weight = self.heavy.then(|| self.bulk_rows.max(1).ilog2());
+        Waiter { weight, start_order: self.start_order, blockers, age }
     }
 }
 
@@ -129,6 +132,7 @@ impl Registry {
             phase: Phase::Open,
             start_order,
             heavy: false,
+            bulk_rows: 0,
             is_awaited: false,
             is_followed: false,
             waits: BTreeMap::new(),
@@ -249,6 +253,7 @@ impl Registry {
                 *last = statement.max(*last);
             }
             bulk.rows += rows;
+            active.bulk_rows += rows;
             Some(bulk.snapshot)
         })?
     }

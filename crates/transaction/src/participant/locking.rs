@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use understudy_fallback::Ticket;
 use understudy_host::{Bug, probe};
 use understudy_placement::{Timestamp, TransactionId};
-use understudy_rows::{FetchedBytes, Filter, Key, TableShape};
+use understudy_rows::{FetchedBytes, Filter, Key, TableId, TableShape};
 use understudy_storage::{Attempt, Current, Lookup, TableView};
 
 use super::SliceState;
@@ -153,8 +153,8 @@ impl SliceRequest<'_> {
         let ahead = |key| state.locks.ahead_of(transaction, table.id, key, is_shared);
         if let Some(next) = queued.clone().rev().find_map(|key| ahead(key).last()) {
             // Nobody in between is named, or each search for deadlock would walk the whole queue.
-            let blockers =
-                queued.filter_map(|key| ahead(key).next()).map(Blocker::holder).collect();
+            let holders = |key| holders_of(&state, (table.id, key), ahead(key).next(), transaction);
+            let blockers = queued.flat_map(holders).collect();
             return Ok(StepResult::Blocked(Blocked::behind(&mut state, next, blockers)));
         }
         if is_shared {
@@ -360,12 +360,14 @@ impl SliceRequest<'_> {
         let inside = |(key, current): &(&Key, Current)| {
             covers(&request.range.filter, table, key, current.row.as_ref())
         };
-        let holder =
+        let holders =
             |(key, _): (&Key, _)| match state.locks.queue_position(transaction, table.id, key) {
-                QueuePosition::Absent { holder } => holder.map(Blocker::holder),
-                QueuePosition::Holding | QueuePosition::Waiting { .. } => None,
+                QueuePosition::Absent { holder } => {
+                    holders_of(&state, (table.id, key), holder, transaction)
+                }
+                QueuePosition::Holding | QueuePosition::Waiting { .. } => Vec::new(),
             };
-        let holders = keys.iter().zip(found).filter(inside).filter_map(holder).collect();
+        let holders = keys.iter().zip(found).filter(inside).flat_map(holders).collect();
         let possible_conflicts = state.locks.possible_conflicts(
             (transaction, request.caller.start_order),
             table,
@@ -406,4 +408,19 @@ impl SliceRequest<'_> {
     pub async fn fetch(&self, mut lookup: Lookup, keys: usize) -> Result<Lookup> {
         self.read(keys <= FEW_KEYS, move || lookup.fetch().map(|()| lookup)).await
     }
+}
+
+/// Whom `waiter` waits for, if it is behind `first` in a key's queue. Adders hold the row without
+/// being queued. Until they end, `first` only waits too, and aborting it would break no deadlock.
+fn holders_of(
+    state: &SliceState,
+    (table, key): (TableId, &Key),
+    first: Option<TransactionId>,
+    waiter: TransactionId,
+) -> Vec<Blocker> {
+    let Some(first) = first else { return Vec::new() };
+    let adders = state.rows.adders_to(table, key).iter().copied();
+    let adders = adders.filter(|&it| it != waiter && !state.locks.is_queued(it, table, key));
+    let adders = Vec::from_iter(adders.map(Blocker::holder));
+    if adders.is_empty() { vec![Blocker::holder(first)] } else { adders }
 }

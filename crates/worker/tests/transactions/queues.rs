@@ -8,8 +8,10 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_host::{Bug, Service};
 use understudy_placement::{GatewayId, NodeId};
-use understudy_transaction::{Result, Transaction};
+use understudy_rows::Filter;
+use understudy_transaction::{LockMode, Result, Transaction};
 
+use crate::operations::deposit;
 use crate::system::*;
 
 const GATEWAYS: u32 = 8;
@@ -109,6 +111,39 @@ async fn victims_of_ring(system: &System, length: i64, limit: Duration) -> Optio
 fn a_deadlock_behind_a_queue_is_found_promptly_and_costs_the_queue_nothing() {
     catches(Bug::SearchOneStep, (Some((1, 0)), None), async |system| {
         victims_of_ring(&system, 4, Duration::from_secs(3)).await
+    });
+}
+
+async fn lock_all_and_commit(mut transaction: Transaction) -> Result<()> {
+    transaction.lock_where(&accounts(), &Filter::default(), LockMode::Exclusive).await?;
+    transaction.commit().await.map(drop)
+}
+
+/// A transaction that has added to account 1, and the queue that waits to lock that.
+async fn adder_and_queue(system: &System) -> (Transaction, Vec<Task<Result<()>>>) {
+    let mut adder = system.begin(0).await;
+    assert_eq!(deposit(&mut adder, &[(1, 1)]).await, Some(1));
+    let queue = queue_for(system, 1, 5);
+    sleep(Duration::from_millis(500)).await;
+    (adder, queue)
+}
+
+#[test]
+fn a_deadlock_behind_an_addition_costs_its_queue_nothing() {
+    transcript(async |system| {
+        start_gateways(&system).await;
+        system.open(0..2).await;
+        let other = holders(&system, 1).await.remove(0);
+        let (adder, queue) = adder_and_queue(&system).await;
+        let mut pair = outcomes(vec![ask_for(&system, adder, 0), ask_for(&system, other, 1)]).await;
+        pair.sort();
+        assert_eq!(pair, ["00000", "40P01"]);
+        assert_eq!(outcomes(queue).await, ["00000"; 5]);
+
+        // Nor does an adder that goes on to lock a range deadlock with that queue.
+        let (adder, mut tasks) = adder_and_queue(&system).await;
+        tasks.push(on(system.gateway(0).host(), lock_all_and_commit(adder)));
+        assert_eq!(outcomes(tasks).await, ["00000"; 6]);
     });
 }
 
