@@ -246,8 +246,14 @@ impl Transaction {
 
     /// Marks the present point, for [`rollback_to`](Self::rollback_to). This sends nothing.
     pub fn savepoint(&mut self) -> Savepoint {
-        self.close_grants();
         self.writes.has_savepoint = true;
+        self.retry_point()
+    }
+
+    /// The same for [`retry_from`](Self::retry_from) alone, which leaves no key vacant for good. So
+    /// later inserts conflict with less.
+    pub fn retry_point(&mut self) -> Savepoint {
+        self.close_grants();
         Savepoint {
             statement: self.writes.advance_statement(),
             catalog: self.catalog.own.clone(),

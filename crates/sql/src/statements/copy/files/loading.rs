@@ -69,7 +69,7 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
     while !rounds.is_finished() {
         let meter = services.meters().start(loaded.counts);
         context.client.activity.set_copy(report.clone(), meter.clone());
-        let before = context.transaction.savepoint();
+        let before = context.transaction.retry_point();
         let round = Round {
             services: &services,
             spec: &spec,
