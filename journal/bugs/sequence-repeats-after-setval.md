@@ -20,6 +20,5 @@ number again. A write now ends by checking that no `setval` has gone back behind
 is otherwise run again or gets `40001`. A bulk write that draws numbers takes one more timestamp for
 this. The test is `an_insert_that_waits_for_its_table_keeps_no_number_from_before_setval`.
 
-**What is left.** A statement that was already running when `setval` was called goes on with its
-lease until the council's update reaches its gateway. Unless it is a bulk write or has waited for a
-table's lock, it may end without noticing, as if it had drawn just before the `setval`.
+**Later.** That still left [a query that was running](running-query-draws-a-number-twice.md), and [a
+`setval` that went forward](waiting-insert-keeps-a-used-number.md).

@@ -75,18 +75,33 @@ struct Lease {
     successor: Option<Oid>,
 }
 
-/// What one statement has drawn: for each counter and origin, the last value and the increment.
+/// What one statement has drawn from leases.
 #[derive(Default)]
-pub struct Draws(HashMap<(Oid, u64), (i64, i64)>);
+pub struct Draws {
+    /// For each counter and origin, the last value and the increment.
+    last: HashMap<(Oid, u64), (i64, i64)>,
+    count: u64,
+}
 
 impl Draws {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.last.is_empty()
     }
 
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.last.clear();
+        self.count = 0;
     }
+}
+
+/// What a statement does with the numbers that it draws.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DrawnFor {
+    /// They are rows of a table. A statement draws before it waits for its table's lock, whose
+    /// holder may then use any number that it does not find there, and set the sequence past it.
+    Table,
+    /// They are a result, in which only a number that will be given again is wrong.
+    Result,
 }
 
 #[derive(Debug)]
@@ -219,24 +234,30 @@ impl Counters {
         lease.left.start += 1;
         if !lease.is_private {
             let drawn = (value, sequence.definition.increment);
-            draws.lock().0.insert((counter, lease.origin.settings), drawn);
+            let mut draws = draws.lock();
+            draws.last.insert((counter, lease.origin.settings), drawn);
+            draws.count += 1;
         }
         Ok(value)
     }
 
-    /// Fails if a `setval` has since gone back behind a value that was drawn. A statement draws
-    /// before it waits for its table's lock, whose holder may then set the sequence by the rows
-    /// that it finds there.
-    pub fn check(&self, draws: &Draws) -> Result<()> {
+    /// Fails if a `setval` since the draws may lead to a second use of their numbers. Call it when
+    /// the statement has ended, since only a new timestamp shows that its leases were in force.
+    pub async fn check(&self, draws: &Mutex<Draws>, purpose: DrawnFor) -> Result<()> {
+        // A single number is as good as drawn when its request arrived.
+        if draws.lock().count <= u64::from(purpose == DrawnFor::Result) {
+            return Ok(());
+        }
+        self.coordinator.timestamp().await.map_err(failed)?;
         let latest = self.coordinator.council().latest_catalog();
-        for (&(counter, settings), &(last, increment)) in &draws.0 {
+        for (&(counter, settings), &(last, increment)) in &draws.lock().last {
             let Some(entry) = latest.get(&key(counter)) else { continue };
             let origin = catalog::decode::<Origin>(&entry.value)?;
             let ahead = (origin.first - i128::from(last)) * i128::from(increment.signum());
-            if origin.settings > settings && ahead <= 0 {
+            if origin.settings > settings && (ahead <= 0 || purpose == DrawnFor::Table) {
                 return Err(SqlState::SERIALIZATION_FAILURE.error(
-                    "could not serialize access: a sequence was set back while this statement \
-                     drew numbers from it",
+                    "could not serialize access: a sequence was set while this statement drew \
+                     numbers from it",
                 ));
             }
         }

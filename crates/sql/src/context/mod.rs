@@ -26,6 +26,7 @@ use crate::plan::PlanCache;
 use crate::query::Query;
 use crate::results::Batches;
 use crate::scope::Scope;
+use crate::sequences::DrawnFor;
 use crate::services::Services;
 use crate::syntax::Parsed;
 
@@ -127,6 +128,14 @@ impl StatementContext<'_> {
         let rows = self.engine().run(query, view);
         self.client.memory.open_query(rows.budget());
         rows.boxed()
+    }
+
+    /// Ends a query's rows with an error if they have numbers that a sequence will give again.
+    pub fn with_draws_checked(&self, rows: Batches) -> Batches {
+        let (counters, moments) = (self.services.counters().clone(), self.client.moments.clone());
+        let checking = async move { counters.check(&moments.draws, DrawnFor::Result).await };
+        let failure = futures::stream::once(checking).filter_map(async |it| it.err().map(Err));
+        rows.chain(failure).boxed()
     }
 
     /// Locks all of a table's rows. A temporary table needs no lock, since no other session can use

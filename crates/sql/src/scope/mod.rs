@@ -121,6 +121,8 @@ pub struct Dependencies {
     /// Whether it makes a call that must come at its proper time, such as one of `setval`. For
     /// `nextval` any time will do, since sequences promise no order.
     pub has_effects: bool,
+    /// Whether it calls `nextval`.
+    pub draws_numbers: bool,
     pub volatile_reads: VolatileReads,
     /// The most that any view in it hides from its user.
     pub concealment: Concealment,

@@ -101,6 +101,7 @@ impl Scope {
             return Err(SqlError::unsupported(format!("{name} here")));
         }
         self.notes.lock().uses_sequences = true;
+        self.notes.lock().dependencies.draws_numbers |= name == "nextval";
         self.notes.lock().sequence_reads += usize::from(matches!(name, "currval" | "lastval"));
         let drawn_early = self.notes.lock().drawn_early.clone();
         let catalog = self.notes.lock().present_catalog.clone();

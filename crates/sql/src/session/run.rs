@@ -25,6 +25,7 @@ use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Prepared, Session};
 use crate::error::failed;
+use crate::sequences::DrawnFor;
 use crate::statements::{
     BindPoint, Response, current_plan, execute, make_generic, plan_as_bound, run_candidate,
     shared_candidate,
@@ -142,11 +143,23 @@ impl Session {
         let outcome = self.dispatch(execution).await;
         let may_store_draws = !matches!(command, Command::Select { .. } | Command::Define(_));
         let mut response = self.confirm(outcome, may_store_draws).await?;
-        // A failure that would come later is brought forward while it can still be hidden.
-        let Some(open) = self.open.as_mut().filter(|open| open.is_unseen()) else {
-            return Ok(response);
-        };
-        match (command, &mut response) {
+        self.fail_early(execution, &mut response, retries).await?;
+        if matches!(command, Command::Define(_)) {
+            let (counters, draws) = (self.services.counters(), &self.client.moments.draws);
+            Box::pin(counters.check(draws, DrawnFor::Result)).await?;
+        }
+        Ok(response)
+    }
+
+    /// Brings forward a failure that would come later, while it can still be hidden.
+    async fn fail_early(
+        &mut self,
+        execution: &Execution<'_>,
+        response: &mut Response,
+        retries: &mut Retries,
+    ) -> Result<()> {
+        let Some(open) = self.open.as_mut().filter(|open| open.is_unseen()) else { return Ok(()) };
+        match (&*execution.statement.command, response) {
             (Command::Define(_), _) if !retries.locks_sources => {
                 let checked = Box::pin(open.transaction.check_creation()).await;
                 checked.map_err(failed).inspect_err(|_| retries.locks_sources = true)?
@@ -162,7 +175,7 @@ impl Session {
             (_, Response::CopyOut(copy)) => copy.rows.await_first().await?,
             _ => {}
         }
-        Ok(response)
+        Ok(())
     }
 
     /// Runs a query or a change with the first candidate that suits it, and anything else as a
@@ -219,16 +232,13 @@ impl Session {
         transaction.confirm_snapshot().await.map_err(failed)?;
         transaction.confirm_bulk_inserts().await.map_err(failed)?;
         transaction.declare_catalog_reads().await.map_err(failed)?;
+        // A number that is used twice may have shown as a duplicate key.
+        let is_duplicate = |error: &SqlError| error.state == SqlState::UNIQUE_VIOLATION;
         if may_store_draws
-            && outcome.is_ok()
-            && transaction.has_written()
             && !draws.lock().is_empty()
+            && outcome.as_ref().map_or_else(is_duplicate, |_| transaction.has_written())
         {
-            // A keyed write that has waited for a table's lock has taken a timestamp since.
-            if transaction.has_written_in_bulk() {
-                Box::pin(self.services.coordinator().timestamp()).await.map_err(failed)?;
-            }
-            self.services.counters().check(&draws.lock())?;
+            Box::pin(self.services.counters().check(draws, DrawnFor::Table)).await?;
         }
         outcome
     }

@@ -111,7 +111,9 @@ pub async fn run_candidate(
             Some(query) => {
                 context.client.activity.set_query(&query);
                 explain_listing(context, command, (plan, &query), values);
-                Some((0, Some(Box::pin(run_query(context, query, lock_of(command))).await?)))
+                let rows = Box::pin(run_query(context, query, lock_of(command))).await?;
+                let draws = plan.dependencies.draws_numbers;
+                Some((0, Some(if draws { context.with_draws_checked(rows) } else { rows })))
             }
             None => None,
         },

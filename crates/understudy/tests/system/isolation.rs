@@ -611,3 +611,59 @@ async fn no_lock_is_granted_on_storage_that_has_been_replaced() {
         }
     }
 }
+
+#[tokio::test]
+async fn an_insert_that_waits_for_its_table_keeps_no_number_that_setval_has_passed() {
+    let (system, administrator, ann) = start().await;
+    let watcher = system.connect().await;
+    let load = "INSERT INTO t SELECT max(k) + 1 FROM t; SELECT setval('t_k_seq', max(k)) FROM t";
+    for key in ["", "PRIMARY KEY"] {
+        for source in ["VALUES (2)", "SELECT generate_series(2, 2)"] {
+            let table = format!("CREATE TABLE t (k serial {key}, v int); GRANT ALL ON t TO ann");
+            rows(&administrator, &table).await;
+            rows(&ann, "INSERT INTO t (v) VALUES (1)").await;
+            rows(&administrator, "BEGIN; LOCK TABLE t").await;
+            let loading = async {
+                until(&watcher, BLOCKED_SESSIONS, &["1"]).await;
+                rows(&administrator, &format!("{load}; COMMIT")).await
+            };
+            let insert = format!("INSERT INTO t (v) {source}");
+            tokio::join!(rows(&ann, &insert), loading);
+            let keys = rows(&administrator, "SELECT k FROM t ORDER BY k; DROP TABLE t").await;
+            assert_eq!(keys, ["1", "2", "3"], "{key}, {source}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_statement_fails_if_its_sequence_is_set_back_while_it_draws() {
+    let (system, drawer, _) = start().await;
+    let setter = system.connect().await;
+    // It runs until the sequence is set to a negative number.
+    let query = "SELECT 1 FROM generate_series(1, 1000000000000) WHERE nextval('gate') < 0 LIMIT 1";
+    for statement in [query, &format!("CREATE TABLE kept AS {query}")] {
+        rows(&setter, "CREATE SEQUENCE gate MINVALUE -1000000000 START 1").await;
+        rows(&drawer, "BEGIN; SELECT 1").await;
+        let setting = async {
+            until(&setter, "SELECT last_value > 100 FROM gate", &["t"]).await;
+            rows(&setter, "SELECT setval('gate', -1000000000)").await
+        };
+        assert_eq!(tokio::join!(answer(&drawer, statement), setting).0, "40001", "{statement}");
+        rows(&drawer, "ROLLBACK; DROP SEQUENCE gate").await;
+    }
+}
+
+#[tokio::test]
+async fn a_batch_wins_a_deadlock_against_an_older_writer_of_a_few_rows_in_bulk() {
+    let (system, batch, small) = start().await;
+    let watcher = system.connect().await;
+    rows(&batch, TABLES).await;
+    rows(&small, "BEGIN; UPDATE b SET v = 1 WHERE v = 0").await;
+    rows(&batch, "BEGIN; UPDATE a SET v = 1; INSERT INTO a SELECT generate_series(3, 1000)").await;
+    let closing = async {
+        until(&watcher, BLOCKED_SESSIONS, &["1"]).await;
+        answer(&small, "UPDATE a SET v = 2 WHERE k = 1").await
+    };
+    let told = tokio::join!(answer(&batch, "UPDATE b SET v = 2 WHERE k = 1"), closing);
+    assert_eq!([told.0, told.1], ["1 rows", "40P01"]);
+}
