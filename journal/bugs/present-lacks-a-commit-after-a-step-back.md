@@ -11,6 +11,5 @@ transaction began, which may be long before it asks.
 
 **Test.** `the_present_lacks_no_commit_when_the_clock_has_gone_back_a_little`.
 
-**Limit.** Only the last step is remembered, and in the leader's memory. A transaction that stays
-open through a step and then through a second one or an election, before its first `AS OF`, is dated
-by the clock alone.
+**Later.** Only the last step is remembered, which was [not enough for
+two](present-lacks-a-commit-after-two-steps.md).

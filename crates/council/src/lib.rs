@@ -57,12 +57,12 @@ pub use member::{
     Config, Seating, fuzzing, seats_of_member, serve, serve_seated, serve_with_history,
     system_of_member,
 };
-pub use protocol::ClockReading;
+pub use protocol::{ClockReading, MAX_SKEW};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use roster::{Roster, RosterEntry, Standing};
 pub use seats::{FormerSeat, Move, Seat, Seats};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,
-    Past, PastTable, PastTimes, Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable,
-    When,
+    Past, PastTable, PastTimes, Positions, Proposal, Refusal, Resource, SerialPlace, Settled,
+    Stamp, Unreadable, When,
 };

@@ -35,7 +35,7 @@ const LOGGED_BYTES_PER_SECOND: f64 = 8e6;
 pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(500);
 /// How far a client's clock may be ahead of the council's, in microseconds. A question about such a
 /// time waits until it has come.
-pub(crate) const MAX_SKEW: i64 = 2_000_000;
+pub const MAX_SKEW: i64 = 2_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {

@@ -109,7 +109,7 @@ pub(super) fn declare(library: &mut Library) {
             Instant(bin(stride, Timestamp(instant.0), Timestamp(origin.0))?.0)
         }
 
-        "clock_timestamp"() -> Instant { Instant(chrono::Utc::now().timestamp_micros()) }
+        "clock_timestamp"() -> Instant { Instant(understudy_values::clock::now()) }
         "to_timestamp"(seconds: f64) -> Instant { since_epoch(seconds)? }
         "make_date"(year: i32, month: i32, day: i32) -> Date { date(year, month, day)? }
         "make_time"(hour: i32, minute: i32, seconds: f64) -> Time { time(hour, minute, seconds)? }

@@ -60,6 +60,9 @@ impl Services {
         all_workers_bytes: u64,
         file_locations: Locations,
     ) -> Services {
+        // A time that a client notes must name the same moment in `AS OF`.
+        let council = coordinator.council().clone();
+        understudy_values::clock::follow(move || council.time_of_day());
         let counters = Arc::new(Counters::new(coordinator.clone()));
         let planners = Semaphore::new(threads.div_ceil(2));
         Services(Arc::new(Shared {

@@ -39,7 +39,7 @@ pub use postgres_names::{PostgresSetting, quote_identifier};
 pub use precision::{round_column, round_microseconds};
 pub use sizes::{VIEW_BYTES, held_bytes};
 pub use time::zone::TimeZone;
-pub use time::{calendar, calendar_input, calendar_text, interval, interval_input, zone};
+pub use time::{calendar, calendar_input, calendar_text, clock, interval, interval_input, zone};
 pub use types::{Element, SqlType};
 pub use wire::{ColumnDecoder, ColumnEncoder, Format, decode, decode_value, display_value};
 

@@ -206,7 +206,7 @@ impl Binder<'_> {
             let reads_clock = matches!(part, Expr::ScalarFunction(call)
                 if is_built_in(call.name()) && call.name().starts_with("clock_timestamp"));
             Ok(reads_clock.then(|| {
-                let now = chrono::Utc::now().timestamp_micros() + offset;
+                let now = understudy_values::clock::now() + offset;
                 lit(ScalarValue::TimestampMicrosecond(Some(now), Some("+00:00".into())))
             }))
         })?;

@@ -84,6 +84,11 @@ impl Backdated {
         Timestamp(self.undecided.start.0.saturating_sub(1))
     }
 
+    /// Whether it wrote `table`, and is ordered before `asked` but was decided later.
+    pub fn is_hidden(&self, table: Option<TableId>, asked: Timestamp) -> bool {
+        Some(self.table) == table && self.undecided.contains(&asked)
+    }
+
     /// How a read of `table` at `snapshot` does without the commits that were undecided at `asked`.
     /// It gives those whose rows are to be left out, in order, or else an earlier snapshot to try.
     pub fn hide(
@@ -92,7 +97,7 @@ impl Backdated {
         asked: Timestamp,
         snapshot: Timestamp,
     ) -> Result<Vec<Timestamp>, Timestamp> {
-        let own = all.iter().filter(|it| Some(it.table) == table && it.undecided.contains(&asked));
+        let own = all.iter().filter(|it| it.is_hidden(table, asked));
         // To read before one that was overtaken would leave out the later commits too.
         let (overtaken, others): (Vec<_>, Vec<_>) =
             own.filter(|it| it.just_before() < snapshot).partition(|it| it.is_overtaken);

@@ -51,7 +51,7 @@ pub use self::lineage::Mark;
 pub(crate) use self::lineage::Witness;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
-pub use self::past_tables::PastTable;
+pub use self::past_tables::{PastTable, SerialPlace};
 use self::positions::UnsettledWrites;
 pub use self::positions::{Claim, Positions};
 pub use self::proposals::{

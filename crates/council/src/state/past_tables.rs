@@ -26,6 +26,35 @@ pub struct PastTable {
     /// The earlier commits whose rows are to be left out, in order. From the first of them on, the
     /// table has had only inserts.
     pub without: Vec<Timestamp>,
+    /// Which commits those rows show.
+    pub place: SerialPlace,
+}
+
+impl PastTable {
+    /// For a table that had no rows.
+    pub fn absent(at: Timestamp) -> PastTable {
+        PastTable { entry: None, at, without: Vec::new(), place: SerialPlace::default() }
+    }
+}
+
+/// Where a table's rows of some time stand in the serial order. A backdated commit does not show
+/// until its decision, although commits that are ordered after it do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SerialPlace {
+    /// The backdated commits to the table that were undecided at that time.
+    hidden: BTreeSet<Timestamp>,
+    /// The rows show no later commit.
+    latest: Timestamp,
+}
+
+impl SerialPlace {
+    /// False if one table may show a commit that follows one which only the other lacks.
+    pub fn agrees_with(&self, other: &SerialPlace) -> bool {
+        let is_behind = |one: &SerialPlace, other: &SerialPlace| {
+            one.hidden.difference(&other.hidden).any(|&hidden| hidden < other.latest)
+        };
+        !is_behind(self, other) && !is_behind(other, self)
+    }
 }
 
 impl State {
@@ -66,9 +95,10 @@ impl State {
         // A restore can give a new table the key of one that was dropped.
         let mut removals = self.catalog.replacements().filter(|it| !it.has_successor);
         if removals.any(|it| it.key == key && snapshot < it.until && it.until <= seen_at) {
-            return Ok(PastTable { entry: None, at: snapshot, without: Vec::new() });
+            return Ok(PastTable::absent(snapshot));
         }
         let (horizon, asked) = (self.history.horizon, snapshot);
+        let mut hidden = BTreeSet::new();
         while snapshot >= horizon {
             self.history.check_cut(key, None, snapshot)?;
             let is_later = |it: &Replacement| it.key == key && it.until > snapshot;
@@ -76,6 +106,8 @@ impl State {
                 .or_else(|| self.catalog.replacements().find(is_later).map(|it| it.entry))
                 .or_else(|| self.catalog.latest().get(key).cloned());
             let table = entry.as_ref().and_then(|entry| entry.table);
+            let undecided = self.history.backdated.iter().filter(|it| it.is_hidden(table, asked));
+            hidden.extend(undecided.map(|it| it.undecided.start));
             let without = match Backdated::hide(&self.history.backdated, table, asked, snapshot) {
                 Ok(without) => without,
                 Err(earlier) => {
@@ -88,7 +120,13 @@ impl State {
                 return Err(CouncilError::SnapshotTooOld { snapshot: earliest, horizon });
             }
             self.history.check_cut(key, table, earliest)?;
-            return Ok(PastTable { entry, at: snapshot, without });
+            let replacements = self.catalog.replacements().filter(|it| it.key == key);
+            let former = self.history.former().filter(|it| it.account.key == key);
+            let changes = (replacements.map(|it| it.until).chain(former.map(|it| it.until)))
+                .filter(|&replaced| replaced <= snapshot)
+                .chain(table.map(|table| self.changes.latest(table).min(snapshot)));
+            let place = SerialPlace { hidden, latest: changes.max().unwrap_or_default() };
+            return Ok(PastTable { entry, at: snapshot, without, place });
         }
         Err(CouncilError::SnapshotTooOld { snapshot, horizon })
     }

@@ -5,9 +5,9 @@
 //! `ALTER` replace that. [`past_columns`](super::past_columns) gives those rows today's columns,
 //! and [`past_privileges`](super::past_privileges) says who may read them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::Instant;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::Schema;
@@ -16,10 +16,12 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::Expr;
 use understudy_binder::{self as binder, RelationColumn};
-use understudy_council::{ClockReading, CouncilError, PastTable, Unreadable};
+use understudy_council::{
+    ClockReading, CouncilError, MAX_SKEW, PastTable, SerialPlace, Unreadable,
+};
 use understudy_placement::Timestamp;
 use understudy_rows::Value;
-use understudy_values::{Result, SqlError, SqlState, SqlType, display_value};
+use understudy_values::{Result, SqlError, SqlState, SqlType, clock, display_value};
 
 use super::past_columns::PastRows;
 use super::{Purpose, Scope};
@@ -36,16 +38,34 @@ pub(super) const UNKNOWN: Timestamp = Timestamp(0);
 
 /// One time must mean one timestamp throughout a transaction.
 pub struct PastTimes {
-    /// When it began, by the gateway's time of day and by its monotonic clock.
+    /// When it began, by the council's clock as the gateway knew it then, and by its monotonic one.
     began: (i64, Instant),
     clock_offset: Option<i64>,
     timestamps: HashMap<i64, Timestamp>,
+    /// The names of the tables that have been read as of each.
+    tables: HashMap<Timestamp, BTreeMap<SerialPlace, String>>,
 }
 
 impl PastTimes {
     pub fn from_now() -> PastTimes {
-        let time = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
-        PastTimes { began: (time, Instant::now()), clock_offset: None, timestamps: HashMap::new() }
+        let (began, (timestamps, tables)) = ((clock::now(), Instant::now()), Default::default());
+        PastTimes { began, clock_offset: None, timestamps, tables }
+    }
+
+    /// Fails unless the table shows the same point of the serial order as the others of that time.
+    fn note_table(&mut self, asked: Timestamp, name: &str, place: SerialPlace) -> Result<()> {
+        let read = self.tables.entry(asked).or_default();
+        if let Some((_, other)) = read.iter().find(|(other, _)| !other.agrees_with(&place)) {
+            let message = format!(
+                "cannot read both \"{other}\" and \"{name}\" as of this time: one was being filled \
+                 by a transaction that is ordered before changes to the other"
+            );
+            return Err(SqlState::SNAPSHOT_TOO_OLD
+                .error(message)
+                .with_hint("Use a time before that transaction began, or after it committed."));
+        }
+        read.entry(place).or_insert_with(|| name.to_owned());
+        Ok(())
     }
 }
 
@@ -61,10 +81,12 @@ impl Scope {
         let reading = self.services.council().read_clock(instant.elapsed());
         let Some(reading) = wait_for(reading) else { return Ok(0) };
         let ClockReading { now, least_then } = reading.map_err(failed)?;
-        // The gateway's own clock is used unless this shows it to differ.
+        // That time is used unless this shows it to have been wrong.
         let agrees = (asked..=own_time()).contains(&now);
         // The greatest that it can be, so that the present lacks no commit.
         let offset = if agrees { 0 } else { now - asked };
+        // A clock that is behind may have gone back since then, any number of times.
+        let offset = if time <= now + MAX_SKEW { offset.max(0) } else { offset };
         let offset = least_then.map_or(offset, |least| offset.max(least - time));
         Ok(*self.moments.as_of.lock().clock_offset.get_or_insert(offset))
     }
@@ -137,9 +159,9 @@ impl Scope {
             }
             error => failed(error),
         };
-        let unknown = PastTable { entry: None, at: timestamp, without: Vec::new() };
-        let PastTable { entry, at: timestamp, without } =
-            entry.transpose().map_err(unreadable)?.unwrap_or(unknown);
+        let past = entry.transpose().map_err(unreadable)?.unwrap_or(PastTable::absent(timestamp));
+        self.moments.as_of.lock().note_table(timestamp, &table.name, past.place)?;
+        let PastTable { entry, at: timestamp, without, .. } = past;
         let mut primary_key = table.row_id().map_or(table.shape.key.clone(), |_| Vec::new());
         let former = match entry.filter(|entry| entry.table != Some(table.shape.id)) {
             Some(entry) => Some(Table::new(catalog::decode::<Relation>(&entry.value)?)?),

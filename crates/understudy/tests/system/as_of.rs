@@ -394,34 +394,63 @@ async fn a_table_that_was_copied_keeps_its_key() {
     assert_eq!(rows(&client, &format!("SELECT day FROM t {then}")).await, ["2020-01-04"]);
 }
 
-/// Adds `CLOCK_ERROR` seconds to the first gateway's time of day.
+/// Adds the milliseconds in the file `CLOCK_ERROR` to the time of day, in the nodes whose names
+/// begin with `CLOCK_NODES`.
 const WRONG_CLOCK: &str = r#"
     #define _GNU_SOURCE
     #include <dlfcn.h>
+    #include <fcntl.h>
     #include <stdlib.h>
     #include <string.h>
+    #include <sys/mman.h>
     #include <time.h>
-    static int error, (*true_clock)(clockid_t, struct timespec *);
+    static volatile long *error;
+    static int (*true_clock)(clockid_t, struct timespec *);
     __attribute__((constructor)) static void start(int count, char **words) {
-        while (count--) if (!strcmp(words[count], "gateway-0")) error = atoi(getenv("CLOCK_ERROR"));
+        char *nodes = getenv("CLOCK_NODES");
+        while (count--) if (!strncmp(words[count], nodes, strlen(nodes)))
+            error = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("CLOCK_ERROR"), O_RDONLY), 0);
     }
     int clock_gettime(clockid_t clock, struct timespec *time) {
         if (!true_clock) true_clock = dlsym(RTLD_NEXT, "clock_gettime");
         int status = true_clock(clock, time);
-        if (clock == CLOCK_REALTIME) time->tv_sec += error;
+        if (clock == CLOCK_REALTIME && error) {
+            long shown = time->tv_sec * 1000000000 + time->tv_nsec + *error * 1000000;
+            *time = (struct timespec) {shown / 1000000000, shown % 1000000000};
+        }
         return status;
     }"#;
 
+fn set_clock_error(folder: &tempfile::TempDir, milliseconds: i64) {
+    let mut options = std::fs::File::options();
+    let file = options.create(true).truncate(false).write(true).open(folder.path().join("error"));
+    std::io::Write::write_all(&mut file.unwrap(), &milliseconds.to_ne_bytes()).unwrap();
+}
+
+fn start_with_wrong_clock(nodes: &str, milliseconds: i64) -> (System, tempfile::TempDir) {
+    let folder = tempfile::TempDir::new().unwrap();
+    let path = |name| folder.path().join(name).display().to_string();
+    std::fs::write(path("clock.c"), WRONG_CLOCK).unwrap();
+    succeed(Command::new("cc").args([
+        "-shared",
+        "-fPIC",
+        "-o",
+        &path("clock.so"),
+        &path("clock.c"),
+    ]));
+    set_clock_error(&folder, milliseconds);
+    let environment = [
+        ("LD_PRELOAD", path("clock.so")),
+        ("CLOCK_NODES", nodes.to_owned()),
+        ("CLOCK_ERROR", path("error")),
+    ];
+    (System::start_in(&environment, &["--workers", "2"]), folder)
+}
+
 #[tokio::test]
 async fn a_gateway_with_a_wrong_clock_reads_as_of_the_true_present() {
-    let built = tempfile::TempDir::new().unwrap();
-    let (source, library) = (built.path().join("clock.c"), built.path().join("clock.so"));
-    std::fs::write(&source, WRONG_CLOCK).unwrap();
-    succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(&source));
-    for error in ["7200", "-7200"] {
-        let environment =
-            [("LD_PRELOAD", library.display().to_string()), ("CLOCK_ERROR", error.to_owned())];
-        let system = System::start_in(&environment, &["--workers", "2"]);
+    for error in [7_200_000, -7_200_000] {
+        let (system, _folder) = start_with_wrong_clock("gateway-0", error);
         let client = system.connect().await;
         rows(&client, STOCK).await;
         rows(&client, "CREATE VIEW present AS SELECT * FROM stock FOR SYSTEM_TIME AS OF now()")
@@ -435,5 +464,27 @@ async fn a_gateway_with_a_wrong_clock_reads_as_of_the_true_present() {
                 format!("SELECT * FROM stock FOR SYSTEM_TIME AS OF now() {sign} interval '1h'");
             assert_eq!(refusal(&client, &query).await.0, sqlstate);
         }
+        let noted =
+            rows(&client, "VALUES (now()), (statement_timestamp()), (clock_timestamp())").await;
+        // The gateway knows the council's clock only to within a round trip.
+        rows(&client, "SELECT pg_sleep(0.1); DELETE FROM stock").await;
+        for time in noted {
+            assert_eq!(totals(&client, &format!("FOR SYSTEM_TIME AS OF '{time}'")).await, LOADED);
+        }
     }
+}
+
+#[tokio::test]
+async fn the_present_lacks_no_commit_after_several_small_steps_back() {
+    let (system, folder) = start_with_wrong_clock("council-", 0);
+    let (till, reader) = (system.connect().await, system.connect().await);
+    rows(&till, "CREATE TABLE sales (n int); CREATE TABLE other (n int)").await;
+    rows(&till, "SELECT pg_sleep(1); INSERT INTO sales VALUES (1)").await;
+    rows(&reader, "BEGIN").await;
+    for step in 1..=3 {
+        set_clock_error(&folder, -80 * step);
+        rows(&till, "SELECT pg_sleep(0.3); INSERT INTO other VALUES (1)").await;
+    }
+    let count = "SELECT count(*) FROM sales FOR SYSTEM_TIME AS OF now()";
+    assert_eq!(rows(&reader, count).await, ["1"]);
 }

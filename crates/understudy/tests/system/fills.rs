@@ -4,7 +4,7 @@
 use tokio_postgres::Client;
 
 use crate::roles::{denied, url_for};
-use crate::support::{System, connect, rows};
+use crate::support::{System, connect, refusal, rows};
 
 /// The feed fails at once if it must wait for a lock. Ann may only read `sales`, and owns the rest.
 struct Shop {
@@ -309,4 +309,37 @@ async fn select_alone_gives_no_way_to_lock() {
             .await
             .unwrap_or_else(|error| panic!("{statement}: {error:?}"));
     }
+}
+
+#[tokio::test]
+async fn a_load_from_a_file_does_not_fail_a_fill_that_only_inserts() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let file = folder.path().join("one.csv");
+    std::fs::write(&file, "7,0\n").unwrap();
+    let allowed = format!("file_locations={}", folder.path().display());
+    let shop = Shop::open(&["--workers=2", "--set", &allowed]).await;
+    shop.begin(&shop.ann, FILL).await;
+    rows(&shop.feed, &format!("COPY ann.totals FROM '{}' (FORMAT csv)", file.display())).await;
+    assert_eq!(rows(&shop.ann, "COMMIT; SELECT count(*) FROM totals").await, ["2"]);
+}
+
+#[tokio::test]
+async fn the_past_never_shows_a_sale_without_the_fill_that_precedes_it() {
+    let shop = Shop::open(&["--workers=2"]).await;
+    let reader = shop.reader().await;
+    let counts = |[first, second]: [&str; 2], time: &str| {
+        let count =
+            |table| format!("(SELECT count(*) FROM {table} FOR SYSTEM_TIME AS OF '{time}')");
+        format!("SELECT {}, {}", count(first), count(second))
+    };
+    shop.begin(&shop.ann, FILL).await;
+    let during = rows(&reader, "SELECT now()").await.remove(0);
+    rows(&shop.ann, "COMMIT").await;
+    let after = rows(&reader, "SELECT now()").await.remove(0);
+    for tables in [["sales", "totals"], ["totals", "sales"]] {
+        assert_eq!(refusal(&reader, &counts(tables, &during)).await.0, "72000");
+    }
+    assert_eq!(rows(&reader, &counts(["totals", "other"], &during)).await, ["0 0"]);
+    assert_eq!(rows(&reader, &counts(["sales", "other"], &during)).await, ["100 0"]);
+    assert_eq!(rows(&reader, &counts(["sales", "totals"], &after)).await, ["100 1"]);
 }
