@@ -9,9 +9,11 @@
 //! deadlock detector is a step that is open to any transaction on a cycle of *reported* waits.
 //!
 //! Left out: range locks, additions, and the death of gateways. The simulator has them.
+//! Backdating, refreshes, sources and exported snapshots are in [`past`].
 
 mod commit;
 mod guarantees;
+pub mod past;
 mod state;
 mod statements;
 
