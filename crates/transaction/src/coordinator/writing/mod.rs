@@ -151,10 +151,10 @@ impl Transaction {
     }
 
     pub(super) fn note_write(&mut self, table: TableId) {
-        if !self.definitions.is_private(table) {
-            self.writes.are_shared = true;
-            self.sources.note_write();
-        }
+        self.writes.are_shared |= !self.definitions.is_private(table);
+        self.sources.note_write(table);
+        // The commit checks the definition of a table that is written.
+        self.locks.unchecked.retain(|&it| it != table);
         self.writes.tables.insert(table);
         Arc::make_mut(&mut self.writes.last_changes).writes.insert(table, self.writes.statement);
     }
@@ -246,8 +246,14 @@ impl Transaction {
 
     /// Marks the present point, for [`rollback_to`](Self::rollback_to). This sends nothing.
     pub fn savepoint(&mut self) -> Savepoint {
-        self.close_grants();
         self.writes.has_savepoint = true;
+        self.retry_point()
+    }
+
+    /// The same for [`retry_from`](Self::retry_from) alone, which leaves no key vacant for good. So
+    /// later inserts conflict with less.
+    pub fn retry_point(&mut self) -> Savepoint {
+        self.close_grants();
         Savepoint {
             statement: self.writes.advance_statement(),
             catalog: self.catalog.own.clone(),
