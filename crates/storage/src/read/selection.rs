@@ -72,6 +72,11 @@ impl Selection {
         self.query.projection[nth].id
     }
 
+    /// Where each of its rows is in its part.
+    pub(super) fn positions(&self) -> impl Iterator<Item = u32> {
+        self.chosen.rows().iter().map(|row| self.start + row)
+    }
+
     /// That of its whole block.
     pub fn zone(&self) -> Zone<'_> {
         Zone { query: &self.query, of: Of::Block(self.block(), None) }

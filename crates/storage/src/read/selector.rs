@@ -105,6 +105,12 @@ impl Selector {
             Selection::new(self.query.clone(), cursor.blocks.clone(), start, chosen)
         }))
     }
+
+    /// All the selections of one part.
+    pub(super) fn all_of(mut self, part: PartView) -> impl Iterator<Item = Result<Selection>> {
+        let failure = self.open(&part, None).err().map(Err);
+        failure.into_iter().chain(std::iter::from_fn(move || self.next(&mut |_| false).transpose()))
+    }
 }
 
 /// Puts small batches together, and lets large ones overtake them.

@@ -18,7 +18,7 @@ use understudy_placement::Timestamp;
 use understudy_rows::{Filter, Key, Row, TableShape, batch_of, value_at};
 
 use super::view::{Scope, commits_between};
-use super::{PartView, Scan, ScanPlan, TableView, Visible};
+use super::{PartView, ScanPlan, Selector, TableView, Visible};
 use crate::Result;
 use crate::escrow::{EscrowRow, add_amounts};
 use crate::journal::{Amounts, Effect};
@@ -143,10 +143,11 @@ impl Versions {
         let all = Vec::from_iter(0..stamped.columns.len());
         let batches = self.parts.iter().flat_map(move |part| {
             let plan = ScanPlan::new(&self.view.reader.store, &stamped, &all, &Filter::default());
-            let (stamps, mut positions) = (self.stamps_in_memory(part), part.wanted.iter());
-            let scan = Scan::new(plan, vec![part.view.showing(Arc::new(part.wanted.clone()))]);
-            scan.map(move |batch| {
-                let mut batch = batch?;
+            let stamps = self.stamps_in_memory(part);
+            let wanted = part.view.showing(Arc::new(part.wanted.clone()));
+            Selector::new(plan).all_of(wanted).map(move |selection| {
+                let selection = selection?;
+                let mut batch = selection.to_batch()?;
                 let [replaced, created] =
                     [(); 2].map(|()| batch.remove_column(batch.num_columns() - 1));
                 let [created, replaced] =
@@ -160,7 +161,7 @@ impl Versions {
                         .then(|| known.replaced.max(Timestamp(replaced[row] as u64)));
                     start.unwrap_or_default()..end.unwrap_or(Versions::NEVER)
                 };
-                let lifetimes = (0..batch.num_rows()).zip(&mut positions).map(lifetime).collect();
+                let lifetimes = selection.positions().enumerate().map(lifetime).collect();
                 self.with_additions(&batch, lifetimes)
             })
         });

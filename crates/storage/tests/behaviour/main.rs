@@ -7,6 +7,7 @@ mod loads;
 mod searches;
 #[path = "../support/mod.rs"]
 mod support;
+mod versions;
 
 use std::fs;
 use std::ops::Bound::Included;
