@@ -18,5 +18,5 @@ directory, and fails unless every file is there at its size.
 
 **Cost.** One small read for each table, and one listing. Not measured.
 
-**What is left.** Reading the lock and acting on it are two steps. A gateway that is paused just
-between them can still remove files. Only a restore shows that a backup is still whole.
+**What was left.** Reading the lock and acting on it were two steps, which had [its own
+fix](late-cleanup-removes-a-backup.md).

@@ -15,5 +15,5 @@ written again.
 
 **Cost.** Each byte is hashed twice. It was already read back once.
 
-**What remains.** A local file is read back from the page cache, so damage on the way to the disk
-shows only at the restore, which refuses the file.
+**What was left.** A local file was [read back from the page
+cache](backup-reads-back-from-memory.md).

@@ -63,6 +63,6 @@ pub use roster::{Roster, RosterEntry, Standing};
 pub use seats::{FormerSeat, Move, Seat, Seats};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,
-    Past, PastTable, PastTimes, Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable,
-    When,
+    Past, PastTable, PastTimes, Positions, Proposal, Refusal, Resource, Settled, Stamp, Superseded,
+    Unreadable, When,
 };

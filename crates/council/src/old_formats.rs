@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use serde::Deserializer;
+use serde::{Deserialize, Deserializer};
 use understudy_formats::{Format, changed_in};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
@@ -27,6 +27,13 @@ understudy_formats::stored_types! {
 
 pub fn scale<'de, D: Deserializer<'de>>(from: D) -> Result<Scale, D::Error> {
     changed_in(Format(9), from, Scale::Uneven)
+}
+
+/// For what the history keeps for incremental backups.
+pub fn absent_before_holds<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    changed_in(Format(10), from, |()| T::default())
 }
 
 pub fn backdated<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Backdated>, D::Error> {

@@ -108,7 +108,7 @@ pub(crate) enum Question {
     MakeRoom,
     /// Gives a `BTreeMap<TableId, HistoryAccount>`.
     HistoryAccounts(BTreeSet<TableId>),
-    /// Gives the `Past` of a snapshot.
+    /// Gives the `Past`, with the changes to the catalog after this timestamp.
     Past(Timestamp),
     /// Gives a [`ClockReading`](crate::ClockReading).
     TimeOfDay { ago: i64 },

@@ -37,7 +37,10 @@ pub struct Rounds {
     host: Host,
     council: Client,
     remaining: Range<usize>,
+    last_round: Range<usize>,
     max_tasks: usize,
+    /// What `max_tasks` may grow to again.
+    ceiling: usize,
     retry: Retry,
     setbacks: Setbacks,
     /// For each remaining task, the workers that were lost while they ran it.
@@ -47,7 +50,27 @@ pub struct Rounds {
 impl Rounds {
     pub fn new(Workers { host, council }: Workers, tasks: usize) -> Rounds {
         let (remaining, (retry, setbacks, suspects)) = (0..tasks, Default::default());
-        Rounds { host, council, remaining, max_tasks: usize::MAX, retry, setbacks, suspects }
+        let (last_round, max_tasks, ceiling) = (0..0, usize::MAX, usize::MAX);
+        Rounds {
+            host,
+            council,
+            remaining,
+            last_round,
+            max_tasks,
+            ceiling,
+            retry,
+            setbacks,
+            suspects,
+        }
+    }
+
+    /// Takes back the last round, which the caller has undone, and keeps every later one to half
+    /// its size. Returns false if it had only one task.
+    pub fn halve(&mut self) -> bool {
+        self.remaining.start = self.last_round.start;
+        self.ceiling = self.last_round.len().div_ceil(2);
+        self.max_tasks = self.ceiling;
+        self.last_round.len() > 1
     }
 
     pub fn is_finished(&self) -> bool {
@@ -67,6 +90,7 @@ impl Rounds {
         let runners = self.workers().await?.repeat(TASKS_PER_WORKER);
         let count = self.remaining.len().min(self.max_tasks).min(runners.len() * TURNS_PER_ROUND);
         let round = self.remaining.start..self.remaining.start + count;
+        self.last_round = round.clone();
         let (waiting, running) = (Mutex::new(round.clone()), Mutex::new(BTreeMap::new()));
         let (next, started, run) = (|| waiting.lock().next(), &running, &run);
         // Each runner takes the next task as soon as it is free.
@@ -82,7 +106,7 @@ impl Rounds {
         let Err((lost, error)) = outcome else {
             (self.remaining.start, self.setbacks) = (round.end, Setbacks::default());
             self.retry.note_progress();
-            self.max_tasks = self.max_tasks.saturating_mul(2);
+            self.max_tasks = self.max_tasks.saturating_mul(2).min(self.ceiling);
             self.suspects = self.suspects.split_off(&round.end);
             return Ok(true);
         };

@@ -11,6 +11,7 @@
 //! lives in its gateway's memory, and that commit stores it. So an entry that no sequence names is
 //! dead, and is swept away when a gateway first uses some other counter.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -121,6 +122,19 @@ pub fn renumber(transaction: &mut Transaction, sequence: &mut SequenceDefinition
     let entry = transaction.catalog().get(&old).cloned();
     transaction.change_catalog(old, None);
     transaction.change_catalog(key(counter), entry);
+}
+
+/// Moves the origin of a sequence that is being restored past the values that were leased from it.
+pub fn skip_leased(
+    entries: &mut BTreeMap<String, Encoded>,
+    leased: &BTreeMap<String, u64>,
+    sequence: &SequenceDefinition,
+) -> Result<()> {
+    let key = key(sequence.counter);
+    if let Some((origin, &leased)) = entries.get_mut(&key).zip(leased.get(&key)) {
+        *origin = Encoded::of(&catalog::decode::<Origin>(origin)?.after(sequence, leased));
+    }
+    Ok(())
 }
 
 impl Lease {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use understudy_council::Seats;
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
-use understudy_jobs::backup::Progress;
+use understudy_jobs::backup::{JobId, Progress};
 use understudy_placement::{Layout, NodeId, SliceId};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
@@ -51,8 +51,8 @@ pub enum Request {
     Salvage(Assessment),
     TableSizes,
 
-    Run(Job),
-    Progress,
+    Run(JobId, Job),
+    Progress(JobId),
     Report(Actor),
     Plan(i32, Actor),
     /// With the most statements that are wanted of each class.
@@ -233,8 +233,8 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
         async move {
             match request {
                 Request::Status => Reply::Gateway { backup_age_seconds: database.backup_age() },
-                Request::Run(job) => Reply::Finished(jobs.run(&database, job).await),
-                Request::Progress => Reply::Progress(jobs.progress()),
+                Request::Run(id, job) => Reply::Finished(jobs.run(&database, id, job).await),
+                Request::Progress(id) => Reply::Progress(jobs.progress(id)),
                 Request::Report(viewer) => Reply::Report(Box::new(database.report(&viewer))),
                 Request::Plan(process_id, viewer) => {
                     Reply::Plan(database.plan_of(process_id, &viewer).await)

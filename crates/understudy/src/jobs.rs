@@ -1,14 +1,15 @@
 //! The backup or restore that a gateway runs for a command. This joins the catalog's part in it to
 //! the workers'.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_files::{Location, aside};
-use understudy_jobs::backup::{self, Manifest, Progress, RESTORING, Series};
-use understudy_jobs::{Workers, task_failure};
+use understudy_formats::Format;
+use understudy_jobs::Workers;
+use understudy_jobs::backup::{self, JobId, Manifest, Progress, RESTORING, RestorePlan, Series};
 use understudy_sql::{Database, TableChoice, entry_of_unnumbered_backup, table_in_entry};
 use understudy_values::{Result, SqlState};
 
@@ -36,16 +37,28 @@ pub enum Job {
 #[derive(Default)]
 pub struct Jobs {
     turn: tokio::sync::Mutex<()>,
+    /// Whose job has the turn, or had it last.
+    command: AtomicU64,
     progress: Mutex<Progress>,
     seconds_unasked: AtomicU32,
 }
 
 impl Jobs {
     /// Also gives the warnings for the operator.
-    pub async fn run(&self, database: &Database, job: Job) -> Result<(Progress, Vec<String>)> {
+    pub async fn run(
+        &self,
+        database: &Database,
+        id: JobId,
+        job: Job,
+    ) -> Result<(Progress, Vec<String>)> {
         let refusal = |reason| SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(reason);
-        let busy = |_| refusal("this gateway is already running a backup or a restore");
-        let _turn = self.turn.try_lock().map_err(busy)?;
+        let _turn = match self.turn.try_lock() {
+            Ok(turn) => turn,
+            // The command has lost its connection, and its earlier attempt is still running.
+            Err(_) if self.command.load(Relaxed) == id.command => self.turn.lock().await,
+            Err(_) => return Err(refusal("this gateway is already running a backup or a restore")),
+        };
+        self.command.store(id.command, Relaxed);
         *self.progress.lock() = Progress::default();
         self.seconds_unasked.store(0, Relaxed);
         let abandoned = async {
@@ -54,7 +67,9 @@ impl Jobs {
             }
         };
         let outcome = tokio::select! {
-            warnings = self.work(database, &job) => warnings.map(|it| (self.progress(), it)),
+            warnings = self.work(database, id, &job) => {
+                warnings.map(|it| (self.progress(id), it))
+            }
             () = abandoned => Err(refusal("the command stopped asking for progress")),
         };
         // The next command may ask for its progress before its job has begun.
@@ -64,23 +79,28 @@ impl Jobs {
         outcome
     }
 
-    pub fn progress(&self) -> Progress {
+    /// Only a job's own command keeps it alive.
+    pub fn progress(&self, id: JobId) -> Progress {
+        if self.command.load(Relaxed) != id.command {
+            return Progress::default();
+        }
         self.seconds_unasked.store(0, Relaxed);
         *self.progress.lock()
     }
 
-    async fn work(&self, database: &Database, job: &Job) -> Result<Vec<String>> {
+    async fn work(&self, database: &Database, id: JobId, job: &Job) -> Result<Vec<String>> {
         let workers =
             Workers { host: database.host().clone(), council: database.council().clone() };
         let began = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let (snapshot, progress) = (database.begin_backup(), &self.progress);
         let mut warnings = match job {
             Job::Backup(to) => {
-                backup::save(&workers, snapshot, to, progress).await.map(|()| Vec::new())?
+                backup::save(&workers, id, snapshot, to, progress).await.map(|()| Vec::new())?
             }
             &Job::IncrementalBackup { ref to, begins_chain } => {
                 let (covers, warnings) = backup::add_to_series(
                     &workers,
+                    id,
                     snapshot,
                     table_in_entry,
                     to,
@@ -92,7 +112,10 @@ impl Jobs {
                 warnings
             }
             Job::Restore { from, at, choice } => {
-                return self.restore(database, &workers, from, *at, choice.as_ref()).await;
+                let (workers, choice) = (&workers, choice.as_ref());
+                return Restore { database, workers, id, from, at: *at, choice, progress }
+                    .run()
+                    .await;
             }
             Job::DiscardRestores => {
                 let tables = backup::discard_unfinished(&workers, database.coordinator()).await?;
@@ -104,74 +127,109 @@ impl Jobs {
         warnings.extend(unnoted.map(|error| format!("status will not show this backup: {error}")));
         Ok(warnings)
     }
+}
 
-    async fn restore(
-        &self,
-        database: &Database,
-        workers: &Workers,
-        from: &Location,
-        at: Option<i64>,
-        choice: Option<&TableChoice>,
-    ) -> Result<Vec<String>> {
-        let (warnings, has_old_rules) = match Series::find(from).await? {
-            Some(series) => (self.load_series(database, workers, series, at, choice).await?, false),
-            None if at.is_some() => {
+#[derive(Clone, Copy)]
+struct Restore<'r> {
+    database: &'r Database,
+    workers: &'r Workers,
+    id: JobId,
+    from: &'r Location,
+    at: Option<i64>,
+    choice: Option<&'r TableChoice>,
+    progress: &'r Mutex<Progress>,
+}
+
+/// What a restore has learned of its backup.
+struct Findings {
+    warnings: Vec<String>,
+    /// See [`Manifest::rules`].
+    rules: Format,
+}
+
+impl Restore<'_> {
+    async fn run(self) -> Result<Vec<String>> {
+        let Restore { database, id, from, choice, progress, .. } = self;
+        let mut found = Findings { warnings: Vec::new(), rules: Format::CURRENT };
+        let loaded = match Series::find(from).await? {
+            Some(series) => self.load_series(series, &mut found).await,
+            None if self.at.is_some() => {
                 let message = format!("{from} holds no incremental backup, which --at needs");
                 return Err(SqlState::UNDEFINED_FILE.error(message));
             }
-            None => self.load_full(database, workers, from, choice).await?,
+            None => self.load_full(&mut found).await,
         };
-        self.progress.lock().is_reviewing = true;
+        // The objects that are in its way may be those of its own earlier attempt.
+        if let Err(error) = loaded
+            && !database.has_restored(id.command).await.unwrap_or(false)
+        {
+            return Err(error);
+        }
+        progress.lock().is_reviewing = true;
         let unreviewed = |error| vec![format!("the definitions could not be checked: {error}")];
-        let found = database.review_restore(choice, has_old_rules).await.unwrap_or_else(unreviewed);
-        self.progress.lock().is_reviewing = false;
-        Ok([warnings, found].concat())
+        let review = database.review_restore(choice, found.rules).await;
+        progress.lock().is_reviewing = false;
+        Ok([found.warnings, review.unwrap_or_else(unreviewed)].concat())
     }
 
-    async fn load_series(
-        &self,
-        database: &Database,
-        workers: &Workers,
-        series: Series,
-        at: Option<i64>,
-        choice: Option<&TableChoice>,
-    ) -> Result<Vec<String>> {
-        self.progress.lock().can_resume = true;
-        let only = choice.map(|choice| choice.saved.clone());
-        let mut plan = aside(move || series.plan(at, only.as_ref())).await?;
-        if let Some(choice) = choice {
-            plan.rename(&choice.saved, &choice.new);
+    async fn load_series(self, series: Series, found: &mut Findings) -> Result<()> {
+        let (at, only) = (self.at, self.choice.map(|choice| choice.saved.clone()));
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+        let (listed, name) = (series.clone(), only.clone());
+        let numbers = aside(move || listed.backups_for(at, name.as_ref(), now)).await?;
+        for &number in &numbers {
+            let (series, only) = (series.clone(), only.clone());
+            let mut plan = aside(move || series.plan(number, at, only.as_ref())).await;
+            let loaded = match &mut plan {
+                Ok(plan) => self.load_plan(plan).await,
+                Err(error) => Err(error.clone()),
+            };
+            let has_other = numbers.last() != Some(&number);
+            match loaded {
+                Err(error) if error.state == SqlState::DATA_CORRUPTED && has_other => {
+                    found.warnings.push(format!("backup {number} is not used: {}", error.message));
+                    if let Ok(plan) = plan {
+                        plan.discard(self.workers, self.database.coordinator()).await?;
+                    }
+                }
+                _ => {
+                    found.warnings.extend(plan.into_iter().flat_map(|plan| plan.warnings));
+                    return loaded;
+                }
+            }
         }
+        unreachable!("some backup was chosen, and the last one's outcome stands")
+    }
+
+    async fn load_plan(self, plan: &mut RestorePlan) -> Result<()> {
+        let Restore { database, workers, id, progress, .. } = self;
+        let renamed = |it: &TableChoice| TableChoice { saved: plan.rename(&it.new), ..it.clone() };
+        let choice = self.choice.map(renamed);
         plan.check_files().await?;
         // This transaction only shows that the objects can be made, and what their shapes are.
-        let tables = database.begin_planned_restore(&plan, choice).await?.tables;
-        plan.stage(workers, database.coordinator(), &tables, &self.progress).await.map_err(
-            |error| match error.hint {
+        let tables = database.begin_planned_restore(plan, choice.as_ref()).await?.tables;
+        plan.stage(workers, database.coordinator(), &tables, progress).await.map_err(|error| {
+            match error.hint {
                 Some(_) => error,
                 None => error
                     .with_hint("Run it again to go on, or free its rows with restore --discard."),
-            },
-        )?;
-        let (made, staged) = database.finish_planned_restore(&plan, choice).await?;
+            }
+        })?;
+        let (made, staged) = database.finish_planned_restore(plan, choice.as_ref()).await?;
         if made.transaction.catalog().scan(RESTORING).next().is_some() {
             let warning = "another restore is unfinished; finish it, or run restore --discard";
             plan.warnings.push(warning.to_owned());
         }
-        made.transaction.commit().await.map_err(task_failure)?;
-        let uncut = database.forget_staging(staged).await.err();
-        let warn = |error| format!("AS OF may show the tables as they were being filled: {error}");
-        plan.warnings.extend(uncut.map(warn));
-        Ok(plan.warnings)
+        // Before the commit, since the gateway may not outlive that.
+        database.forget_staging(&staged, None).await?;
+        let committed = database.commit_restore(made.transaction, id.command).await?;
+        // Without this, `AS OF` only shows the finished tables a moment early.
+        _ = database.forget_staging(&staged, committed).await;
+        Ok(())
     }
 
-    /// Gives the warnings, and whether the backup's SQL was written under old rules.
-    async fn load_full(
-        &self,
-        database: &Database,
-        workers: &Workers,
-        from: &Location,
-        choice: Option<&TableChoice>,
-    ) -> Result<(Vec<String>, bool)> {
+    async fn load_full(self, found: &mut Findings) -> Result<()> {
+        let Restore { database, workers, id, from, choice, progress, .. } = self;
         let (root, numbered) = (from.clone(), |key: &str, bytes: Vec<u8>| {
             entry_of_unnumbered_backup(key, bytes.into())
         });
@@ -182,13 +240,13 @@ impl Jobs {
         }
         manifest.check_files(from).await?;
         let image = manifest.image(from)?;
-        let has_old_rules = image.has_old_rules();
+        found.rules = manifest.rules;
         let mut made = match choice {
             Some(choice) => database.begin_restore_of_table(image, choice).await?,
-            None => database.begin_restore(image).await?,
+            None => database.begin_restore(image, manifest.rules).await?,
         };
-        backup::restore_rows(workers, &manifest, from, &mut made, &self.progress).await?;
-        made.transaction.commit().await.map_err(task_failure)?;
-        Ok((made.warnings, has_old_rules))
+        backup::restore_rows(workers, &manifest, from, &mut made, progress).await?;
+        found.warnings = made.warnings;
+        database.commit_restore(made.transaction, id.command).await.map(drop)
     }
 }

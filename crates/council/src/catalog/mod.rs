@@ -62,6 +62,15 @@ impl CatalogChange {
     /// its value with the timestamp of its decision, little-endian, which the writer cannot know.
     pub const DATED: &str = "dated/";
 
+    /// How the name of a session's temporary schema begins.
+    pub const TEMPORARY_SCHEMA: &str = "pg_temp_";
+
+    /// Whether it sets or removes the name of a relation or an index in such a schema.
+    pub(crate) fn is_in_temporary_schema(&self) -> bool {
+        let is_temporary = |name: &str| name.starts_with(Self::TEMPORARY_SCHEMA);
+        ["name/", "index/"].iter().any(|kind| self.key.strip_prefix(kind).is_some_and(is_temporary))
+    }
+
     /// Whether it concerns a reader of `key`. A key that ends in `*` stands for all that begin as
     /// it does.
     pub fn affects(&self, key: &str) -> bool {

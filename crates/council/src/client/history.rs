@@ -66,9 +66,15 @@ impl Client {
         }
     }
 
-    /// All that is known of the time before `snapshot`, which the caller must hold.
-    pub async fn past(&self, snapshot: Timestamp) -> Result<Past, CouncilError> {
-        self.ask(Question::Past(snapshot)).await
+    /// All that is known of the past, but for the changes to the catalog up to `after`.
+    pub async fn past(&self, after: Timestamp) -> Result<Past, CouncilError> {
+        self.ask(Question::Past(after)).await
+    }
+
+    /// Keeps the history from a timestamp on, and the tables that are dropped after it, for the
+    /// next backup to a series. A hold never moves back, and ends unless it is renewed.
+    pub async fn hold_history(&self, series: String, from: Timestamp) -> Result<(), CouncilError> {
+        self.propose(Command::HoldHistory { series, from }).await
     }
 
     /// No history below this will be read, as far as this client has heard.

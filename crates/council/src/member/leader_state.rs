@@ -138,6 +138,9 @@ impl LeaderState {
         if context.machine.state().history.retention != context.retention {
             proposals.call(Command::SetRetention(context.retention)).await?;
         }
+        if !context.retention.is_zero() && context.machine.state().history.catalog.is_none() {
+            proposals.call(Command::KeepCatalogHistory).await?;
+        }
         let (proposals, members) =
             (Arc::new(proposals), context.remote_members().map(NodeId::from).collect());
         let detector =
@@ -295,9 +298,9 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().table_entry_at(key, timestamp, seen_at)))
             }
-            Question::Past(snapshot) => {
+            Question::Past(after) => {
                 self.confirmations.call(()).await?;
-                Some(encode(&machine.state().past(snapshot)))
+                Some(encode(&machine.state().past(after)))
             }
             Question::HistoryAccounts(ref tables) => {
                 Some(encode(&machine.state().history_accounts(tables)))

@@ -19,7 +19,7 @@ const SLOTS: u64 = 4096;
 pub(crate) struct Changes {
     slots: BTreeMap<u64, Timestamp>,
     /// The last salvage, which may have taken rows from any table.
-    salvaged: Timestamp,
+    pub salvaged: Timestamp,
 }
 
 impl Changes {

@@ -165,6 +165,12 @@ impl Chronology {
         Some(period.time_of(timestamp))
     }
 
+    /// Like [`first_from`](Self::first_from), but earlier if the clock has gone back since.
+    pub fn earliest_from(&self, timestamp: Timestamp) -> Option<i64> {
+        let periods = self.periods.iter().filter(|period| period.last() >= timestamp);
+        periods.map(|period| period.time_of(timestamp)).min()
+    }
+
     /// Whether [`at`](Self::at) can never give other rows for `time`, while the clock shows `now`.
     pub fn is_final(&self, time: i64, now: i64) -> bool {
         let is_past = |latest: &Period| time < latest.until && latest.until <= now;
@@ -184,6 +190,16 @@ impl Chronology {
         let covering = self.periods.iter().filter(|period| period.covers(time));
         let mut answers = covering.map(|period| period.at(time));
         answers.next().filter(|first| answers.all(|other| other == *first))
+    }
+
+    /// The first timestamp and the first time of each period.
+    pub fn beginnings(&self) -> impl Iterator<Item = (Timestamp, i64)> {
+        self.periods.iter().map(|period| (period.first(), period.start()))
+    }
+
+    /// The first timestamp of each period that covers the time.
+    pub fn occasions(&self, time: i64) -> impl Iterator<Item = Timestamp> {
+        self.periods.iter().filter(move |it| it.covers(time)).map(Period::first)
     }
 
     /// For a time that no period covers, because the clock skipped it or no member led: the period

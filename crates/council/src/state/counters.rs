@@ -38,6 +38,15 @@ impl Counters {
         Some(before)
     }
 
+    /// How much has been leased from this origin, if it is the counter's latest.
+    pub fn leased(&self, key: &str, origin: &Encoded) -> u64 {
+        self.0.get(key).filter(|it| it.origin == *origin).map_or(0, |it| it.leased)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &String> {
+        self.0.keys()
+    }
+
     /// A counter is kept while any snapshot can see its entry, since a backup may yet ask for it.
     pub fn forget_before(&mut self, catalog: &Catalog, horizon: Timestamp) {
         self.0.retain(|key, _| {

@@ -9,12 +9,16 @@
 //! The history horizon follows the retention. To make room, single tables are *cut* later than
 //! that, so that whoever has filled the room is the one to lose history.
 //!
+//! A series of incremental backups has a *hold*, which keeps the history horizon from passing its
+//! last backup, and keeps the tables that are dropped after that. It does not prevent cuts, and
+//! `AS OF` still reads no further back than the retention.
+//!
 //! The invariants are these:
 //!
 //! 1. No time stands for a timestamp below the history horizon.
 //! 2. The history horizon never falls.
 //! 3. A former table is dropped only once the history horizon or its key's cut has passed its
-//!    replacement, or its successor has been dropped.
+//!    replacement, or its successor has been dropped and no hold is earlier than that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -24,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
+use super::catalog_history::CatalogHistory;
 use super::chronology::{AGE_PER_GAP, Chronology, EntryTime, Unreadable};
 use crate::{CatalogEntry, CouncilError, HistoryAccount, fair_cuts};
 
@@ -32,6 +37,9 @@ use crate::{CatalogEntry, CouncilError, HistoryAccount, fair_cuts};
 const MOVES_PER_RETENTION: i64 = 32;
 /// The catalog entries of former tables. Past this, whoever has most of them loses the oldest.
 const MAX_FORMER_BYTES: u64 = 4 << 20;
+/// A hold ends if no backup has renewed it for the retention and this much more, since its series
+/// may have been given up.
+const HOLD_PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The rows that a catalog entry owned until a statement such as `TRUNCATE` gave it others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +49,16 @@ pub(crate) struct FormerTable {
     pub table: TableId,
     /// The first snapshot that sees its successor.
     pub until: Timestamp,
+    /// When the entry was removed, if the rows are kept only for a backup.
+    #[serde(deserialize_with = "crate::old_formats::absent_before_holds")]
+    pub dropped_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Hold {
+    from: Timestamp,
+    /// The history's `age` when it was last renewed.
+    renewed: i64,
 }
 
 /// What a backdated commit did to one table.
@@ -72,11 +90,18 @@ pub(crate) struct History {
     /// How many former tables there have ever been.
     pub replacements: u64,
     /// The cuts that are ahead of the horizon, by catalog key. These decide what may be asked for.
-    pub(super) cuts: BTreeMap<String, Timestamp>,
+    cuts: BTreeMap<String, Timestamp>,
     /// The same by stored table, for the workers, each with its number in order of cutting.
     table_cuts: BTreeMap<TableId, (u64, Timestamp)>,
     /// How many of those there have ever been.
     pub cut_count: u64,
+    /// By the path of each series.
+    #[serde(deserialize_with = "crate::old_formats::absent_before_holds")]
+    holds: BTreeMap<String, Hold>,
+    /// `None` until a leader has asked for it. The members then begin it at the same entry, from
+    /// whichever snapshots of an earlier release they started.
+    #[serde(deserialize_with = "crate::old_formats::absent_before_holds")]
+    pub catalog: Option<CatalogHistory>,
 }
 
 impl Backdated {
@@ -115,6 +140,9 @@ impl History {
         }
         self.chronology.note(time, first, last);
         let Some(stop) = self.grow_older(time.elapsed, last, 0) else { return Vec::new() };
+        let oldest = self.age - (self.retention + HOLD_PATIENCE).as_micros() as i64;
+        self.holds.retain(|_, hold| hold.renewed > oldest);
+        let stop = stop.min(self.held_from());
         // A time at the horizon is read at an earlier timestamp in a table that was being filled.
         let written = self.backdated.iter().filter(|it| it.undecided.contains(&stop));
         let needed = written.map(|&Backdated { table, .. }| {
@@ -183,7 +211,44 @@ impl History {
         self.backdated.retain(|it| it.undecided.end > horizon);
         self.cuts.retain(|_, before| *before > horizon);
         self.table_cuts.retain(|_, (_, before)| *before > horizon);
-        self.release(|former| former.until <= horizon)
+        self.trim_catalog();
+        let needed_from = self.needed_from();
+        self.release(|it| it.until <= horizon || it.dropped_at.is_some_and(|at| at <= needed_from))
+    }
+
+    /// See [`Client::hold_history`](crate::Client::hold_history). Gives the tables that may be
+    /// dropped.
+    pub fn hold(&mut self, series: String, from: Timestamp) -> Vec<TableId> {
+        if !self.retention.is_zero() {
+            let hold = self.holds.entry(series).or_default();
+            *hold = Hold { from: from.max(hold.from), renewed: self.age };
+        }
+        self.forget_before(self.horizon)
+    }
+
+    /// Gives the tables that may be dropped.
+    pub fn forget_all(&mut self, now: Timestamp) -> Vec<TableId> {
+        self.holds.clear();
+        self.forget_before(now)
+    }
+
+    fn held_from(&self) -> Timestamp {
+        self.holds.values().map(|hold| hold.from).min().unwrap_or(Timestamp(u64::MAX))
+    }
+
+    /// No later backup has a use for a table that was dropped by then.
+    fn needed_from(&self) -> Timestamp {
+        self.held_from().max(self.catalog_known_from())
+    }
+
+    /// The first timestamp whose catalog is known.
+    pub fn catalog_known_from(&self) -> Timestamp {
+        self.catalog.as_ref().map_or(Timestamp(u64::MAX), |it| it.known_from.max(self.horizon))
+    }
+
+    pub fn trim_catalog(&mut self) {
+        let (horizon, held_from) = (self.horizon, self.held_from());
+        self.catalog.iter_mut().for_each(|catalog| catalog.trim(horizon, held_from));
     }
 
     /// Gives up each key's history below a timestamp. Gives the tables that may be dropped.
@@ -243,6 +308,25 @@ impl History {
         self.cuts.remove(key);
         self.table_cuts.remove(&table);
         self.release(|former| former.account.key == key)
+    }
+
+    /// Like [`forget_key`](Self::forget_key) for the table's `last` rows, unless a backup needs
+    /// them.
+    pub fn note_dropped(&mut self, mut last: FormerTable, at: Timestamp) -> Vec<TableId> {
+        if at <= self.needed_from() || last.table.temporary_owner().is_some() {
+            return [self.forget_key(&last.account.key, last.table), vec![last.table]].concat();
+        }
+        // A restore can give the key to another table, whose past these are not.
+        let (old_key, new_key) = (last.account.key.clone(), format!("dropped/{}", last.table.0));
+        self.cuts.remove(&old_key);
+        last.until = at;
+        let all = self.former.iter_mut().map(|(_, former)| former).chain([&mut last]);
+        for former in all.filter(|former| former.account.key == old_key) {
+            (former.account.key, former.dropped_at) = (new_key.clone(), Some(at));
+            // The catalog's history has the definition.
+            former.entry.value = Default::default();
+        }
+        [self.keep(last), self.forget_before(self.horizon)].concat()
     }
 
     /// Keeps a table for as long as some time in its life can be read. Gives the tables that may be
@@ -326,6 +410,30 @@ mod tests {
     }
 
     #[test]
+    fn a_hold_keeps_the_horizon_and_dropped_tables_until_it_moves_or_lapses() {
+        const HOUR: i64 = 3_600_000_000;
+        let catalog = Some(CatalogHistory::after(Timestamp(0)));
+        let mut history = History { catalog, ..keeping_an_hour() };
+        history.hold("series".to_owned(), Timestamp(1));
+        let gone = (1..=3).flat_map(|nth| {
+            let (table, until) = (TableId(nth), Timestamp(nth));
+            let entry = CatalogEntry { value: Default::default(), table: Some(table) };
+            let account = HistoryAccount { author: None, key: "t".to_owned() };
+            let last = FormerTable { account, entry, table, until, dropped_at: None };
+            history.note_dropped(last, until)
+        });
+        assert_eq!(Vec::from_iter(gone), [TableId(1)]);
+        assert!(history.former_entry("t", Timestamp(0)).is_none());
+        assert_eq!(history.hold("series".to_owned(), Timestamp(2)), [TableId(2)]);
+        let lapsed = (1..200).find(|&hour| {
+            assert!(history.horizon <= Timestamp(2));
+            let (time, last) = (EntryTime { now: hour * HOUR, elapsed: HOUR }, hour as u64 * 10);
+            history.note_time(time, Timestamp(last - 9), Timestamp(last)) == [TableId(3)]
+        });
+        assert_eq!(lapsed, Some(1 + 7 * 24));
+    }
+
+    #[test]
     fn a_table_that_is_truncated_again_and_again_loses_only_its_own_former_tables() {
         let (mut history, mut dropped) = (keeping_an_hour(), Vec::new());
         for nth in 1..=100 {
@@ -333,7 +441,8 @@ mod tests {
             let entry = CatalogEntry { value: vec![0; 100_000].into(), table: Some(TableId(nth)) };
             let account = HistoryAccount { author: None, key };
             let (table, until) = (TableId(nth), Timestamp(nth));
-            dropped.extend(history.keep(FormerTable { account, entry, table, until }));
+            let former = FormerTable { account, entry, table, until, dropped_at: None };
+            dropped.extend(history.keep(former));
         }
         assert_eq!(dropped, Vec::from_iter((2..=60).map(TableId)));
         assert_eq!(history.horizon, Timestamp(0));

@@ -4,6 +4,7 @@
 //! [`State::apply_all`] is deterministic and never fails. A command that is out of date, repeated
 //! or meaningless changes nothing, and its answer says so.
 
+mod catalog_history;
 mod changes;
 mod chronology;
 mod counters;
@@ -36,6 +37,8 @@ use understudy_placement::{
 };
 use understudy_rows::TableId;
 
+use self::catalog_history::CatalogHistory;
+pub use self::catalog_history::Superseded;
 use self::changes::Changes;
 pub use self::chronology::Unreadable;
 pub(crate) use self::chronology::{EntryTime, Scale};
@@ -162,6 +165,13 @@ pub(crate) enum Command {
     Relocate(Move),
     /// Gives whether it is the next revision, and so was taken.
     SetRoster(Roster),
+    /// From now on, the changes to the catalog are part of the history.
+    KeepCatalogHistory,
+    /// See [`Client::hold_history`](crate::Client::hold_history).
+    HoldHistory {
+        series: String,
+        from: Timestamp,
+    },
 }
 
 impl Command {
@@ -329,9 +339,17 @@ impl State {
             Command::SetRetention(retention) => {
                 let now = self.timestamps.stamp();
                 if retention.is_zero() || self.history.retention.is_zero() {
-                    self.dropped.extend(self.history.forget_before(now));
+                    self.dropped.extend(self.history.forget_all(now));
                 }
                 self.history.retention = retention;
+            }
+            Command::KeepCatalogHistory => {
+                self.history
+                    .catalog
+                    .get_or_insert(CatalogHistory::after(self.catalog.last_change()));
+            }
+            Command::HoldHistory { series, from } => {
+                self.dropped.extend(self.history.hold(series, from))
             }
             Command::CutHistory(cuts) => self.cut_history(cuts),
             Command::ForgetHistory(horizon) => {
@@ -344,24 +362,21 @@ impl State {
     }
 
     /// Forgets the catalog's versions behind the horizon. The rows that they owned are dropped,
-    /// unless they are the past of a table that still exists.
+    /// unless they are the past of a table that still exists, or a backup needs them.
     fn fold_catalog(&mut self) {
         let horizon = self.horizon;
         let replaced = self.catalog.replacements().take_while(|it| it.decided <= horizon);
         let replaced = Vec::from_iter(replaced);
         let mut disowned = BTreeSet::from_iter(self.catalog.advance_horizon(horizon));
-        for Replacement { key, entry, table, author, until, has_successor, .. } in replaced {
-            if !has_successor {
-                self.dropped.extend(self.history.forget_key(&key, table));
-            } else if disowned.remove(&table) {
-                let account = HistoryAccount { author, key };
-                self.dropped.extend(self.history.keep(FormerTable {
-                    account,
-                    entry,
-                    table,
-                    until,
-                }));
-            }
+        for Replacement { key, entry, table, author, until, has_successor, decided } in replaced {
+            let account = HistoryAccount { author, key };
+            let former = FormerTable { account, entry, table, until, dropped_at: None };
+            self.dropped.extend(match (disowned.remove(&table), has_successor) {
+                (true, true) => self.history.keep(former),
+                (true, false) => self.history.note_dropped(former, decided),
+                (false, true) => Vec::new(),
+                (false, false) => self.history.forget_key(&former.account.key, table),
+            });
         }
         self.dropped.extend(disowned);
     }
@@ -552,6 +567,7 @@ impl State {
             When::Now { written, catalog_changes, author, .. } => {
                 let timestamp = self.timestamps.stamp();
                 self.changes.note(&written, timestamp);
+                self.note_superseded(&catalog_changes, timestamp);
                 self.catalog.commit(timestamp, timestamp, catalog_changes, author);
                 timestamp
             }
@@ -559,6 +575,7 @@ impl State {
                 let now = self.timestamps.stamp();
                 self.note_backdated(&written, &catalog_changes, snapshot..now);
                 self.changes.note(&written, now);
+                self.note_superseded(&catalog_changes, now);
                 self.catalog.commit(now, snapshot, catalog_changes, author);
                 self.usage.note_backdated(transaction, now);
                 snapshot

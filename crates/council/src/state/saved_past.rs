@@ -7,18 +7,24 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
+use super::changes::Changes;
 use super::chronology::Chronology;
-use super::{Backdated, State};
-use crate::catalog::CatalogEntry;
+use super::dropped::Dropped;
+use super::{Backdated, State, Superseded};
 
 /// All that the council knows of the past.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Past {
     /// What each time means.
     pub times: PastTimes,
-    horizon: Timestamp,
-    cuts: BTreeMap<String, Timestamp>,
-    former: BTreeMap<String, Vec<(CatalogEntry, Timestamp)>>,
+    /// The first timestamp whose catalog it gives.
+    pub known_from: Timestamp,
+    /// The changes to the catalog since then, oldest first. The counters follow, as they are now,
+    /// with an `until` that never comes.
+    pub superseded: Vec<Superseded>,
+    cuts: BTreeMap<TableId, Timestamp>,
+    changes: Changes,
+    dropped: Dropped,
 }
 
 /// Turns a time of day into the commits that `AS OF` shows for it.
@@ -30,47 +36,78 @@ pub struct PastTimes {
 
 impl State {
     /// See [`Client::past`](crate::Client::past).
-    pub fn past(&self, snapshot: Timestamp) -> Past {
+    pub fn past(&self, after: Timestamp) -> Past {
         let history = &self.history;
-        let mut former = BTreeMap::<_, Vec<_>>::new();
-        for it in history.former() {
-            former.entry(it.account.key.clone()).or_default().push((it.entry.clone(), it.until));
-        }
-        for it in self.catalog.replacements().filter(|it| it.until <= snapshot) {
-            match it.has_successor {
-                true => former.entry(it.key).or_default().push((it.entry, it.until)),
-                false => _ = former.remove(&it.key),
-            }
-        }
+        let known_from = history.catalog_known_from().max(after);
+        let counters = self.counters.keys().filter_map(|key| {
+            let entry = self.catalog.latest().get(key)?.clone();
+            let (leased, until) = (self.counters.leased(key, &entry.value), Timestamp(u64::MAX));
+            Some(Superseded { key: key.clone(), entry: Some(entry), leased, until })
+        });
+        let changed = history.catalog.iter().flat_map(|it| it.since(known_from)).cloned();
         let (chronology, backdated) = (history.chronology.clone(), history.backdated.clone());
-        let times = PastTimes { chronology, backdated };
-        Past { times, horizon: history.horizon, cuts: history.cuts.clone(), former }
+        Past {
+            times: PastTimes { chronology, backdated },
+            known_from,
+            superseded: changed.chain(counters).collect(),
+            cuts: history.cuts_since(0).into_iter().collect(),
+            changes: self.changes.clone(),
+            dropped: self.dropped.clone(),
+        }
     }
 }
 
 impl Past {
-    /// The first timestamp for which it is known where the rows of this catalog key are.
-    pub fn earliest(&self, key: &str) -> Timestamp {
-        self.cuts.get(key).map_or(self.horizon, |cut| self.horizon.max(*cut))
+    /// The stored table's history has been given up below this.
+    pub fn cut_of(&self, table: TableId) -> Timestamp {
+        self.cuts.get(&table).copied().unwrap_or_default()
     }
 
-    /// The key's entries that owned other rows, oldest first, each with when it was replaced.
-    pub fn former(&self, key: &str) -> &[(CatalogEntry, Timestamp)] {
-        self.former.get(key).map_or(&[], Vec::as_slice)
+    /// Whether the workers may have removed the table, and would then show it as empty.
+    pub fn is_dropped(&self, table: TableId) -> bool {
+        self.dropped.contains(table)
+    }
+
+    /// The table's rows have not changed after this.
+    pub fn last_change(&self, table: TableId) -> Timestamp {
+        self.changes.latest(table)
+    }
+
+    /// When the last salvage was, which may have given up any earlier commit.
+    pub fn salvaged(&self) -> Timestamp {
+        self.changes.salvaged
     }
 }
 
 impl PastTimes {
     /// The timestamp of a time that was final when this was taken, unless it has none or several.
+    /// One that was taken later may give a greater timestamp, which shows the same commits.
     pub fn timestamp_at(&self, time: i64) -> Option<Timestamp> {
         let mut chronology = self.chronology.clone();
         chronology.note_asked(time);
         chronology.at(time)
     }
 
-    /// The first time that stands for `timestamp` or for a later one.
-    pub fn first_from(&self, timestamp: Timestamp) -> Option<i64> {
-        self.chronology.first_from(timestamp)
+    /// The first timestamp and the first time of each period in which the clock did not jump.
+    pub fn periods(&self) -> impl Iterator<Item = (Timestamp, i64)> {
+        self.chronology.beginnings()
+    }
+
+    /// The first timestamp of each of those in which it is known to have shown this time.
+    pub fn occasions(&self, time: i64) -> impl Iterator<Item = Timestamp> {
+        self.chronology.occasions(time)
+    }
+
+    /// The earliest time that the clock has shown at `timestamp` or since.
+    pub fn earliest_from(&self, timestamp: Timestamp) -> Option<i64> {
+        self.chronology.earliest_from(timestamp)
+    }
+
+    /// When every commit to the table up to `timestamp` had been decided. From then on, no read of
+    /// it [goes back](Self::hide_undecided) behind that timestamp.
+    pub fn decided_upto(&self, table: TableId, timestamp: Timestamp) -> Timestamp {
+        let own = self.backdated.iter().filter(|it| it.table == table).map(|it| &it.undecided);
+        own.filter(|it| it.start <= timestamp).map(|it| it.end).fold(timestamp, Timestamp::max)
     }
 
     /// See [`Backdated::hide`].

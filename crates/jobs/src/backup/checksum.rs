@@ -2,11 +2,12 @@
 
 use std::io::{self, Read, Write};
 
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use understudy_files::{Location, Readers, Source, Target};
 
-use super::{Result, damaged};
+use super::{At, Result, damaged};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -53,7 +54,7 @@ impl CheckedFile {
         let CheckedFile { path, target, hasher } = self;
         let (bytes, sha256) = (target.finish()?, hexadecimal(&hasher.finalize()));
         let written = Summary { rows, bytes, sha256 };
-        if Summary::of(path.open()?, rows)? != written {
+        if Summary::of(open_uncached(&path)?, rows)? != written {
             path.remove()?;
             return Err(damaged(&path, "does not read back as it was written"));
         }
@@ -71,6 +72,17 @@ impl Write for CheckedFile {
     }
 }
 
+/// Opens a file so as to read what its disk holds, and not what the page cache remembers.
+pub fn open_uncached(path: &Location) -> Result<Source> {
+    let source = path.open()?;
+    if path.is_local() {
+        let file = std::fs::File::open(path.to_string()).at(path)?;
+        // A file system that takes no such advice can still hold a backup.
+        _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+    }
+    Ok(source)
+}
+
 pub fn hexadecimal(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
@@ -78,6 +90,26 @@ pub fn hexadecimal(bytes: &[u8]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_is_read_back_from_its_disk() {
+        let fetched = || {
+            let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            counts.lines().find(|line| line.starts_with("read_bytes")).map(str::to_owned)
+        };
+        let folder = tempfile::TempDir::new().unwrap();
+        let path = Location::parse(folder.path().join("file").to_str().unwrap()).unwrap();
+        let mut file = CheckedFile::create(&path).unwrap();
+        file.write_all(&vec![1; 1 << 20]).unwrap();
+        let before = fetched();
+        file.finish(1).unwrap();
+        let after = fetched();
+        // This shows whether there is a disk at all, whose reads are counted.
+        let control = std::fs::File::open(path.to_string()).unwrap();
+        posix_fadvise(&control, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED).unwrap();
+        Summary::of(path.open().unwrap(), 1).unwrap();
+        assert!(before != after || after == fetched());
+    }
 
     #[test]
     fn a_file_that_is_not_kept_as_it_was_written_gets_no_checksum() {

@@ -32,7 +32,8 @@ use understudy_worker::Worker;
 use super::checksum::{CheckedFile, Summary};
 use super::image::NamedTable;
 use super::manifest::seal;
-use super::versions::{Layer, LayerEnd, RECEIPT_ENDING, Receipt, Selection, next_layer};
+use super::numerics::{from_texts, with_texts};
+use super::versions::{Layer, LayerStart, RECEIPT_ENDING, Receipt, Selection, next_layer};
 use super::{At, Result};
 use crate::{TRY_AGAIN, task_failure};
 
@@ -73,8 +74,9 @@ pub enum Direction {
         slice: SliceId,
         epoch: Epoch,
         view: ReadView,
-        previous: Option<LayerEnd>,
+        start: LayerStart,
         system: SystemId,
+        parent: Option<u64>,
     },
     /// `alone_from` is how many rows are stored already, if the file has a turn of its own.
     Read {
@@ -170,23 +172,29 @@ impl FileWork {
                     let positions: Vec<_> =
                         table.saved.iter().map(|(position, _)| *position).collect();
                     let batches = view.scan(&positions, &all);
-                    let batches = batches.map(|batch| match batch {
-                        Ok(batch) => Ok(batch.columns().to_vec()),
-                        Err(error) => Err(unreadable(worker.scan_failed(slice, error))),
+                    let batches = batches.flat_map(|batch| {
+                        let (columns, failure) = match batch {
+                            Ok(batch) => (Some(batch.columns().to_vec()), None),
+                            Err(error) => {
+                                (None, Some(unreadable(worker.scan_failed(slice, error))))
+                            }
+                        };
+                        let pieces = columns.map(|it| with_texts(it, &table.numerics, BATCH_BYTES));
+                        pieces.into_iter().flatten().map(Ok).chain(failure.map(Err))
                     });
                     write_all(&path, &table, batches, even_if_empty, MAX_FILE_BYTES, &encoding)
                         .map(Outcome::Written)
                 })
                 .await
             }
-            Direction::WriteLayer { slice, epoch, view, previous, system } => {
+            Direction::WriteLayer { slice, epoch, view, start, system, parent } => {
                 let (all, snapshot) = (Filter::default(), view.snapshot);
                 let view = worker.open_view(slice, epoch, view, table.shape.clone(), &all).await;
                 let (view, encoding) = (view.map_err(unreadable)?, self.encoding.clone());
                 aside(move || {
                     let failed = |error| unreadable(worker.scan_failed(slice, error));
                     let (mut layer, versions) =
-                        next_layer(&view, slice, previous, snapshot).map_err(failed)?;
+                        next_layer(&view, slice, start, snapshot).map_err(failed)?;
                     let batches = versions.batches().map(|batch| {
                         let (rows, lifetimes) = batch.map_err(failed)?;
                         layer.stamp(&table.shape, &rows, &lifetimes).at(&path)
@@ -196,7 +204,7 @@ impl FileWork {
                     let files =
                         write_all(&path, &stamped, batches, false, MAX_FILE_BYTES, &encoding)?;
                     layer.files = (0..).map(|nth| numbered(path.name(), nth)).zip(files).collect();
-                    let receipt = Receipt { system, table: table.shape.id, columns, layer };
+                    let receipt = Receipt { system, parent, table: table.shape.id, columns, layer };
                     if !receipt.layer.files.is_empty() {
                         let name = format!("{}{RECEIPT_ENDING}", path.name());
                         path.parent().join(&name).claim(&seal(&receipt)?)?;
@@ -392,8 +400,9 @@ impl Outlet {
 
 impl NamedTable {
     fn file_schema(&self) -> SchemaRef {
-        let field = |(position, name): &(usize, String)| {
+        let field = |(index, (position, name)): (usize, &(usize, String))| {
             let stored = match self.shape.columns[*position].column_type {
+                _ if self.numerics.contains(&index) => DataType::Utf8View,
                 ColumnType::Interval => DataType::Struct(interval_parts()),
                 // Parquet allows no scale below zero or beyond the precision.
                 ColumnType::Numeric { precision, scale }
@@ -405,12 +414,15 @@ impl NamedTable {
             };
             Field::new(name, stored, true)
         };
-        Arc::new(Schema::new(self.saved.iter().map(field).collect::<Fields>()))
+        Arc::new(Schema::new(self.saved.iter().enumerate().map(field).collect::<Fields>()))
     }
 
     fn whole_rows(&self, saved: &[ArrayRef]) -> std::result::Result<RecordBatch, ArrowError> {
         let arrays = self.shape.columns.iter().enumerate().map(|(position, column)| {
             match self.saved.iter().position(|(saved, _)| *saved == position) {
+                Some(index) if self.numerics.contains(&index) => {
+                    from_texts(&saved[index]).map_err(|error| ArrowError::ParseError(error.message))
+                }
                 Some(index) => convert(&saved[index], &column.column_type.arrow()),
                 None => Ok(understudy_query::row_ids(saved[0].len())),
             }
@@ -453,6 +465,7 @@ mod tests {
             name: "t".to_owned(),
             shape,
             saved: vec![(0, "k".to_owned())],
+            numerics: Vec::new(),
         };
         let folder = tempfile::TempDir::new().unwrap();
         let name = folder.path().join("slice.parquet");

@@ -3,21 +3,15 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use understudy_formats::{Encoded, Format};
+use understudy_formats::Encoded;
 use understudy_rows::TableShape;
 use understudy_transaction::Transaction;
 
+#[derive(Clone)]
 pub struct Image {
     pub entries: Vec<(String, Encoded)>,
     /// Every object's number is below this.
     pub next_id: u64,
-}
-
-impl Image {
-    /// Whether it is from before format 8, under whose rules some stored SQL means something else.
-    pub fn has_old_rules(&self) -> bool {
-        self.entries.iter().any(|(_, value)| value.format() < Format(8))
-    }
 }
 
 /// A transaction, and the tables whose rows are to be read or written in it.
@@ -35,4 +29,6 @@ pub struct NamedTable {
     pub shape: Arc<TableShape>,
     /// The positions and names of the columns that its files hold.
     pub saved: Vec<(usize, String)>,
+    /// The indexes in `saved` of the numbers that the files hold as [text](super::numerics).
+    pub numerics: Vec<usize>,
 }

@@ -15,13 +15,11 @@ use understudy_files::{Location, Target, aside};
 use understudy_formats::{Encoded, Format};
 use understudy_values::{SqlError, SqlState};
 
-use super::checksum::{CheckedFile, Summary, hexadecimal};
+use super::checksum::{CheckedFile, Summary, hexadecimal, open_uncached};
 use super::image::Image;
 use super::{At, Result, damaged, old_formats};
 
 pub const NAME: &str = "manifest.json";
-/// Its name until it is whole.
-pub const TEMPORARY_NAME: &str = "manifest.json.new";
 /// More objects than any system has made. A restore must use up all the numbers below the backup's.
 const MAX_NEXT_ID: u64 = 1 << 44;
 pub const REQUESTS_AT_ONCE: usize = 16;
@@ -36,6 +34,11 @@ struct Sealed {
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     taken_at: String,
+    /// That of the [`JobId`](super::JobId) which made it.
+    pub(super) command: Option<u64>,
+    /// The format of the release that made it, or the oldest that may have. Its SQL meant what that
+    /// release took it to mean.
+    pub rules: Format,
     pub tables: Vec<SavedTable>,
     #[serde(flatten)]
     image: SavedImage,
@@ -90,9 +93,11 @@ impl SavedImage {
 }
 
 impl Manifest {
-    pub fn new(image: Image) -> Manifest {
+    pub fn new(image: Image, command: u64) -> Manifest {
         Manifest {
             taken_at: humantime::format_rfc3339_seconds(std::time::SystemTime::now()).to_string(),
+            command: Some(command),
+            rules: Format::CURRENT,
             tables: Vec::new(),
             image: SavedImage::of(image),
         }
@@ -100,16 +105,6 @@ impl Manifest {
 
     pub fn image(&self, directory: &Location) -> Result<Image> {
         self.image.decode(directory)
-    }
-
-    pub fn write(&self, directory: &Location) -> Result<()> {
-        // An object in a store appears only when it is whole.
-        let first = directory.join(if directory.is_local() { TEMPORARY_NAME } else { NAME });
-        write_checked(&first, &seal(self)?)?;
-        if directory.is_local() {
-            first.rename(&directory.join(NAME))?;
-        }
-        directory.sync_folder()
     }
 
     pub fn read(directory: &Location, numbered: old_formats::Numbering) -> Result<Manifest> {
@@ -122,8 +117,7 @@ impl Manifest {
             opened => opened?,
         };
         old_formats::convert(format, &mut backup, numbered).map_err(|flaw| damaged(&path, flaw))?;
-        let manifest: Manifest =
-            serde_json::from_value(backup).map_err(|error| unreadable(&path, error))?;
+        let manifest: Manifest = parse(&path, backup)?;
         flaw(&manifest.image, &manifest.files())
             .map_or(Ok(manifest), |flaw| Err(damaged(&path, flaw)))
     }
@@ -152,16 +146,16 @@ pub fn write_checked(path: &Location, bytes: &[u8]) -> Result<()> {
     file.finish(0).map(drop)
 }
 
-/// For what has had only one format.
-pub fn read_sealed<T: DeserializeOwned>(path: &Location) -> Result<T> {
-    serde_json::from_value(unseal(path)?.1).map_err(|error| unreadable(path, error))
+/// Reads what has been [unsealed](unseal) from `path`.
+pub fn parse<T: DeserializeOwned>(path: &Location, contents: Value) -> Result<T> {
+    serde_json::from_value(contents).map_err(|error| unreadable(path, error))
 }
 
 fn unreadable(path: &Location, error: serde_json::Error) -> SqlError {
     damaged(path, format!("is unreadable: {error}"))
 }
 
-fn unseal(path: &Location) -> Result<(Format, Value)> {
+pub fn unseal(path: &Location) -> Result<(Format, Value)> {
     let (file, unreadable) = (path.open()?, |error| unreadable(path, error));
     // It is read only as far as it makes sense, since a damaged file may have any size.
     let Sealed { format, checksum: stated, mut backup } =
@@ -212,6 +206,22 @@ pub async fn check_files(directory: &Location, files: Vec<(PathBuf, Summary)>) -
     checks.buffered(REQUESTS_AT_ONCE).try_collect().await
 }
 
+/// Reads every file, and compares it with its checksum.
+pub async fn flaws_in_files(root: &Location, files: Vec<(PathBuf, Summary)>) -> Vec<SqlError> {
+    let check = |(file, expected): (PathBuf, Summary)| {
+        let path = within(root, &file);
+        aside(move || match open_uncached(&path) {
+            Err(error) if error.state == SqlState::UNDEFINED_FILE => {
+                Err(damaged(&path, "is missing"))
+            }
+            opened => expected.check(opened?, &path),
+        })
+    };
+    let outcomes: Vec<_> =
+        stream::iter(files).map(check).buffered(REQUESTS_AT_ONCE).collect().await;
+    outcomes.into_iter().filter_map(Result::err).collect()
+}
+
 /// Anybody can compute a checksum, so it shows only that there has been no accident.
 pub fn flaw(image: &SavedImage, files: &[(PathBuf, Summary)]) -> Option<String> {
     let mut listed = HashSet::new();
@@ -249,9 +259,9 @@ mod tests {
         let directory = Location::parse(folder.path().to_str().unwrap()).unwrap();
         let summary = Summary { rows: 0, bytes: 0, sha256: String::new() };
         let files = files.iter().map(|file| (file.into(), summary.clone())).collect();
-        let mut manifest = Manifest::new(Image { entries: Vec::new(), next_id });
+        let mut manifest = Manifest::new(Image { entries: Vec::new(), next_id }, 0);
         manifest.tables.push(SavedTable { schema: "s".to_owned(), name: "t".to_owned(), files });
-        manifest.write(&directory).unwrap();
+        write_checked(&directory.join(NAME), &seal(&manifest).unwrap()).unwrap();
         Manifest::read(&directory, |_, _| None)
             .err()
             .map(|error| error.to_string())

@@ -15,6 +15,7 @@ mod destination;
 mod files;
 mod image;
 mod manifest;
+mod numerics;
 mod old_formats;
 mod restoring;
 mod saving;
@@ -33,8 +34,8 @@ pub use manifest::Manifest;
 pub use restoring::restore_rows;
 pub use saving::save;
 pub use series::{
-    RESTORING, RestorePlan, Series, add_to_series, discard_unfinished, prune, show_coverage,
-    show_time,
+    RESTORING, RestorePlan, Series, add_to_series, discard_unfinished, doubt_about, prune,
+    show_coverage, show_time,
 };
 pub use verifying::{Verified, verify};
 
@@ -52,6 +53,15 @@ impl<T, E: std::fmt::Display> At<T> for Result<T, E> {
     }
 }
 
+/// A command that loses its gateway sends its job to another, which must know what was done for it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct JobId {
+    /// Random.
+    pub command: u64,
+    /// How often the command has sent the job before.
+    pub attempt: u32,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
     pub tables: usize,
@@ -61,8 +71,8 @@ pub struct Progress {
     pub bytes: u64,
     /// A restore has committed, and its definitions and keys are being checked.
     pub is_reviewing: bool,
-    /// If the job is run again, it goes on from where it stopped.
-    pub can_resume: bool,
+    /// Its files hold versions of rows.
+    pub is_of_series: bool,
     /// The first and the last time that a finished incremental backup can restore.
     pub covers: Option<(i64, i64)>,
 }

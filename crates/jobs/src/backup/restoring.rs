@@ -6,6 +6,7 @@
 
 use parking_lot::Mutex;
 use understudy_files::Location;
+use understudy_formats::Format;
 use understudy_host::Service;
 use understudy_placement::WorkerId;
 use understudy_transaction::{BulkAction, BulkGrant, Transaction};
@@ -32,6 +33,10 @@ pub async fn restore_rows(
     let total_files = manifest.tables.iter().map(|table| table.files.len() as u64).sum();
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
     let turn = &tokio::sync::Mutex::new(());
+    if manifest.rules < Format(10) {
+        // Those releases wrote each number in its stored form.
+        tables.iter_mut().for_each(|table| table.numerics.clear());
+    }
     for table in &*tables {
         let saved =
             manifest.tables.iter().find(|it| it.schema == table.schema && it.name == table.name);

@@ -21,19 +21,32 @@ use super::destination::{Destination, Owner, TABLES, UNFINISHED};
 use super::files::{Direction, FileTask, Outcome, numbered};
 use super::image::{Image, NamedTable, Tables};
 use super::manifest::{Manifest, SavedTable, within};
-use super::{Progress, Result, Summary};
+use super::{JobId, Progress, Result, Summary};
 use crate::{TRY_AGAIN, Workers};
 
 /// The `snapshot` is taken once the destination has been claimed.
 pub async fn save(
     workers: &Workers,
+    job: JobId,
     snapshot: impl Future<Output = Result<(Image, Tables, ReadView)>>,
     to: &Location,
     progress: &Mutex<Progress>,
 ) -> Result<()> {
-    let (root, number) = (to.clone(), workers.host.random());
-    let mut destination = aside(move || Destination::claim(root, number)).await?;
-    let saved = save_tables(workers, snapshot.await, &destination.owner, progress).await;
+    let root = to.clone();
+    if job.attempt > 0
+        && let Ok(manifest) = aside(move || Manifest::read(&root, |_, _| None)).await
+        && manifest.command == Some(job.command)
+    {
+        // The gateway of an earlier attempt died before it could say that it had finished.
+        manifest.check_files(to).await?;
+        progress.lock().tables = manifest.tables.len();
+        progress.lock().count(manifest.files().iter().map(|(_, summary)| summary));
+        let unfinished = to.join(UNFINISHED);
+        return aside(move || unfinished.remove()).await;
+    }
+    let root = to.clone();
+    let destination = aside(move || Destination::claim(root, job)).await?;
+    let saved = save_tables(workers, job, snapshot.await, &destination.owner, progress).await;
     let root = to.clone();
     aside(move || {
         let completed = saved.and_then(|manifest| {
@@ -43,7 +56,7 @@ pub async fn save(
                 (Retry::default(), Setback::Damage { is_being_repaired: false });
             loop {
                 destination.owner.confirm()?;
-                match manifest.write(&root) {
+                match destination.owner.complete(&manifest) {
                     Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                         std::thread::sleep(retry.after(damage, Instant::now()).ok_or(error)?);
                     }
@@ -51,7 +64,6 @@ pub async fn save(
                 }
             }
         });
-        destination.is_complete = completed.is_ok();
         destination.close();
         completed
     })
@@ -60,14 +72,16 @@ pub async fn save(
 
 async fn save_tables(
     workers: &Workers,
+    job: JobId,
     snapshot: Result<(Image, Tables, ReadView)>,
     owner: &Owner,
     progress: &Mutex<Progress>,
 ) -> Result<Manifest> {
-    let to = &owner.root;
+    let (to, tag) = (&owner.root, job.tag());
     // The transaction holds the snapshot until the backup ends.
     let (image, Tables { transaction: _transaction, tables, .. }, view) = snapshot?;
-    let (mut manifest, layout) = (Manifest::new(image), workers.council.map().layout.clone());
+    let (mut manifest, layout) =
+        (Manifest::new(image, job.command), workers.council.map().layout.clone());
     let total_files = (tables.len() * layout.slices().len()) as u64;
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
 
@@ -77,7 +91,7 @@ async fn save_tables(
         let save = async |slice: SliceId| {
             let name_of = |attempt: u64| match to.is_local() {
                 true => Path::new(UNFINISHED).join(format!("{attempt:016x}")),
-                false => directory.join(format!("slice-{}-{attempt:016x}.parquet", slice.0)),
+                false => directory.join(format!("slice-{}-{tag}-{attempt:x}.parquet", slice.0)),
             };
             // Even an empty table gets one file, which shows its columns.
             let even_if_empty = slice.0 == 0;
@@ -162,12 +176,6 @@ fn move_into_place(
             within(root, &written).rename(&within(root, &name))?;
         }
         files.push((if root.is_local() { name } else { written }, summary));
-    }
-    // A worker that was given up on may have finished a file all the same.
-    for found in directory.contents()? {
-        if !files.iter().any(|(name, _)| within(root, name) == found.location) {
-            found.location.remove()?;
-        }
     }
     directory.sync_folder()?;
     Ok(files)

@@ -2,14 +2,13 @@
 
 use std::path::PathBuf;
 
-use futures::{StreamExt, stream};
 use understudy_files::{Location, aside};
-use understudy_values::{SqlError, SqlState};
+use understudy_values::SqlError;
 
-use super::manifest::{Manifest, REQUESTS_AT_ONCE, within};
+use super::manifest::{Manifest, flaws_in_files};
 use super::old_formats::Numbering;
 use super::series::Series;
-use super::{Progress, Result, Summary, damaged};
+use super::{Progress, Result, Summary};
 
 /// What was found of one backup.
 #[derive(Default)]
@@ -17,6 +16,7 @@ pub struct Verified {
     /// In a series.
     pub number: Option<u64>,
     pub begins_chain: bool,
+    pub is_in_doubt: bool,
     pub covers: Option<(i64, i64)>,
     pub amount: Progress,
     pub flaws: Vec<SqlError>,
@@ -43,6 +43,7 @@ pub async fn verify(
                 let mut found = verify_files(root, backup.files()).await;
                 found.flaws.extend(series.check_link(before.as_ref(), &backup).err());
                 (found.begins_chain, found.covers) = (backup.begins_chain(), Some(backup.covers));
+                found.is_in_doubt = backup.is_in_doubt();
                 before = Some(backup);
                 found
             }
@@ -55,17 +56,5 @@ pub async fn verify(
 async fn verify_files(root: &Location, files: Vec<(PathBuf, Summary)>) -> Verified {
     let mut amount = Progress::default();
     files.iter().for_each(|(_, summary)| amount.count([summary]));
-    let check = |(file, expected): (PathBuf, Summary)| {
-        let path = within(root, &file);
-        aside(move || match path.open() {
-            Err(error) if error.state == SqlState::UNDEFINED_FILE => {
-                Err(damaged(&path, "is missing"))
-            }
-            opened => expected.check(opened?, &path),
-        })
-    };
-    let outcomes: Vec<_> =
-        stream::iter(files).map(check).buffered(REQUESTS_AT_ONCE).collect().await;
-    let flaws = outcomes.into_iter().filter_map(Result::err).collect();
-    Verified { amount, flaws, ..Verified::default() }
+    Verified { amount, flaws: flaws_in_files(root, files).await, ..Verified::default() }
 }

@@ -51,32 +51,44 @@ pub struct LayerEnd {
 #[derive(Serialize, Deserialize)]
 pub struct Receipt {
     pub system: SystemId,
+    /// The id of the backup that its own was to follow.
+    pub parent: Option<u64>,
     pub table: TableId,
     pub columns: Columns,
     pub layer: Layer,
 }
 
-/// The changes since `previous` if the slice still knows them all, and otherwise a base. The layer
-/// has no files yet.
+/// Where a layer is to begin.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum LayerStart {
+    /// There, if the slice still knows every change since. Otherwise it is like `Earliest`.
+    After(LayerEnd),
+    /// It is a base with all the history.
+    Earliest,
+    /// It is a base with none.
+    Snapshot,
+}
+
+/// The layer has no files yet.
 pub fn next_layer(
     view: &TableView,
     slice: SliceId,
-    previous: Option<LayerEnd>,
+    start: LayerStart,
     snapshot: Timestamp,
 ) -> Result<(Layer, Versions), StorageError> {
     let layer = |after, is_base, versions: Versions| {
         let end = LayerEnd { at: snapshot, rows: versions.rows_after };
         (Layer { slice, after, end, is_base, has_removals: false, files: Vec::new() }, versions)
     };
-    if let Some(LayerEnd { at, rows }) = previous
+    if let LayerStart::After(LayerEnd { at, rows }) = start
         && view.earliest().min(view.latest_commit()) <= at
         && let changes = view.versions(at, false)?
-        // A salvage may have given up commits that the earlier layers have.
         && changes.rows_before == rows
     {
         return Ok(layer(at, false, changes));
     }
-    Ok(layer(view.earliest(), true, view.versions(view.earliest(), true)?))
+    let after = if let LayerStart::Snapshot = start { snapshot } else { view.earliest() };
+    Ok(layer(after, true, view.versions(after, true)?))
 }
 
 impl NamedTable {
@@ -92,7 +104,7 @@ impl NamedTable {
         let column = |&(id, column_type): &_| Column { id, column_type, missing: Value::Null };
         let columns = columns.iter().chain(&stamps).map(column).collect();
         let shape = Arc::new(TableShape { columns, ..TableShape::clone(&self.shape) });
-        NamedTable { shape, saved, ..self.clone() }
+        NamedTable { shape, saved, numerics: Vec::new(), ..self.clone() }
     }
 }
 

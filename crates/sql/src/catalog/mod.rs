@@ -18,6 +18,7 @@
 //! | `dated/relation/OID` | a table's recent [`Conversion`]s, as a [`Dated`] list |
 //! | `restored` | a number that each full restore changes: see [`RESTORED`] |
 //! | `restoring/SOURCE` | as text, how far an unfinished restore has got with one table |
+//! | `restored_by/COMMAND` | as text, when a recent restore committed |
 //! | `last_backup` | see [`LAST_BACKUP`] |
 //!
 //! Roles and rights have entries too, as do counters: see [`access`](crate::access) and
@@ -42,7 +43,7 @@ mod view_options;
 
 use std::collections::BTreeSet;
 
-use understudy_council::CatalogView;
+use understudy_council::{CatalogChange, CatalogView};
 use understudy_formats::Encoded;
 use understudy_parser::parse_name;
 use understudy_rows::{ColumnId, TableId};
@@ -62,7 +63,7 @@ pub use packing::stored_value;
 pub use table::{Table, as_known};
 pub use view_options::ViewOptions;
 
-pub const TEMPORARY_PREFIX: &str = "pg_temp_";
+pub const TEMPORARY_PREFIX: &str = CatalogChange::TEMPORARY_SCHEMA;
 
 /// A restore keeps its objects' oids, which may be among those that open transactions have been
 /// given. So whoever takes a new oid relies on this entry, and a restore changes it.

@@ -17,7 +17,7 @@ pub struct ViewOptions {
 }
 
 impl ViewOptions {
-    fn key(view: Oid) -> String {
+    pub fn key(view: Oid) -> String {
         format!("options/{}", view.0)
     }
 

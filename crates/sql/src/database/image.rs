@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use understudy_council::CatalogChange;
-use understudy_formats::Encoded;
+use understudy_formats::{Encoded, Format};
 use understudy_jobs::backup::{Image, NamedTable, RESTORING, Tables};
 use understudy_rows::Filter;
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
-use understudy_values::{Result, SqlState};
+use understudy_values::{Result, SqlState, SqlType};
 
 use super::Database;
 use crate::catalog::{self, Body, LAST_BACKUP, Oid, RESTORED, TEMPORARY_PREFIX, Table};
@@ -24,6 +24,9 @@ use crate::statements::remove_within;
 /// A `setval` just after a backup's snapshot may take a sequence back behind that snapshot's rows,
 /// so another is taken, up to this many times. One that is set all the time is saved as it is.
 const MAX_REPEATS: usize = 8;
+/// The prefix of the entries by which a command that has lost its gateway learns that its restore
+/// has committed.
+pub(super) const RESTORED_BY: &str = "restored_by/";
 
 impl Database {
     /// Everything but temporary relations, at one snapshot. The transaction is not to be committed.
@@ -67,8 +70,9 @@ impl Database {
         }
     }
 
-    /// A transaction that has made the image's objects, with no rows yet.
-    pub async fn begin_restore(&self, image: Image) -> Result<Tables> {
+    /// A transaction that has made the image's objects, with no rows yet. Their SQL was written
+    /// under the `rules` of that format's release.
+    pub async fn begin_restore(&self, image: Image, rules: Format) -> Result<Tables> {
         // First, so that nothing made from now on can have the oid of something in the image.
         let (mut wanted, mut next) = (1, 0);
         while wanted > 0 {
@@ -86,7 +90,6 @@ impl Database {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
         }
-        let has_old_rules = image.has_old_rules();
         let restored = (RESTORED.to_owned(), Encoded::of(&next));
         for (key, value) in image.entries.into_iter().chain([restored]) {
             transaction.change_catalog(key, Some(CatalogEntry { value, table: None }));
@@ -104,7 +107,7 @@ impl Database {
             }
             catalog::store(&mut transaction, &relation);
         }
-        let warnings = match has_old_rules {
+        let warnings = match rules < Format(8) {
             true => self.keep_former_rows(&mut transaction).await?,
             false => Vec::new(),
         };
@@ -113,16 +116,25 @@ impl Database {
 }
 
 /// Whether the entry tells of this system's own backups and restores, which concern no other.
-fn is_bookkeeping(key: &str) -> bool {
-    [RESTORED, LAST_BACKUP].contains(&key) || key.starts_with(RESTORING)
+pub(super) fn is_bookkeeping(key: &str) -> bool {
+    [RESTORED, LAST_BACKUP].contains(&key)
+        || [RESTORING, RESTORED_BY].iter().any(|prefix| key.starts_with(prefix))
 }
 
 pub(super) fn named_table(relation: catalog::Relation) -> Result<NamedTable> {
     let Table { schema, name, shape, columns, .. } = &*Table::new(relation)?;
     // Parquet cannot count the rows of a table with no columns, so that one keeps its row ids.
     let saved = columns.iter().enumerate().filter(|(_, it)| !it.hidden || columns.len() == 1);
+    let numerics = saved.clone().enumerate().filter(|(_, (_, it))| it.sql_type == SqlType::Numeric);
+    let numerics = numerics.map(|(index, _)| index).collect();
     let saved = saved.map(|(position, it)| (position, it.name.clone())).collect();
-    Ok(NamedTable { schema: schema.clone(), name: name.clone(), shape: shape.clone(), saved })
+    Ok(NamedTable {
+        schema: schema.clone(),
+        name: name.clone(),
+        shape: shape.clone(),
+        saved,
+        numerics,
+    })
 }
 
 fn tables_of(transaction: Transaction) -> Result<Tables> {

@@ -1,6 +1,7 @@
 //! A gateway's entry point: it starts the shared services, and makes a session for each client.
 
 mod image;
+mod meanings;
 mod one_table;
 mod point_in_time;
 mod review;

@@ -149,9 +149,13 @@ impl Database {
 }
 
 fn ensure_room(catalog: &Catalog, schema: &str, name: &str) -> Result<()> {
-    if schema != "public" && catalog.get(&catalog::schema_key(schema)).is_none() {
+    if name.is_empty() {
+        Err(SqlState::SYNTAX_ERROR.error("a table's name cannot be empty"))
+    } else if schema != "public" && catalog.get(&catalog::schema_key(schema)).is_none() {
         Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist")))
-    } else if catalog.get(&catalog::name_key(schema, name)).is_some() {
+    } else if catalog.get(&catalog::name_key(schema, name)).is_some()
+        || catalog::holder_of_index(catalog, schema, name)?.is_some()
+    {
         Err(SqlState::DUPLICATE_TABLE
             .error(format!("relation \"{name}\" already exists"))
             .with_hint("Give the restored table another name with --as."))

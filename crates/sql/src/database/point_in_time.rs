@@ -1,19 +1,24 @@
 //! The catalog's part in incremental backups, and in restoring a time that lies between two.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::UNIX_EPOCH;
 
-use understudy_formats::Encoded;
+use understudy_formats::{Encoded, Format};
 use understudy_jobs::backup::{Image, NamedTable, RestorePlan, Tables};
+use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
-use understudy_transaction::{Audience, CatalogEntry, Coordinator};
+use understudy_transaction::{Audience, CatalogEntry, Coordinator, Transaction};
 use understudy_values::{Result, SqlError};
 
-use super::image::named_table;
+use super::image::{RESTORED_BY, is_bookkeeping, named_table};
 use super::{Database, TableChoice};
 use crate::access::{Object, Rights};
-use crate::catalog::{self, Body, LAST_BACKUP, Relation, TableDefinition};
+use crate::catalog::{self, Body, LAST_BACKUP, Oid, Relation, TableDefinition, ViewOptions};
 use crate::error::failed;
+use crate::sequences;
+
+/// For so many seconds a command can learn that its restore has committed.
+const RESTORES_REMEMBERED_FOR: u64 = 7 * 24 * 3600;
 
 /// The table that an entry of the catalog defines.
 pub fn table_in_entry(entry: &Encoded) -> Result<NamedTable> {
@@ -31,15 +36,23 @@ impl Database {
         plan: &RestorePlan,
         choice: Option<&TableChoice>,
     ) -> Result<Tables> {
-        let Image { entries, next_id } = plan.image()?;
+        let Image { entries, next_id } = plan.image.clone();
         let mut entries = BTreeMap::from_iter(entries);
         for (key, former) in &plan.former_entries {
             revert(&mut entries, key, former, choice.is_none())?;
         }
+        entries.retain(|key, _| !is_bookkeeping(key));
+        let relations = entries.iter().filter(|(key, _)| catalog::oid_in_key(key).is_some());
+        let relations: Vec<Relation> =
+            relations.map(|(_, value)| catalog::decode(value)).collect::<Result<_>>()?;
+        remove_temporary(&mut entries, &relations)?;
+        for sequence in relations.iter().filter_map(Relation::sequence) {
+            sequences::skip_leased(&mut entries, &plan.leased, sequence)?;
+        }
         let image = Image { entries: Vec::from_iter(entries), next_id };
         match choice {
             Some(choice) => self.begin_restore_of_table(image, choice).await,
-            None => self.begin_restore(image).await,
+            None => self.begin_restore(image, Format::CURRENT).await,
         }
     }
 
@@ -65,10 +78,44 @@ impl Database {
     }
 
     /// Keeps `AS OF` from showing these tables half filled, with rows that a later layer removed.
-    pub async fn forget_staging(&self, tables: Vec<TableId>) -> Result<()> {
-        let now = self.council().timestamp().await.map_err(failed)?.timestamp;
-        let cuts = tables.into_iter().map(|table| (table, now)).collect();
+    /// Their history then begins at a timestamp, or else now.
+    pub async fn forget_staging(&self, tables: &[TableId], upto: Option<Timestamp>) -> Result<()> {
+        let upto = match upto {
+            Some(upto) => upto,
+            None => self.council().timestamp().await.map_err(failed)?.timestamp,
+        };
+        let cuts = tables.iter().map(|&table| (table, upto)).collect();
         self.council().cut_history(cuts).await.map_err(failed)
+    }
+
+    /// Commits the transaction that makes a restore's objects, and gives its timestamp.
+    pub async fn commit_restore(
+        &self,
+        mut transaction: Transaction,
+        command: u64,
+    ) -> Result<Option<Timestamp>> {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let entry = CatalogEntry { value: now.to_string().into(), table: None };
+        transaction.change_catalog_for(Audience::Users, restored_by(command), Some(entry));
+        let timestamp = transaction.commit().await.map_err(failed)?;
+        // A failure leaves them for the next time.
+        _ = self.forget_old_restores().await;
+        Ok(timestamp)
+    }
+
+    async fn forget_old_restores(&self) -> Result<()> {
+        let mut transaction = self.begin_reading().await?;
+        for (key, entry) in transaction.catalog().clone().scan(RESTORED_BY) {
+            if seconds_since(entry) > Some(RESTORES_REMEMBERED_FOR) {
+                transaction.change_catalog_for(Audience::Users, key.to_owned(), None);
+            }
+        }
+        transaction.commit().await.map(drop).map_err(failed)
+    }
+
+    /// Whether any gateway has committed this command's restore.
+    pub async fn has_restored(&self, command: u64) -> Result<bool> {
+        Ok(self.begin_reading().await?.catalog().get(&restored_by(command)).is_some())
     }
 
     /// Records that a backup is complete, which began so many seconds after 1970 did.
@@ -82,14 +129,42 @@ impl Database {
 
     /// The seconds since the last complete backup began, as far as this gateway has heard.
     pub fn backup_age(&self) -> Option<u64> {
-        let catalog = self.council().latest_catalog();
-        let began = str::from_utf8(catalog.get(LAST_BACKUP)?.value.bytes()).ok()?.parse().ok()?;
-        Some(UNIX_EPOCH.elapsed().ok()?.as_secs().saturating_sub(began))
+        seconds_since(self.council().latest_catalog().get(LAST_BACKUP)?)
     }
 }
 
-/// Gives a table the definition with which its rows were stored before `TRUNCATE` or a rewrite
-/// replaced them. It keeps its name, and its ties to other objects.
+fn restored_by(command: u64) -> String {
+    format!("{RESTORED_BY}{command:016x}")
+}
+
+fn seconds_since(entry: &CatalogEntry) -> Option<u64> {
+    let then = str::from_utf8(entry.value.bytes()).ok()?.parse().ok()?;
+    Some(UNIX_EPOCH.elapsed().ok()?.as_secs().saturating_sub(then))
+}
+
+/// The catalog's history lacks temporary tables and all temporary names. This takes out the other
+/// temporary `relations`, and the entries that belong to either kind.
+fn remove_temporary(entries: &mut BTreeMap<String, Encoded>, relations: &[Relation]) -> Result<()> {
+    for relation in relations.iter().filter(|it| it.is_temporary()) {
+        let own = [catalog::relation_key(relation.oid), ViewOptions::key(relation.oid)];
+        catalog::pointers(relation).iter().chain(&own).for_each(|key| _ = entries.remove(key));
+    }
+    let mut lasting =
+        BTreeSet::from_iter(relations.iter().filter(|it| !it.is_temporary()).map(|it| it.oid.0));
+    for (_, schema) in entries.iter().filter(|(key, _)| key.starts_with("schema/")) {
+        lasting.insert(catalog::decode::<Oid>(schema)?.0);
+    }
+    let is_gone = |oid| oid > Oid::numbered(0).0 && !lasting.contains(&oid);
+    entries.retain(|key, _| match Vec::from_iter(key.split('/'))[..] {
+        ["comment", owner, _] | ["drawn", _, owner] => !owner.parse().is_ok_and(is_gone),
+        ["temporary-rights", _] => false,
+        _ => true,
+    });
+    Ok(())
+}
+
+/// For a backup of format 9: gives a table the definition with which its rows were stored before
+/// `TRUNCATE` or a rewrite replaced them. It keeps its name, and its ties to other objects.
 fn revert(
     entries: &mut BTreeMap<String, Encoded>,
     key: &str,

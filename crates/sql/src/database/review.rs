@@ -5,15 +5,16 @@
 //! afterwards: a backup may be the last copy of its rows, and no definition is worth losing them.
 
 use understudy_binder::Binder;
-use understudy_parser::SqlText;
+use understudy_formats::Format;
 use understudy_transaction::Transaction;
-use understudy_values::{Context, Result, SqlError, SqlType};
+use understudy_values::{Context, Result, SqlError, SqlState};
 
+use super::meanings::{changed_meanings, padded_keys};
 use super::{DATABASE_NAME, Database, TableChoice};
-use crate::access::RoleId;
+use crate::access::{RoleId, RowSecurity};
 use crate::activity::now;
 use crate::catalog::{
-    self, Body, ForeignKey, Index, IndexKey, Relation, Table, TableDefinition, is_word,
+    self, Body, Index, IndexKey, Oid, Relation, Table, TableDefinition, oid_literals,
 };
 use crate::context::{ClientState, StatementContext};
 use crate::error::failed;
@@ -63,7 +64,7 @@ impl Database {
     pub async fn review_restore(
         &self,
         choice: Option<&TableChoice>,
-        has_old_rules: bool,
+        rules: Format,
     ) -> Result<Vec<String>> {
         let (mut transaction, mut warnings) = (self.begin_reading().await?, Vec::new());
         let scope = self.context(&mut transaction, &mut administrator()?).scope();
@@ -77,10 +78,8 @@ impl Database {
             let (scope, own) = (scope.fork(), relation.clone());
             let binding = self.0.services.on_planning_thread(move || {
                 let mut found = broken_parts(&scope, &own)?;
-                if has_old_rules {
-                    found.extend(changed_meanings(&scope, &own)?);
-                }
-                Ok((found, keys_of(&scope, &own, has_old_rules)?))
+                found.extend(changed_meanings(&scope, &own, rules)?);
+                Ok((found, keys_of(&scope, &own, rules < Format(8))?))
             });
             let unchecked = |error| format!("could not be checked: {}", words(&error));
             let (mut found, keys) =
@@ -110,7 +109,7 @@ impl Database {
         }
     }
 
-    async fn begin_reading(&self) -> Result<Transaction> {
+    pub(super) async fn begin_reading(&self) -> Result<Transaction> {
         let mut transaction = self.0.services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
         Ok(transaction)
@@ -172,7 +171,14 @@ fn broken_parts(scope: &Scope, relation: &Relation) -> Result<Vec<String>> {
             let target = table.target(position);
             let compile = |default| compiler().compile(&default, &[], Some(&target)).map(drop);
             let part = format!("has a default for \"{}\" that ", column.name);
-            note(part, table.default_of(position).and_then(compile));
+            let mut named = column.default.iter().flat_map(oid_literals).flatten();
+            let found = named.try_for_each(|(_, oid)| match scope.find_oid(oid)? {
+                None if oid.0 > Oid::numbered(0).0 => {
+                    Err(SqlState::UNDEFINED_TABLE.error("it names a relation that was dropped"))
+                }
+                _ => Ok(()),
+            });
+            note(part, table.default_of(position).and_then(compile).and(found));
         }
         for check in &table.definition.checks {
             let compiled = table.condition_of(check).and_then(|(condition, columns)| {
@@ -187,46 +193,10 @@ fn broken_parts(scope: &Scope, relation: &Relation) -> Result<Vec<String>> {
             });
             note(format!("has an index \"{}\" that ", index.name), compiled);
         }
-    }
-    Ok(found)
-}
-
-/// What still binds, and may give other answers than it did before format 8.
-fn changed_meanings(scope: &Scope, relation: &Relation) -> Result<Vec<String>> {
-    let mut texts: Vec<&SqlText> = Vec::from_iter(relation.view().map(|view| &view.query));
-    texts.extend(relation.function().map(|function| &function.body));
-    let mut reasons = Vec::new();
-    if let Some(table) = relation.table() {
-        texts.extend(table.columns.iter().filter_map(|column| column.default.as_ref()));
-        texts.extend(table.checks.iter().map(|check| &check.condition));
-        for Index { keys, predicate, .. } in &table.indexes {
-            texts.extend(keys.iter().filter_map(IndexKey::expression).chain(predicate));
-        }
-        for ForeignKey { name, .. } in padded_keys(scope, table)? {
-            reasons.push(format!("its foreign key \"{name}\" compares char(n) as PostgreSQL does"));
-        }
-    }
-    let tokens = texts.iter().filter_map(|text| text.tokens().ok()).flatten();
-    if tokens.into_iter().any(|it| is_word(&it, &["ilike"]) || it.to_string().ends_with("~~*")) {
-        reasons.push("ILIKE folds case as lower does".to_owned());
-    }
-    if relation.view().map_or(Ok(false), |view| scope.needs_schemas_of_columns(view))? {
-        reasons.push("a column that is written with its schema is that schema's".to_owned());
-    }
-    Ok(reasons.iter().map(|reason| format!("may have changed its meaning: now {reason}")).collect())
-}
-
-/// The foreign keys between a `char(n)` and another type.
-fn padded_keys<'t>(scope: &Scope, table: &'t TableDefinition) -> Result<Vec<&'t ForeignKey>> {
-    let is_padded = |table: &TableDefinition, id| {
-        matches!(table.columns[table.position_of(id)].sql_type, SqlType::Char(_))
-    };
-    let mut found = Vec::new();
-    for key in &table.foreign_keys {
-        let parent = &scope.table_of(key.parent)?.definition;
-        let mut pairs = key.columns.iter().zip(&key.referenced);
-        if pairs.any(|(&own, &other)| is_padded(table, own) != is_padded(parent, other)) {
-            found.push(key);
+        for policy in RowSecurity::of(&scope.catalog, relation.oid)?.policies {
+            let bind = |it| checking().bind_view((relation.oid, &relation.name), it, &[], None);
+            let bound = policy.conditions().try_for_each(|condition| bind(condition).map(drop));
+            note(format!("has a policy \"{}\" that ", policy.name), bound);
         }
     }
     Ok(found)

@@ -9,7 +9,9 @@ use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use understudy_files::Location;
 use understudy_host::{HUNG_AFTER, Host};
-use understudy_jobs::backup::{self, Progress, Verified, show_coverage, show_time};
+use understudy_jobs::backup::{
+    self, JobId, Progress, Verified, doubt_about, show_coverage, show_time,
+};
 use understudy_placement::NodeId;
 use understudy_sql::entry_of_unnumbered_backup;
 use understudy_values::{Context, SqlState, calendar_text};
@@ -24,19 +26,18 @@ const REFRESH: Duration = Duration::from_millis(200);
 const LINE_GAP: Duration = Duration::from_secs(10);
 /// How long a job that has lost its gateway waits for another, and how many it may lose.
 const GATEWAY_WAIT: Duration = Duration::from_secs(60);
-const MAX_LOST_GATEWAYS: usize = 5;
+const MAX_LOST_GATEWAYS: u32 = 5;
 
 pub async fn run(system: &System, job: Job) -> Result<()> {
     let (host, started) = (system.operator()?, Instant::now());
-    let (mut gateway, mut lost) = (a_gateway(system, &host).await?, 0);
-    let mut can_resume = matches!(job, Job::IncrementalBackup { .. });
+    let mut gateway = a_gateway(system, &host).await?;
+    let mut id = JobId { command: host.random(), attempt: 0 };
     let (progress, warnings) = loop {
-        if let Some(Reply::Finished(outcome)) = attempt(&host, gateway, &job, &mut can_resume).await
-        {
+        if let Some(Reply::Finished(outcome)) = attempt(&host, gateway, id, &job).await {
             break outcome.map_err(Error::Job)?;
         }
-        lost += 1;
-        if !can_resume || lost > MAX_LOST_GATEWAYS {
+        id.attempt += 1;
+        if id.attempt > MAX_LOST_GATEWAYS {
             return Err(Error::JobLost(gateway));
         }
         eprintln!("{gateway} stopped answering; the work goes on as soon as a gateway does");
@@ -69,16 +70,15 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
 }
 
 /// `None` if the gateway was lost.
-async fn attempt(host: &Host, gateway: NodeId, job: &Job, can_resume: &mut bool) -> Option<Reply> {
+async fn attempt(host: &Host, gateway: NodeId, id: JobId, job: &Job) -> Option<Reply> {
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} files, {msg}, {eta} left");
     let bar = ProgressBar::new(0).with_style(style.expect("the template is valid"));
     let watch = async {
         let mut last_line = Instant::now();
         // The death of the gateway breaks the connection. Its pause is waited out.
         while let Some(Reply::Progress(progress)) =
-            admin::ask(host, gateway, Request::Progress, HUNG_AFTER).await
+            admin::ask(host, gateway, Request::Progress(id), HUNG_AFTER).await
         {
-            *can_resume |= progress.can_resume;
             bar.set_length(progress.total_files);
             bar.set_position(progress.files);
             bar.set_message(amount(progress));
@@ -95,7 +95,7 @@ async fn attempt(host: &Host, gateway: NodeId, job: &Job, can_resume: &mut bool)
         }
     };
     let reply = tokio::select! {
-        reply = admin::ask(host, gateway, Request::Run(job.clone()), Duration::MAX) => reply,
+        reply = admin::ask(host, gateway, Request::Run(id, job.clone()), Duration::MAX) => reply,
         () = watch => None,
     };
     bar.finish_and_clear();
@@ -103,18 +103,21 @@ async fn attempt(host: &Host, gateway: NodeId, job: &Job, can_resume: &mut bool)
 }
 
 pub async fn verify(path: &Location) -> Result<()> {
-    let mut damaged = 0;
-    let report = |Verified { number, begins_chain, covers, amount, flaws }| {
+    let (mut damaged, mut in_doubt) = (0, Vec::new());
+    let report = |Verified { number, begins_chain, is_in_doubt, covers, amount, flaws }| {
         let name = number.map_or("A full backup".to_owned(), |it| format!("Backup {it}"));
         let chain = if begins_chain { " (begins a chain)" } else { "" };
         let covers = covers.map(|it| format!(", covers {}", show_coverage(&[it])));
         let (files, bytes) = (amount.files, ByteSize(amount.bytes));
-        println!("{name}{chain}: {files} files, {bytes}{}", covers.unwrap_or_default());
+        let doubt = if is_in_doubt { ", in doubt" } else { "" };
+        println!("{name}{chain}: {files} files, {bytes}{doubt}{}", covers.unwrap_or_default());
+        in_doubt.extend(number.filter(|_| is_in_doubt));
         flaws.iter().for_each(|flaw| eprintln!("{}", flaw.message));
         damaged += usize::from(!flaws.is_empty());
     };
     let numbered = |key: &str, bytes: Vec<u8>| entry_of_unnumbered_backup(key, bytes.into());
     backup::verify(path, numbered, report).await.map_err(Error::Job)?;
+    doubt_about(&in_doubt).iter().for_each(|warning| eprintln!("warning: {warning}"));
     if damaged > 0 {
         let message =
             format!("{damaged} of the backups in {path} cannot be read as they were written");
@@ -140,7 +143,7 @@ pub fn parse_time(text: &str) -> std::result::Result<i64, String> {
 
 fn amount(progress: Progress) -> String {
     let stage = if progress.is_reviewing { ", committed, checking keys" } else { "" };
-    let unit = if progress.can_resume { "versions of rows" } else { "rows" };
+    let unit = if progress.is_of_series { "versions of rows" } else { "rows" };
     format!("{} {unit}, {}{stage}", HumanCount(progress.rows), ByteSize(progress.bytes))
 }
 

@@ -98,6 +98,22 @@ async fn a_backup_under_load_and_faults_restores_into_a_system_of_another_size()
 }
 
 #[tokio::test]
+async fn a_plain_numeric_is_saved_as_text_and_comes_back_with_its_scale() {
+    let saved = TempDir::new().unwrap();
+    let path = saved.path().display();
+    let system = System::start(&["--workers", "2", "--set", &format!("file_locations={path}")]);
+    let client = system.connect().await;
+    let tables = "CREATE TABLE t (n numeric); CREATE TABLE texts (n text); INSERT INTO t
+        VALUES (1.50), (-0.0070), (0.00), (NULL), ('NaN'), ('-Infinity'), (1e-999), (3e5000)";
+    rows(&client, tables).await;
+    succeed(&mut backup(&system, saved.path()));
+    succeed(restore(&system, saved.path()).args(["--table", "t", "--as", "again"]));
+    rows(&client, &format!("COPY texts FROM '{path}/tables/public.t/*.parquet'")).await;
+    let all = async |table| rows(&client, &format!("SELECT n::text FROM {table} ORDER BY 1")).await;
+    assert_eq!([all("again").await, all("texts").await], [all("t").await, all("t").await]);
+}
+
+#[tokio::test]
 async fn an_incomplete_or_damaged_backup_leaves_nothing() {
     let (system, saved) = (System::start(&["--workers", "4"]), TempDir::new().unwrap());
     let client = system.connect().await;
@@ -120,7 +136,7 @@ async fn an_incomplete_or_damaged_backup_leaves_nothing() {
         ("manifest.json", flip, "damaged"),
         (
             "manifest.json",
-            |bytes| Some(String::from_utf8(bytes).ok()?.replacen(": 9", ": 99", 1).into()),
+            |bytes| Some(String::from_utf8(bytes).ok()?.replacen(": ", ": 99", 1).into()),
             "format 99",
         ),
         ("manifest.json", |_| None, "no complete backup"),
@@ -191,6 +207,8 @@ async fn one_table_is_restored_beside_the_original() {
         command
     };
     assert!(fail(&mut restore(&["--table", "item"])).contains("--as"));
+    assert!(fail(&mut restore(&["--table", "item", "--as", "item_pkey"])).contains("exists"));
+    assert!(fail(&mut restore(&["--table", "item", "--as", "\"\""])).contains("name"));
     assert!(fail(&mut restore(&["--table", "other"])).contains("no table public.other"));
     assert!(fail(&mut restore(&["--table", "item", "--as", "no.item"])).contains("schema"));
     succeed(&mut restore(&["--table", "item", "--as", "old_item"]));
@@ -324,7 +342,7 @@ async fn a_full_system_of_the_smallest_workers_is_restored_into_another_like_it(
 }
 
 /// The warnings of a restore that must succeed.
-fn warnings_of(command: &mut Command) -> Vec<String> {
+pub fn warnings_of(command: &mut Command) -> Vec<String> {
     let output = command.output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{said}");

@@ -1,5 +1,10 @@
 //! Incremental backups, and restoring any time that they cover.
 
+mod definitions;
+mod earlier_release;
+mod interruptions;
+mod random;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
-use crate::backup::{backup, restore, succeed_aside};
+use crate::backup::{backup, restore, succeed_aside, warnings_of};
 use crate::seeing::{console_of, fetch};
 use crate::support::{System, eventually, fail, refusal, rows, succeed, understudy};
 
@@ -111,39 +116,6 @@ async fn each_time_between_the_backups_has_the_rows_that_it_had() {
 }
 
 #[tokio::test]
-async fn an_earlier_definition_takes_nothing_from_later_columns_or_refreshes() {
-    let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "2"]));
-    let (client, restored, series) =
-        (old.connect().await, new.connect().await, TempDir::new().unwrap());
-    rows(&client, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
-    rows(&client, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM t").await;
-    let time = now(&client).await;
-    for change in [
-        "ALTER TABLE t ADD COLUMN later serial",
-        "CREATE VIEW shown AS SELECT later FROM t",
-        "CREATE ROLE ann",
-        "GRANT SELECT (later) ON t TO ann",
-        "INSERT INTO t VALUES (2)",
-        "REFRESH MATERIALIZED VIEW total",
-    ] {
-        rows(&client, change).await;
-    }
-    succeed(&mut add(&old, &series));
-
-    succeed(restore(&new, series.path()).args(["--at", &time]));
-    rows(&restored, "ALTER TABLE t ADD COLUMN secret int DEFAULT 42").await;
-    assert_eq!(refusal(&restored, "SELECT * FROM shown").await.0, "42703");
-    let granted = "SELECT count(*) FROM pg_class WHERE relname = 't' AND relacl::text LIKE '%ann%'";
-    assert_eq!(rows(&restored, granted).await, ["0"]);
-    assert_eq!(contents(&restored, "total").await, ["1"]);
-    let dated = "SELECT rows_as_of FROM understudy.materialized_views";
-    assert_eq!(rows(&restored, dated).await, ["NULL"]);
-
-    succeed(restore(&new, series.path()).args(["--at", &time, "--table", "t", "--as", "copy"]));
-    assert_eq!(contents(&restored, "copy").await, ["1"]);
-}
-
-#[tokio::test]
 async fn backups_beside_additions_and_a_backdated_fill_give_what_as_of_gives() {
     let (system, series) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
     let (client, filler) = (system.connect().await, system.connect().await);
@@ -164,15 +136,22 @@ async fn backups_beside_additions_and_a_backdated_fill_give_what_as_of_gives() {
             times.push(now(&client).await);
             succeed_aside(add(&system, &series)).await;
         }
-        rows(&filler, "BEGIN; CREATE TABLE filled AS SELECT * FROM stock").await;
+        let maker = system.connect().await;
+        rows(&maker, "CREATE TABLE filled (LIKE stock)").await;
+        rows(&maker, "BEGIN; CREATE TABLE made AS SELECT * FROM stock").await;
+        rows(&filler, "SET sources_as_of_start = on").await;
+        rows(&filler, "BEGIN; INSERT INTO filled SELECT * FROM stock").await;
         rows(&client, "INSERT INTO stock VALUES (6, 0)").await;
         times.push(now(&client).await);
         rows(&filler, "COMMIT").await;
+        rows(&maker, "COMMIT").await;
         succeed_aside(add(&system, &series)).await;
         is_done.store(true, Ordering::Relaxed);
         times
     };
     let (times, ..) = tokio::join!(saving, feed(1), feed(5), feed(7));
+    let unmade = ["--at", &times[3], "--table", "made", "--as", "earlier"];
+    assert!(fail(restore(&system, series.path()).args(unmade)).contains("of table public.made"));
     let cases = times.iter().map(|time| ("stock", time)).chain([("filled", &times[3])]);
     for (table, time) in cases {
         let options = ["--at", time, "--table", table, "--as", "earlier"];
@@ -244,8 +223,8 @@ async fn an_unfinished_backup_is_continued_and_pruning_leaves_what_is_needed() {
     };
     compare().await;
 
-    let time = now(&client).await;
     rows(&client, "DROP TABLE gone").await;
+    let time = now(&client).await;
     succeed(add(&system, &series).arg("--new-chain"));
     let complaint = fail(restore(&system, series.path()).args(["--table", "gone", "--at", &time]));
     assert!(complaint.contains("backups of table public.gone"), "{complaint}");
@@ -257,6 +236,9 @@ async fn an_unfinished_backup_is_continued_and_pruning_leaves_what_is_needed() {
     fs::rename(&needed, &moved).unwrap();
     assert!(fail(&mut prune).contains("is missing") && !files_of(&series, 1).is_empty());
     fs::rename(&moved, &needed).unwrap();
+    flip_a_bit(&needed);
+    assert!(fail(&mut prune).contains("its checksum") && !files_of(&series, 1).is_empty());
+    flip_a_bit(&needed);
     let running = series.path().join("files/000004/1-0-0.parquet");
     fs::create_dir(running.parent().unwrap()).and_then(|()| fs::write(&running, "")).unwrap();
     assert!(succeed(&mut prune).contains("Removed 1 backups"));
@@ -293,4 +275,72 @@ async fn without_history_only_the_backups_own_times_are_covered() {
     succeed(&mut restore("newer", &[]));
     let sums = "SELECT (SELECT sum(n) FROM older), (SELECT sum(n) FROM newer)";
     assert_eq!(rows(&client, sums).await, ["5050 55"]);
+}
+
+#[tokio::test]
+async fn nothing_from_before_a_salvage_is_built_on() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, [whole, unfinished]) =
+        (system.connect().await, [(); 2].map(|()| TempDir::new().unwrap()));
+    rows(&client, "CREATE TABLE t AS SELECT k, 0 AS n FROM generate_series(1, 100) k").await;
+    succeed(system.command("drain").arg("worker-1"));
+    eventually("it has stopped", || system.node("worker-1")["pid"].is_null());
+    rows(&client, "UPDATE t SET n = 1").await;
+    [&whole, &unfinished].iter().for_each(|series| drop(succeed(&mut add(&system, series))));
+    fs::remove_file(unfinished.path().join("backups/000001.json")).unwrap();
+    system.destroy("worker-0");
+    system.launch("worker-1");
+    eventually("it is salvaged", || {
+        system.command("salvage").arg("--yes").output().unwrap();
+        system.node("worker-1")["state"] == "serving"
+    });
+    system.launch("worker-0");
+    system.wait_until_serving();
+    assert_eq!(rows(&client, "SELECT count(*) FROM t WHERE n = 1").await, ["0"]);
+
+    assert!(warnings_of(&mut add(&system, &whole)).concat().contains("since a salvage"));
+    succeed(&mut add(&system, &unfinished));
+    for series in [whole, unfinished] {
+        succeed(restore(&system, series.path()).args(["--table", "t", "--as", "copy"]));
+        assert_eq!(contents(&client, "copy").await, contents(&client, "t").await);
+        rows(&client, "DROP TABLE copy").await;
+    }
+}
+
+#[tokio::test]
+async fn a_new_chain_gives_the_times_that_a_damaged_one_cannot() {
+    let (system, series) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t AS SELECT n FROM generate_series(1, 100) n").await;
+    succeed(&mut add(&system, &series));
+    rows(&client, "DELETE FROM t WHERE n > 10").await;
+    let time = now(&client).await;
+    rows(&client, "DELETE FROM t").await;
+    succeed(&mut add(&system, &series));
+    succeed(add(&system, &series).arg("--new-chain"));
+    let damaged = files_of(&series, 2).remove(0);
+    for (name, harm) in [("a", flip_a_bit as fn(&Path)), ("b", |it| fs::remove_file(it).unwrap())] {
+        harm(&damaged);
+        let options = ["--at", &time, "--table", "t", "--as", name];
+        let warnings = warnings_of(restore(&system, series.path()).args(options));
+        assert!(matches!(&warnings[..], [only] if only.contains("2 is not used")), "{warnings:?}");
+        assert_eq!(rows(&client, &format!("SELECT sum(n) FROM {name}")).await, ["55"]);
+    }
+}
+
+#[tokio::test]
+async fn removals_that_outgrow_the_undo_budget_are_restored_in_smaller_rounds() {
+    let start = |workers| System::start(&["--workers", workers, "--set", "undo_budget=8MiB"]);
+    let (old, new, series) = (start("6"), start("2"), TempDir::new().unwrap());
+    let client = old.connect().await;
+    let table = "CREATE TABLE t (k int PRIMARY KEY, scan bytea);
+        INSERT INTO t SELECT k, sha512(k::text::bytea) FROM generate_series(1, 400000) k";
+    rows(&client, table).await;
+    succeed(&mut add(&old, &series));
+    for part in 0..4 {
+        rows(&client, &format!("DELETE FROM t WHERE k % 10 = {part}")).await;
+    }
+    assert_eq!(warnings_of(&mut add(&old, &series)), [""; 0]);
+    succeed(&mut restore(&new, series.path()));
+    assert_eq!(rows(&new.connect().await, "SELECT count(*) FROM t").await, ["240000"]);
 }

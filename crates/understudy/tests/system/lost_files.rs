@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
+use crate::backup::{backup, warnings_of};
 use crate::faults::{SUMMARY, all, load};
 use crate::support::{System, eventually, fail, rows, succeed, understudy};
 
@@ -104,6 +105,21 @@ async fn truncating_a_table_that_lacks_a_file_lets_the_peer_catch_up() {
     system.launch("worker-1");
     rows(&client, "TRUNCATE t").await;
     system.wait_until_serving();
+}
+
+#[tokio::test]
+async fn an_incremental_backup_does_without_the_history_that_lacks_a_file_and_says_so() {
+    let (system, series) = (System::start(&["--workers", "2"]), tempfile::tempdir().unwrap());
+    let (client, mut add) = (system.connect().await, backup(&system, series.path()));
+    succeed(add.arg("--incremental"));
+    load(&client).await;
+    system.destroy("worker-1");
+    for path in system.first_segments() {
+        _ = fs::metadata(&path).and_then(|it| fs::write(&path, vec![0; it.len() as usize]));
+    }
+    rows(&client, "TRUNCATE t").await;
+    let said = warnings_of(&mut add).concat();
+    assert!(said.contains("not covered, because the history of public.t"), "{said}");
 }
 
 #[tokio::test]

@@ -11,30 +11,37 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use understudy_council::{Past, PastTimes, Superseded};
 use understudy_files::{Location, aside};
-use understudy_formats::Encoded;
+use understudy_formats::{Encoded, Format};
 use understudy_host::SystemId;
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{TableId, TableShape};
 use understudy_transaction::ReadView;
 use understudy_values::{Result, SqlError, SqlState};
 
-use super::{BACKUPS, Backup, FILES, Series, StoredTable, TableHistory, coverage, folder_of};
-use crate::backup::Progress;
+use super::tables::tables_of;
+use super::{BACKUPS, Backup, FILES, SavedChange, Series, StoredTable, folder_of, show_time};
 use crate::backup::files::{Direction, Outcome};
 use crate::backup::image::{Image, NamedTable, Tables};
 use crate::backup::manifest::{self, REQUESTS_AT_ONCE, SavedImage, SavedValue, check_files};
 use crate::backup::saving::save_slice;
-use crate::backup::versions::{Columns, Layer, LayerEnd, RECEIPT_ENDING, Receipt};
+use crate::backup::versions::{Columns, Layer, LayerEnd, LayerStart, RECEIPT_ENDING, Receipt};
+use crate::backup::{JobId, Progress};
 use crate::{Workers, council_failure};
 
 /// Most tables have few changes, and one after another they would each cost a round trip.
 const TABLES_AT_ONCE: usize = 4;
+/// Asks the council for the past without any changes to the catalog.
+const NO_CHANGES: Timestamp = Timestamp(u64::MAX);
+/// A warning names no more tables than this.
+const MAX_NAMES: usize = 5;
 
 /// Gives the times that the new backup covers, and warnings for the operator. `table_in` reads a
 /// table's entry in the catalog.
 pub async fn add_to_series(
     workers: &Workers,
+    JobId { command, attempt }: JobId,
     snapshot: impl Future<Output = Result<(Image, Tables, ReadView)>>,
     table_in: fn(&Encoded) -> Result<NamedTable>,
     to: &Location,
@@ -43,82 +50,72 @@ pub async fn add_to_series(
 ) -> Result<((i64, i64), Vec<String>)> {
     let (council, root) = (&workers.council, to.clone());
     let system = council.system().ok_or_else(|| SqlError::internal("the system is unknown"))?;
-    let (series, previous) = aside(move || open(&root, system, begins_chain)).await?;
+    let (series, previous, begins_chain) = aside(move || {
+        let (series, previous) = open(&root, system, begins_chain)?;
+        // A second chain would push one more of the older chains out at the next prune.
+        let has_begun = begins_chain && attempt > 0 && series.is_in_chain_of(command)?;
+        Ok::<_, SqlError>((series, previous, begins_chain && !has_begun))
+    })
+    .await?;
     let number = series.numbers.last().map_or(1, |last| last + 1);
-    let receipts = receipts_in(to.join(&folder_of(number)), system).await?;
+    council.hold_history(to.to_string(), Timestamp(0)).await.map_err(council_failure)?;
 
     let time = council.read_clock(Duration::ZERO).await.map_err(council_failure)?.now;
     // Once this has been answered, a snapshot has every commit up to that time.
     _ = council.timestamp_at(time).await.map_err(council_failure)?;
     // The transaction holds the snapshot until the backup ends.
-    let (image, Tables { transaction, .. }, view) = snapshot.await?;
+    let (image, Tables { transaction, tables, .. }, view) = snapshot.await?;
     let snapshot = view.snapshot;
-    let past = council.past(snapshot).await.map_err(council_failure)?;
-    let parent = previous.as_ref().filter(|it| !begins_chain && it.snapshot <= snapshot);
-    let covered = match parent {
-        Some(parent) => parent.past_times(to)?.timestamp_at(parent.covers.1),
-        None => None,
-    };
+    let salvaged = council.past(NO_CHANGES).await.map_err(council_failure)?.salvaged();
+    let parent = previous.as_ref().filter(|_| !begins_chain);
+    let objection = parent.and_then(|it| it.objection_to_following(snapshot, salvaged));
+    let mut warnings =
+        Vec::from_iter(objection.map(|it| format!("a new chain begins, since {it}")));
+    let parent = parent.filter(|_| objection.is_none());
+    let after = parent.map_or(Ok(Timestamp(0)), |parent| parent.reached(to))?;
+    let mut past = council.past(after).await.map_err(council_failure)?;
+    // A key's first change after the snapshot may be one that the snapshot sees early.
+    let mut changed_later = BTreeSet::new();
+    past.superseded.retain(|it| it.until <= snapshot || changed_later.insert(it.key.clone()));
 
-    let (mut tables, mut wanted) = (Vec::new(), Vec::new());
-    for (key, entry) in transaction.catalog().scan("").filter(|(_, it)| it.table.is_some()) {
-        let mut known_from = past.earliest(key);
-        for (former, until) in past.former(key) {
-            if *until <= known_from || Some(*until) <= covered {
-                known_from = known_from.max(*until);
-            } else {
-                let replaced = Some((*until, SavedValue::of(&former.value)));
-                wanted.push((tables.len(), table_in(&former.value)?, replaced));
-            }
-        }
-        let table = table_in(&entry.value)?;
-        let (schema, name, key) = (table.schema.clone(), table.name.clone(), key.to_owned());
-        wanted.push((tables.len(), table, None));
-        tables.push(TableHistory { schema, name, key, known_from, stored: Vec::new() });
-    }
+    let wanted = tables_of(&past.superseded, transaction.catalog().scan(""), table_in)?;
     let slices = Vec::from_iter(council.map().layout.slices().iter().map(|slice| slice.id));
     let total_files = (wanted.len() * slices.len()) as u64;
     *progress.lock() =
-        Progress { tables: tables.len(), total_files, can_resume: true, ..Progress::default() };
-    let earlier = parent.iter().flat_map(|it| &it.tables).flat_map(|it| &it.stored);
-    let earlier = BTreeMap::from_iter(earlier.map(|stored| (stored.id, stored)));
-    let parent_snapshot = parent.map(|it| it.snapshot).unwrap_or_default();
-    let attempt =
-        Attempt { workers, to, number, system, view, slices, parent_snapshot, receipts, progress };
-    let saving = Vec::from_iter(wanted.into_iter().map(|(index, table, former)| {
-        let (attempt, earlier) = (&attempt, earlier.get(&table.shape.id).copied());
-        async move { Ok::<_, SqlError>((index, attempt.save(table, former, earlier).await?)) }
-    }));
-    let saved: Vec<_> = stream::iter(saving).buffered(TABLES_AT_ONCE).try_collect().await?;
+        Progress { tables: tables.len(), total_files, is_of_series: true, ..Progress::default() };
+    let is_usable = |it: &Receipt| {
+        it.system == system && it.parent == parent.map(|it| it.id) && it.layer.end.at > salvaged
+    };
+    let receipts = receipts_in(to.join(&folder_of(number)), is_usable).await?;
+    let attempt = Attempt { workers, to, number, system, view, slices, parent, receipts, progress };
+    let tables = attempt.save_all(wanted, &past, salvaged, &mut warnings).await?;
 
-    // No snapshot holds a former table. One that was dropped meanwhile may have been read as empty.
-    let still = council.past(snapshot).await.map_err(council_failure)?;
-    let mut warnings = BTreeSet::new();
-    for (index, mut stored) in saved {
-        let table = &mut tables[index];
-        let is_kept = still.former(&table.key).iter().any(|(it, _)| it.table == Some(stored.id));
-        if let Some((until, _)) = stored.former.as_ref().filter(|_| !is_kept) {
-            stored.earliest = *until;
-        }
-        let mut layers = stored.layers.iter().flat_map(|(_, layers)| layers);
-        if earlier.contains_key(&stored.id) && layers.any(|layer| layer.is_base) {
-            warnings.insert(format!(
-                "{}.{} was stored again, because its history no longer reaches the last backup; \
-                 back up more often, or raise history_retention or undo_budget",
-                table.schema, table.name
-            ));
-        }
-        table.stored.push(stored);
+    let saved = |Superseded { key, entry, leased, until }| SavedChange {
+        key,
+        value: entry.map(|entry| SavedValue::of(&entry.value)),
+        leased,
+        until,
+    };
+    let mut backup = Backup {
+        number,
+        id: workers.host.random(),
+        command,
+        parent: parent.map(|it| it.id),
+        system,
+        snapshot,
+        covers: (time, time),
+        times: SavedValue::of(&Encoded::of(&past.times)),
+        image: SavedImage::of(image),
+        known_from: past.known_from,
+        superseded: past.superseded.into_iter().map(saved).collect(),
+        tables,
+        of_format_9: None,
+    };
+    backup.covers = backup.coverage(&past.times, None).unwrap_or(backup.covers);
+    if let Some(previous) = &previous {
+        warnings.extend(backup.gap_after(previous.reached(to)?, previous.covers.1, &past.times));
     }
-    let keys = BTreeSet::from_iter(tables.iter().map(|table| &table.key));
-    let dropped = previous.iter().flat_map(|it| &it.tables).filter(|it| !keys.contains(&it.key));
-    let dropped = dropped.map(|it| (it.schema.clone(), it.name.clone())).collect();
-    let (first, last) = coverage(tables.iter(), &past.times, time);
-    let covers = (parent.map_or(first, |it| it.covers.1.clamp(first, last)), last);
-    let (id, parent) = (workers.host.random(), parent.map(|it| it.id));
-    let (times, image) = (SavedValue::of(&Encoded::of(&past.times)), SavedImage::of(image));
-    let backup =
-        Backup { number, id, parent, system, snapshot, covers, times, image, tables, dropped };
+    let (covers, reached) = (backup.covers, backup.reached(to)?);
     check_files(to, backup.files()).await?;
     aside(move || {
         series.publish(&backup)?;
@@ -130,7 +127,55 @@ pub async fn add_to_series(
         }
     })
     .await?;
-    Ok((covers, Vec::from_iter(warnings)))
+    // A failure only keeps more history than need be, until the next backup.
+    _ = council.hold_history(to.to_string(), reached).await;
+    Ok((covers, warnings))
+}
+
+impl Backup {
+    /// Why a backup at `snapshot` cannot build on this one, if it cannot.
+    fn objection_to_following(&self, snapshot: Timestamp, salvaged: Timestamp) -> Option<&str> {
+        if self.is_in_doubt() {
+            Some("the backups of an earlier release are in doubt")
+        } else if self.snapshot < salvaged {
+            Some("a salvage may have given up commits that the last backup has")
+        } else {
+            (self.snapshot > snapshot).then_some("the system has gone back behind the last backup")
+        }
+    }
+
+    /// The warning if it does not reach back to a timestamp, which is that of `time`.
+    fn gap_after(&self, reached: Timestamp, time: i64, times: &PastTimes) -> Option<String> {
+        let has_history = times.earliest_from(Timestamp(0)).is_some();
+        let lacking = self.tables.iter().filter(|table| table.lacks_until(times) > reached);
+        let names = BTreeSet::from_iter(lacking.map(StoredTable::show_name));
+        let mut subjects = Vec::from_iter(names.iter().take(MAX_NAMES).map(String::as_str));
+        subjects.extend((names.len() > MAX_NAMES).then_some("other tables"));
+        subjects.extend((self.known_from > reached).then_some("the definitions"));
+        (has_history && !subjects.is_empty()).then(|| {
+            format!(
+                "the times from {} to {} are not covered, because the history of {} does not \
+                 reach the last backup",
+                show_time(time),
+                show_time(self.covers.0),
+                subjects.join(", ")
+            )
+        })
+    }
+}
+
+impl Series {
+    /// Whether the last chain was begun by this command.
+    fn is_in_chain_of(&self, command: u64) -> Result<bool> {
+        for &number in self.numbers.iter().rev() {
+            match self.read(number) {
+                Ok(backup) if backup.begins_chain() => return Ok(backup.command == command),
+                Err(error) if error.state == SqlState::DATA_CORRUPTED => break,
+                other => drop(other?),
+            }
+        }
+        Ok(false)
+    }
 }
 
 /// The series in `root`, which is begun if need be, and its last backup.
@@ -158,16 +203,21 @@ fn open(root: &Location, system: SystemId, begins_chain: bool) -> Result<(Series
 type Receipts = BTreeMap<(TableId, SliceId), Vec<Receipt>>;
 
 /// The layers that earlier attempts finished, and whose files are still there, oldest first.
-async fn receipts_in(folder: Location, system: SystemId) -> Result<Receipts> {
+async fn receipts_in(folder: Location, is_usable: impl Fn(&Receipt) -> bool) -> Result<Receipts> {
     let found = aside(move || folder.create_folder().and_then(|()| folder.contents())).await?;
     let sizes = BTreeMap::from_iter(found.iter().map(|it| (it.location.name(), it.bytes)));
     let mut paths = Vec::from_iter(found.iter().map(|it| it.location.clone()));
     paths.retain(|path| path.name().ends_with(RECEIPT_ENDING));
-    // One that was half written only costs its layer.
-    let read = |path: Location| aside(move || manifest::read_sealed::<Receipt>(&path));
+    // One that was half written, or by another release, only costs its layer.
+    let read = |path: Location| {
+        aside(move || {
+            let (format, contents) = manifest::unseal(&path)?;
+            (format == Format::CURRENT).then(|| manifest::parse(&path, contents)).transpose()
+        })
+    };
     let all: Vec<_> = stream::iter(paths).map(read).buffered(REQUESTS_AT_ONCE).collect().await;
     let mut receipts = Receipts::new();
-    for receipt in all.into_iter().flatten().filter(|it| it.system == system) {
+    for receipt in all.into_iter().flatten().flatten().filter(is_usable) {
         if receipt.layer.files.iter().all(|(name, it)| sizes.get(&**name) == Some(&it.bytes)) {
             receipts.entry((receipt.table, receipt.layer.slice)).or_default().push(receipt);
         }
@@ -183,29 +233,87 @@ struct Attempt<'a> {
     system: SystemId,
     view: ReadView,
     slices: Vec<SliceId>,
-    parent_snapshot: Timestamp,
+    parent: Option<&'a Backup>,
     receipts: Receipts,
     progress: &'a Mutex<Progress>,
 }
 
 impl Attempt<'_> {
+    /// Gives each table its layers. `salvaged` is the last salvage that the parent was chosen by.
+    async fn save_all(
+        &self,
+        wanted: Vec<(StoredTable, NamedTable)>,
+        past: &Past,
+        salvaged: Timestamp,
+        warnings: &mut Vec<String>,
+    ) -> Result<Vec<StoredTable>> {
+        let earlier = self.parent.iter().flat_map(|it| &it.tables);
+        let earlier = BTreeMap::from_iter(earlier.map(|stored| (stored.id, stored)));
+        let saving = Vec::from_iter(wanted.into_iter().map(|(stored, table)| {
+            let earlier = earlier.get(&stored.id).copied();
+            self.save(stored, table, earlier, past)
+        }));
+        let mut saved: Vec<_> = stream::iter(saving).buffered(TABLES_AT_ONCE).try_collect().await?;
+
+        let still = self.workers.council.past(NO_CHANGES).await.map_err(council_failure)?;
+        if still.salvaged() > salvaged.min(self.view.snapshot) {
+            return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                .error("a salvage has changed the rows while they were being backed up")
+                .with_hint("Run the backup again."));
+        }
+        for (stored, was_read) in &mut saved {
+            // No snapshot holds a former table. If it went meanwhile, it may have read as empty.
+            if *was_read && !stored.is_in_snapshot && still.is_dropped(stored.id) {
+                (stored.earliest, stored.layers) = (stored.lifetime.end, Vec::new());
+            }
+            let mut layers = stored.layers.iter().flat_map(|(_, layers)| layers);
+            if earlier.contains_key(&stored.id) && layers.any(|layer| layer.is_base) {
+                warnings.push(format!(
+                    "{} was stored again, because its history no longer reaches the last backup; \
+                     back up more often, or raise history_retention or undo_budget",
+                    stored.show_name()
+                ));
+            }
+        }
+        Ok(saved.into_iter().map(|(stored, _)| stored).collect())
+    }
+
+    /// Also says whether the workers were asked for the table.
     async fn save(
         &self,
+        mut stored: StoredTable,
         mut table: NamedTable,
-        former: Option<(Timestamp, SavedValue)>,
         earlier: Option<&StoredTable>,
-    ) -> Result<StoredTable> {
+        past: &Past,
+    ) -> Result<(StoredTable, bool)> {
+        let parent_snapshot = self.parent.map(|it| it.snapshot).unwrap_or_default();
+        stored.earliest = earlier.map(|it| it.earliest).unwrap_or_default();
+        let unchanged = earlier.filter(|_| past.last_change(stored.id) <= parent_snapshot);
+        if !stored.is_in_snapshot && (unchanged.is_some() || past.is_dropped(stored.id)) {
+            match unchanged {
+                Some(earlier) => stored.rows = earlier.rows.clone(),
+                None => stored.earliest = stored.lifetime.end,
+            }
+            self.progress.lock().files += self.slices.len() as u64;
+            return Ok((stored, false));
+        }
+        stored.earliest = stored.earliest.max(past.cut_of(stored.id));
         // A view is never later than its snapshot, and no cut of history can pass this.
         let as_of = Some(u64::MAX);
         table.shape = Arc::new(TableShape { as_of, ..TableShape::clone(&table.shape) });
         let saving = self.slices.iter().enumerate().map(|(nth, &slice)| {
             let rows = earlier.and_then(|it| it.rows.get(nth));
-            let end = rows.map(|&rows| LayerEnd { at: self.parent_snapshot, rows });
-            self.layers_of(&table, slice, end)
+            let end = rows.map(|&rows| LayerEnd { at: parent_snapshot, rows });
+            self.layers_of(&table, slice, end, stored.is_in_snapshot)
         });
-        let saved = try_join_all(Vec::from_iter(saving)).await?;
-        let (id, earliest) = (table.shape.id, earlier.map(|it| it.earliest).unwrap_or_default());
-        let mut stored = StoredTable { id, former, earliest, rows: Vec::new(), layers: Vec::new() };
+        let saved = match try_join_all(Vec::from_iter(saving)).await {
+            // It may have been dropped or truncated for that very damage.
+            Err(error) if error.state == SqlState::DATA_CORRUPTED && !stored.is_in_snapshot => {
+                stored.earliest = stored.lifetime.end;
+                Vec::new()
+            }
+            saved => saved?,
+        };
         for layers in saved {
             stored.rows.extend(layers.last().map(|(_, last)| last.end.rows));
             for (columns, layer) in layers {
@@ -222,7 +330,7 @@ impl Attempt<'_> {
                 }
             }
         }
-        Ok(stored)
+        Ok((stored, true))
     }
 
     /// The layers that lead from `previous` to the snapshot. There is at least one.
@@ -231,6 +339,7 @@ impl Attempt<'_> {
         table: &NamedTable,
         slice: SliceId,
         mut previous: Option<LayerEnd>,
+        is_in_snapshot: bool,
     ) -> Result<Vec<(Columns, Layer)>> {
         let Attempt { workers, to, number, system, ref view, .. } = *self;
         let (id, mut layers) = (table.shape.id, Vec::new());
@@ -247,11 +356,22 @@ impl Attempt<'_> {
             let name = format!("{}-{}-{attempt:016x}.parquet", id.0, slice.0);
             Path::new(&folder_of(number)).join(name)
         };
-        let task =
-            |epoch| Direction::WriteLayer { slice, epoch, view: view.clone(), previous, system };
-        let (_, Outcome::Layer(layer)) =
-            save_slice(workers, table, slice, task, to, name_of).await?
-        else {
+        let parent = self.parent.map(|it| it.id);
+        let write = |start| {
+            let task = move |epoch| {
+                let view = view.clone();
+                Direction::WriteLayer { slice, epoch, view, start, system, parent }
+            };
+            save_slice(workers, table, slice, task, to, name_of)
+        };
+        let written = match write(previous.map_or(LayerStart::Earliest, LayerStart::After)).await {
+            // A file that is lost for good may have held only history.
+            Err(error) if error.state == SqlState::DATA_CORRUPTED && is_in_snapshot => {
+                write(LayerStart::Snapshot).await
+            }
+            written => written,
+        };
+        let (_, Outcome::Layer(layer)) = written? else {
             return Err(SqlError::internal("a worker wrote no layer"));
         };
         self.progress.lock().count(layer.files.iter().map(|(_, summary)| summary));

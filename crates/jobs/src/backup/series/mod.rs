@@ -9,18 +9,26 @@
 //! its *parent*, which is the backup before it. One with no parent begins a *chain*. Layers hold
 //! rows and not segments, so what compaction rewrites is not stored again.
 //!
+//! A backup also has the changes to the catalog since its parent's time, and the tables that were
+//! dropped or replaced since. So it covers the times in between, each with its own definitions.
+//!
 //! The invariants are these:
 //!
 //! 1. No file is ever changed, and a backup removes nobody's. So nothing is locked, and a backup
 //!    that was paused can do no harm when it wakes.
 //! 2. Only one manifest can be made for each number, and it appears whole.
 //! 3. A backup needs nothing outside its chain. Only whole chains are pruned, and never the last.
+//! 4. A chain does not go on across a salvage, which may have given up commits that it has.
 
 mod adding;
+mod choosing;
+mod format_9;
 mod planning;
 mod pruning;
 mod staging;
+mod tables;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -28,16 +36,18 @@ use understudy_council::PastTimes;
 use understudy_files::{Location, aside};
 use understudy_host::SystemId;
 use understudy_placement::Timestamp;
-use understudy_rows::{TableId, Value};
+use understudy_rows::Value;
 use understudy_values::{SqlState, SqlType, TimeZone, display_value};
 
 pub use adding::add_to_series;
+pub use format_9::doubt_about;
 pub use planning::RestorePlan;
 pub use pruning::prune;
 pub use staging::{RESTORING, discard_unfinished};
+use tables::{Name, StoredTable};
 
 use super::manifest::{self, SavedImage, SavedValue};
-use super::versions::{Columns, Layer};
+use super::versions::Layer;
 use super::{At, Result, Summary, damaged};
 
 const BACKUPS: &str = "backups";
@@ -49,6 +59,8 @@ pub struct Backup {
     pub number: u64,
     /// Random, so that no other series' backup passes for it.
     id: u64,
+    /// That of the [`JobId`](super::JobId) which made it.
+    command: u64,
     parent: Option<u64>,
     system: SystemId,
     snapshot: Timestamp,
@@ -57,34 +69,23 @@ pub struct Backup {
     /// The council's [`PastTimes`].
     times: SavedValue,
     image: SavedImage,
-    tables: Vec<TableHistory>,
-    /// The schemas and names of the tables that the backup before it had, and that it lacks.
-    dropped: Vec<(String, String)>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct TableHistory {
-    schema: String,
-    name: String,
-    /// That of its entry in the catalog.
-    key: String,
-    /// Before this it is not known which stored table had its rows.
+    /// The first timestamp whose catalog it can give.
     known_from: Timestamp,
-    /// Oldest first. `TRUNCATE` and some kinds of `ALTER` begin a new one.
-    stored: Vec<StoredTable>,
+    /// What leads back from the image to that catalog, oldest first.
+    superseded: Vec<SavedChange>,
+    /// Each that some catalog from then on has.
+    tables: Vec<StoredTable>,
+    #[serde(skip)]
+    of_format_9: Option<format_9::Definitions>,
 }
 
+/// The council's [`Superseded`](understudy_council::Superseded).
 #[derive(Serialize, Deserialize)]
-struct StoredTable {
-    id: TableId,
-    /// Unless it is the last: when it was replaced, and the entry that defined it.
-    former: Option<(Timestamp, SavedValue)>,
-    /// The first timestamp that the chain's layers can show on every slice.
-    earliest: Timestamp,
-    /// How many rows each slice had at the snapshot.
-    rows: Vec<u64>,
-    /// Those that this backup added. The columns differ only if it was resumed after an `ALTER`.
-    layers: Vec<(Columns, Vec<Layer>)>,
+struct SavedChange {
+    key: String,
+    value: Option<SavedValue>,
+    leased: u64,
+    until: Timestamp,
 }
 
 /// The backups that were in a folder when it was listed.
@@ -99,9 +100,19 @@ impl Series {
     pub fn list(root: &Location) -> Result<Series> {
         let found = root.join(BACKUPS).contents()?;
         let number = |name: &str| name.strip_suffix(".json")?.parse::<u32>().ok().map(u64::from);
-        let mut numbers = Vec::from_iter(found.iter().filter_map(|it| number(it.location.name())));
-        numbers.sort_unstable();
-        Ok(Series { root: root.clone(), numbers })
+        let mut numbers =
+            BTreeSet::from_iter(found.iter().filter_map(|it| number(it.location.name())));
+        let series = Series { root: root.clone(), numbers: Vec::new() };
+        // A store's listing leaves out empty objects, and so a manifest that has lost its bytes.
+        let beside = |number: u64| [number.saturating_sub(1).max(1), number + 1];
+        let mut unlisted = Vec::from_iter(numbers.iter().copied().flat_map(beside).chain([1]));
+        while let Some(number) = unlisted.pop().filter(|_| !root.is_local()) {
+            if !numbers.contains(&number) && series.manifest_of(number).size()?.is_some() {
+                numbers.insert(number);
+                unlisted.extend(beside(number));
+            }
+        }
+        Ok(Series { numbers: Vec::from_iter(numbers), ..series })
     }
 
     /// `None` if there is a full backup, or nothing. Reading a full one needs no right to list it.
@@ -120,10 +131,14 @@ impl Series {
 
     pub(super) fn read(&self, number: u64) -> Result<Backup> {
         let path = self.manifest_of(number);
-        let backup: Backup = manifest::read_sealed(&path).map_err(|error| match error.state {
+        let (format, contents) = manifest::unseal(&path).map_err(|error| match error.state {
             SqlState::UNDEFINED_FILE => damaged(&path, "is missing"),
             _ => error,
         })?;
+        let backup: Backup = match format {
+            format_9::FORMAT => format_9::convert(manifest::parse(&path, contents)?, &path)?,
+            _ => manifest::parse(&path, contents)?,
+        };
         let flaw = manifest::flaw(&backup.image, &backup.files())
             .or_else(|| (backup.number != number).then(|| "has been renamed".to_owned()));
         flaw.map_or(Ok(backup), |flaw| Err(damaged(&path, flaw)))
@@ -182,8 +197,7 @@ impl Backup {
 
     /// Its own, by their paths within the series.
     pub(super) fn files(&self) -> Vec<(PathBuf, Summary)> {
-        let stored = self.tables.iter().flat_map(|table| &table.stored);
-        let layers = stored.flat_map(|it| &it.layers).flat_map(|(_, layers)| layers);
+        let layers = self.tables.iter().flat_map(|it| &it.layers).flat_map(|(_, layers)| layers);
         layers.flat_map(|layer| self.files_of(layer)).collect()
     }
 
@@ -195,31 +209,33 @@ impl Backup {
     fn past_times(&self, root: &Location) -> Result<PastTimes> {
         self.times.encoded(root)?.decode().at(root)
     }
-}
 
-impl TableHistory {
-    /// The first timestamp from which every later one can be shown.
-    fn earliest(&self) -> Timestamp {
-        let (mut earliest, mut began) = (self.known_from, Timestamp(0));
-        for stored in &self.stored {
-            let until = stored.former.as_ref().map_or(Timestamp(u64::MAX), |(until, _)| *until);
-            if stored.earliest > began {
-                earliest = earliest.max(stored.earliest.min(until));
-            }
-            began = until;
-        }
-        earliest
+    /// Whether its rows may be wrong although its files are whole. See [`doubt_about`].
+    pub fn is_in_doubt(&self) -> bool {
+        self.of_format_9.is_some()
     }
-}
 
-/// The first and the last time at which a backup that was taken at `time` has all these tables.
-fn coverage<'t>(
-    tables: impl Iterator<Item = &'t TableHistory>,
-    times: &PastTimes,
-    time: i64,
-) -> (i64, i64) {
-    let earliest = tables.map(TableHistory::earliest).max().unwrap_or_default();
-    (times.first_from(earliest).map_or(time, |first| first.min(time)), time)
+    /// The timestamp of its last time, which is where the next backup must begin.
+    fn reached(&self, root: &Location) -> Result<Timestamp> {
+        Ok(self.past_times(root)?.timestamp_at(self.covers.1).unwrap_or(self.snapshot))
+    }
+
+    /// The first timestamp from which it has every table, or those that have had this name.
+    fn whole_from(&self, times: &PastTimes, only: Option<&Name>) -> Option<Timestamp> {
+        let is_wanted = |table: &&StoredTable| only.is_none_or(|name| table.has_had(name));
+        let tables = self.tables.iter().filter(is_wanted);
+        let made = match only {
+            Some(_) => tables.clone().map(|table| table.lifetime.start).min()?,
+            None => Timestamp(0),
+        };
+        tables.map(|table| table.lacks_until(times)).chain([self.known_from, made]).max()
+    }
+
+    /// The same as a time, and its last time.
+    fn coverage(&self, times: &PastTimes, only: Option<&Name>) -> Option<(i64, i64)> {
+        let (first, last) = (times.earliest_from(self.whole_from(times, only)?), self.covers.1);
+        Some((first.map_or(last, |first| first.min(last)), last))
+    }
 }
 
 fn folder_of(number: u64) -> String {
@@ -231,12 +247,12 @@ pub fn show_time(time: i64) -> String {
     display_value(&Value::Integer(time), SqlType::TimestampTz, TimeZone::default())
 }
 
-/// Joins the spans that overlap, which must be in the order of their ends.
+/// Joins the spans that overlap.
 pub fn show_coverage(spans: &[(i64, i64)]) -> String {
     let mut joined = Vec::<(i64, i64)>::new();
-    for &(first, last) in spans {
+    for &(first, last) in BTreeSet::from_iter(spans) {
         match joined.last_mut() {
-            Some((_, end)) if first <= *end => *end = last,
+            Some((_, end)) if first <= *end => *end = last.max(*end),
             _ => joined.push((first, last)),
         }
     }

@@ -1,7 +1,7 @@
 //! From a time to the files that must be read for it, and in which order.
 //!
-//! The first backup that was taken at or after the time gives the catalog, and finds each table's
-//! rows as `AS OF` would have when that backup was taken.
+//! A backup that covers the time gives the catalog of that time, and finds each table's rows as
+//! `AS OF` would have.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -11,21 +11,21 @@ use understudy_files::Location;
 use understudy_formats::Encoded;
 use understudy_placement::Timestamp;
 use understudy_transaction::BulkAction;
-use understudy_values::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlState};
 
-use super::{Backup, Series, StoredTable, TableHistory, coverage, show_coverage, show_time};
-use crate::backup::manifest::{SavedImage, check_files};
+use super::{Backup, Name, SavedChange, Series, StoredTable, doubt_about};
+use crate::backup::manifest::check_files;
 use crate::backup::versions::Selection;
 use crate::backup::{Image, Summary};
 
-/// A schema and a name.
-type Name = (String, String);
-
 pub struct RestorePlan {
     pub(super) root: Location,
-    image: SavedImage,
-    /// By their keys, the entries of the tables that had other rows then than when the backup was
-    /// taken, and perhaps other columns.
+    /// The catalog of the time. It may have what was left of temporary objects.
+    pub image: Image,
+    /// By their keys, how much had been leased from the image's counters, by that time or since.
+    pub leased: BTreeMap<String, u64>,
+    /// A backup of format 9 has only its own catalog. These are then, by their keys, the entries of
+    /// the tables that had other rows at the time, and perhaps other columns.
     pub former_entries: Vec<(String, Encoded)>,
     pub(super) tables: BTreeMap<Name, TablePlan>,
     pub warnings: Vec<String>,
@@ -38,114 +38,134 @@ pub struct TablePlan {
     pub steps: Vec<Vec<(PathBuf, Summary, Selection)>>,
 }
 
-/// Where a table's rows were at some time.
+/// Where the rows were at some time.
+pub(super) struct Moment<'b> {
+    /// `None` for the backup's snapshot.
+    asked: Option<Timestamp>,
+    places: Vec<Place<'b>>,
+}
+
+/// The same for one table.
 struct Place<'b> {
     stored: &'b StoredTable,
     at: Timestamp,
     without: Vec<Timestamp>,
 }
 
-impl TableHistory {
-    fn is(&self, wanted: Option<&Name>) -> bool {
-        wanted.is_none_or(|(schema, name)| self.schema == *schema && self.name == *name)
-    }
-
+impl StoredTable {
     fn place_at(&self, times: &PastTimes, asked: Timestamp) -> Option<Place<'_>> {
         let mut at = asked;
         loop {
-            let lasts = |it: &&StoredTable| it.former.as_ref().is_none_or(|(until, _)| *until > at);
-            let stored = self.stored.iter().find(lasts)?;
-            match times.hide_undecided(stored.id, asked, at) {
+            match times.hide_undecided(self.id, asked, at) {
                 Err(earlier) => at = earlier,
                 Ok(without) => {
-                    let earliest = self.known_from.max(stored.earliest);
-                    let is_known = earliest <= at && without.iter().all(|it| earliest < *it);
-                    return is_known.then_some(Place { stored, at, without });
+                    let is_known =
+                        self.earliest <= at && without.iter().all(|it| self.earliest < *it);
+                    return is_known.then_some(Place { stored: self, at, without });
                 }
             }
         }
     }
 }
 
-impl Series {
-    /// Without a time, it is for the last backup's snapshot. It reads only manifests.
-    pub fn plan(&self, time: Option<i64>, only: Option<&Name>) -> Result<RestorePlan> {
-        let chosen = match time {
-            None => self.read(self.numbers.last().copied().unwrap_or_default())?,
-            Some(time) => (self.readable().find(|backup| time <= backup.covers.1))
-                .ok_or_else(|| self.not_covered(time, only))?,
+impl Backup {
+    /// `None` unless it has all that is wanted. Without a time, that is its snapshot.
+    pub(super) fn moment(
+        &self,
+        times: &PastTimes,
+        time: Option<i64>,
+        only: Option<&Name>,
+    ) -> Option<Moment<'_>> {
+        let asked =
+            time.filter(|time| *time <= self.covers.1).and_then(|it| times.timestamp_at(it));
+        if let Some(places) = asked.and_then(|asked| self.places_at(times, asked, only)) {
+            return Some(Moment { asked, places });
+        }
+        let is_wanted =
+            |it: &&StoredTable| it.is_in_snapshot && only.is_none_or(|name| it.name == *name);
+        let place = |stored| Place { stored, at: self.snapshot, without: Vec::new() };
+        let places = Vec::from_iter(self.tables.iter().filter(is_wanted).map(place));
+        // Without history, a backup's own time stands for its snapshot.
+        let is_own_time = time.is_none_or(|time| time == self.covers.1);
+        (is_own_time && (only.is_none() || !places.is_empty()))
+            .then_some(Moment { asked: None, places })
+    }
+
+    fn places_at(
+        &self,
+        times: &PastTimes,
+        asked: Timestamp,
+        only: Option<&Name>,
+    ) -> Option<Vec<Place<'_>>> {
+        if asked < self.known_from {
+            return None;
+        }
+        let existing = || self.tables.iter().filter(|table| table.lifetime.contains(&asked));
+        let Some(name) = only else {
+            return existing().map(|table| table.place_at(times, asked)).collect();
         };
-        let chain = self.chain_of(chosen)?;
+        // If no table had the name then, it means the one that has it in the snapshot.
+        let table = existing().find(|table| table.name_at(asked) == name).or_else(|| {
+            let later = self.tables.iter().find(|it| it.is_in_snapshot && it.name == *name)?;
+            existing().find(|table| table.key == later.key)
+        });
+        Some(vec![table?.place_at(times, asked)?])
+    }
+
+    /// With how much had been leased from its counters.
+    fn catalog_at(
+        &self,
+        asked: Option<Timestamp>,
+        root: &Location,
+    ) -> Result<(Image, BTreeMap<String, u64>)> {
+        let Image { entries, next_id } = self.image.decode(root)?;
+        let (mut entries, mut leases) = (BTreeMap::from_iter(entries), BTreeMap::new());
+        let is_later = |change: &&SavedChange| asked.is_some_and(|asked| change.until > asked);
+        for SavedChange { key, value, leased, .. } in self.superseded.iter().rev().filter(is_later)
+        {
+            leases.insert(key.clone(), *leased);
+            match value {
+                Some(value) => entries.insert(key.clone(), value.encoded(root)?),
+                None => entries.remove(key),
+            };
+        }
+        Ok((Image { entries: Vec::from_iter(entries), next_id }, leases))
+    }
+}
+
+impl Series {
+    /// For one of the [backups that cover the time](Self::backups_for). It reads only manifests.
+    pub fn plan(&self, number: u64, time: Option<i64>, only: Option<&Name>) -> Result<RestorePlan> {
+        let (chain, root) = (self.chain_of(self.read(number)?)?, self.root.clone());
         let backup = chain.last().expect("a chain has a backup");
-        let times = backup.past_times(&self.root)?;
-        let asked = time.and_then(|time| times.timestamp_at(time));
-        let refusal = || self.not_covered(time.unwrap_or(backup.covers.1), only);
-        let wanted = Vec::from_iter(backup.tables.iter().filter(|table| table.is(only)));
-        let then: Option<Vec<_>> =
-            asked.and_then(|asked| wanted.iter().map(|it| it.place_at(&times, asked)).collect());
-        let (asked, places) = match then {
-            _ if only.is_some() && wanted.is_empty() => return Err(refusal()),
-            Some(places) => (asked, places),
-            // Without history, a backup's own time stands for its snapshot.
-            None if time.is_none_or(|time| time == backup.covers.1) => {
-                let place = |stored| Place { stored, at: backup.snapshot, without: Vec::new() };
-                let places = wanted.iter().map(|table| table.stored.last().map(place));
-                (None, places.collect::<Option<_>>().ok_or_else(refusal)?)
-            }
-            None => return Err(refusal()),
+        let Some(Moment { asked, places }) = backup.moment(&backup.past_times(&root)?, time, only)
+        else {
+            let (schema, name) = only.cloned().unwrap_or_default();
+            return Err(SqlState::UNDEFINED_TABLE
+                .error(format!("backup {number} has no table {schema}.{name}"))
+                .with_hint("If it has been dropped, name an earlier time with --at."));
         };
 
         let (mut tables, mut former_entries) = (BTreeMap::new(), Vec::new());
-        for (table, place) in wanted.into_iter().zip(places) {
-            if let Some((_, entry)) = &place.stored.former {
-                former_entries.push((table.key.clone(), entry.encoded(&self.root)?));
+        for place @ Place { stored, .. } in &places {
+            let former = backup.of_format_9.as_ref().and_then(|old| old.former.get(&stored.id));
+            if let Some(entry) = former {
+                former_entries.push((stored.key.clone(), entry.encoded(&root)?));
             }
             let when = asked.map_or("last".to_owned(), |asked| asked.0.to_string());
-            let source = format!("{:016x}-{when}-{}", backup.id, place.stored.id.0);
-            let plan = TablePlan { source, steps: steps_to(&place, &chain) };
-            tables.insert((table.schema.clone(), table.name.clone()), plan);
+            let source = format!("{:016x}-{when}-{}", backup.id, stored.id.0);
+            let name = asked.map_or(&stored.name, |asked| stored.name_at(asked));
+            tables.insert(name.clone(), TablePlan { source, steps: steps_to(place, &chain) });
         }
-        let is_earlier = time.is_some_and(|time| time < backup.covers.1);
-        let dropped = backup.dropped.iter().filter(|it| only.is_none_or(|only| only == *it));
-        let warn = |(schema, name): &Name| {
-            format!(
-                "a table {schema}.{name} was dropped before the backup of {}, so any rows that it \
-                 had at this time are missing; the backup before that one has the table",
-                show_time(backup.covers.1)
-            )
-        };
-        let warnings = dropped.filter(|_| is_earlier).map(warn).collect();
-        let (root, image) = (self.root.clone(), backup.image.clone());
-        Ok(RestorePlan { root, image, former_entries, tables, warnings })
-    }
-
-    /// A damaged manifest must not keep the backups that do not need it from being restored.
-    fn readable(&self) -> impl Iterator<Item = Backup> {
-        self.numbers.iter().filter_map(|&number| self.read(number).ok())
-    }
-
-    fn not_covered(&self, time: i64, only: Option<&Name>) -> SqlError {
-        let (mut spans, mut unreadable) = (Vec::new(), None);
-        for &number in &self.numbers {
-            match self.read(number).and_then(|it| Ok((it.past_times(&self.root)?, it))) {
-                Ok((times, backup)) => {
-                    let mut tables = backup.tables.iter().filter(|it| it.is(only)).peekable();
-                    if only.is_none() || tables.peek().is_some() {
-                        spans.push(coverage(tables, &times, backup.covers.1));
-                    }
-                }
-                Err(error) => unreadable = Some(error.message),
-            }
+        let in_doubt = chain.iter().filter(|it| it.is_in_doubt()).map(|it| it.number);
+        let mut warnings = Vec::from_iter(doubt_about(&Vec::from_iter(in_doubt)));
+        if let Some(old) = &backup.of_format_9
+            && time.is_some_and(|time| time < backup.covers.1)
+        {
+            warnings.extend(old.warnings(backup.covers.1, only));
         }
-        let subject = only.map(|(schema, name)| format!(" of table {schema}.{name}"));
-        let refusal = SqlState::SNAPSHOT_TOO_OLD.error(format!(
-            "cannot restore as of {}: the backups{} in {} cover {}",
-            show_time(time),
-            subject.unwrap_or_default(),
-            self.root,
-            show_coverage(&spans)
-        ));
-        unreadable.into_iter().fold(refusal, SqlError::with_detail)
+        let (image, leased) = backup.catalog_at(asked, &root)?;
+        Ok(RestorePlan { root, image, leased, former_entries, tables, warnings })
     }
 }
 
@@ -153,9 +173,8 @@ impl Series {
 fn steps_to(place: &Place<'_>, chain: &[Backup]) -> Vec<Vec<(PathBuf, Summary, Selection)>> {
     let mut layers = Vec::new();
     for backup in chain {
-        let stored = backup.tables.iter().flat_map(|table| &table.stored);
-        for (columns, own) in stored.filter(|it| it.id == place.stored.id).flat_map(|it| &it.layers)
-        {
+        let stored = backup.tables.iter().filter(|it| it.id == place.stored.id);
+        for (columns, own) in stored.flat_map(|it| &it.layers) {
             layers.extend(own.iter().map(|layer| (backup, columns, layer)));
         }
     }
@@ -181,14 +200,11 @@ fn steps_to(place: &Place<'_>, chain: &[Backup]) -> Vec<Vec<(PathBuf, Summary, S
 }
 
 impl RestorePlan {
-    pub fn image(&self) -> Result<Image> {
-        self.image.decode(&self.root)
-    }
-
-    /// Has the rows of a table of the backup go to one of another name.
-    pub fn rename(&mut self, saved: &Name, new: &Name) {
-        let plan = self.tables.remove(saved);
-        self.tables.extend(plan.map(|plan| (new.clone(), plan)));
+    /// For the plan of one table: has its rows go to one of this name. Gives its name in the image.
+    pub fn rename(&mut self, new: &Name) -> Name {
+        let (saved, plan) = self.tables.pop_first().expect("it has the table that was asked for");
+        self.tables.insert(new.clone(), plan);
+        saved
     }
 
     /// Makes sure that every file which it needs is there.

@@ -11,16 +11,21 @@ use understudy_values::{Result, SqlState};
 
 use super::{FILES, Series, folder_of};
 use crate::backup::Summary;
-use crate::backup::manifest::{REQUESTS_AT_ONCE, check_files, within};
+use crate::backup::manifest::{REQUESTS_AT_ONCE, check_files, flaws_in_files, within};
 
-/// Keeps the last so many chains, and gives how many backups and bytes it removed. It removes
-/// nothing unless every file of those chains is there. It needs no system.
+/// Keeps the last so many chains, and gives how many backups and bytes it removed. It removes no
+/// backup unless every file of those chains matches its checksum, and the last is not in doubt. It
+/// needs no system.
 ///
 /// A backup may be running. That one extends the last chain, and has a folder of a later number.
 pub async fn prune(root: &Location, chains: NonZeroUsize) -> Result<(usize, u64)> {
     let path = root.clone();
     let pruning = Arc::new(aside(move || Pruning::plan(&path, chains)).await?);
     check_files(root, pruning.needed.clone()).await?;
+    if !pruning.old.is_empty() {
+        let flaws = flaws_in_files(root, pruning.needed.clone()).await;
+        flaws.into_iter().next().map_or(Ok(()), Err)?;
+    }
     let shared = pruning.clone();
     let unneeded =
         aside(move || shared.remove_manifests().and_then(|()| shared.unneeded())).await?;
@@ -53,6 +58,11 @@ impl Pruning {
             let chain = series.chain_of(series.read(last)?)?;
             old.retain(|&number| number < chain[0].number);
             needed.extend(chain.iter().flat_map(|backup| backup.files()));
+        }
+        if !old.is_empty() && series.read(latest)?.is_in_doubt() {
+            return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                .error(format!("every backup in {root} is from an earlier release, and in doubt"))
+                .with_hint("Add a backup first, which begins a new chain."));
         }
         Ok(Pruning { series, latest, old, needed })
     }

@@ -9,6 +9,8 @@
 //! A mark's key names the backup, the timestamp and the table that the rows come from. So a restore
 //! can find only rows that it would have loaded itself.
 
+use std::collections::BTreeSet;
+
 use parking_lot::Mutex;
 use understudy_rows::{TableId, TableShape};
 use understudy_transaction::{Audience, CatalogEntry, Coordinator, Transaction};
@@ -72,8 +74,12 @@ impl RestorePlan {
         progress: &Mutex<Progress>,
     ) -> Result<()> {
         let total_files = self.tables.values().map(|plan| plan.file_count() as u64).sum();
-        *progress.lock() =
-            Progress { tables: tables.len(), total_files, can_resume: true, ..Progress::default() };
+        *progress.lock() = Progress {
+            tables: tables.len(),
+            total_files,
+            is_of_series: true,
+            ..Progress::default()
+        };
         for table in tables {
             if self.plan_for(table)?.file_count() > 0 {
                 self.stage_table(workers, coordinator, table, progress).await?;
@@ -118,14 +124,17 @@ impl RestorePlan {
                     let (file, summary, selection) = &left[number];
                     loading.read(worker, within(&self.root, file), summary, Some(selection))
                 };
-                if !rounds.run_next(read).await? {
-                    *progress.lock() = progress_before;
-                    continue;
+                let mut outcome = rounds.run_next(read).await;
+                let moved = Mark { files_applied: before + rounds.finished(), ..mark };
+                if let Ok(true) = outcome {
+                    Mark::write(&mut transaction, plan.key(), Some(moved));
+                    outcome = transaction.commit().await.map(|_| true).map_err(task_failure);
                 }
-                mark.files_applied = before + rounds.finished();
-                Mark::write(&mut transaction, plan.key(), Some(mark));
-                transaction.commit().await.map_err(task_failure)?;
-                committed = Some(mark);
+                match outcome {
+                    Ok(true) => (mark, committed) = (moved, Some(moved)),
+                    Err(error) if !(is_too_large(&error) && rounds.halve()) => return Err(error),
+                    _ => *progress.lock() = progress_before,
+                }
             }
         }
         Ok(())
@@ -145,16 +154,30 @@ impl RestorePlan {
         }
         Ok(mark.map(|mark| mark.table).inspect(|_| Mark::write(transaction, plan.key(), None)))
     }
+
+    /// Drops the tables that have been staged for it.
+    pub async fn discard(&self, workers: &Workers, coordinator: &Coordinator) -> Result<()> {
+        let own = BTreeSet::from_iter(self.tables.values().map(TablePlan::key));
+        discard(workers, coordinator, |key| own.contains(key)).await.map(drop)
+    }
 }
 
 /// Drops the tables that unfinished restores have staged, and gives their number.
 pub async fn discard_unfinished(workers: &Workers, coordinator: &Coordinator) -> Result<usize> {
+    discard(workers, coordinator, |_| true).await
+}
+
+async fn discard(
+    workers: &Workers,
+    coordinator: &Coordinator,
+    is_chosen: impl Fn(&str) -> bool,
+) -> Result<usize> {
     // First each mark gets a key that no restore looks for. It goes only once its rows have.
     let discarded = |mark: &Mark| format!("{RESTORING}discarded-{}", mark.table.0);
     let mut transaction = begin(coordinator).await?;
     let mut marks = Vec::new();
     for (key, entry) in transaction.catalog().clone().scan(RESTORING) {
-        let Some(mark) = Mark::of(entry) else { continue };
+        let Some(mark) = Mark::of(entry).filter(|_| is_chosen(key)) else { continue };
         Mark::write(&mut transaction, key.to_owned(), None);
         Mark::write(&mut transaction, discarded(&mark), Some(mark));
         marks.push(mark);
@@ -172,6 +195,11 @@ async fn begin(coordinator: &Coordinator) -> Result<Transaction> {
     let mut transaction = coordinator.begin();
     transaction.next_statement().await.map_err(task_failure)?;
     Ok(transaction)
+}
+
+/// Whether a round's removals may have outgrown the undo budget, or the journals' memory.
+fn is_too_large(error: &SqlError) -> bool {
+    [SqlState::CONFIGURATION_LIMIT_EXCEEDED, SqlState::OUT_OF_MEMORY].contains(&error.state)
 }
 
 fn overtaken() -> SqlError {

@@ -1,0 +1,121 @@
+//! Stored SQL that still binds, and may give other answers than in the release that wrote it.
+
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use understudy_formats::Format;
+use understudy_parser::SqlText;
+use understudy_values::{Result, SqlType, TimeZone};
+
+use crate::catalog::{ForeignKey, Index, IndexKey, Relation, TableDefinition, is_word};
+use crate::scope::Scope;
+
+/// Whether a text's tokens, from some place on, begin with what a change concerns.
+type Test = fn(&[TokenWithSpan]) -> bool;
+
+/// Each with the format that brought it, and what holds since.
+const CHANGES: [(Format, Test, &str); 4] = [
+    (Format(8), is_ilike, "ILIKE folds case as lower does"),
+    (Format(9), is_moved_zone, "a zone's abbreviation follows its changes as in PostgreSQL"),
+    (Format(9), is_empty_path, "#>> '{}' keeps the space before a json scalar"),
+    (Format(9), groups_by_constant, "a constant in a grouping set makes no other constant null"),
+];
+
+fn is_ilike(tokens: &[TokenWithSpan]) -> bool {
+    is_word(&tokens[0], &["ilike"]) || tokens[0].to_string().ends_with("~~*")
+}
+
+fn is_moved_zone(tokens: &[TokenWithSpan]) -> bool {
+    matches!(&tokens[0].token, Token::SingleQuotedString(name)
+        if TimeZone::named(name).is_ok_and(|zone| zone.place() != zone))
+}
+
+fn is_empty_path(tokens: &[TokenWithSpan]) -> bool {
+    matches!(tokens, [arrow, path, ..]
+        if arrow.token == Token::HashLongArrow && path.to_string() == "'{}'")
+}
+
+fn groups_by_constant(tokens: &[TokenWithSpan]) -> bool {
+    if !is_word(&tokens[0], &["rollup", "cube", "sets"]) {
+        return false;
+    }
+    let (mut depth, mut has_literal, mut has_name) = (0, false, false);
+    for TokenWithSpan { token, .. } in &tokens[1..] {
+        depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+        has_name |= matches!(token, Token::Word(_));
+        has_literal |= matches!(token, Token::Number(..) | Token::SingleQuotedString(_));
+        if depth <= 0 || (depth == 1 && *token == Token::Comma) {
+            if depth <= 0 || (has_literal && !has_name) {
+                break;
+            }
+            (has_literal, has_name) = (false, false);
+        }
+    }
+    has_literal && !has_name
+}
+
+/// The warnings for a relation that was defined under the `rules` of that format's release.
+pub fn changed_meanings(scope: &Scope, relation: &Relation, rules: Format) -> Result<Vec<String>> {
+    let mut texts: Vec<&SqlText> = Vec::from_iter(relation.view().map(|view| &view.query));
+    texts.extend(relation.function().map(|function| &function.body));
+    let mut reasons = Vec::new();
+    if let Some(table) = relation.table() {
+        texts.extend(table.columns.iter().filter_map(|column| column.default.as_ref()));
+        texts.extend(table.checks.iter().map(|check| &check.condition));
+        for Index { keys, predicate, .. } in &table.indexes {
+            texts.extend(keys.iter().filter_map(IndexKey::expression).chain(predicate));
+        }
+        for ForeignKey { name, .. } in
+            padded_keys(scope, table)?.iter().filter(|_| rules < Format(8))
+        {
+            reasons.push(format!("its foreign key \"{name}\" compares char(n) as PostgreSQL does"));
+        }
+    }
+    let tokens = Vec::from_iter(texts.iter().filter_map(|text| text.tokens().ok()).flatten());
+    for (since, test, reason) in CHANGES {
+        if rules < since && (0..tokens.len()).any(|at| test(&tokens[at..])) {
+            reasons.push(reason.to_owned());
+        }
+    }
+    let old_view = relation.view().filter(|_| rules < Format(8));
+    if old_view.map_or(Ok(false), |view| scope.needs_schemas_of_columns(view))? {
+        reasons.push("a column that is written with its schema is that schema's".to_owned());
+    }
+    Ok(reasons.iter().map(|reason| format!("may have changed its meaning: now {reason}")).collect())
+}
+
+/// The foreign keys between a `char(n)` and another type.
+pub fn padded_keys<'t>(scope: &Scope, table: &'t TableDefinition) -> Result<Vec<&'t ForeignKey>> {
+    let is_padded = |table: &TableDefinition, id| {
+        matches!(table.columns[table.position_of(id)].sql_type, SqlType::Char(_))
+    };
+    let mut found = Vec::new();
+    for key in &table.foreign_keys {
+        let parent = &scope.table_of(key.parent)?.definition;
+        let mut pairs = key.columns.iter().zip(&key.referenced);
+        if pairs.any(|(&own, &other)| is_padded(table, own) != is_padded(parent, other)) {
+            found.push(key);
+        }
+    }
+    Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_change_of_format_9_is_found_and_its_neighbours_are_not() {
+        for (text, is_changed) in [
+            ("date_trunc('day', at, 'MSK')", true),
+            ("at AT TIME ZONE 'msk'", true),
+            ("date_trunc('day', at, 'Europe/Moscow') AT TIME ZONE 'UTC'", false),
+            ("j #>> '{}'", true),
+            ("j #>> '{a}'", false),
+            ("ROLLUP (x, 1 + 1, y)", true),
+            ("ROLLUP (x + 1, left(y, 2)), 3", false),
+        ] {
+            let tokens = SqlText::of(text).tokens().unwrap();
+            let is_found = |at| CHANGES.iter().any(|(_, test, _)| test(&tokens[at..]));
+            assert_eq!((0..tokens.len()).any(is_found), is_changed, "{text}");
+        }
+    }
+}

@@ -1,0 +1,21 @@
+# A restore did not warn of some changed meanings
+
+**Found by** an independent review of the upgrade, by a model. The known issues had the backup
+without tables.
+
+**How it showed.** A view that groups by `date_trunc('day', at, 'MSK')` had one group at `c70c74a5`,
+and two after a restore that printed no warning. A still older backup got no warnings at all if it
+had no table.
+
+**Cause.** The review knew only the rules that changed in format 8, and only a table's entry shows
+that a backup is older than that. The [later fixes](three-rare-results.md) had no test with a
+backup.
+
+**Fix.** Each change is listed with its format in `database/meanings.rs`, which now has those of
+format 9. An old backup without tables is taken for the oldest.
+
+**Test.** `each_change_of_format_9_is_found_and_its_neighbours_are_not` and
+`an_unnumbered_backup_without_tables_is_taken_for_the_oldest`.
+
+**Cost.** The tests go by tokens, so `ROLLUP (1, 2)` and any literal `'MSK'` get a needless warning.
+An upgrade in place still has no review.
