@@ -14,7 +14,7 @@ gateway, and the keyed path has no time to spare.
 
 **Decision.** The second. A `REVOKE` changes an entry, the plan is no longer valid, and planning it
 again is refused. A writer that is still open relied on that entry, so it gets `40001` at commit. An
-open reader keeps what it had until it ends.
+open reader is [stopped at its next statement](#an-old-snapshot).
 
 **Measured.** A prepared `SELECT` by key, one connection each, side by side for 4 s, three times, on
 a development build and a heavily loaded machine: 1.43, 1.46 and 1.36 ms for the administrator, who
@@ -29,6 +29,28 @@ that noise.
   one of the same name.
 - A change that reads its table needs `SELECT`, even `DELETE FROM t`. PostgreSQL asks only if a
   column is mentioned, but our two write paths would each have had to get that right.
+
+## An old snapshot
+
+At first a transaction had the privileges of its snapshot, so
+[a revoked one lasted](bugs/snapshot-keeps-revoked-privileges.md) while anybody kept that open. Only
+the last of these options was built.
+
+1. Give `40001` when any entry that a check read has changed since. Then every `GRANT` on a table
+   would fail its readers, and dbt grants after each build.
+2. Go by the newest catalog alone, as PostgreSQL does. Then a new grant would open the rows that an
+   old snapshot has, which `AS OF` [takes care not to do](bugs/grant-opens-the-past.md).
+3. Allow what both allow. The comparison is of what a role holds, and not of the grants, so a
+   privilege may move from a user to its group under a running transaction.
+
+- A dropped table has no rights in the newest catalog, and yet its readers must go on. So a
+  transaction follows the commits since its snapshot, and skips those that drop the object. A
+  revocation just before the drop therefore counts.
+- A newer policy may name a column that the snapshot lacks, so it cannot be applied. If it may allow
+  less, the statement gets `40001`.
+- A gateway hears of commits a moment late. So a statement first asks the council for a timestamp.
+  That would be a round trip for each row of a batch of inserts, so a change that returns no rows
+  does without. Its commit is checked in any case, unless it changed only temporary tables.
 
 ## A review as an attacker
 

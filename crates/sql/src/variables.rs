@@ -308,7 +308,8 @@ impl Variables {
 
     /// Gives a variable the value that it has in `defaults`.
     pub fn reset(&mut self, name: &str, defaults: &Variables) -> Result<()> {
-        self.set(name, defaults.get(name).map_or("", |(_, value)| value))
+        self.set(name, defaults.get(name).map_or("", |(_, value)| value))?;
+        if name.eq_ignore_ascii_case(SESSION_USER) { self.reset("role", defaults) } else { Ok(()) }
     }
 }
 

@@ -16,6 +16,8 @@ pub struct StoredCondition<'c> {
     /// The table's name and columns, as the condition knows them.
     pub table: Vec<String>,
     pub columns: Vec<RelationColumn>,
+    /// See [`Catalog::new_column_names`].
+    pub new_names: Vec<(usize, String)>,
     pub condition: ast::Expr,
 }
 
@@ -37,7 +39,7 @@ impl<'a> Binder<'a> {
         stored: StoredCondition<'a>,
         row: &[Column],
     ) -> Result<Expr> {
-        let StoredCondition { catalog, table: written, columns, condition } = stored;
+        let StoredCondition { catalog, table: written, columns, new_names, condition } = stored;
         let label = written.last().cloned().unwrap_or_default();
         let columns = columns.iter().zip(row);
         let scope = Scope {
@@ -45,6 +47,7 @@ impl<'a> Binder<'a> {
                 .map(|(it, held)| ScopeColumn::stored(&label, it, held.clone()))
                 .collect(),
             unaliased: vec![Unaliased { label, written, has_own_alias: false }],
+            names_in_rows: new_names.into_iter().map(|(at, new)| (row[at].clone(), new)).collect(),
             ..Scope::default()
         };
         let own = std::mem::replace(&mut self.catalog, catalog);

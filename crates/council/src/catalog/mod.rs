@@ -232,6 +232,12 @@ impl Catalog {
         Ok(view)
     }
 
+    /// The commits that were decided after `timestamp`, newest first.
+    pub fn commits_after(&self, timestamp: Timestamp) -> Vec<(Timestamp, Arc<[CatalogChange]>)> {
+        let later = self.recent.iter().rev().take_while(|commit| commit.timestamp > timestamp);
+        later.map(|commit| (commit.timestamp, commit.changes.clone())).collect()
+    }
+
     /// The changes that `snapshot` sees although they were decided after it was issued.
     pub fn backdated_changes(&self, snapshot: Timestamp) -> Vec<CatalogChange> {
         let later = self.recent.iter().rev().take_while(|commit| commit.timestamp > snapshot);

@@ -408,6 +408,11 @@ impl Client {
         self.cache.catalog.read().backdated_changes(snapshot)
     }
 
+    /// The commits to the catalog after `since` that this client has heard of, newest first.
+    pub fn catalog_commits(&self, since: Timestamp) -> Vec<(Timestamp, Arc<[CatalogChange]>)> {
+        self.cache.catalog.read().commits_after(since)
+    }
+
     /// The timestamp of the newest change to the catalog that this client has heard of.
     pub fn last_catalog_change(&self) -> Timestamp {
         self.cache.catalog.read().last_change()

@@ -1,5 +1,5 @@
 //! Whose reads may take locks. A lock delays a table's writers, so it is for those who could have
-//! delayed them by writing. This goes by the session's own user, even inside a view or a
+//! delayed them by writing. This goes by the statement's own role, even inside a view or a
 //! constraint.
 
 use std::sync::Arc;
@@ -9,17 +9,15 @@ use understudy_values::Result;
 use understudy_transaction::{Catalog, LockPolicy};
 
 use super::rights::Object;
-use super::roles::{ADMINISTRATOR, Actor, RoleId};
+use super::roles::{Actor, RoleId};
 use crate::catalog::oid_in_key;
 use crate::syntax::Privileges;
 
 const WRITING: [Privileges; 4] =
     [Privileges::INSERT, Privileges::UPDATE, Privileges::DELETE, Privileges::TRUNCATE];
 
-/// The policy for this role's transactions. The administrator needs none.
-pub fn lock_policy(role: &RoleId) -> Option<LockPolicy> {
-    let role = (role.name != ADMINISTRATOR).then(|| role.clone())?;
-    Some(Arc::new(move |catalog, key| may_write(catalog, &role, key).unwrap_or(false)))
+pub fn lock_policy(role: RoleId) -> LockPolicy {
+    Arc::new(move |catalog, key| may_write(catalog, &role, key).unwrap_or(false))
 }
 
 fn may_write(catalog: &Catalog, role: &RoleId, key: &str) -> Result<bool> {

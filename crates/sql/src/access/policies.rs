@@ -1,10 +1,13 @@
 //! Row-level security: a table's policies, and whom they bind. `scope::policies` applies them.
 
-use serde::{Deserialize, Serialize};
-use understudy_transaction::{Catalog, Transaction};
-use understudy_values::{Result, SqlError};
+use std::collections::BTreeSet;
 
-use super::{Actor, Object, put};
+use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
+use understudy_transaction::{Catalog, CatalogEntry, Transaction};
+use understudy_values::{Result, SqlError, SqlState};
+
+use super::{Actor, Object, Present, put};
 use crate::catalog::{Entries, Oid, ViewDefinition, decode};
 use crate::syntax::Privileges;
 
@@ -35,6 +38,14 @@ impl Policy {
     pub fn conditions(&self) -> impl Iterator<Item = &ViewDefinition> {
         self.using.iter().chain(&self.check)
     }
+
+    /// Whether one of `others` decides alike, whatever its name and its roles.
+    fn is_among(&self, others: &[Policy]) -> bool {
+        others.iter().any(|other| {
+            (self.is_permissive, self.commands) == (other.is_permissive, other.commands)
+                && (&self.using, &self.check) == (&other.using, &other.check)
+        })
+    }
 }
 
 impl RowSecurity {
@@ -44,6 +55,10 @@ impl RowSecurity {
         format!("{}{}", RowSecurity::PREFIX, table.0)
     }
 
+    pub(super) fn table_in_key(key: &str) -> Option<Oid> {
+        key.strip_prefix(RowSecurity::PREFIX)?.parse().ok().map(Oid)
+    }
+
     pub fn of(catalog: &impl Entries, table: Oid) -> Result<RowSecurity> {
         Ok(catalog.decoded(RowSecurity::key(table))?.unwrap_or_default())
     }
@@ -51,15 +66,47 @@ impl RowSecurity {
     /// That of every table which has any. The transaction relies on there being no more.
     pub fn all(catalog: &Catalog) -> Result<Vec<(Oid, RowSecurity)>> {
         catalog.rely_on_all(RowSecurity::PREFIX);
+        RowSecurity::scan(catalog)
+    }
+
+    /// That of every table whose policies name a relation. The transaction relies on these, and on
+    /// no other coming to name it. Those of format 9 have no pointers, so all must be searched.
+    pub fn naming(catalog: &Catalog, named: Oid) -> Result<Vec<(Oid, RowSecurity)>> {
+        catalog.rely_on_all(&pointer_prefix(named));
+        let mut found = RowSecurity::scan(catalog)?;
+        found.retain(|(_, security)| security.named().any(|oid| oid == named));
+        found.iter().for_each(|&(table, _)| catalog.rely_on(&RowSecurity::key(table)));
+        Ok(found)
+    }
+
+    fn scan(catalog: &Catalog) -> Result<Vec<(Oid, RowSecurity)>> {
         let entries = catalog.scan(RowSecurity::PREFIX).map(|(key, entry)| {
-            let oid = key[RowSecurity::PREFIX.len()..].parse().map_err(SqlError::internal)?;
-            Ok((Oid(oid), decode(&entry.value)?))
+            let malformed = || SqlError::internal(format!("{key} is the key of no table"));
+            Ok((RowSecurity::table_in_key(key).ok_or_else(malformed)?, decode(&entry.value)?))
         });
         entries.collect()
     }
 
+    fn named(&self) -> impl Iterator<Item = Oid> {
+        let conditions = self.policies.iter().flat_map(Policy::conditions);
+        conditions.flat_map(|condition| &condition.bindings).map(|binding| binding.oid)
+    }
+
+    fn pointers(&self, table: Oid) -> BTreeSet<String> {
+        self.named().map(|named| format!("{}{}", pointer_prefix(named), table.0)).collect()
+    }
+
     /// Storing the default removes the entry, as dropping the table must.
     pub fn store(&self, transaction: &mut Transaction, table: Oid) {
+        let old = RowSecurity::of(transaction.catalog(), table).unwrap_or_default();
+        let pointers = self.pointers(table);
+        for key in pointers.union(&old.pointers(table)) {
+            let pointer = CatalogEntry { value: Encoded::default(), table: None };
+            let entry = pointers.contains(key).then_some(pointer);
+            if transaction.catalog().peek(key).is_some() != entry.is_some() {
+                transaction.change_catalog(key.clone(), entry);
+            }
+        }
         if self.is_enabled || self.is_forced || !self.policies.is_empty() {
             put(transaction, RowSecurity::key(table), self);
         } else if transaction.catalog().get(&RowSecurity::key(table)).is_some() {
@@ -68,10 +115,44 @@ impl RowSecurity {
     }
 }
 
+fn pointer_prefix(named: Oid) -> String {
+    format!("policy-use/{}/", named.0)
+}
+
 impl Actor {
     /// The table's policies for this actor, or `None` if it has all the rows. With no policy, it
     /// has none of them.
+    ///
+    /// It fails if the present ones may allow less. They cannot be applied instead, since they may
+    /// name what the snapshot lacks.
     pub fn policies_on(&self, catalog: &impl Entries, table: Oid) -> Result<Option<Vec<Policy>>> {
+        let [then, now] = self.policies_then_and_now(catalog, table)?;
+        let allows_as_much = |then: &[Policy], now: &[Policy]| {
+            then.iter().all(|policy| !policy.is_permissive || policy.is_among(now))
+                && now.iter().all(|policy| policy.is_permissive || policy.is_among(then))
+        };
+        match now.is_none_or(|now| then.as_ref().is_some_and(|then| allows_as_much(then, &now))) {
+            true => Ok(then),
+            false => Err(SqlState::SERIALIZATION_FAILURE
+                .error("a table's policies have changed since the transaction's snapshot")),
+        }
+    }
+
+    fn policies_then_and_now(
+        &self,
+        catalog: &impl Entries,
+        table: Oid,
+    ) -> Result<[Option<Vec<Policy>>; 2]> {
+        let [then, now] = self.then_and_now();
+        let present = Present::of(catalog).map(|it| now.policies_at_one_time(&it, table));
+        Ok([then.policies_at_one_time(catalog, table)?, present.transpose()?.flatten()])
+    }
+
+    fn policies_at_one_time(
+        &self,
+        catalog: &impl Entries,
+        table: Oid,
+    ) -> Result<Option<Vec<Policy>>> {
         if self.is_superuser || self.powers.bypasses_policies {
             return Ok(None);
         }
@@ -88,6 +169,6 @@ impl Actor {
     /// Whether no row or column of the relation is kept from it.
     pub fn sees_all_of(&self, catalog: &impl Entries, relation: Oid) -> Result<bool> {
         Ok(self.holds(catalog, Object::Relation(relation))?.include(Privileges::SELECT)
-            && self.policies_on(catalog, relation)?.is_none())
+            && matches!(self.policies_then_and_now(catalog, relation)?, [None, None]))
     }
 }

@@ -1,13 +1,13 @@
 //! Who owns an object, and what others have been granted on it.
 
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_rows::ColumnId;
-use understudy_transaction::Transaction;
+use understudy_transaction::{Audience, CatalogEntry, Transaction};
 use understudy_values::Result;
 
-use super::put;
 use super::roles::RoleId;
-use crate::catalog::{BUILT_IN_SCHEMAS, Entries, Oid, Relying, forget_dates};
+use crate::catalog::{BUILT_IN_SCHEMAS, Entries, Oid, Relation, Relying, forget_dates};
 use crate::syntax::{Kind, Privileges};
 
 #[derive(Clone, Copy)]
@@ -15,6 +15,11 @@ pub enum Object<'n> {
     Database,
     Schema(&'n str),
     Relation(Oid),
+    /// A relation of the session into which `login` has logged in, who is its default owner.
+    Temporary {
+        oid: Oid,
+        login: &'n RoleId,
+    },
     /// The objects that a role has yet to make: `ALTER DEFAULT PRIVILEGES`. The kind is
     /// [a letter](Kind::letter_of_defaults), and an empty schema stands for all.
     Future {
@@ -48,6 +53,14 @@ impl<'n> Object<'n> {
     pub const PREFIX: &'static str = "rights/";
     pub const FUTURE_PREFIX: &'static str = "rights/future/";
 
+    /// A relation, as the session of `login` sees it.
+    pub fn of(relation: &Relation, login: &'n RoleId) -> Object<'n> {
+        match relation.is_temporary() {
+            true => Object::Temporary { oid: relation.oid, login },
+            false => Object::Relation(relation.oid),
+        }
+    }
+
     /// The object whose rights have this key and this owner.
     pub fn with_key(key: &'n str, owner: &'n RoleId) -> Option<Object<'n>> {
         Some(match key.strip_prefix(Object::PREFIX)?.split_once('/') {
@@ -68,7 +81,7 @@ impl Object<'_> {
     }
 
     pub fn set_rights(self, transaction: &mut Transaction, rights: &Rights) -> Result<()> {
-        if !matches!(self, Object::Future { .. }) {
+        if !matches!(self, Object::Future { .. } | Object::Temporary { .. }) {
             self.date_rights(transaction, rights)?;
         }
         self.store(transaction, rights);
@@ -100,10 +113,14 @@ impl Object<'_> {
     }
 
     fn store(self, transaction: &mut Transaction, rights: &Rights) {
-        if *rights != self.default_rights() {
-            put(transaction, self.key(), rights);
-        } else if transaction.catalog().get(&self.key()).is_some() {
-            transaction.change_catalog(self.key(), None);
+        let entry = (*rights != self.default_rights())
+            .then(|| CatalogEntry { value: Encoded::of(rights), table: None });
+        let audience = match self {
+            Object::Temporary { .. } => Audience::OwnSession,
+            _ => Audience::Everybody,
+        };
+        if entry.is_some() || transaction.catalog().get(&self.key()).is_some() {
+            transaction.change_catalog_for(audience, self.key(), entry);
         }
     }
 
@@ -113,7 +130,7 @@ impl Object<'_> {
             Object::Database => Some(Privileges::CONNECT.with(Privileges::TEMPORARY)),
             Object::Schema(name) if BUILT_IN_SCHEMAS.contains(&name) => Some(Privileges::USAGE),
             Object::Schema(_) | Object::Relation(_) => None,
-            Object::Future { owner, .. } => {
+            Object::Future { owner, .. } | Object::Temporary { login: owner, .. } => {
                 return Rights { owner: owner.clone(), grants: Vec::new() };
             }
         };
@@ -128,6 +145,7 @@ impl Object<'_> {
             Object::Database => "rights/database".to_owned(),
             Object::Schema(name) => format!("rights/schema/{name}"),
             Object::Relation(oid) => format!("rights/relation/{}", oid.0),
+            Object::Temporary { oid, .. } => format!("temporary-rights/{}", oid.0),
             Object::Future { owner, kind, schema } => {
                 format!("{}{kind}/{}/{schema}", Object::FUTURE_PREFIX, owner.oid.0)
             }
@@ -169,6 +187,14 @@ impl Rights {
         self.grants.retain(|grant| grant.privileges != Privileges::NONE);
     }
 
+    pub fn limit_to(&mut self, known: Privileges) {
+        self.grants.retain_mut(|grant| {
+            grant.privileges = grant.privileges.among(known);
+            grant.grantable = grant.grantable.among(known);
+            grant.privileges != Privileges::NONE
+        });
+    }
+
     /// What this very role has been allowed to grant.
     pub fn options_of(&self, role: Oid, column: Option<ColumnId>) -> Privileges {
         let own = self.grants.iter().filter(|it| it.to == role && it.covers(column));
@@ -197,10 +223,12 @@ impl Rights {
         }
     }
 
+    /// As in PostgreSQL, what was granted to the old owner goes to the new one.
     pub fn with_owner(self, owner: &RoleId) -> Rights {
         let mut rights = Rights { owner: owner.clone(), grants: Vec::new() };
         for grant in self.grants {
-            rights.add(Grant { by: grant.by.filter(|&by| by != owner.oid), ..grant });
+            let to = if grant.to == self.owner.oid { owner.oid } else { grant.to };
+            rights.add(Grant { to, by: grant.by.filter(|&by| by != owner.oid), ..grant });
         }
         rights
     }

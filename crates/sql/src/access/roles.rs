@@ -1,10 +1,12 @@
 //! Who there is, and whose privileges each may use.
 
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use understudy_rows::ColumnId;
 use understudy_transaction::Catalog;
 use understudy_values::{Result, SqlState};
 
+use super::present::Present;
 use super::rights::{Grant, Object, Rights};
 use crate::catalog::{Entries, Oid, decode};
 use crate::syntax::Privileges;
@@ -55,7 +57,8 @@ const PREDEFINED: [(Oid, &str); 6] = [
 /// What an actor may do with one object.
 pub struct Held(Vec<Grant>);
 
-/// A role with its memberships followed.
+/// A role with its memberships followed. It has only what it has both at the snapshot and
+/// [at present](super::present).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Actor {
     pub is_superuser: bool,
@@ -64,6 +67,9 @@ pub struct Actor {
     pub powers: Powers,
     /// Its own comes first. It is empty for a role that has been dropped.
     roles: Vec<Oid>,
+    /// All that it has at each of those two times, unless they have the same rules.
+    #[serde(skip)]
+    at_each_time: Option<Box<[Actor; 2]>>,
 }
 
 impl RoleId {
@@ -98,6 +104,8 @@ impl RoleId {
 }
 
 impl Role {
+    pub const PREFIX: &str = "role/";
+
     pub fn administrator() -> Role {
         Role { can_login: true, is_superuser: true, ..Role::new(RoleId::administrator()) }
     }
@@ -108,7 +116,7 @@ impl Role {
     }
 
     pub fn key(name: &str) -> String {
-        format!("role/{name}")
+        format!("{}{name}", Role::PREFIX)
     }
 
     pub fn find(catalog: &impl Entries, name: &str) -> Result<Option<Role>> {
@@ -133,7 +141,7 @@ impl Role {
 
 /// The administrator first.
 pub fn all_roles(catalog: &Catalog) -> Result<Vec<Role>> {
-    let created = catalog.scan("role/").map(|(_, entry)| decode(&entry.value));
+    let created = catalog.scan(Role::PREFIX).map(|(_, entry)| decode(&entry.value));
     std::iter::once(Ok(Role::administrator()))
         .chain(Role::predefined().map(Ok))
         .chain(created)
@@ -145,8 +153,8 @@ impl Actor {
         Actor {
             is_superuser: true,
             reaches_superuser: true,
-            powers: Powers::default(),
             roles: vec![RoleId::administrator().oid],
+            ..Actor::default()
         }
     }
 
@@ -156,6 +164,31 @@ impl Actor {
     }
 
     pub fn of(catalog: &impl Entries, id: &RoleId) -> Result<Actor> {
+        let then = Actor::at_one_time(catalog, id)?;
+        let Some(present) = Present::of(catalog) else { return Ok(then) };
+        let now = Actor::at_one_time(&present, id)?;
+        let common = |ours: &[Oid], theirs: &[Oid]| {
+            Vec::from_iter(ours.iter().copied().filter(|role| theirs.contains(role)))
+        };
+        Ok(Actor {
+            is_superuser: then.is_superuser && now.is_superuser,
+            reaches_superuser: then.reaches_superuser || now.reaches_superuser,
+            powers: Powers {
+                creates_roles: then.powers.creates_roles && now.powers.creates_roles,
+                bypasses_policies: then.powers.bypasses_policies && now.powers.bypasses_policies,
+                administers: common(&then.powers.administers, &now.powers.administers),
+            },
+            roles: common(&then.roles, &now.roles),
+            at_each_time: Some(Box::new([then, now])),
+        })
+    }
+
+    /// The actor at the snapshot, and at present.
+    pub(super) fn then_and_now(&self) -> [&Actor; 2] {
+        self.at_each_time.as_deref().map_or([self, self], <[Actor; 2]>::each_ref)
+    }
+
+    fn at_one_time(catalog: &impl Entries, id: &RoleId) -> Result<Actor> {
         let (mut actor, mut unvisited) = (Actor::default(), vec![id.clone()]);
         while let Some(next) = unvisited.pop() {
             if let Some(role) = Role::find(catalog, &next.name)?
@@ -192,7 +225,25 @@ impl Actor {
         self.roles.iter().any(|&own| role == own || role == RoleId::PUBLIC)
     }
 
+    /// Whether it acts for the object's owner.
+    pub fn owns(&self, catalog: &impl Entries, object: Object) -> Result<bool> {
+        let [then, now] = self.then_and_now();
+        let present = Present::of(catalog).map(|it| object.rights(&it)).transpose()?;
+        Ok(then.acts_for(&object.rights(catalog)?.owner)
+            && present.is_none_or(|rights| now.acts_for(&rights.owner)))
+    }
+
+    /// A privilege may come by one role at the snapshot, and by another at present.
     pub fn holds(&self, catalog: &impl Entries, object: Object) -> Result<Held> {
+        let [then, now] = self.then_and_now();
+        let held = then.holds_at_one_time(catalog, object)?;
+        match Present::of(catalog) {
+            Some(present) => Ok(held.among(&now.holds_at_one_time(&present, object)?)),
+            None => Ok(held),
+        }
+    }
+
+    fn holds_at_one_time(&self, catalog: &impl Entries, object: Object) -> Result<Held> {
         let all = Grant {
             grantable: Privileges::ALL,
             ..Grant::of_owner(RoleId::PUBLIC, Privileges::ALL)
@@ -202,7 +253,9 @@ impl Actor {
         }
         let Rights { owner, mut grants } = object.rights(catalog)?;
         let (read, write) = match object {
-            Object::Relation(_) => (Privileges::SELECT, Privileges::CHANGING),
+            Object::Relation(_) | Object::Temporary { .. } => {
+                (Privileges::SELECT, Privileges::CHANGING)
+            }
             Object::Schema(_) => (Privileges::USAGE, Privileges::USAGE),
             Object::Database | Object::Future { .. } => (Privileges::NONE, Privileges::NONE),
         };
@@ -215,6 +268,16 @@ impl Actor {
 }
 
 impl Held {
+    fn among(&self, other: &Held) -> Held {
+        let columns = HashSet::from_iter(self.0.iter().chain(&other.0).map(|grant| grant.column));
+        let common = |column| {
+            let [ours, theirs] = [self, other].map(|held| held.sum(|it| it.covers(column)));
+            let grant = Grant::of_owner(RoleId::PUBLIC, ours.0.among(theirs.0));
+            Grant { column, grantable: ours.1.among(theirs.1), ..grant }
+        };
+        Held(columns.into_iter().map(common).collect())
+    }
+
     /// Whether it has these on the whole object.
     pub fn include(&self, needed: Privileges) -> bool {
         self.on(None).include(needed)

@@ -17,8 +17,14 @@ use crate::syntax::Privileges;
 /// The privileges that one kind of object has.
 type Known = &'static [(&'static str, Privileges)];
 
-/// What `user` may do, and who owns what. The policies are left for the caller to add.
-pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) -> Result<Access> {
+/// What `user` may do in the session of `login`, and who owns what. The policies are left for the
+/// caller to add.
+pub fn shown_access(
+    catalog: &Catalog,
+    user: &RoleId,
+    login: &RoleId,
+    relations: &[Relation],
+) -> Result<Access> {
     let (actor, roles) = (Actor::of(catalog, user)?, all_roles(catalog)?);
     let names = HashMap::from_iter(roles.iter().map(|role| (role.id.oid, &*role.id.name)));
     let grant = |it: &Grant, owner: &RoleId, known, columns: &[(ColumnId, String)]| {
@@ -51,7 +57,7 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
         relations: Default::default(),
         defaults: Vec::new(),
         row_security: Default::default(),
-        judge: Arc::new(ByCatalog(catalog.detached())),
+        judge: Arc::new(ByCatalog { catalog: catalog.detached(), login: login.clone() }),
     };
     add_roles(&mut access, catalog, &roles, actor.is_superuser)?;
     let created = catalog::schemas(catalog)?.into_iter().map(|(name, _)| name);
@@ -60,18 +66,8 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
         access.schemas.insert(schema, shown);
     }
     for relation in relations {
-        let shown = match relation.is_temporary() {
-            true => shown::ObjectAccess {
-                owner: user.oid.0,
-                privileges: Privileges::ALL.names(Privileges::OF_TABLES),
-                ..Default::default()
-            },
-            false => object_access(
-                Object::Relation(relation.oid),
-                known_of(relation),
-                &relation.column_names(),
-            )?,
-        };
+        let (object, known) = (Object::of(relation, login), relation.known_privileges());
+        let shown = object_access(object, known, &relation.column_names())?;
         access.relations.insert(relation.oid.0, shown);
     }
     for (key, entry) in catalog.scan(Object::FUTURE_PREFIX) {
@@ -143,20 +139,19 @@ fn add_roles(
     Ok(())
 }
 
-fn known_of(relation: &Relation) -> Known {
-    if relation.sequence().is_some() { Privileges::OF_SEQUENCES } else { Privileges::OF_TABLES }
-}
-
 fn named((held, grantable): (Privileges, Privileges), known: Known) -> Vec<Privilege> {
     let held = known.iter().filter(|(_, privilege)| held.include(*privilege));
     held.map(|&(name, privilege)| (name, grantable.include(privilege))).collect()
 }
 
-struct ByCatalog(Catalog);
+struct ByCatalog {
+    catalog: Catalog,
+    login: RoleId,
+}
 
 impl Judge for ByCatalog {
     fn privileges(&self, role: Option<&str>, on: Subject) -> Result<Vec<Privilege>> {
-        let catalog = &self.0;
+        let ByCatalog { catalog, login } = self;
         let actor = match role {
             Some(name) => Actor::of(catalog, &Role::require(catalog, name)?.id)?,
             None => Actor::public(),
@@ -168,13 +163,14 @@ impl Judge for ByCatalog {
         match on {
             Subject::Database => whole(Object::Database, Privileges::OF_DATABASE),
             Subject::Schema(name) => whole(Object::Schema(name), Privileges::OF_SCHEMAS),
-            Subject::Relation(oid) => {
-                whole(Object::Relation(Oid(oid)), find(oid)?.as_ref().map_or(&[], known_of))
-            }
+            Subject::Relation(oid) => find(oid)?.map_or(Ok(Vec::new()), |relation| {
+                whole(Object::of(&relation, login), relation.known_privileges())
+            }),
             Subject::Column(oid, name) => {
-                let mut columns = find(oid)?.into_iter().flat_map(|it| it.column_names());
+                let Some(relation) = find(oid)? else { return Ok(Vec::new()) };
+                let mut columns = relation.column_names().into_iter();
                 let id = columns.find(|it| Some(&*it.1) == name).map(|(id, _)| id);
-                let held = actor.holds(catalog, Object::Relation(Oid(oid)))?;
+                let held = actor.holds(catalog, Object::of(&relation, login))?;
                 Ok(named(held.sum(|it| name.is_none() || it.covers(id)), Privileges::OF_COLUMNS))
             }
             Subject::Role(oid) if actor.is_superuser || actor.is_among(Oid(oid)) => {

@@ -122,7 +122,7 @@ impl History {
     pub fn report(&self, gateway: NodeId, viewer: &Actor, most: usize) -> Vec<PastStatement> {
         let entries = self.0.iter().flat_map(|entries| {
             let latest = Vec::from_iter(entries.lock().iter().rev().cloned());
-            latest.into_iter().filter(|entry| viewer.acts_for(&entry.identity.role)).take(most)
+            latest.into_iter().filter(|entry| viewer.acts_for(&entry.identity.login)).take(most)
         });
         entries.map(|entry| entry.report(gateway)).collect()
     }
@@ -140,7 +140,7 @@ impl Entry {
         PastStatement {
             process_id: self.identity.process_id,
             gateway,
-            role: self.identity.role.clone(),
+            role: self.identity.login.clone(),
             began: self.began,
             wait: self.wait,
             processor_time: self.usage.as_ref().map(|usage| usage.processor_time()),

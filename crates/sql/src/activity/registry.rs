@@ -142,7 +142,7 @@ impl SessionRegistry {
     /// Whether there is such a session here.
     pub fn apply_signal(&self, Signal { process_id, terminates, from }: Signal) -> Result<bool> {
         let Some(activity) = self.activity(process_id) else { return Ok(false) };
-        if !(from.acts_for(&activity.identity.role) || from.is_among(RoleId::SIGNALLERS))
+        if !(from.acts_for(&activity.identity.login) || from.is_among(RoleId::SIGNALLERS))
             || (activity.identity.is_superuser && !from.is_superuser)
         {
             return Err(SqlState::INSUFFICIENT_PRIVILEGE
@@ -193,5 +193,5 @@ impl SessionRegistry {
 }
 
 fn count_of(sessions: &HashMap<i32, (i32, Arc<Activity>)>, role: &RoleId) -> usize {
-    sessions.values().filter(|(_, activity)| activity.identity.role.oid == role.oid).count()
+    sessions.values().filter(|(_, activity)| activity.identity.login.oid == role.oid).count()
 }

@@ -123,12 +123,12 @@ impl SessionRegistry {
             SessionReport {
                 process_id: identity.process_id,
                 gateway,
-                role: identity.role.clone(),
+                role: identity.login.clone(),
                 application: application[..application.floor_char_boundary(MAX_TEXT_BYTES)]
                     .to_owned(),
                 state: words.to_owned(),
                 is_queued: activity.queueing.is_waiting(),
-                text: if viewer.acts_for(&identity.role) || viewer.is_among(RoleId::MONITORS) {
+                text: if viewer.acts_for(&identity.login) || viewer.is_among(RoleId::MONITORS) {
                     text
                 } else {
                     HIDDEN_TEXT
@@ -140,7 +140,7 @@ impl SessionRegistry {
                 state_changed: state.changed,
                 now: now(),
                 copy: (state.copy.clone())
-                    .filter(|_| state.idle_status.is_none() && viewer.acts_for(&identity.role))
+                    .filter(|_| state.idle_status.is_none() && viewer.acts_for(&identity.login))
                     .map(|(copy, meter)| CopyReport { done: meter.read(), ..copy }),
                 transaction: open.remove(&identity.process_id),
             }
@@ -160,7 +160,7 @@ impl SessionRegistry {
         viewer: &Actor,
     ) -> Result<Vec<String>> {
         let activity =
-            self.activity(process_id).filter(|activity| viewer.acts_for(&activity.identity.role));
+            self.activity(process_id).filter(|activity| viewer.acts_for(&activity.identity.login));
         let running = |activity: &Activity| {
             let state = activity.state.lock();
             Some((state.plan.clone()?, state.query.clone(), state.running.as_ref()?.verb))

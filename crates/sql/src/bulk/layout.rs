@@ -311,7 +311,8 @@ impl Lowered {
         }
         if let Some(guard) = &selected.guard {
             let enforcer = Enforcer { scope, guard, table: &table };
-            plan = enforcer.of_arms(plan, &selected.arms, staged_width, returning.is_some())?;
+            let shows_inserts = returning.is_some() && guard.reads;
+            plan = enforcer.of_arms(plan, &selected.arms, staged_width, shows_inserts)?;
         }
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,

@@ -30,6 +30,7 @@
 //! The entries that hold nothing are *pointers*, derived from a relation's own entry. They let DDL
 //! find what depends on an object by reading one prefix, and that read can be validated at commit.
 
+mod body_names;
 mod conversions;
 mod dated;
 mod function_reads;
@@ -414,11 +415,29 @@ pub trait Entries {
     fn decoded<T: serde::de::DeserializeOwned>(&self, key: String) -> Result<Option<T>> {
         self.read(key).map(|value| decode(&value)).transpose()
     }
+
+    /// Whether any rule of access may have changed since the entries' snapshot.
+    fn has_later_changes(&self) -> bool {
+        false
+    }
+
+    /// See [`Catalog::changed_later`].
+    fn read_later(&self, _key: &str) -> Option<Option<Encoded>> {
+        None
+    }
 }
 
 impl Entries for Catalog {
     fn read(&self, key: String) -> Option<Encoded> {
         self.peek(&key).map(|entry| entry.value.clone())
+    }
+
+    fn has_later_changes(&self) -> bool {
+        Catalog::has_later_changes(self)
+    }
+
+    fn read_later(&self, key: &str) -> Option<Option<Encoded>> {
+        Some(self.changed_later(key)?.map(|entry| entry.value.clone()))
     }
 }
 

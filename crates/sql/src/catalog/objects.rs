@@ -15,7 +15,7 @@ use understudy_values::{Result, SqlError, SqlState, SqlType, identifier, quote_i
 
 use super::TEMPORARY_PREFIX;
 use super::links::{ForeignKey, Index, IndexKey, SequenceDefinition};
-use crate::syntax::{FunctionDefinition, Generated, IndexKind, Kind, Name};
+use crate::syntax::{FunctionDefinition, Generated, IndexKind, Kind, Name, Privileges};
 
 /// Names a schema or a relation for its whole life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ pub struct Check {
     pub columns: Vec<(ColumnId, String)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ViewDefinition {
     pub query: SqlText,
     pub columns: Vec<(String, SqlType)>,
@@ -116,7 +116,7 @@ pub struct ViewDefinition {
 }
 
 /// What one name in a view's query meant when the view was made.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Binding {
     /// Empty for a relation that is named only in a literal, such as a sequence. For a function, it
     /// is the name, an empty part and the number of arguments.
@@ -202,6 +202,14 @@ impl Relation {
         if let Body::View(view) = &self.body { Some(view) } else { self.table()?.query.as_ref() }
     }
 
+    pub fn view_mut(&mut self) -> Option<&mut ViewDefinition> {
+        match &mut self.body {
+            Body::View(view) => Some(view),
+            Body::Table(table) => table.query.as_mut(),
+            Body::Sequence(_) | Body::Function(_) => None,
+        }
+    }
+
     pub fn is_incremental(&self) -> bool {
         self.table().is_some_and(|table| table.is_incremental)
     }
@@ -217,6 +225,11 @@ impl Relation {
 
     pub fn function(&self) -> Option<&FunctionDefinition> {
         if let Body::Function(function) = &self.body { Some(function) } else { None }
+    }
+
+    /// The privileges that can be granted on it.
+    pub fn known_privileges(&self) -> &'static [(&'static str, Privileges)] {
+        if self.sequence().is_some() { Privileges::OF_SEQUENCES } else { Privileges::OF_TABLES }
     }
 
     pub fn is_temporary(&self) -> bool {

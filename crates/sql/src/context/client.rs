@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
-use understudy_transaction::{Catalog, LockPolicy};
+use understudy_transaction::LockPolicy;
 use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState};
 
 use super::at_commit::AtCommit;
 use super::memory::Memory;
 use crate::access::lock_policy;
 use crate::activity::Activity;
-use crate::catalog::Relying;
 use crate::interrupt::Interrupt;
 use crate::open_rows::OpenRows;
 use crate::results::{Batches, Notice, Rows, Tag, one_batch};
@@ -19,6 +18,7 @@ use crate::variables::{PendingSettings, Variables};
 
 pub struct ClientState {
     pub identity: Arc<Identity>,
+    /// That of the current role. A session that has only ever been the administrator needs none.
     pub lock_policy: Option<LockPolicy>,
     pub variables: Variables,
     pub pending_settings: PendingSettings,
@@ -58,7 +58,7 @@ impl ClientState {
         Ok(ClientState {
             memory: Memory::new(&activity),
             activity,
-            lock_policy: lock_policy(&identity.role),
+            lock_policy: (!identity.is_administrator()).then(|| lock_policy(identity.role.clone())),
             identity,
             variables,
             pending_settings: PendingSettings::default(),
@@ -72,21 +72,11 @@ impl ClientState {
         })
     }
 
-    /// Takes on the roles that the variables name. This is done for every statement, so it does not
-    /// matter how they got their values, and a revoked membership ends at once.
-    pub fn follow_role(&mut self, catalog: &Catalog) -> Result<()> {
-        if !self.identity.is_as_at_login(&self.variables) {
-            let identity = self.identity.following(&self.variables, &Relying(catalog));
-            let hint = "Use RESET SESSION AUTHORIZATION to go on as the user who logged in.";
-            self.identity = Arc::new(identity.map_err(|error| error.with_hint(hint))?);
-        }
-        Ok(())
-    }
-
     pub fn environment(&self) -> Environment {
         Environment {
             user: self.identity.user.clone(),
             role: self.identity.role.oid,
+            login: self.identity.login.oid,
             search_path: self.variables.search_path.clone(),
             temporary_schema: self
                 .has_temporary_schema

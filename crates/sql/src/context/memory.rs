@@ -30,7 +30,7 @@ impl Memory {
             true => Some(Stopped::Abandoned),
             false => interrupt.reason_to_stop(time_computing),
         });
-        budget.share_threads_of(activity.identity.role.oid.0);
+        budget.share_threads_of(activity.identity.login.oid.0);
         Memory { budget, trees: None, plan: None, queries: Vec::new(), kept: KeptBytes::default() }
     }
 

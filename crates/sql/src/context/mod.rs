@@ -9,6 +9,7 @@ mod client;
 mod memory;
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
@@ -20,6 +21,7 @@ use understudy_values::{Context, Result, SqlState};
 pub use at_commit::{Bound, Bounds, ForeignKeyCheck};
 pub use client::ClientState;
 
+use crate::access::{changes_of_rules, lock_policy};
 use crate::catalog::Table;
 use crate::error::failed;
 use crate::plan::PlanCache;
@@ -53,6 +55,28 @@ impl StatementContext<'_> {
     /// Starts a new step of the transaction, which sees the changes of the steps before it.
     pub async fn next_statement(&mut self) -> Result<()> {
         self.transaction.next_statement().await.map_err(failed)
+    }
+
+    /// Takes on the roles that the variables name, and the rules of access that the gateway has
+    /// heard of. This is done for every statement, so it does not matter how the variables got
+    /// their values, and whatever is revoked ends at once.
+    pub fn follow_access(&mut self) -> Result<()> {
+        let identity = &self.client.identity;
+        let is_as_at_login = identity.is_as_at_login(&self.client.variables);
+        if !(is_as_at_login && identity.is_administrator()) {
+            self.transaction.follow_catalog(changes_of_rules);
+        }
+        if !is_as_at_login {
+            let hint = "Use RESET SESSION AUTHORIZATION to go on as the user who logged in.";
+            let new = identity.following(&self.client.variables, &self.scope());
+            let new = new.map_err(|error| error.with_hint(hint))?;
+            if new.role != identity.role {
+                self.client.lock_policy = Some(lock_policy(new.role.clone()));
+            }
+            self.client.identity = Arc::new(new);
+        }
+        self.client.lock_policy.iter().for_each(|policy| self.transaction.restrict_locks(policy));
+        Ok(())
     }
 
     /// A new scope for resolving names. It does not see later changes to the catalog, even the

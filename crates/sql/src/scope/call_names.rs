@@ -12,7 +12,6 @@ use understudy_parser::{SqlText, ast};
 use understudy_values::{Result, identifier};
 
 use super::Scope;
-use super::sql_functions::called_name;
 use crate::catalog::{self, Binding, ViewDefinition};
 
 const BUILT_IN: &str = "pg_catalog";
@@ -89,7 +88,7 @@ impl Scope {
     fn bound_schemas(&self, bindings: &[Binding]) -> Result<HashMap<String, Vec<String>>> {
         let (mut schemas, mut seen) = (HashMap::<_, Vec<_>>::default(), HashSet::default());
         for binding in bindings {
-            if let Some([name]) = called_name(binding)
+            if let Some([name]) = binding.called_name()
                 && seen.insert(binding.oid)
                 && let Some(function) = self.peek_relation(binding.oid)?
             {

@@ -1,12 +1,13 @@
-//! What each statement needs. A temporary relation needs nothing, but only its own session may use
-//! it.
+//! What each statement needs. Only its own session may use a temporary relation.
+
+use std::sync::Arc;
 
 use foldhash::HashSet;
 use understudy_rows::ColumnId;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::Scope;
-use crate::access::{Actor, Object, Role, RoleId, denied};
+use crate::access::{Actor, Object, Present, Role, RoleId, denied};
 use crate::catalog::{
     BUILT_IN_SCHEMAS, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
 };
@@ -24,14 +25,32 @@ impl Scope {
 
     /// A scope that acts as the relation's owner.
     pub fn as_owner_of(&self, relation: &Relation) -> Result<Scope> {
-        Ok(self.as_role(self.owner_of(relation)?))
+        let mut scope = self.as_role(self.owner_of(relation)?);
+        if relation.is_temporary() && scope.identity.role != self.identity.role {
+            let own = self.identity.temporary_schema.clone();
+            Arc::make_mut(&mut scope.identity).temporary_schema = own;
+        }
+        Ok(scope)
     }
 
-    /// The session's user owns its temporary relations.
+    pub fn object_of(&self, relation: &Relation) -> Object<'_> {
+        Object::of(relation, &self.identity.login)
+    }
+
     pub fn owner_of(&self, relation: &Relation) -> Result<RoleId> {
-        match relation.is_temporary() {
-            true => self.ensure_reachable(relation).map(|()| self.identity.role.clone()),
-            false => Ok(Object::Relation(relation.oid).rights(self)?.owner),
+        self.ensure_reachable(relation)?;
+        Ok(self.object_of(relation).rights(self)?.owner)
+    }
+
+    /// With whose privileges a view reads. It fails if that is somebody else by now.
+    pub(super) fn owner_of_view(&self, view: &Relation) -> Result<RoleId> {
+        let owner = self.owner_of(view)?;
+        match Present::of(self).map(|it| self.object_of(view).rights(&it)).transpose()? {
+            Some(present) if present.owner != owner => {
+                let message = format!("view \"{}\" has been given to another owner", view.name);
+                Err(SqlState::SERIALIZATION_FAILURE.error(message))
+            }
+            _ => Ok(owner),
         }
     }
 
@@ -62,11 +81,9 @@ impl Scope {
         }
         let Some(actor) = self.limited_actor()? else { return Ok(()) };
         self.may_in_schema(&relation.schema, Privileges::USAGE)?;
-        if !relation.is_temporary() {
-            let held = actor.holds(self, Object::Relation(relation.oid))?;
-            if !columns.into_iter().all(|column| held.on(column).include(needed)) {
-                return Err(denied_for(relation));
-            }
+        let held = actor.holds(self, self.object_of(relation))?;
+        if !columns.into_iter().all(|column| held.on(column).include(needed)) {
+            return Err(denied_for(relation));
         }
         self.may_use_as(&actor, relation, needed)
     }
@@ -78,15 +95,10 @@ impl Scope {
         self.may_use_columns(relation, Privileges::SELECT.with(more), [])
     }
 
-    /// `role`, unless no row or column of the relation is ever kept from it. An internal statement,
+    /// `role`, unless no row or column of any relation is ever kept from it. An internal statement,
     /// such as the check of a foreign key, must see them all.
-    pub(super) fn limited_reader(
-        &self,
-        role: &RoleId,
-        relation: &Relation,
-    ) -> Result<Option<Actor>> {
-        if relation.is_temporary() || self.is_outlining() || self.notes.lock().confinement.is_some()
-        {
+    pub(super) fn limited_reader(&self, role: &RoleId) -> Result<Option<Actor>> {
+        if self.is_outlining() || self.notes.lock().confinement.is_some() {
             return Ok(None);
         }
         Ok(Some(Actor::of(self, role)?).filter(|actor| !actor.is_superuser))
@@ -121,13 +133,16 @@ impl Scope {
             for binding in
                 view.bindings.iter().filter(|binding| binding.is_read() && !actor.is_superuser)
             {
-                let Some(under) = self.find_oid(binding.oid)?.filter(|it| !it.is_temporary())
-                else {
-                    continue;
+                let Some(under) = self.find_oid(binding.oid)? else { continue };
+                let has = |object, needed| actor.holds(self, object).map(|it| it.include(needed));
+                let sees_all = match under.is_temporary() {
+                    true => has(self.object_of(&under), Privileges::SELECT)?,
+                    false => {
+                        actor.sees_all_of(self, under.oid)?
+                            && has(Object::Schema(&under.schema), Privileges::USAGE)?
+                    }
                 };
-                if !actor.sees_all_of(self, under.oid)?
-                    || !actor.holds(self, Object::Schema(&under.schema))?.include(Privileges::USAGE)
-                {
+                if !sees_all {
                     return Ok(false);
                 }
             }
@@ -145,8 +160,7 @@ impl Scope {
     ) -> Result<()> {
         let (mut unvisited, mut seen) = (Vec::new(), HashSet::default());
         let mut visit = |actor: &Actor, relation: &Relation, unvisited: &mut Vec<(Actor, Oid)>| {
-            let held = || actor.holds(self, Object::Relation(relation.oid));
-            if !relation.is_temporary() && !held()?.on_some_column().include(needed) {
+            if !actor.holds(self, self.object_of(relation))?.on_some_column().include(needed) {
                 return Err(denied_for(relation));
             }
             // What a view needs beneath it does not depend on the path by which it was reached.
@@ -157,9 +171,9 @@ impl Scope {
             let owner = if is_invoker {
                 self.actor()?
             } else {
-                Actor::of(self, &self.owner_of(relation)?)?
+                Actor::of(self, &self.owner_of_view(relation)?)?
             };
-            unvisited.extend(read_by(relation).map(|under| (owner.clone(), under)));
+            unvisited.extend(read_by(relation)?.into_iter().map(|under| (owner.clone(), under)));
             Ok(())
         };
         visit(actor, relation, &mut unvisited)?;
@@ -197,7 +211,7 @@ impl Scope {
 
     pub fn must_own(&self, object: Object, what: &str) -> Result<()> {
         match self.limited_actor()? {
-            Some(actor) if !actor.acts_for(&object.rights(self)?.owner) => {
+            Some(actor) if !actor.owns(self, object)? => {
                 Err(SqlState::INSUFFICIENT_PRIVILEGE.error(format!("must be owner of {what}")))
             }
             _ => Ok(()),
@@ -205,13 +219,8 @@ impl Scope {
     }
 
     pub fn must_own_relation(&self, relation: &Relation) -> Result<()> {
-        match relation.is_temporary() {
-            true => self.ensure_reachable(relation),
-            false => self.must_own(
-                Object::Relation(relation.oid),
-                &format!("{} {}", relation.kind(), relation.name),
-            ),
-        }
+        self.ensure_reachable(relation)?;
+        self.must_own(self.object_of(relation), &format!("{} {}", relation.kind(), relation.name))
     }
 
     /// What does not exist passes, for the statement itself to report. A new relation's schema is
@@ -259,11 +268,11 @@ impl Scope {
     }
 }
 
-/// What a view reads, last first. These may form a circle even if the view can be bound, since they
-/// include what its functions read when it was made.
-pub(super) fn read_by(relation: &Relation) -> impl Iterator<Item = Oid> {
-    let bindings = relation.live_view().map_or(&[][..], |view| &view.bindings);
-    bindings.iter().rev().filter(|binding| binding.is_read()).map(|binding| binding.oid)
+/// What a view itself reads, last first. Its functions read with their caller's privileges.
+pub(super) fn read_by(relation: &Relation) -> Result<Vec<Oid>> {
+    let mut read = relation.live_view().map_or(Ok(Vec::new()), ViewDefinition::own_reads)?;
+    read.reverse();
+    Ok(read)
 }
 
 pub(super) fn denied_for(relation: &Relation) -> SqlError {

@@ -35,20 +35,20 @@ impl Scope {
         Ok(found)
     }
 
-    /// The table and the name of each policy that uses a relation, or this column of it.
+    /// The table and the name of each policy that itself uses a relation, or this column of it.
     pub fn policies_using(
         &self,
         used: Oid,
         column: Option<ColumnId>,
     ) -> Result<Vec<(Oid, String)>> {
         let mut found = Vec::new();
-        for (table, security) in RowSecurity::all(&self.catalog)? {
+        for (table, security) in RowSecurity::naming(&self.catalog, used)? {
             for policy in &security.policies {
                 for condition in policy.conditions() {
-                    let uses = |column| self.uses_field(condition, &field_name(used, column));
-                    if condition.bindings.iter().any(|it| it.oid == used)
-                        && column.map_or(Ok(true), uses)?
-                    {
+                    // Its functions' bodies matter only if one must give a constant.
+                    let uses =
+                        |column| self.is_used(condition, &field_name(used, column), [false, true]);
+                    if condition.depends_on(used)? && column.map_or(Ok(true), uses)? {
                         found.push((table, policy.name.clone()));
                         break;
                     }
@@ -83,7 +83,12 @@ impl Scope {
     pub(super) fn uses_field(&self, view: &ViewDefinition, field: &str) -> Result<bool> {
         // A function may have been replaced by one that does not bind. That must hide none of the
         // view's own uses, and is no reason to drop the view.
-        for binds_bodies in [true, false] {
+        self.is_used(view, field, [true, false])
+    }
+
+    /// `tries` says whether functions' bodies are bound: at first, and then if that fails.
+    fn is_used(&self, view: &ViewDefinition, field: &str, tries: [bool; 2]) -> Result<bool> {
+        for binds_bodies in tries {
             let scope = self.fork().with_purpose(Purpose::Outlining { binds_bodies });
             let (used, outcome) = scope.in_view(None, view, &[], None, |binder| {
                 Ok(binder.fields_used(&*view.query.query()?))

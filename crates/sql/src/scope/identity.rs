@@ -7,7 +7,7 @@ use understudy_values::{Result, SqlError};
 
 use super::sequence_functions::LastSequenceValues;
 use super::snapshots::ExportedSnapshots;
-use crate::access::{Actor, Role, RoleId, denied};
+use crate::access::{ADMINISTRATOR, Actor, Role, RoleId, denied};
 use crate::catalog::{Entries, TEMPORARY_PREFIX};
 use crate::variables::{SESSION_USER, Variables};
 
@@ -56,6 +56,11 @@ impl Identity {
     /// Who is charged for the session's changes to the catalog. A superuser has no quota.
     pub fn catalog_author(&self) -> understudy_council::Author {
         (!self.is_superuser).then_some(self.login.oid.0)
+    }
+
+    /// Whether nothing can be revoked from it.
+    pub fn is_administrator(&self) -> bool {
+        [&self.role, &self.session, &self.login].iter().all(|id| id.name == ADMINISTRATOR)
     }
 
     /// Whether both it and the variables have only the role that logged in.

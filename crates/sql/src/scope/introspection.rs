@@ -92,7 +92,7 @@ impl Scope {
         for schema in searched {
             if SYSTEM_SCHEMAS.contains(&schema) && self.is_system_table(schema, name) {
                 return Ok(Some(schema));
-            } else if self.find_in(schema, name)?.is_some() {
+            } else if self.find_in(schema, name)?.is_some() && self.may_search(self, schema) {
                 break;
             }
         }
@@ -155,8 +155,12 @@ impl Scope {
         // Stored SQL is shown when the query runs. The listing covers what that looks up.
         let showing = Arc::new(Scope { catalog: self.catalog.detached(), ..self.fork() });
         let by_oid = relations.iter().map(|relation| (relation.oid, relation)).collect();
-        let mut access =
-            crate::access::shown_access(&self.catalog, &self.identity.role, &relations)?;
+        let mut access = crate::access::shown_access(
+            &self.catalog,
+            &self.identity.role,
+            &self.identity.login,
+            &relations,
+        )?;
         for table in &relations {
             showing.show_policies(table, &mut access)?;
         }

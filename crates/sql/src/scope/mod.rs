@@ -56,7 +56,7 @@ pub use target::{GUARDED_TARGET, Guard};
 use understudy_functions::Effects;
 pub use volatile_reads::VolatileReads;
 
-use crate::access::RoleId;
+use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{
     self, BUILT_IN_SCHEMAS, Binding, Body, Entries, ForeignKey, Oid, Relation, TEMPORARY_PREFIX,
     Table, decode,
@@ -92,6 +92,8 @@ impl Default for Moments {
 pub struct Environment {
     pub user: Arc<str>,
     pub role: Oid,
+    /// The history shows a plan, with the constants of its first run, by who logged in.
+    pub login: Oid,
     pub search_path: Arc<[String]>,
     /// Present once the session has put something in it.
     pub temporary_schema: Option<Arc<str>>,
@@ -186,8 +188,11 @@ impl Dependencies {
         let has_same_views = |(&table, views): (&Oid, &Vec<Encoded>)| {
             catalog::incremental_views_of(transaction.catalog(), table) == *views
         };
+        let catalog = transaction.catalog();
+        let is_outdated = |key: &String| catalog.changed_later(key).is_some();
         !self.is_single_use
             && self.are_unchanged_in(transaction)
+            && !(catalog.has_later_changes() && self.entries.keys().any(is_outdated))
             && self.views.iter().all(has_same_views)
     }
 
@@ -333,6 +338,9 @@ impl Scope {
         }
         let identity = Identity {
             caller: self.identity.caller.clone().or_else(|| Some(self.identity.role.clone())),
+            session: self.identity.session.clone(),
+            login: self.identity.login.clone(),
+            is_superuser: self.identity.is_superuser,
             process_id: self.identity.process_id,
             ..Identity::of(owner, &self.identity.database)
         };
@@ -362,12 +370,30 @@ impl Scope {
 
     pub fn find(&self, name: &[String]) -> Result<Option<Relation>> {
         let (schema, name) = self.split(name)?;
-        for schema in schema.map_or_else(|| self.relation_path().collect(), |schema| vec![schema]) {
-            if let Some(relation) = self.find_in(schema, name)? {
+        if let Some(schema) = schema {
+            return self.find_in(schema, name);
+        }
+        for schema in self.relation_path() {
+            if let Some(relation) = self.find_in(schema, name)?
+                && self.may_search(self, schema)
+            {
                 return Ok(Some(relation));
             }
         }
         Ok(None)
+    }
+
+    /// Whether a schema counts in the search path, as it does unless the user lacks `USAGE` on it.
+    /// Within a view the reader's privileges have no say in what a name means.
+    pub(super) fn may_search(&self, catalog: &impl Entries, schema: &str) -> bool {
+        // A role that has been dropped is better told that it may not use what it names.
+        let is_let_in = |actor: Actor| {
+            let held = actor.holds(catalog, Object::Schema(schema));
+            actor.roles().is_empty() || held.is_ok_and(|held| held.include(Privileges::USAGE))
+        };
+        self.view_path.is_some()
+            || schema.starts_with(TEMPORARY_PREFIX)
+            || Actor::of(catalog, &self.identity.role).is_ok_and(is_let_in)
     }
 
     pub fn find_in(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
@@ -429,6 +455,10 @@ impl Scope {
         BUILT_IN_SCHEMAS.contains(&schema) || self.entry(catalog::schema_key(schema)).is_some()
     }
 
+    fn has_usable_schema(&self, schema: &str) -> bool {
+        self.has_schema(schema) && self.may_search(self, schema)
+    }
+
     pub fn schema_oid(&self, schema: &str) -> Result<Oid> {
         match self.entry(catalog::schema_key(schema)) {
             Some(oid) => decode(&oid),
@@ -450,7 +480,7 @@ impl Scope {
             None if temporary => own,
             None => {
                 let mut listed = self.listed_schemas(Some(own));
-                listed.find(|&schema| schema == own || self.has_schema(schema)).ok_or_else(
+                listed.find(|&schema| schema == own || self.has_usable_schema(schema)).ok_or_else(
                     || {
                         SqlState::INVALID_SCHEMA_NAME
                             .error("no schema has been selected to create in")
@@ -511,13 +541,14 @@ impl Scope {
         })
     }
 
-    /// The schemas of the path that exist, and with `implicit` those that are searched without
-    /// being in it.
+    /// The schemas of the path that exist and may be used, and with `implicit` those that are
+    /// searched without being in it.
     pub fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
         let catalog =
             self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
         let temporary = self.searched_temporary_schema();
-        let exists = move |schema: &&str| temporary == Some(schema) || self.has_schema(schema);
+        let exists =
+            move |schema: &&str| temporary == Some(schema) || self.has_usable_schema(schema);
         let unlisted = self.unlisted_temporary_schema().into_iter().chain(catalog);
         unlisted.filter(move |_| implicit).chain(self.listed_schemas(temporary).filter(exists))
     }
@@ -609,5 +640,15 @@ pub const CONCEALED_PLAN: &str =
 impl Entries for Scope {
     fn read(&self, key: String) -> Option<Encoded> {
         self.entry(key)
+    }
+
+    fn has_later_changes(&self) -> bool {
+        self.catalog.has_later_changes()
+    }
+
+    fn read_later(&self, key: &str) -> Option<Option<Encoded>> {
+        let later = self.catalog.read_later(key)?;
+        self.notes.lock().dependencies.is_single_use = true;
+        Some(later)
     }
 }

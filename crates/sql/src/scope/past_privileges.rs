@@ -58,7 +58,7 @@ impl Scope {
                 continue;
             }
             let Some(under) = self.find_oid(oid)? else { continue };
-            unvisited.extend(read_by(&under));
+            unvisited.extend(read_by(&under)?);
             if under.is_temporary() {
                 continue;
             }

@@ -76,7 +76,7 @@ impl Scope {
     /// Those that bind the statement's own user.
     pub(super) fn own_policies(&self, table: &Relation) -> Result<Option<Policies>> {
         let user = &self.identity.role;
-        let Some(actor) = self.limited_reader(user, table)? else { return Ok(None) };
+        let Some(actor) = self.limited_reader(user)? else { return Ok(None) };
         self.policies_for(&actor, table, (user, &[]), None)
     }
 
@@ -225,17 +225,13 @@ impl Policies {
             (vec![None; tests.len()], vec![Vec::new(); tests.len()]);
         for (&(nth, is_permissive, view, _), catalog) in conditions.iter().zip(&names) {
             let (own, condition) = parts_of(view)?;
-            for other in view.bindings.iter().filter(|it| it.is_read() && it.oid != table.oid) {
-                scope.may_use_as(
-                    &self.actor,
-                    &scope.relation_of(other.oid)?,
-                    Privileges::SELECT,
-                )?;
+            for other in view.own_reads()?.into_iter().filter(|&oid| oid != table.oid) {
+                scope.may_use_as(&self.actor, &scope.relation_of(other)?, Privileges::SELECT)?;
             }
             let ids = table.definition.columns.iter().map(|column| column.id);
             let columns = as_known(table.columns.clone(), ids, &own.columns);
-            let stored =
-                StoredCondition { catalog, table: own.written.clone(), columns, condition };
+            let (table, new_names) = (own.written.clone(), own.new_column_names(&self.table));
+            let stored = StoredCondition { catalog, table, columns, new_names, condition };
             let bound = binder.stored_condition(stored, &tests[nth].row)?;
             match is_permissive {
                 true => {

@@ -194,9 +194,9 @@ impl Scope {
         relation.expect_kind(Kind::Sequence).map(|()| relation)
     }
 
-    /// A sequence that this session may change. Whoever has `on_table` for the table that owns it
-    /// needs no privilege on the sequence itself.
-    pub fn usable_sequence(&self, text: &str, on_table: Privileges) -> Result<Sequence> {
+    /// A sequence that this session may draw from, with `INSERT`, or set, with `UPDATE`. Whoever
+    /// may insert into the table that owns it needs no privilege on the sequence to draw.
+    pub fn usable_sequence(&self, text: &str, purpose: Privileges) -> Result<Sequence> {
         let relation = self.sequence_named(text)?;
         if self.variables.is_on("transaction_read_only") && !relation.is_temporary() {
             return Err(SqlState::READ_ONLY_SQL_TRANSACTION
@@ -204,13 +204,10 @@ impl Scope {
         }
         let definition = relation.sequence().expect("its kind was checked").clone();
         let table = definition.owner.map(|(table, _)| self.find_oid(table)).transpose()?.flatten();
-        let has_usage =
-            on_table == Privileges::INSERT && self.may_use(&relation, Privileges::USAGE).is_ok();
-        // An insert into any column calls the default, but `setval` takes that very column.
-        let column =
-            definition.owner.filter(|_| on_table != Privileges::INSERT).map(|it| Some(it.1));
-        let may_not = |table| self.may_use_columns(&table, on_table, column).is_err();
-        if !has_usage && table.is_none_or(may_not) {
+        let may_insert = |table| self.may_use_columns(&table, Privileges::INSERT, []).is_ok();
+        let may_draw =
+            || self.may_use(&relation, Privileges::USAGE).is_ok() || table.is_some_and(may_insert);
+        if purpose != Privileges::INSERT || !may_draw() {
             self.may_use(&relation, Privileges::UPDATE)?;
         }
         Ok(Sequence { oid: relation.oid, name: relation.name, definition })

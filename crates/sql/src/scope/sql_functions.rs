@@ -16,20 +16,7 @@ use understudy_values::{Result, SqlError, SqlState, SqlType};
 use super::{Needed, Scope};
 use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{self, Binding, Body, Entries, FunctionReads, Oid, Relation, ViewDefinition};
-use crate::syntax::{FunctionDefinition, Kind, Name, Privileges, build};
-
-/// How a view's binding records a call. No name of a table has an empty part.
-fn written_call(name: &[String], arguments: usize) -> Name {
-    [name, &[String::new(), arguments.to_string()]].concat()
-}
-
-/// The name, if a binding is that of a call.
-pub(super) fn called_name(binding: &Binding) -> Option<&[String]> {
-    match &binding.written[..] {
-        [name @ .., empty, _] if empty.is_empty() => Some(name),
-        _ => None,
-    }
-}
+use crate::syntax::{FunctionDefinition, Kind, Privileges, build};
 
 impl Scope {
     /// A schema has at most one function of a name for each number of arguments.
@@ -87,7 +74,7 @@ impl Scope {
     /// Notes that a call, with this name, means this function.
     pub(super) fn bind_call(&self, name: &[String], function: &SqlFunction) -> Result<()> {
         self.may_call_in(&function.schema)?;
-        let written = written_call(name, function.parameters.len());
+        let written = Binding::written_call(name, function.parameters.len());
         let binding = Binding { written, oid: Oid(function.oid), columns: Vec::new() };
         let mut notes = self.notes.lock();
         notes.called.push(binding.oid);
@@ -204,7 +191,7 @@ impl Scope {
             return self.find(name);
         }
         let mut found = Vec::new();
-        for schema in schema.map_or_else(|| self.search_path().collect(), |schema| vec![schema]) {
+        for schema in schema.map_or_else(|| self.schemas_searched(false).collect(), |it| vec![it]) {
             catalog::rely_on_functions(&self.catalog, schema, own);
             let mut members = catalog::relations_in(&self.catalog, schema)?;
             members.retain(|it| it.function().is_some_and(|function| function.name == own));
@@ -250,7 +237,7 @@ impl BodyScope<'_> {
 
     /// The functions that calls with this name meant when the view was made.
     pub fn bound_functions(&self, name: &[String], count: usize) -> Result<Vec<SqlFunction<'_>>> {
-        let (written, mut functions) = (written_call(name, count), Vec::new());
+        let (written, mut functions) = (Binding::written_call(name, count), Vec::new());
         for binding in self.bindings.iter().filter(|binding| binding.written == written) {
             if let Some(relation) = self.scope.find_oid(binding.oid)? {
                 functions.extend(self.callable(&relation, true)?);
@@ -260,7 +247,7 @@ impl BodyScope<'_> {
     }
 
     fn calls(&self) -> impl Iterator<Item = &Binding> {
-        self.bindings.iter().filter(|binding| called_name(binding).is_some())
+        self.bindings.iter().filter(|binding| binding.called_name().is_some())
     }
 
     /// Whether the function's owner could already decide what the view's functions do.
@@ -283,6 +270,11 @@ impl BodyScope<'_> {
         find: impl Fn(&[String]) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         let [bare] = name else { return find(name) };
+        for schema in ViewDefinition::places_of(self.bindings, bare) {
+            if let Some(found) = find(&[schema.clone(), bare.clone()])? {
+                return Ok(Some(found));
+            }
+        }
         let known = self.bindings.iter().filter(|binding| binding.written == name);
         for binding in known.chain(self.calls()) {
             if let Some(Relation { schema, .. }) = self.scope.find_oid(binding.oid)?
@@ -364,6 +356,13 @@ impl BodyScope<'_> {
             return found.map_or(Ok(None), |it| self.callable(&it, false)).map(Vec::from_iter);
         }
         let mut functions = self.bound_functions(name, arguments)?;
+        for schema in ViewDefinition::places_of(self.bindings, own) {
+            if let Some(successor) = self.scope.function_in(schema, own, arguments)?
+                && functions.iter().all(|known| known.oid != successor.oid.0)
+            {
+                functions.extend(self.callable(&successor, true)?);
+            }
+        }
         if rival == BuiltInRival::ExactMatch {
             return Ok(functions);
         }

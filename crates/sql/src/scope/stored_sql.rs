@@ -117,7 +117,8 @@ impl Scope {
     pub(super) fn is_visible(&self, relation: &Relation) -> bool {
         let has_name =
             |schema: &&str| self.catalog.peek(&catalog::name_key(schema, &relation.name)).is_some();
-        self.relation_path().find(has_name) == Some(&relation.schema)
+        let is_searched = |schema: &&str| self.may_search(&self.catalog, schema);
+        self.relation_path().filter(has_name).find(is_searched) == Some(&relation.schema)
     }
 
     pub(super) fn shortest_name(&self, relation: &Relation) -> SqlText {

@@ -80,7 +80,7 @@ impl Scope {
         let relation = self.changeable(&change.table)?;
         self.may_use_columns(&relation, change.privileges(), [])?;
         let table = Table::new(relation.clone())?;
-        let Some(actor) = self.limited_reader(&self.identity.role, &relation)? else {
+        let Some(actor) = self.limited_reader(&self.identity.role)? else {
             return Ok((table, None));
         };
         let (policies, denied) =
@@ -126,16 +126,16 @@ impl Guard {
             (Some(it), Action::Search { .. }) => {
                 rows = it.passing(scope, rows, &with_select(Privileges::UPDATE))?
             }
-            (Some(it), Action::Merge { .. }) => {
+            (Some(it), Action::Merge { .. }) if self.reads => {
                 rows = it.passing(scope, rows, &[Privileges::SELECT])?
             }
-            // A hidden row conflicts like any other. Updating it is an error, and until that is
-            // raised the user's expressions find only nulls in it.
+            // A row that may not be read conflicts too. Updating it is an error, and until that
+            // is raised the user's expressions find only nulls in it.
             (Some(it), Action::Insert { conflict: Some(conflict), .. })
-                if !matches!(conflict.arm.effect, Effect::Nothing) =>
+                if self.reads && !matches!(conflict.arm.effect, Effect::Nothing) =>
             {
                 let verdicts;
-                let tests = RowTest::of_existing(&row, &with_select(Privileges::UPDATE));
+                let tests = RowTest::of_existing(&row, &[Privileges::SELECT]);
                 (rows, verdicts) = it.verdicts(scope, rows, &tests)?;
                 let is_shown = verdicts.into_iter().reduce(Expr::and).expect("there is a test");
                 for value in &mut values {

@@ -19,9 +19,9 @@ use understudy_values::{Result, SqlState, SqlType};
 
 use super::checks::denied_for;
 use super::column_uses::outline;
-use super::sql_functions::{BodyScope, called_name};
+use super::sql_functions::BodyScope;
 use super::{Concealment, Needed, Scope, computed};
-use crate::access::{Actor, Object, RoleId};
+use crate::access::{Actor, RoleId};
 use crate::catalog::{
     Binding, Body, Oid, Relation, Table, TableDefinition, ViewDefinition, ViewOptions, as_known,
 };
@@ -43,7 +43,7 @@ impl Scope {
     ) -> Result<binder::Relation> {
         // A row that is locked is one that may be updated.
         let locks = owners.is_empty() && self.notes.lock().locks_rows;
-        let Some(actor) = self.limited_reader(reader, &relation)? else {
+        let Some(actor) = self.limited_reader(reader)? else {
             locks.then(|| self.note_locked(None)).transpose()?;
             return self.describe_whole(relation, known, owners, as_of, &[]);
         };
@@ -62,7 +62,7 @@ impl Scope {
 
     /// The positions of the columns that may not be read.
     pub(super) fn denied_columns(&self, actor: &Actor, relation: &Relation) -> Result<Vec<usize>> {
-        let held = actor.holds(self, Object::Relation(relation.oid))?;
+        let held = actor.holds(self, self.object_of(relation))?;
         // An incremental view is read without the hidden key that it has as a table.
         let width = relation.live_view().map_or(usize::MAX, |view| view.columns.len());
         let columns = relation.column_names().into_iter().take(width).enumerate();
@@ -151,12 +151,13 @@ impl Scope {
     /// schemas of the view's functions, in those of what the view reads, in `own`, and in `public`.
     pub(super) fn within_view(&self, view: &ViewDefinition, own: Option<&str>) -> Result<Scope> {
         let (calls, others): (Vec<_>, Vec<_>) =
-            view.bindings.iter().partition(|binding| called_name(binding).is_some());
+            view.bindings.iter().partition(|binding| binding.called_name().is_some());
         let (mut path, mut seen) = (Vec::new(), HashSet::default());
         for binding in calls.into_iter().chain(others).filter(|it| seen.insert(it.oid)) {
             let schema = self.find_oid(binding.oid)?.map(|relation| relation.schema);
             path.extend(schema.filter(|schema| !path.contains(schema)));
         }
+        path.extend(view.bindings.iter().filter_map(|binding| Some(binding.place()?.0.clone())));
         path.extend(own.into_iter().chain(["public"]).map(str::to_owned));
         Ok(self.with_view_path(Some(path.into())))
     }
@@ -172,7 +173,7 @@ impl Scope {
         bind: impl FnOnce(Binder) -> Result<T>,
     ) -> Result<T> {
         let bindings = &view.bindings;
-        let has_calls = bindings.iter().any(|binding| called_name(binding).is_some());
+        let has_calls = bindings.iter().any(|binding| binding.called_name().is_some());
         let own = has_calls.then(|| self.within_view(view, None)).transpose()?;
         let bodies = BodyScope { scope: own.as_ref().unwrap_or(self), bindings, owners, as_of };
         let names = ViewScope { scope: self, oid, bindings, owners, as_of, bodies };

@@ -132,6 +132,7 @@ impl Session {
         retries: &mut Retries,
     ) -> Result<Response> {
         let command = &*execution.statement.command;
+        self.heed_revocations(command);
         if retries.failures == 0 && matches!(command, Command::Change(_)) {
             self.start_provisionally()?;
         }

@@ -18,7 +18,7 @@ use understudy_values::{Result, SqlError, SqlState};
 use super::Session;
 use super::cursors::Cursor;
 use crate::activity::{TransactionStatus, now};
-use crate::context::StatementContext;
+use crate::context::{ClientState, StatementContext};
 use crate::error::{failed, failed_to_commit, suggest_sources};
 use crate::scope::{ExportedSnapshots, PastTimes};
 use crate::statements::before_commit;
@@ -39,6 +39,8 @@ pub(super) struct SessionTransaction {
     /// Whether a statement has ended since the snapshot was taken, so that the client may rely on
     /// it.
     has_answered: bool,
+    /// See [`Session::heed_revocations`].
+    may_lack_revocations: bool,
     savepoints: Vec<NamedSavepoint>,
     variables_before: Variables,
     /// The variables that a commit leaves in force: the present ones without the effects of `SET
@@ -186,6 +188,7 @@ impl Session {
             has_failed: false,
             has_snapshot: false,
             has_answered: false,
+            may_lack_revocations: false,
             savepoints: Vec::new(),
             variables_before: variables.clone(),
             variables_to_keep: variables,
@@ -209,15 +212,30 @@ impl Session {
     /// Starts a statement that needs the catalog or rows. The first one takes the transaction's
     /// snapshot.
     pub(super) async fn statement_context(&mut self) -> Result<StatementContext<'_>> {
-        self.open()?.has_snapshot = true;
+        let open = self.open()?;
+        open.has_snapshot = true;
+        if std::mem::take(&mut open.may_lack_revocations) {
+            Box::pin(self.services.council().timestamp()).await.map_err(failed)?;
+        }
         let mut context = self.running_statement()?;
         let StatementContext { transaction, client, .. } = &mut context;
         transaction.set_lock_timeout(client.variables.lock_timeout);
         transaction.set_sources_as_of_start(client.variables.is_on("sources_as_of_start"));
-        client.lock_policy.iter().for_each(|policy| transaction.restrict_locks(policy));
         context.next_statement().await?;
-        context.client.follow_role(context.transaction.catalog())?;
+        context.follow_access()?;
         Ok(context)
+    }
+
+    /// Has a statement that takes no snapshot ask the council for the newest rules of access, if it
+    /// comes to need the catalog. A change that returns no rows is spared the round trip, since its
+    /// commit is checked against them.
+    pub(super) fn heed_revocations(&mut self, command: &Command) {
+        let ClientState { identity, variables, .. } = &self.client;
+        if let Some(open) = self.open.as_mut() {
+            let is_exempt = matches!(command, Command::Change(it) if it.returning.is_empty())
+                || identity.is_administrator() && identity.is_as_at_login(variables);
+            open.may_lack_revocations = open.has_snapshot && !is_exempt;
+        }
     }
 
     /// Fails unless the session may give this value to one of the [`ROLE_VARIABLES`]. Like any

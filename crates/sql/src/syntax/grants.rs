@@ -87,7 +87,10 @@ impl Reader<'_> {
             return Ok(AccessChange::Membership { grant, option, groups, members: roles });
         };
         let named = |(word, columns): (String, Vec<String>)| {
-            let known = privileges_of(&on, !columns.is_empty())?.iter();
+            // Only the catalog can tell whether a relation is a sequence.
+            let may_be_sequence = matches!(on, Target::Relations(_)) && columns.is_empty();
+            let more = if may_be_sequence { Privileges::OF_SEQUENCES } else { &[] };
+            let known = privileges_of(&on, !columns.is_empty())?.iter().chain(more);
             let meant = known.filter(|(name, _)| is_all || word.eq_ignore_ascii_case(name));
             let invalid =
                 || invalid_grant(format!("invalid privilege type {}", word.to_uppercase()));

@@ -67,6 +67,10 @@ impl Privileges {
         }
     }
 
+    pub fn all_of(kind: &[(&str, Privileges)]) -> Privileges {
+        kind.iter().map(|(_, privilege)| *privilege).fold(Privileges::NONE, Privileges::with)
+    }
+
     pub fn among(self, others: Privileges) -> Privileges {
         Privileges(self.0 & others.0)
     }

@@ -85,8 +85,17 @@ pub(super) struct Backdating {
 
 impl Transaction {
     /// Keeps the transaction from locking, merely to read them, the tables that `policy` refuses.
+    /// It takes the place of any earlier policy.
     pub fn restrict_locks(&mut self, policy: &LockPolicy) {
-        self.backdating.policy.get_or_insert_with(|| policy.clone());
+        if self.backdating.policy.as_ref().is_none_or(|earlier| !Arc::ptr_eq(earlier, policy)) {
+            self.backdating.policy = Some(policy.clone());
+            self.backdating.may_lock.clear();
+        }
+    }
+
+    /// Exempts a table from the policy, for a lock that a statement may ask for, and has.
+    pub fn allow_locks_on(&mut self, table: TableId) {
+        self.backdating.may_lock.insert(table, true);
     }
 
     /// Declares the catalog entries that have been looked up since the last read of rows. Call it

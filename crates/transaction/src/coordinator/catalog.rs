@@ -30,6 +30,9 @@ pub struct Catalog {
     pub(super) author: Author,
     /// See [`for_sources`](Self::for_sources).
     is_for_sources: bool,
+    /// See [`changed_later`](Self::changed_later). It has the commits up to `later_upto`.
+    later: Option<OwnChanges>,
+    later_upto: Timestamp,
     /// Shared by all clones.
     reads: Arc<Mutex<CatalogReads>>,
 }
@@ -111,6 +114,9 @@ pub(super) fn resources_of(key: &str) -> impl Iterator<Item = Resource> {
 
 pub(super) type OwnChanges = Arc<BTreeMap<String, Option<CatalogEntry>>>;
 
+/// Chooses among the changes of one commit.
+pub(super) type ChangeFilter = fn(&[CatalogChange]) -> Vec<&CatalogChange>;
+
 impl Catalog {
     pub(super) fn of(committed: CatalogView, own: OwnChanges) -> Catalog {
         Catalog { committed, own, ..Catalog::default() }
@@ -118,7 +124,8 @@ impl Catalog {
 
     /// The same entries. What is read through it is no read of the transaction.
     pub fn detached(&self) -> Catalog {
-        Catalog::of(self.committed.clone(), self.own.clone())
+        let entries = Catalog::of(self.committed.clone(), self.own.clone());
+        Catalog { later: self.later.clone(), ..entries }
     }
 
     /// The same entries, for the query of a [copy](super::Transaction::begin_copy). What is read
@@ -199,6 +206,31 @@ impl Catalog {
     /// Looks an entry up without recording the read, so a change to it causes no conflict.
     pub fn peek(&self, key: &str) -> Option<&CatalogEntry> {
         self.own.get(key).map_or_else(|| self.committed.get(key), Option::as_ref)
+    }
+
+    /// What others have made of an entry since the snapshot, if that is something else, and the
+    /// transaction [follows](super::Transaction::follow_catalog) it. The read is not recorded.
+    pub fn changed_later(&self, key: &str) -> Option<Option<&CatalogEntry>> {
+        let later = self.later.as_ref()?.get(key)?.as_ref();
+        (later != self.committed.get(key)).then_some(later)
+    }
+
+    /// False only if no entry has been [changed later](Self::changed_later).
+    pub fn has_later_changes(&self) -> bool {
+        self.later.is_some()
+    }
+
+    pub(super) fn follow(&mut self, council: &Client, followed: ChangeFilter) {
+        if self.later_upto <= self.snapshot {
+            (self.later, self.later_upto) = (None, self.snapshot);
+        }
+        for (timestamp, commit) in council.catalog_commits(self.later_upto).into_iter().rev() {
+            self.later_upto = timestamp;
+            for change in followed(&commit) {
+                let later = Arc::make_mut(self.later.get_or_insert_default());
+                later.insert(change.key.clone(), change.entry.clone());
+            }
+        }
     }
 
     /// The entries whose keys start with `prefix`, in order. The read is not recorded.

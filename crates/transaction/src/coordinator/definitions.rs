@@ -44,6 +44,12 @@ impl Definitions {
 }
 
 impl Transaction {
+    /// Takes note of the `followed` changes that the gateway has heard of since the snapshot, for
+    /// [`Catalog::changed_later`](super::Catalog::changed_later).
+    pub fn follow_catalog(&mut self, followed: super::catalog::ChangeFilter) {
+        self.catalog.follow(self.coordinator.council(), followed);
+    }
+
     /// Sets or removes a catalog entry. Of two transactions that change one, the later to commit
     /// gets 40001.
     pub fn change_catalog(&mut self, key: String, entry: Option<CatalogEntry>) {

@@ -47,8 +47,8 @@ async fn no_later_way_to_a_table_opens_its_past() {
             "shop.customer",
         ),
         (
-            "",
-            "GRANT SELECT ON shop.customer TO keeper; ALTER TABLE shop.customer OWNER TO vendor",
+            "GRANT staff TO keeper",
+            "ALTER TABLE shop.customer OWNER TO vendor",
             "vendor",
             "shop.customer",
         ),

@@ -9,9 +9,9 @@ use understudy_values::{Result, SqlError, SqlState};
 
 use super::indexes::{drop_index, drop_reference};
 use super::new_table_id;
-use super::policies::drop_policies;
+use super::policies::release_from_policies;
 use super::sequences::{drop_defaults_of, restart_sequence, sequences_of};
-use crate::access::{Object, Rights, RowSecurity};
+use crate::access::{Object, Rights, RoleId, RowSecurity};
 use crate::catalog::{self, BUILT_IN_SCHEMAS, FunctionReads, Oid, Relation, Table, ViewOptions};
 use crate::context::StatementContext;
 use crate::error::failed;
@@ -102,18 +102,27 @@ pub async fn drop_relations(
     let mut dropped = Vec::new();
     while let Some(relation) = to_drop.pop() {
         let dependents = catalog::dependents_of(context.transaction.catalog(), relation.oid)?;
-        for user in dependents.into_iter().filter(|user| seen.insert(user.oid)) {
-            if !cascade {
+        for mut user in dependents {
+            if seen.contains(&user.oid) {
+                continue;
+            } else if let Some(view) = user.view_mut()
+                && !view.depends_on(relation.oid)?
+            {
+                view.let_go_of(&relation)?;
+                catalog::store(context.transaction, &user);
+                continue;
+            } else if !cascade {
                 return Err(still_needed(&format!("{} {}", relation.kind(), relation.name), &user));
             }
             context.client.notice(format!("drop cascades to {} {}", user.kind(), user.name));
+            seen.insert(user.oid);
             to_drop.push(user);
         }
         let owned = sequences_of(context, relation.oid, None)?;
         to_drop.extend(owned.into_iter().filter(|sequence| seen.insert(sequence.oid)));
         if !relation.is_temporary() {
             RowSecurity::default().store(context.transaction, relation.oid);
-            dropped.push((relation.oid, format!("{} {}", relation.kind(), relation.name)));
+            dropped.push(relation.clone());
         }
         catalog::remove(context.transaction, &relation);
         catalog::remove_comments(context.transaction, relation.oid);
@@ -121,7 +130,7 @@ pub async fn drop_relations(
         if relation.kind() == Kind::MaterializedView {
             catalog::set_time_of_rows(context.transaction, relation.oid, None);
         }
-        Object::Relation(relation.oid).forget(context.transaction);
+        Object::of(&relation, &context.client.identity.login).forget(context.transaction);
         catalog::forget_dates(context.transaction, &catalog::relation_key(relation.oid));
         if relation.function().is_some() {
             FunctionReads::default().store(context.transaction, relation.oid)?;
@@ -144,11 +153,7 @@ pub async fn drop_relations(
         }
     }
     // The policies that remain are those of the tables that do.
-    for (oid, what) in dropped {
-        let policies = context.scope().policies_using(oid, None)?;
-        drop_policies(context, policies, &what, cascade)?;
-    }
-    Ok(())
+    dropped.iter().try_for_each(|relation| release_from_policies(context, relation, cascade))
 }
 
 pub(super) async fn truncate(
@@ -247,6 +252,7 @@ pub fn remove_within(
         catalog::remove(transaction, &relation);
         catalog::remove_comments(transaction, relation.oid);
         ViewOptions::default().store(transaction, relation.oid);
+        Object::of(&relation, &RoleId::administrator()).forget(transaction);
     }
     Ok(())
 }

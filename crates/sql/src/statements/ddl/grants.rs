@@ -28,10 +28,16 @@ pub(super) fn change_privileges(
     }
     for_each_object(context, &granting.on, |context, named| {
         let mut rights = named.object.rights(&scope)?;
+        // Up to format 9, a sequence could be granted the privileges of a table.
+        if let Some(relation) = named.relation {
+            rights.limit_to(Privileges::all_of(relation.known_privileges()));
+        }
         for (wanted, columns) in &granting.privileges {
-            for column in column_ids(named.relation, columns)? {
-                let (by, privileges) = best_grantor(&actor, &rights, column, *wanted)
-                    .filter(|(_, allowed)| granting.is_all || allowed == wanted)
+            let ids = column_ids(named.relation, columns)?;
+            let wanted = suited_to(context, named.relation, *wanted)?;
+            for column in ids.into_iter().filter(|_| wanted != Privileges::NONE) {
+                let (by, privileges) = best_grantor(&actor, &rights, column, wanted)
+                    .filter(|&(_, allowed)| granting.is_all || allowed == wanted)
                     .ok_or_else(|| {
                         denied(format_args!("for {}", named.what))
                             .with_hint("Only its owner may do this, or one with the grant option.")
@@ -57,6 +63,24 @@ pub(super) fn change_privileges(
         }
         named.object.set_rights(context.transaction, &rights)
     })
+}
+
+/// Those of `wanted` that the object has. `ON TABLE` may also name a sequence.
+fn suited_to(
+    context: &mut StatementContext<'_>,
+    relation: Option<&Relation>,
+    wanted: Privileges,
+) -> Result<Privileges> {
+    let Some(relation) = relation else { return Ok(wanted) };
+    let suited = wanted.among(Privileges::all_of(relation.known_privileges()));
+    if suited == Privileges::NONE && relation.sequence().is_none() {
+        return Err(invalid_grant("invalid privilege type USAGE for table"));
+    } else if suited == Privileges::NONE {
+        let name = &relation.name;
+        let message = format!("sequence \"{name}\" only supports USAGE, SELECT and UPDATE");
+        context.client.warn(invalid_grant(message));
+    }
+    Ok(suited)
 }
 
 /// The role in whose name the actor grants or revokes, and how much of `wanted` that one may.
@@ -95,10 +119,12 @@ pub(super) fn forget_column(
     table: Oid,
     column: ColumnId,
 ) -> Result<()> {
-    let mut rights = Object::Relation(table).rights(&context.scope())?;
+    let scope = context.scope();
+    let object = scope.object_of(&scope.relation_of(table)?);
+    let mut rights = object.rights(&scope)?;
     match rights.grants.extract_if(.., |grant| grant.column == Some(column)).count() {
         0 => Ok(()),
-        _ => Object::Relation(table).set_rights(context.transaction, &rights),
+        _ => object.set_rights(context.transaction, &rights),
     }
 }
 
@@ -158,12 +184,10 @@ pub(super) fn for_each_object(
             .collect()
         }
     };
-    relations.iter().try_for_each(|relation| match relation.is_temporary() {
-        true => Err(SqlError::unsupported("changing the rights of a temporary relation")),
-        false => {
-            let what = format!("{} {}", relation.kind(), relation.name);
-            apply(Object::Relation(relation.oid), what, Some(relation))
-        }
+    relations.iter().try_for_each(|relation| {
+        scope.may_in_schema(&relation.schema, Privileges::USAGE)?;
+        let what = format!("{} {}", relation.kind(), relation.name);
+        apply(scope.object_of(relation), what, Some(relation))
     })
 }
 

@@ -63,10 +63,8 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     let (oid, scope) = (relation.oid, Scope { catalog, ..context.scope() }.as_owner_of(&relation)?);
     let binding = context.services.on_planning_thread(move || {
         let (plan, _) = scope.bind_view((oid, &own), &view, &[], None)?;
-        view.bindings
-            .iter()
-            .filter(|binding| binding.is_read())
-            .try_for_each(|binding| scope.may_read_through_view(&scope.relation_of(binding.oid)?))
+        (view.own_reads()?.into_iter())
+            .try_for_each(|read| scope.may_read_through_view(&scope.relation_of(read)?))
             .map(|()| plan)
     });
     let rows = binding.await?;

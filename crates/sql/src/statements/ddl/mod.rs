@@ -146,12 +146,11 @@ fn ensure_free_in(scope: &Scope, schema: &str, name: &str) -> Result<()> {
 
 /// Makes the user the owner of a relation that it has just created.
 fn give_to_user(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
-    if relation.is_temporary() {
-        return Ok(());
-    }
-    let (object, identity) = (Object::Relation(relation.oid), &context.client.identity);
+    let identity = &context.client.identity;
+    let object = Object::of(relation, &identity.login);
     object.give_to(context.transaction, &identity.role, (relation.kind(), &relation.schema))?;
-    match identity.caller.as_ref().filter(|_| relation.view().is_some()) {
+    match identity.caller.as_ref().filter(|_| relation.view().is_some() && !relation.is_temporary())
+    {
         Some(author) => object.date_author(context.transaction, author, Default::default()),
         None => Ok(()),
     }

@@ -26,19 +26,19 @@ pub(super) fn change_owner(
 fn give_away(context: &mut StatementContext<'_>, object: Object, owner: &RoleId) -> Result<()> {
     let scope = context.scope();
     object.set_rights(context.transaction, &object.rights(&scope)?.with_owner(owner))?;
-    let Object::Relation(oid) = object else { return Ok(()) };
+    let (Object::Relation(oid) | Object::Temporary { oid, .. }) = object else { return Ok(()) };
     let relation = scope.relation_of(oid)?;
     // Otherwise a role could be given what it could not have made.
     if !scope.actor()?.is_superuser {
         scope.as_role(owner.clone()).may_in_schema(&relation.schema, Privileges::CREATE)?;
     }
-    if relation.view().is_some() {
+    if relation.view().is_some() && !relation.is_temporary() {
         let earlier = object.authored_since(&scope)?;
         object.date_author(context.transaction, &scope.identity.session, earlier)?;
     }
     // The former owner must not keep the power to reset or drop the table's sequences.
-    for sequence in sequences_of(context, oid, None)?.iter().filter(|it| !it.is_temporary()) {
-        let object = Object::Relation(sequence.oid);
+    for sequence in sequences_of(context, oid, None)? {
+        let object = scope.object_of(&sequence);
         object.set_rights(context.transaction, &object.rights(&scope)?.with_owner(owner))?;
     }
     Ok(())

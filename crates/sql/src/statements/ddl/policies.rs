@@ -143,6 +143,24 @@ async fn define_condition(
     Ok(view)
 }
 
+/// For a relation or a function that has been dropped. A policy that reached it only through a
+/// function's body stays, since rows may be hidden by it.
+pub(super) fn release_from_policies(
+    context: &mut StatementContext<'_>,
+    dropped: &Relation,
+    cascade: bool,
+) -> Result<()> {
+    let policies = context.scope().policies_using(dropped.oid, None)?;
+    drop_policies(context, policies, &format!("{} {}", dropped.kind(), dropped.name), cascade)?;
+    for (table, mut security) in RowSecurity::naming(context.transaction.catalog(), dropped.oid)? {
+        for Policy { using, check, .. } in &mut security.policies {
+            using.iter_mut().chain(check).try_for_each(|it| it.let_go_of(dropped))?;
+        }
+        security.store(context.transaction, table);
+    }
+    Ok(())
+}
+
 /// Drops the policies, each with its table's oid, that need `what`. Without `cascade` it fails.
 pub(super) fn drop_policies(
     context: &mut StatementContext<'_>,

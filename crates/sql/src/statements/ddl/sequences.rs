@@ -9,7 +9,6 @@ use understudy_rows::ColumnId;
 use super::columns::compile_default;
 use super::names::invented_name;
 use super::{ensure_free, give_to_user, new_oid, store_relation};
-use crate::access::Object;
 use crate::catalog::{self, Body, Oid, Relation, SequenceDefinition, Table, oid_literals};
 use crate::context::StatementContext;
 use crate::scope::next_value_of;
@@ -176,9 +175,10 @@ pub(super) async fn default_for(
         create_sequence(context, (table.schema.clone(), name), &options, Some((table.oid, id)))
             .await?;
     // A table that is being created is not in the catalog yet, and will be the user's own.
-    if !table.is_temporary() && context.scope().find_oid(table.oid)?.is_some() {
-        let owner = context.scope().owner_of(table)?;
-        Object::Relation(sequence).give_to(
+    let scope = context.scope();
+    if scope.find_oid(table.oid)?.is_some() {
+        let owner = scope.owner_of(table)?;
+        scope.object_of(&scope.relation_of(sequence)?).give_to(
             context.transaction,
             &owner,
             (Kind::Sequence, &table.schema),

@@ -1,0 +1,109 @@
+//! Which of a view's bindings are its own, and which are those of its functions' bodies.
+//!
+//! A view, like a policy's condition, depends only on what its own text names. A body's names are
+//! looked up at each call, so their bindings serve only to say in which schemas to look.
+
+use std::ops::ControlFlow;
+
+use foldhash::HashSet;
+use understudy_parser::{ast, name_parts};
+use understudy_values::Result;
+
+use super::{Binding, Oid, Relation, ViewDefinition};
+use crate::syntax::Name;
+
+impl Binding {
+    /// How a binding records a call. No name of a table has an empty part.
+    pub fn written_call(name: &[String], arguments: usize) -> Name {
+        [name, &[String::new(), arguments.to_string()]].concat()
+    }
+
+    /// The name, if it is that of a call.
+    pub fn called_name(&self) -> Option<&[String]> {
+        match &self.written[..] {
+            [name @ .., empty, _] if empty.is_empty() => Some(name),
+            _ => None,
+        }
+    }
+
+    /// A schema, and a bare name in a body that was found there, if it records only that.
+    pub fn place(&self) -> Option<(&String, &String)> {
+        match &self.written[..] {
+            [empty, schema, name] if empty.is_empty() => Some((schema, name)),
+            _ => None,
+        }
+    }
+}
+
+impl ViewDefinition {
+    pub fn own_bindings(&self) -> Result<Vec<&Binding>> {
+        let mut bindings = Vec::from_iter(&self.bindings);
+        if bindings.iter().any(|binding| binding.called_name().is_some()) {
+            let mut names = WrittenNames::default();
+            let _ = ast::Visit::visit(&*self.query.query()?, &mut names);
+            bindings.retain(|it| it.written.is_empty() || names.0.contains(&it.written));
+        }
+        Ok(bindings)
+    }
+
+    /// The relations whose rows its own text reads.
+    pub fn own_reads(&self) -> Result<Vec<Oid>> {
+        Ok(self.own_bindings()?.into_iter().filter(|it| it.is_read()).map(|it| it.oid).collect())
+    }
+
+    pub fn depends_on(&self, oid: Oid) -> Result<bool> {
+        Ok(self.own_bindings()?.iter().any(|binding| binding.oid == oid))
+    }
+
+    /// The schemas in which a bare name in a body was found.
+    pub fn places_of<'b>(bindings: &'b [Binding], bare: &str) -> impl Iterator<Item = &'b String> {
+        bindings.iter().filter_map(Binding::place).filter(move |it| it.1 == bare).map(|it| it.0)
+    }
+
+    /// Lets go of a relation or a function that is being dropped, where only a body names it.
+    /// The name is then still sought in its schema, for the sake of whatever takes its place.
+    pub fn let_go_of(&mut self, dropped: &Relation) -> Result<()> {
+        let own = Vec::from_iter(self.own_bindings()?.into_iter().cloned());
+        // Every binding has an oid, which must be that of something that outlasts the view.
+        let Some(call) = own.iter().find(|it| it.called_name().is_some()) else { return Ok(()) };
+        let is_of_body =
+            |binding: &mut Binding| binding.oid == dropped.oid && !own.contains(binding);
+        for binding in Vec::from_iter(self.bindings.extract_if(.., is_of_body)) {
+            if let [bare] = binding.called_name().unwrap_or(&binding.written) {
+                let written = vec![String::new(), dropped.schema.clone(), bare.clone()];
+                self.bindings.push(Binding { written, oid: call.oid, columns: Vec::new() });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The names of tables and the calls in a text, as bindings have them.
+#[derive(Default)]
+struct WrittenNames(HashSet<Name>);
+
+impl ast::Visitor for WrittenNames {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        if let ast::Expr::Function(call) = expr
+            && let ast::FunctionArguments::List(list) = &call.args
+        {
+            self.0.insert(Binding::written_call(&name_parts(&call.name), list.args.len()));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        use ast::TableFactor::{Function, Table};
+        self.0.extend(match factor {
+            Table { name, args: None, .. } => Some(name_parts(name)),
+            Table { name, args: Some(ast::TableFunctionArgs { args, .. }), .. }
+            | Function { name, args, .. } => {
+                Some(Binding::written_call(&name_parts(name), args.len()))
+            }
+            _ => None,
+        });
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,137 @@
+//! What one session's change of privileges, policies or role means for others that are under way.
+
+use tokio_postgres::Client;
+
+use crate::roles::url_for;
+use crate::support::{System, connect, refusal, rows};
+
+const DENIED: &str = "42501";
+
+const SHOP: &str = "CREATE USER ann; CREATE ROLE staff; CREATE SCHEMA shop;
+    GRANT USAGE ON SCHEMA shop TO PUBLIC; CREATE TABLE shop.sale (id int PRIMARY KEY, card text);
+    INSERT INTO shop.sale VALUES (1, 'a'), (2, 'b')";
+
+/// The administrator and `ann`, on two gateways.
+async fn shop() -> (System, Client, Client) {
+    let system = System::start(&["--workers", "2", "--gateways", "2"]);
+    let root = connect(system.status()["sql"][1].as_str().unwrap()).await;
+    rows(&root, SHOP).await;
+    let ann = connect(&url_for(&system, "ann")).await;
+    (system, root, ann)
+}
+
+#[tokio::test]
+async fn a_revocation_stops_the_next_statement_of_an_open_transaction() {
+    let (_system, root, ann) = shop().await;
+    let (count, by_key) = ("SELECT count(*) FROM sale", "SELECT card FROM sale WHERE id = 1");
+    let (grant, revoke) = ("GRANT ALL ON sale TO ann", "REVOKE ALL ON sale FROM ann");
+    for client in [&root, &ann] {
+        rows(client, "SET search_path = shop").await;
+    }
+    for (given, statement, taken) in [
+        (grant, count, revoke),
+        (grant, by_key, revoke),
+        (grant, "UPDATE sale SET card = card RETURNING card", revoke),
+        ("GRANT SELECT (id, card) ON sale TO ann", by_key, "REVOKE SELECT (card) ON sale FROM ann"),
+        ("GRANT ALL ON sale TO staff; GRANT staff TO ann", by_key, "REVOKE staff FROM ann"),
+        ("GRANT staff TO ann", "SET LOCAL ROLE staff; TABLE sale", "REVOKE staff FROM ann"),
+        ("ALTER ROLE ann SUPERUSER", by_key, "ALTER ROLE ann NOSUPERUSER"),
+        ("ALTER TABLE sale OWNER TO ann", by_key, "ALTER TABLE sale OWNER TO understudy"),
+        (grant, "TABLE shop.sale", "REVOKE ALL ON SCHEMA shop FROM PUBLIC"),
+        (
+            "GRANT USAGE ON SCHEMA shop TO ann",
+            count,
+            "BEGIN; REVOKE ALL ON sale FROM ann; COMMIT; DROP TABLE sale",
+        ),
+    ] {
+        rows(&root, given).await;
+        rows(&ann, &format!("BEGIN; {statement}")).await;
+        rows(&root, taken).await;
+        assert_eq!(refusal(&ann, statement).await.0, DENIED, "{statement} after {taken}");
+        rows(&ann, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn an_imported_snapshot_has_only_the_privileges_of_both_times() {
+    let (system, root, ann) = shop().await;
+    let exporter = system.connect().await;
+    for (change, state) in [
+        ("GRANT SELECT ON shop.sale TO ann", DENIED),
+        ("ALTER TABLE shop.sale ENABLE ROW LEVEL SECURITY", "40001"),
+        ("CREATE POLICY few ON shop.sale AS RESTRICTIVE USING (id = 1)", "40001"),
+        ("REVOKE SELECT ON shop.sale FROM ann", DENIED),
+    ] {
+        let name = rows(&exporter, "BEGIN; SELECT pg_export_snapshot()").await.concat();
+        rows(&root, change).await;
+        rows(&ann, &format!("BEGIN READ ONLY; SET TRANSACTION SNAPSHOT '{name}'")).await;
+        assert_eq!(refusal(&ann, "TABLE shop.sale").await.0, state, "{change}");
+        for client in [&ann, &exporter] {
+            rows(client, "ROLLBACK").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_reader_goes_on_beside_changes_that_take_nothing_from_it() {
+    let (_system, root, ann) = shop().await;
+    let rules = "GRANT SELECT ON shop.sale TO ann; ALTER TABLE shop.sale ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY few ON shop.sale USING (id = 1)";
+    rows(&root, rules).await;
+    rows(&ann, "BEGIN; TABLE shop.sale").await;
+    for change in [
+        "GRANT SELECT ON shop.sale TO staff; GRANT staff TO ann; REVOKE ALL ON shop.sale FROM ann",
+        "CREATE POLICY more ON shop.sale USING (true)",
+        "ALTER TABLE shop.sale OWNER TO staff",
+        "DROP SCHEMA shop CASCADE",
+    ] {
+        rows(&root, change).await;
+        assert_eq!(rows(&ann, "TABLE shop.sale").await, ["1 a"], "{change}");
+    }
+    rows(&ann, "COMMIT").await;
+}
+
+#[tokio::test]
+async fn locks_go_by_the_role_that_was_set() {
+    let (system, root, ann) = shop().await;
+    let setup = "CREATE ROLE dba SUPERUSER; GRANT dba TO ann; GRANT SELECT ON shop.sale TO staff;
+        CREATE TABLE summary (id int); GRANT ALL ON summary TO staff";
+    rows(&root, setup).await;
+    let lock = "BEGIN; LOCK TABLE shop.sale IN EXCLUSIVE MODE NOWAIT; COMMIT";
+    let reader = system.connect().await;
+    rows(&reader, "SET ROLE staff; BEGIN; INSERT INTO summary SELECT id FROM shop.sale").await;
+    rows(&root, lock).await;
+    rows(&ann, "BEGIN; SELECT 1; SET ROLE dba; LOCK TABLE shop.sale IN SHARE MODE").await;
+    assert_eq!(refusal(&root, lock).await.0, "55P03");
+}
+
+#[tokio::test]
+async fn a_shared_role_shows_nobody_the_constants_of_another() {
+    let (system, root, ann) = shop().await;
+    let setup = "CREATE USER bob; GRANT staff TO ann, bob; GRANT SELECT ON shop.sale TO staff;
+        ALTER ROLE bob SET role = staff";
+    rows(&root, setup).await;
+    let bob = connect(&url_for(&system, "bob")).await;
+    rows(&ann, "SET ROLE staff").await;
+    assert_eq!(rows(&bob, "RESET SESSION AUTHORIZATION; SELECT current_user").await, ["staff"]);
+    for (client, card) in [(&ann, "suspect"), (&bob, "other")] {
+        for n in 0..5 {
+            rows(client, &format!("SELECT sum(id) FROM shop.sale WHERE card = '{card}{n}'")).await;
+        }
+    }
+    rows(&bob, "SET ROLE NONE").await;
+    let history = rows(&bob, "SELECT query, plan FROM understudy.query_history").await.concat();
+    assert!(history.contains("other4") && !history.contains("suspect"), "{history}");
+}
+
+#[tokio::test]
+async fn a_new_policy_fails_only_the_migrations_of_what_it_names() {
+    let (system, root, _) = shop().await;
+    let other = system.connect().await;
+    rows(&root, "CREATE TABLE old (a int, b int); CREATE TABLE older (a int)").await;
+    rows(&root, "BEGIN; DROP TABLE older; ALTER TABLE old DROP b").await;
+    rows(&other, "CREATE POLICY few ON shop.sale USING (id > 0)").await;
+    rows(&root, "COMMIT; BEGIN; DROP TABLE old").await;
+    rows(&other, "ALTER POLICY few ON shop.sale USING (id IN (SELECT a FROM old))").await;
+    assert_eq!(refusal(&root, "COMMIT").await.0, "40001");
+}
