@@ -55,7 +55,7 @@ users in turn, under six kinds of policy, and showed nothing. These are fixed, e
 | `ON CONFLICT` named a key that its user may not read. | which row has a guessed value |
 | `forbid_optional_rules` kept a view's denied column in the plan. | a value, if computing it fails |
 | A table that was restored alone lost its row-level security. Found by reading. | every row, to `pg_read_all_data` |
-| `FOR UPDATE` applied the policies for `UPDATE` in subqueries too. Found by reading, and now refused. | too few rows |
+| `FOR UPDATE` applied the policies for `UPDATE` in subqueries too. Found by reading. | too few rows |
 | Whether a change reads its table was guessed from names. It is now bound once with every column denied. | too few rows changed |
 | The guarded target did not answer to its schema's name, as SQLAlchemy writes it. | `42P01` |
 

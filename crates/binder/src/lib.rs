@@ -9,7 +9,7 @@ mod lifting;
 
 pub use bind::{
     Binder, BoundQuery, BuiltInRival, Catalog, FORMER_COLUMNS, FORMER_ROWS, ForeignFunction,
-    KnownRelation, NEWER_ROW, NoTables, Relation, RelationColumn, Returns, RowTable,
+    KnownRelation, LockedTables, NEWER_ROW, NoTables, Relation, RelationColumn, Returns, RowTable,
     SessionLiteral, SqlFunction, StoredCondition, TableMention, Typed, assign_value,
     assignment_cast, check_collation, column_name, computed_once, explicit_cast, has_written_order,
     is_built_in, is_list, is_streamed, is_value_keyword, is_volatile, looks_immutable, sort_key,

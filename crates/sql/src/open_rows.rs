@@ -39,11 +39,12 @@ impl OpenRows {
 
     /// Starts to watch a query's rows, for as long as the result is kept.
     pub fn watch(&mut self, plan: &Plan, locks_rows: bool) -> Arc<Watch> {
-        let locked = match &plan.path {
+        let mut locked = match &plan.path {
             Some(ExecutionPath::Query(query)) if locks_rows => locked_by(query.logical()),
             Some(ExecutionPath::Keyed(keyed)) if locks_rows => vec![locked_by_key(keyed)],
             _ => Vec::new(),
         };
+        locked.retain(|scan| plan.dependencies.locked_tables.contains(&scan.table));
         let volatile_reads = plan.dependencies.volatile_reads.clone();
         let watch =
             Arc::new(Watch(Mutex::new(Watched { locked, volatile_reads, is_stale: false })));

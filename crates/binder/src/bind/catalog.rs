@@ -28,6 +28,11 @@ pub trait Catalog {
         Ok(Vec::new())
     }
 
+    /// As [`relation`](Self::relation), for one whose rows the query locks.
+    fn relation_to_lock(&self, name: &[String]) -> Result<Option<Relation>> {
+        self.relation(name)
+    }
+
     /// The present names of the relation's columns that have been added or renamed since the query
     /// was written, by their positions. A whole row has them, as in PostgreSQL.
     fn new_column_names(&self, _name: &[String]) -> Result<Vec<(usize, String)>> {

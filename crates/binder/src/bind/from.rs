@@ -128,10 +128,12 @@ impl Binder<'_> {
                     Some(ast::TableVersion::ForSystemTimeAsOf(time)) => Some(self.moment(time)?),
                     _ => None,
                 };
-                let (plan, scope) =
-                    self.named_table(&understudy_parser::name_parts(name), time).map_err(
-                        |error| error.written_as(name.0.iter().filter_map(|part| part.as_ident())),
-                    )?;
+                let is_locked = self.calls.is_empty() && self.locked_tables.include(name);
+                let (plan, scope) = self
+                    .named_table(&understudy_parser::name_parts(name), time, is_locked)
+                    .map_err(|error| {
+                        error.written_as(name.0.iter().filter_map(|part| part.as_ident()))
+                    })?;
                 (
                     (
                         sample.iter().try_fold(plan, |plan, sample| self.sample(plan, sample))?,
@@ -220,7 +222,12 @@ impl Binder<'_> {
         Ok(time)
     }
 
-    fn named_table(&mut self, name: &[String], time: Option<Expr>) -> Result<Source> {
+    fn named_table(
+        &mut self,
+        name: &[String],
+        time: Option<Expr>,
+        is_locked: bool,
+    ) -> Result<Source> {
         if let [bare] = name
             && let Some(rows) = self.common_table(bare)?
         {
@@ -239,7 +246,7 @@ impl Binder<'_> {
         };
         let table = name.last().map_or("", String::as_str);
         let KnownRelation { relation, new_names, dropped } =
-            self.find_relation(name, time.as_ref())?.ok_or_else(missing)?;
+            self.find_relation(name, time.as_ref(), is_locked)?.ok_or_else(missing)?;
         let (plan, mut scope) = self.relation(relation, table)?;
         scope.unaliased.push(Unaliased {
             label: table.to_owned(),
@@ -257,7 +264,12 @@ impl Binder<'_> {
         Ok((plan, scope))
     }
 
-    fn find_relation(&self, name: &[String], time: Option<&Expr>) -> Result<Option<KnownRelation>> {
+    fn find_relation(
+        &self,
+        name: &[String],
+        time: Option<&Expr>,
+        is_locked: bool,
+    ) -> Result<Option<KnownRelation>> {
         if let Some(call) = self.calls.last()
             && let Some(known) = self.catalog.relation_known_to(call.oid, name, time)?
         {
@@ -265,6 +277,7 @@ impl Binder<'_> {
         }
         let found = match time {
             Some(time) => self.catalog.relation_as_of(name, time)?,
+            None if is_locked => self.catalog.relation_to_lock(name)?,
             None => self.catalog.relation(name)?,
         };
         let Some(relation) = found else { return Ok(None) };

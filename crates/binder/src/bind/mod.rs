@@ -32,6 +32,7 @@ mod json;
 mod limits;
 mod listed_rows;
 mod literals;
+mod locked_tables;
 mod long_lists;
 mod narrowing;
 mod overloads;
@@ -83,6 +84,7 @@ pub use expression::check_collation;
 pub(crate) use expression::unparenthesized;
 pub use former_columns::{FORMER_COLUMNS, FORMER_ROWS};
 pub use listed_rows::is_list;
+pub use locked_tables::LockedTables;
 pub use records::NEWER_ROW;
 pub use row_order::has_written_order;
 pub use scope::without_table;
@@ -153,6 +155,7 @@ pub struct Binder<'a> {
     /// The items of select lists that made it so.
     momentary_results: Vec<Expr>,
     leaves_now_open: bool,
+    locked_tables: LockedTables,
     /// In which the statement's literals are read.
     literal_context: Context,
     has_session_literals: bool,
@@ -210,6 +213,7 @@ impl<'a> Binder<'a> {
             momentary: false,
             momentary_results: Vec::new(),
             leaves_now_open: false,
+            locked_tables: LockedTables::default(),
             literal_context: context,
             has_session_literals: false,
             has_relative_literals: false,

@@ -71,7 +71,8 @@ impl Keyed {
     pub fn compile(compiler: &mut Compiler, command: &Command) -> Result<Option<Keyed>> {
         Ok(match command {
             Command::Select { query, lock, .. } => {
-                select::Select::compile(compiler, query, *lock)?.map(Keyed::Select)
+                select::Select::compile(compiler, query, lock.as_ref().map(|(mode, _)| *mode))?
+                    .map(Keyed::Select)
             }
             Command::Change(change) if change.with.is_none() => match change.action {
                 Action::Insert { .. } => Insert::compile(compiler, change)?.map(Keyed::Insert),

@@ -45,6 +45,9 @@ impl Select {
         let relation = compiler.scope.require(&name)?;
         let table = Table::new(relation.clone())?;
         compiler.scope.may_read(&relation)?;
+        if lock.is_some() {
+            compiler.scope.note_locked(&compiler.scope.identity.role, &relation)?;
+        }
         if !table.definition.is_populated
             || table.definition.is_incremental
             || !compiler.scope.sees_all_of(table.oid)

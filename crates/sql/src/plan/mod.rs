@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
+use understudy_binder::LockedTables;
 use understudy_budget::{measured, uncounted, with_room_for_copies};
 use understudy_functions::{Effects, has_effect};
 use understudy_query::GenericPlan;
@@ -116,7 +117,6 @@ impl Planned {
 impl Plan {
     /// `None` unless the statement can take the keyed path. Cheap enough to try on any thread.
     pub fn keyed(scope: &Scope, command: &Command, declared: &[Option<SqlType>]) -> Option<Plan> {
-        scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
         compiler.binder = compiler.binder.leaving_now_open();
         let keyed = scope.with_waiting(false, || Keyed::compile(&mut compiler, command)).ok()??;
@@ -134,9 +134,9 @@ impl Plan {
         declared: &[Option<SqlType>],
         values: Option<&[ScalarValue]>,
     ) -> Result<Plan> {
-        scope.notes.lock().locks_rows = lock_of(command).is_some();
         let fresh = |effects| {
             let mut binder = Compiler::new(scope, declared).binder.knowing(effects);
+            binder = binder.locking(locked_tables_of(command));
             if let Some(values) = values {
                 binder = binder.with_values(values);
             }
@@ -184,13 +184,12 @@ impl Plan {
         declared: &[Option<SqlType>],
         values: Option<&[ScalarValue]>,
     ) -> Result<Plan> {
-        let Command::Select { query, lock, .. } = command else {
+        let Command::Select { query, .. } = command else {
             return Err(SqlError::unsupported("a generic plan for a bulk change"));
         };
-        scope.notes.lock().locks_rows = lock.is_some();
         scope.notes.lock().leaves_now_open = true;
         let mut compiler = Compiler::new(scope, declared);
-        compiler.binder = compiler.binder.leaving_now_open();
+        compiler.binder = compiler.binder.leaving_now_open().locking(locked_tables_of(command));
         if let Some(values) = values {
             compiler.binder = compiler.binder.with_values(values);
         }
@@ -285,7 +284,14 @@ impl Plan {
 
 /// The lock that a statement takes on the rows that it only reads.
 pub fn lock_of(command: &Command) -> Option<LockMode> {
-    if let Command::Select { lock, .. } = command { *lock } else { None }
+    if let Command::Select { lock: Some((mode, _)), .. } = command { Some(*mode) } else { None }
+}
+
+fn locked_tables_of(command: &Command) -> LockedTables {
+    match command {
+        Command::Select { lock: Some((_, tables)), .. } => tables.clone(),
+        _ => LockedTables::default(),
+    }
 }
 
 /// For a statement that has been bound in this scope.

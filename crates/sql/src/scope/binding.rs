@@ -5,7 +5,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 use understudy_binder as binder;
 use understudy_values::{Result, SqlError, SqlType};
 
-use super::Scope;
+use super::{Reading, Scope};
 use crate::catalog::{self, Oid};
 use crate::syntax::build::PROVIDED;
 
@@ -37,7 +37,14 @@ impl binder::Catalog for Scope {
             self.notes.lock().dependencies.reads_rows = true;
             return Ok(Some(table));
         }
-        self.relation_to_read(name, &[], None)
+        self.relation_to_read(name, &[], Reading::Plain)
+    }
+
+    fn relation_to_lock(&self, name: &[String]) -> Result<Option<binder::Relation>> {
+        match name[0] == PROVIDED || self.system_schema_of(name)?.is_some() {
+            true => self.relation(name),
+            false => self.relation_to_read(name, &[], Reading::Locking),
+        }
     }
 
     fn relation_known_to(
@@ -74,7 +81,7 @@ impl binder::Catalog for Scope {
     fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
         match self.system_table(name)? {
             Some(_) => Err(SqlError::unsupported("AS OF for a system table")),
-            None => self.relation_to_read(name, &[], Some(self.timestamp_at(time)?)),
+            None => self.relation_to_read(name, &[], Reading::AsOf(self.timestamp_at(time)?)),
         }
     }
 

@@ -90,9 +90,17 @@ impl Scope {
 
     /// Whether the user may read some of it. [`Scope::describe`] keeps back the rest.
     pub fn may_read(&self, relation: &Relation) -> Result<()> {
-        let locks = self.notes.lock().locks_rows;
-        let more = if locks { Privileges::UPDATE } else { Privileges::NONE };
-        self.may_use_columns(relation, Privileges::SELECT.with(more), [])
+        self.may_use_columns(relation, Privileges::SELECT, [])
+    }
+
+    /// For a relation whose rows `role` locks, which takes `UPDATE` on some column.
+    pub fn note_locked(&self, role: &RoleId, relation: &Relation) -> Result<()> {
+        let held = Actor::of(self, role)?.holds(self, self.object_of(relation))?;
+        if !held.on_some_column().include(Privileges::UPDATE) {
+            return Err(denied_for(relation));
+        }
+        self.notes.lock().dependencies.locked_tables.extend(relation.table().map(|it| it.id));
+        Ok(())
     }
 
     /// `role`, unless no row or column of any relation is ever kept from it. An internal statement,

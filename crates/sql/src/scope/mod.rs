@@ -19,6 +19,7 @@ mod namesakes;
 mod past_columns;
 mod past_privileges;
 mod policies;
+mod policy_text;
 mod sequence_functions;
 mod snapshots;
 mod sql_functions;
@@ -113,6 +114,8 @@ pub struct Environment {
 pub struct Dependencies {
     entries: HashMap<String, Option<Encoded>>,
     temporary_tables: Vec<TableId>,
+    /// Those whose rows `FOR UPDATE` or `FOR SHARE` locks.
+    pub locked_tables: Vec<TableId>,
     /// The entries of each table's incremental views, on which a transaction does not rely.
     views: HashMap<Oid, Vec<Encoded>>,
     /// Whether the plan holds the time, or a fact about the session, as a constant, and so must not
@@ -156,6 +159,25 @@ impl HiddenRows {
     /// Reads the mark, and clears it for the next statement.
     pub fn take(&self) -> bool {
         self.0.swap(false, Ordering::Relaxed)
+    }
+}
+
+/// How a query reads a relation, and so all the tables beneath it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reading {
+    Plain,
+    /// Only the tables in a view's `FROM` are locked with it.
+    Locking,
+    AsOf(Timestamp),
+}
+
+impl Reading {
+    fn at(time: Option<Timestamp>) -> Reading {
+        time.map_or(Reading::Plain, Reading::AsOf)
+    }
+
+    fn time(self) -> Option<Timestamp> {
+        if let Reading::AsOf(time) = self { Some(time) } else { None }
     }
 }
 
@@ -239,11 +261,6 @@ pub struct Notes {
     /// The relations that the statement itself names.
     pub bindings: Vec<Binding>,
     provided: HashMap<String, binder::Relation>,
-    /// The statement locks the rows that it reads, which takes more than `SELECT`.
-    pub locks_rows: bool,
-    /// For each relation that such a statement reads, whether it has other policies for updating
-    /// than for selecting.
-    locked: Vec<bool>,
     /// For an internal statement, the only relations that it may use, and its privileges on them.
     pub confinement: Option<Vec<(Oid, Privileges)>>,
     /// What is being compiled will run on a thread that carries commits, and so must not call a
@@ -582,10 +599,10 @@ impl Scope {
         &self,
         name: &[String],
         owners: &[RoleId],
-        as_of: Option<Timestamp>,
+        reading: Reading,
     ) -> Result<Option<binder::Relation>> {
         let Some(relation) = self.find(name)? else { return Ok(None) };
-        self.read_as(&relation, name, &relation.column_names(), owners, as_of).map(Some)
+        self.read_as(&relation, name, &relation.column_names(), owners, reading).map(Some)
     }
 
     /// Describes a relation that the user must be allowed to read, and notes that `name` finds it.
@@ -595,15 +612,15 @@ impl Scope {
         name: &[String],
         known: &[(ColumnId, String)],
         owners: &[RoleId],
-        as_of: Option<Timestamp>,
+        reading: Reading,
     ) -> Result<binder::Relation> {
         // This comes first, because planning a read of the past can make a fill of it fail.
-        if let Some(timestamp) = as_of.filter(|_| !self.is_outlining()) {
+        if let Some(timestamp) = reading.time().filter(|_| !self.is_outlining()) {
             self.may_read(relation)?;
             self.may_read_past(relation, timestamp)?;
         }
         let described =
-            self.describe(relation.clone(), known, (&self.identity.role, owners), as_of)?;
+            self.describe(relation.clone(), known, (&self.identity.role, owners), reading)?;
         if self.is_outlining() {
             return Ok(described);
         }

@@ -58,7 +58,10 @@ impl Scope {
     }
 
     /// In the order of the text, and each once. `None` if the view no longer binds.
-    fn table_mentions(&self, view: &ViewDefinition) -> Result<Option<Vec<TableMention>>> {
+    pub(super) fn table_mentions(
+        &self,
+        view: &ViewDefinition,
+    ) -> Result<Option<Vec<TableMention>>> {
         let scope = self.fork().with_purpose(Purpose::Outlining { binds_bodies: false });
         let found = scope
             .in_view(None, view, &[], None, |binder| binder.table_mentions(&*view.query.query()?));

@@ -1,4 +1,4 @@
-//! Applying a table's row-level policies, and showing them.
+//! Applying a table's row-level policies.
 //!
 //! To its reader, such a table is a view under a [`Barrier`], whose condition is made of the
 //! policies. That is all part of the plan, so no cache of plans or results needs to know of them.
@@ -7,17 +7,16 @@
 use datafusion::common::Column;
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
-use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use understudy_binder::{self as binder, Binder, StoredCondition};
-use understudy_parser::{SqlText, ast};
+use understudy_parser::ast;
 use understudy_placement::Timestamp;
 use understudy_rewrite::Barrier;
-use understudy_values::{Result, SqlError, SqlState, identifier};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::views::{MAX_VIEW_DEPTH, names_in_policy};
 use super::{Concealment, Scope};
 use crate::access::{Actor, Policy, RoleId};
-use crate::catalog::{Binding, Relation, Table, ViewDefinition, as_known, is_word};
+use crate::catalog::{Binding, Relation, Table, ViewDefinition, as_known};
 use crate::syntax::{Privileges, build};
 
 /// The policies of one table that bind one role.
@@ -79,67 +78,10 @@ impl Scope {
         let Some(actor) = self.limited_reader(user)? else { return Ok(None) };
         self.policies_for(&actor, table, (user, &[]), None)
     }
-
-    /// For each relation of a query that locks rows. PostgreSQL applies the policies for `UPDATE`
-    /// only to those that it locks, which a subquery's are not. Here all are locked, so the query
-    /// is refused if that could cost it a row.
-    pub(super) fn note_locked(&self, policies: Option<&Policies>) -> Result<()> {
-        let is_for_one =
-            |it: &Policy| matches!(it.commands, Privileges::SELECT | Privileges::UPDATE);
-        let locked = &mut self.notes.lock().locked;
-        locked.push(policies.is_some_and(|it| it.list.iter().any(is_for_one)));
-        match locked.len() > 1 && locked.contains(&true) {
-            true => Err(SqlError::unsupported(
-                "locking several tables, of which one has a policy for SELECT or UPDATE alone,",
-            )),
-            false => Ok(()),
-        }
-    }
-
-    /// A condition that would define the same policy of `table` in this session.
-    pub(super) fn condition_text(
-        &self,
-        table: &Relation,
-        view: &ViewDefinition,
-    ) -> Result<SqlText> {
-        let (query, (own, _)) = (self.view_text(view)?, parts_of(view)?);
-        let tokens = query.tokens()?;
-        let is_where = |it: &Token| matches!(it, Token::Word(word) if word.to_string() == "WHERE");
-        let first = tokens.iter().position(|it| is_where(&it.token)).map_or(0, |at| at + 1);
-        let before = Span::new(tokens[0].span.start, tokens[first].span.start);
-        let condition = query.replace(vec![(before, SqlText::default())])?;
-        let is_mentioned = |name: &str| {
-            let mut words = tokens[first..].iter();
-            words.any(|it| match &it.token {
-                Token::Word(word) => identifier(&word.to_ident(it.span)) == name,
-                _ => false,
-            })
-        };
-        let (present, old_name) = (table.column_names(), &own.written[1]);
-        let mentioned = own.columns.iter().filter(|(_, old)| is_mentioned(old));
-        let names = Vec::from_iter(
-            mentioned
-                .filter_map(|(id, old)| Some((old, &present.iter().find(|it| it.0 == *id)?.1))),
-        );
-        if names.iter().all(|(old, new)| old == new)
-            && (*old_name == table.name || !is_mentioned(old_name))
-        {
-            return Ok(condition);
-        } else if !tokens[first..].iter().any(|it| is_word(it, &["select", "table", "values"])) {
-            let new_name = |old: &str| names.iter().find(|it| it.0 == old).map(|it| &**it.1);
-            return crate::catalog::rename_columns(&condition, new_name);
-        }
-        // A name in a subquery may be another table's, so the row is given its old names instead.
-        let column = |(old, new): (&String, &String)| {
-            SqlText::default().name(&table.name).syntax(".").name(new).syntax(" AS ").name(old)
-        };
-        let row = SqlText::of("EXISTS (SELECT 1 FROM (SELECT ").list(names.into_iter().map(column));
-        Ok(row.syntax(") AS ").name(old_name).syntax(" WHERE ").text(&condition).syntax(")"))
-    }
 }
 
 /// The table as a condition knows it, and the condition itself.
-fn parts_of(view: &ViewDefinition) -> Result<(&Binding, ast::Expr)> {
+pub(super) fn parts_of(view: &ViewDefinition) -> Result<(&Binding, ast::Expr)> {
     let query = view.query.query()?;
     let parts = query.body.as_select().and_then(|select| {
         let (name, _) = build::plain_table(select.from.first()?)?;
@@ -175,7 +117,8 @@ impl Policies {
     ) -> Result<LogicalPlan> {
         let row = rows.schema().columns();
         let rows =
-            self.bind(scope, &RowTest::of_existing(&row, commands), |binder, verdicts| {
+            self.bind(scope, &RowTest::of_existing(&row, commands), |binder, mut verdicts| {
+                verdicts.dedup();
                 binder.rows_where(rows, verdicts.into_iter().fold(lit(true), Expr::and))
             })?;
         Ok(Barrier::over(
@@ -223,7 +166,12 @@ impl Policies {
         let mut binder = Binder::new(scope, scope.context, &[]);
         let (mut permitted, mut required) =
             (vec![None; tests.len()], vec![Vec::new(); tests.len()]);
-        for (&(nth, is_permissive, view, _), catalog) in conditions.iter().zip(&names) {
+        // A subquery may double the plan, so a condition is bound only once for each row.
+        let mut known: Vec<(&ViewDefinition, &[Column], Expr)> = Vec::new();
+        let mut bind = |view, row, catalog| -> Result<Expr> {
+            if let Some((.., bound)) = known.iter().find(|it| (it.0, it.1) == (view, row)) {
+                return Ok(bound.clone());
+            }
             let (own, condition) = parts_of(view)?;
             for other in view.own_reads()?.into_iter().filter(|&oid| oid != table.oid) {
                 scope.may_use_as(&self.actor, &scope.relation_of(other)?, Privileges::SELECT)?;
@@ -232,7 +180,12 @@ impl Policies {
             let columns = as_known(table.columns.clone(), ids, &own.columns);
             let (table, new_names) = (own.written.clone(), own.new_column_names(&self.table));
             let stored = StoredCondition { catalog, table, columns, new_names, condition };
-            let bound = binder.stored_condition(stored, &tests[nth].row)?;
+            let bound = binder.stored_condition(stored, row)?;
+            known.push((view, row, bound.clone()));
+            Ok(bound)
+        };
+        for (&(nth, is_permissive, view, _), catalog) in conditions.iter().zip(&names) {
+            let bound = bind(view, &tests[nth].row[..], catalog as &dyn binder::Catalog)?;
             match is_permissive {
                 true => {
                     permitted[nth] =

@@ -13,7 +13,7 @@ use understudy_parser::SqlText;
 use understudy_placement::Timestamp;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
-use super::{Needed, Scope};
+use super::{Needed, Reading, Scope};
 use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{self, Binding, Body, Entries, FunctionReads, Oid, Relation, ViewDefinition};
 use crate::syntax::{FunctionDefinition, Kind, Privileges, build};
@@ -167,7 +167,13 @@ impl Scope {
             false => vec![relation.schema.clone(), relation.name.clone()],
         };
         Ok(Some(KnownRelation {
-            relation: self.read_as(&relation, &present, &binding.columns, owners, as_of)?,
+            relation: self.read_as(
+                &relation,
+                &present,
+                &binding.columns,
+                owners,
+                Reading::at(as_of),
+            )?,
             new_names: binding.new_column_names(&relation),
             dropped: binding.dropped_columns(&relation),
         }))
@@ -383,7 +389,8 @@ impl BodyScope<'_> {
             (Some(_), Some(_)) => Err(SqlError::unsupported("AS OF for a system table")),
             (found, _) => Ok(found),
         };
-        let stored = |name: &[String]| self.scope.relation_to_read(name, self.owners, as_of);
+        let stored =
+            |name: &[String]| self.scope.relation_to_read(name, self.owners, Reading::at(as_of));
         let mut found = system_table(name)?;
         if found.is_none() {
             self.check_guess(name, SqlState::UNDEFINED_TABLE, |reader| {

@@ -13,7 +13,7 @@ use understudy_values::{Result, SqlError};
 
 use super::checks::denied_for;
 use super::policies::{Policies, RowTest, rows_of};
-use super::{Concealment, Scope, computed};
+use super::{Concealment, Reading, Scope, computed};
 use crate::catalog::{Body, Relation, Table};
 use crate::syntax::{Action, Change, Effect, Kind, Privileges};
 
@@ -110,7 +110,7 @@ impl Guard {
             self.relation.clone(),
             &self.relation.column_names(),
             &[],
-            None,
+            Reading::Plain,
             &[],
         )?;
         let mut rows = rows_of(scope, whole, &self.relation)?;

@@ -10,7 +10,7 @@ use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use foldhash::HashSet;
-use understudy_binder::{self as binder, Binder, RelationColumn};
+use understudy_binder::{self as binder, Binder, LockedTables, RelationColumn};
 use understudy_placement::Timestamp;
 use understudy_rewrite::Barrier;
 use understudy_rewrite::subplan::subplan_calls;
@@ -20,7 +20,7 @@ use understudy_values::{Result, SqlState, SqlType};
 use super::checks::denied_for;
 use super::column_uses::outline;
 use super::sql_functions::BodyScope;
-use super::{Concealment, Needed, Scope, computed};
+use super::{Concealment, Needed, Reading, Scope, computed};
 use crate::access::{Actor, RoleId};
 use crate::catalog::{
     Binding, Body, Oid, Relation, Table, TableDefinition, ViewDefinition, ViewOptions, as_known,
@@ -32,25 +32,27 @@ pub(super) const MAX_VIEW_DEPTH: usize = 24;
 
 impl Scope {
     /// A relation, with its columns named as in `known`. `owners` are those of the views through
-    /// which it is being read, outermost first. With `as_of`, all its tables are read then.
-    /// It has only the rows and columns that `reader` may see.
-    pub fn describe(
+    /// which it is being read, outermost first. It has only the rows and columns that `reader` may
+    /// see.
+    pub(super) fn describe(
         &self,
         relation: Relation,
         known: &[(ColumnId, String)],
         (reader, owners): (&RoleId, &[RoleId]),
-        as_of: Option<Timestamp>,
+        reading: Reading,
     ) -> Result<binder::Relation> {
         // A row that is locked is one that may be updated.
-        let locks = owners.is_empty() && self.notes.lock().locks_rows;
+        let locks = reading == Reading::Locking;
+        if locks {
+            self.note_locked(reader, &relation)?;
+        }
         let Some(actor) = self.limited_reader(reader)? else {
-            locks.then(|| self.note_locked(None)).transpose()?;
-            return self.describe_whole(relation, known, owners, as_of, &[]);
+            return self.describe_whole(relation, known, owners, reading, &[]);
         };
         let denied = self.denied_columns(&actor, &relation)?;
-        let mut described = self.describe_whole(relation.clone(), known, owners, as_of, &denied)?;
-        let policies = self.policies_for(&actor, &relation, (reader, owners), as_of)?;
-        locks.then(|| self.note_locked(policies.as_ref())).transpose()?;
+        let mut described =
+            self.describe_whole(relation.clone(), known, owners, reading, &denied)?;
+        let policies = self.policies_for(&actor, &relation, (reader, owners), reading.time())?;
         if let Some(policies) = policies {
             let commands = [Privileges::SELECT, Privileges::UPDATE];
             described = policies.visible(self, described, &commands[..=usize::from(locks)])?;
@@ -75,7 +77,7 @@ impl Scope {
         relation: Relation,
         known: &[(ColumnId, String)],
         owners: &[RoleId],
-        as_of: Option<Timestamp>,
+        reading: Reading,
         denied: &[usize],
     ) -> Result<binder::Relation> {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
@@ -94,11 +96,11 @@ impl Scope {
                 let guarded = (is_barrier || is_restricted) && !relation.is_temporary();
                 let own = guarded.then(|| self.within_view(view, Some(&relation.schema)));
                 let own = own.transpose()?;
-                let (mut plan, columns) = own.as_ref().unwrap_or(self).bind_view(
+                let (mut plan, columns) = own.as_ref().unwrap_or(self).read_view(
                     (relation.oid, &relation.name),
                     view,
                     &within,
-                    as_of,
+                    reading,
                 )?;
                 if is_barrier || (is_restricted && may_drop_rows(&plan)?) {
                     plan = Barrier::over(plan);
@@ -128,7 +130,7 @@ impl Scope {
                 let primary_key =
                     if table.row_id().is_none() { table.shape.key.clone() } else { Vec::new() };
                 let columns = as_known(table.columns.clone(), ids, known);
-                if let Some(timestamp) = as_of {
+                if let Reading::AsOf(timestamp) = reading {
                     return self.table_as_of(&table, columns, timestamp);
                 }
                 // `EXPLAIN ANALYZE` counts a view's groups, which tells of the values of its keys.
@@ -184,20 +186,34 @@ impl Scope {
     /// Fails unless the view still gives the columns that it was made with.
     pub fn bind_view(
         &self,
-        (oid, name): (Oid, &str),
+        oid_and_name: (Oid, &str),
         view: &ViewDefinition,
         owners: &[RoleId],
         as_of: Option<Timestamp>,
+    ) -> Result<(LogicalPlan, Vec<RelationColumn>)> {
+        self.read_view(oid_and_name, view, owners, Reading::at(as_of))
+    }
+
+    fn read_view(
+        &self,
+        (oid, name): (Oid, &str),
+        view: &ViewDefinition,
+        owners: &[RoleId],
+        reading: Reading,
     ) -> Result<(LogicalPlan, Vec<RelationColumn>)> {
         if owners.len() > MAX_VIEW_DEPTH {
             return Err(SqlState::new("42P17")
                 .error(format!("view \"{name}\" is recursive, or nested too deeply")));
         }
-        let planned = self.in_view(Some(oid), view, owners, as_of, |mut binder| {
+        let planned = self.in_view(Some(oid), view, owners, reading.time(), |mut binder| {
             if self.notes.lock().leaves_now_open {
                 binder = binder.leaving_now_open();
             }
-            let planned = binder.query(&*view.query.query()?)?;
+            let query = view.query.query()?;
+            if reading == Reading::Locking {
+                binder = binder.locking(LockedTables::all_of(&query));
+            }
+            let planned = binder.query(&query)?;
             self.notes.lock().dependencies.is_single_use |= binder.is_momentary();
             Ok(planned)
         })?;
@@ -270,9 +286,9 @@ impl ViewScope<'_> {
         Ok(self.owners.last().filter(|_| !is_invoker).unwrap_or(&self.scope.identity.role))
     }
 
-    fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<binder::Relation>> {
+    fn read(&self, name: &[String], reading: Reading) -> Result<Option<binder::Relation>> {
         let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
-            return match (self.scope.system_table(name)?, as_of) {
+            return match (self.scope.system_table(name)?, reading.time()) {
                 (Some(_), Some(_)) => {
                     Err(understudy_values::SqlError::unsupported("AS OF for a system table"))
                 }
@@ -281,14 +297,18 @@ impl ViewScope<'_> {
         };
         let (relation, roles) = (self.scope.find_oid(binding.oid)?, (self.reader()?, self.owners));
         relation
-            .map(|relation| self.scope.describe(relation, &binding.columns, roles, as_of))
+            .map(|relation| self.scope.describe(relation, &binding.columns, roles, reading))
             .transpose()
     }
 }
 
 impl binder::Catalog for ViewScope<'_> {
     fn relation(&self, name: &[String]) -> Result<Option<binder::Relation>> {
-        self.read(name, self.as_of)
+        self.read(name, Reading::at(self.as_of))
+    }
+
+    fn relation_to_lock(&self, name: &[String]) -> Result<Option<binder::Relation>> {
+        self.read(name, Reading::Locking)
     }
 
     fn dropped_columns(&self, name: &[String]) -> Result<Vec<(usize, String)>> {
@@ -330,7 +350,7 @@ impl binder::Catalog for ViewScope<'_> {
             let owner = self.owners.last().unwrap_or(&self.scope.identity.role);
             self.scope.view_may_read_past((view, owner), &read, timestamp)?;
         }
-        self.read(name, Some(timestamp))
+        self.read(name, Reading::AsOf(timestamp))
     }
 
     fn table_function(

@@ -33,6 +33,7 @@ use crate::expression::Arguments;
 use crate::keyed::SerialSource;
 use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::results::{Batches, Tag, one_batch};
+use crate::scope::Dependencies;
 use crate::syntax::{Change, Command, Parsed};
 
 /// One way to run a statement: a tree, a plan of it, and the values of that plan's parameters.
@@ -111,7 +112,8 @@ pub async fn run_candidate(
             Some(query) => {
                 context.client.activity.set_query(&query);
                 explain_listing(context, command, (plan, &query), values);
-                Some((0, Some(Box::pin(run_query(context, query, lock_of(command))).await?)))
+                let lock = lock_of(command).map(|mode| (mode, &plan.dependencies));
+                Some((0, Some(Box::pin(run_query(context, query, lock)).await?)))
             }
             None => None,
         },
@@ -161,14 +163,16 @@ pub async fn run_candidate(
 }
 
 /// Starts a query. With `lock`, for `FOR UPDATE` or `FOR SHARE`, it first locks all the rows that
-/// the query can read.
+/// the query can read of the tables that its plan locks.
 pub async fn run_query(
     context: &mut StatementContext<'_>,
     query: BoundPlan,
-    lock: Option<LockMode>,
+    lock: Option<(LockMode, &Dependencies)>,
 ) -> Result<Batches> {
-    if let Some(mode) = lock {
-        for (table, filter) in query.reads() {
+    if let Some((mode, Dependencies { locked_tables, .. })) = lock {
+        for (table, filter) in query.reads().iter().filter(|it| locked_tables.contains(&it.0.id)) {
+            // Through a view, the user may lock a table that it may not write.
+            context.transaction.allow_locks_on(table.id);
             context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
         }
     }

@@ -26,6 +26,7 @@ mod shape;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use understudy_binder::LockedTables;
 use understudy_parser::ast;
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlType};
@@ -133,7 +134,7 @@ pub enum Command {
     Empty,
     Select {
         query: Box<ast::Query>,
-        lock: Option<LockMode>,
+        lock: Option<(LockMode, LockedTables)>,
         never_waits: bool,
     },
     Change(Box<Change>),

@@ -4,9 +4,10 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::tokenizer::Token;
+use understudy_binder::LockedTables;
 use understudy_parser::{ast, name_parts};
 use understudy_transaction::LockMode;
-use understudy_values::{Result, SqlError, SqlState, identifier};
+use understudy_values::{Result, SqlError};
 
 use super::changes::Change;
 use super::definitions::{Definition, NewTable};
@@ -123,52 +124,15 @@ impl Reader<'_> {
             let table = NewTable { query: Some(query), is_unlogged: into.unlogged, ..named };
             return Ok(Command::Define(Box::new(Definition::CreateTable(table))));
         }
-        // `OF` would let fewer rows be locked; locking the others too is never wrong.
         let locks = std::mem::take(&mut query.locks);
         if locks.iter().any(|lock| lock.nonblock == Some(ast::NonBlock::SkipLocked)) {
             return Err(SqlError::unsupported("SKIP LOCKED"));
         }
-        for name in locks.iter().filter_map(|lock| name_parts(lock.of.as_ref()?).pop()) {
-            if !reads_from(&query, &name) {
-                let message = format!("relation \"{name}\" to be locked not found in FROM clause");
-                return Err(SqlState::UNDEFINED_TABLE.error(message));
-            }
-        }
+        let tables = LockedTables::of_clauses(&query, &locks)?;
         let never_waits = locks.iter().any(|lock| lock.nonblock.is_some());
         let exclusive = locks.iter().any(|lock| lock.lock_type == ast::LockType::Update);
-        let lock = (!locks.is_empty()).then_some(if exclusive {
-            LockMode::Exclusive
-        } else {
-            LockMode::Shared
-        });
+        let mode = if exclusive { LockMode::Exclusive } else { LockMode::Shared };
+        let lock = (!locks.is_empty()).then_some((mode, tables));
         Ok(Command::Select { query, lock, never_waits })
     }
-}
-
-/// Whether something in the query's own `FROM` goes by this name.
-fn reads_from(mut query: &ast::Query, name: &str) -> bool {
-    use ast::TableFactor::{Derived, Function, NestedJoin, Table, UNNEST};
-    while let ast::SetExpr::Query(inner) = &*query.body {
-        query = inner;
-    }
-    let mut pending = Vec::from_iter(query.body.as_select().into_iter().flat_map(|it| &it.from));
-    while let Some(item) = pending.pop() {
-        for factor in item.joins.iter().map(|join| &join.relation).chain([&item.relation]) {
-            let (own_name, alias) = match factor {
-                Table { name, alias, .. } | Function { name, alias, .. } => {
-                    (name_parts(name).pop(), alias)
-                }
-                Derived { alias, .. } | UNNEST { alias, .. } => (None, alias),
-                NestedJoin { table_with_joins, alias } => {
-                    pending.push(table_with_joins);
-                    (None, alias)
-                }
-                _ => continue,
-            };
-            if alias.as_ref().map(|it| identifier(&it.name)).or(own_name).as_deref() == Some(name) {
-                return true;
-            }
-        }
-    }
-    false
 }

@@ -135,3 +135,19 @@ async fn a_new_policy_fails_only_the_migrations_of_what_it_names() {
     rows(&other, "ALTER POLICY few ON shop.sale USING (id IN (SELECT a FROM old))").await;
     assert_eq!(refusal(&root, "COMMIT").await.0, "40001");
 }
+
+#[tokio::test]
+async fn for_update_locks_only_the_tables_in_from() {
+    let (_system, root, ann) = shop().await;
+    let setup = "CREATE TABLE managed AS SELECT 1 AS id; GRANT SELECT ON managed TO ann;
+        GRANT ALL ON shop.sale TO ann; ALTER TABLE shop.sale ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON shop.sale USING (id IN (TABLE managed));
+        CREATE VIEW list AS SELECT * FROM managed; GRANT ALL ON list TO ann";
+    rows(&root, setup).await;
+    let lock = |table| format!("LOCK TABLE {table} IN EXCLUSIVE MODE NOWAIT; SELECT 1");
+    rows(&ann, "BEGIN; SELECT FROM shop.sale FOR UPDATE").await;
+    rows(&root, &lock("managed")).await;
+    assert_eq!(refusal(&root, &lock("shop.sale")).await.0, "55P03");
+    rows(&ann, "SELECT FROM list FOR SHARE").await;
+    assert_eq!(refusal(&root, &lock("managed")).await.0, "55P03");
+}

@@ -97,7 +97,8 @@ pub async fn run_modifying_with(
             }
             Some(ExecutionPath::Query(query)) => {
                 context.next_statement().await?;
-                rows = Some(run_query(context, query.as_custom(), lock_of(part)).await?);
+                let lock = lock_of(part).map(|mode| (mode, &planned.dependencies));
+                rows = Some(run_query(context, query.as_custom(), lock).await?);
             }
             _ => return Err(SqlError::internal("a part of WITH was left unbound")),
         }
