@@ -16,11 +16,9 @@ dump with `--clean` drops it before them.
 **Cost.** The body is bound twice when the function is made. No encoding has changed. A function
 from an older backup has no pointers, and keeps nothing until it is replaced.
 
-**Unlike in PostgreSQL,** the type of such a column can still be changed, and a function that the
-body calls can be dropped.
+**Unlike in PostgreSQL,** the type of such a column can still be changed.
 
 **What was tried against it.** Swapping tables by renames, dropping schemas and columns, temporary
 tables, `TRUNCATE`, rollbacks, concurrent drops and users without the right to read held up. But a
 body could no longer have a call where a constant is needed, as in `ntile(f())` or a frame's offset,
-since a signature gives none. Such a body is now bound with the bodies of its functions, and so
-also keeps what those read, as a view does.
+since a signature gives none. Such a body is now bound with the bodies of its functions.

@@ -22,7 +22,6 @@ the function's table had been dropped. A direct call then does use the caller's 
 
 **Cost.** The catalog has one more kind of entry. No encoding has changed.
 
-**What remains.** The functions that such a function calls, temporary tables and names in strings
-are still looked up at each call. So are all the names of a function that was made before this fix,
-or loaded from our dump, which gives it as a string. Dropping what it reads was
+**Later.** Its calls, its literals and its dump were
+[fixed too](function-with-return-is-half-bound.md). Dropping what it reads was
 [fixed later](function-loses-what-it-reads.md).

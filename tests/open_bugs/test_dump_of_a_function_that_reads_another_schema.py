@@ -1,23 +1,10 @@
-"""A dump does not say where the bare names in a view's functions were found."""
+"""A view from a dump is made with only the signatures of its functions, which give no constant."""
 
 import subprocess
 
 import pytest
 
 import lab
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_restored_view_finds_the_table_of_its_function_in_another_schema():
-    with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("CREATE SCHEMA app; SET search_path = app, public")
-        client.execute("CREATE TABLE t AS SELECT 1 AS a")
-        client.execute("CREATE FUNCTION public.f() RETURNS int LANGUAGE sql AS 'SELECT a FROM t'")
-        client.execute("CREATE VIEW v AS SELECT f()")
-        dump = subprocess.check_output(["pg_dump", system.urls[0]])
-        client.execute("DROP SCHEMA app CASCADE; DROP FUNCTION f")
-        subprocess.run(["psql", "-X", system.urls[0]], input=dump, capture_output=True, check=True)
-        assert lab.outcome(client, "SELECT * FROM v") == [(1,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -43,7 +43,9 @@ pub struct Function {
     pub is_strict: bool,
     pub volatility: char,
     pub body: String,
-    /// The relations that it keeps from being dropped.
+    /// Whether it was made with `RETURN`. The body is then `SELECT` and that expression.
+    pub has_return: bool,
+    /// The relations and functions that it keeps from being dropped.
     pub uses: Vec<Oid>,
     pub comment: Option<String>,
 }

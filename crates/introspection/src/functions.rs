@@ -113,6 +113,9 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_get_functiondef", &[OID], 0, Text, |all, it| {
         answer(all.functions.get(&it.oid(0)).map(Function::definition))
     }),
+    Definition("pg_get_function_sqlbody", &[OID], 0, Text, |all, it| {
+        answer(all.functions.get(&it.oid(0)).and_then(Function::return_clause))
+    }),
     Definition("pg_function_is_visible", &[OID], 0, Bool, |all, it| {
         let own = all.functions.get(&it.oid(0)).map(|it| all.search_path.contains(&it.schema));
         answer(own.or(tables::built_in_name(it.oid(0)).map(|_| true)))
@@ -241,8 +244,7 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_partition_ancestors", &[RegClass], 0, RegClass, nothing),
     Definition("shobj_description", &[OID, Name], 0, Text, nothing),
     Definition(
-        "pg_get_function_sqlbody pg_get_triggerdef pg_get_partkeydef \
-         pg_get_statisticsobjdef_columns",
+        "pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
         &[OID, Bool],
         1,
         Text,

@@ -59,6 +59,10 @@ pub fn is_incremental<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Err
     changed_in(Format(9), from, |()| false)
 }
 
+pub fn keeps_names<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    changed_in(Format(10), from, |()| false)
+}
+
 /// Backups of formats 3, 5 and 8 do not say which they are. They differ only in how many fields end
 /// a table's entry, so just one of the three reads such an entry to its last byte. Returns `None`
 /// if none does.

@@ -323,11 +323,13 @@ impl<'a> Binder<'a> {
         let literal_context = std::mem::replace(&mut self.literal_context, self.context);
         let (scopes, tables) =
             (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
-        let notes = self.literal_notes.take();
+        // The notes are about one text, which is a body only if its function has no oid yet.
+        let notes = self.literal_notes.take_if(|_| function.oid != 0);
         let list = std::mem::replace(&mut self.outermost_list, Clause::Results);
         // An error's position would be taken for one in the calling statement.
         let bound = bind(self).map_err(|error| SqlError { position: None, ..error });
-        (self.scopes, self.common_tables, self.literal_notes) = (scopes, tables, notes);
+        (self.scopes, self.common_tables) = (scopes, tables);
+        self.literal_notes = notes.or(self.literal_notes.take());
         (self.catalog, self.literal_context, self.outermost_list) =
             (catalog, literal_context, list);
         self.calls.pop();

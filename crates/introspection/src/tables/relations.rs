@@ -159,7 +159,7 @@ fn rules() -> Arc<dyn SystemTable> {
 
 /// A view's rule is internal to the view, and depends on the relations that it reads. A sequence
 /// depends on its column, and a default on the sequences that it calls. A function made with
-/// `RETURN` depends on what it reads, so that a dump with `--clean` drops it first.
+/// `RETURN` depends on what it names, so that a dump with `--clean` drops it first.
 fn dependencies() -> Arc<dyn SystemTable> {
     let list = |all: &Arc<Inventory>| {
         let mut rows = Vec::new();
@@ -181,7 +181,10 @@ fn dependencies() -> Arc<dyn SystemTable> {
             }
         }
         for function in all.functions.values() {
-            let read = function.uses.iter().filter(|used| all.classes.contains_key(used));
+            let read = function
+                .uses
+                .iter()
+                .filter(|&used| all.classes.contains_key(used) || all.functions.contains_key(used));
             rows.extend(read.map(|&used| (PG_PROC, function.oid, (used, 0), "n")));
         }
         let catalog_of = |used| if all.functions.contains_key(&used) { PG_PROC } else { PG_CLASS };

@@ -74,6 +74,7 @@ impl Routine {
             is_strict: true,
             volatility: 'i',
             body: name.clone(),
+            has_return: false,
             uses: Vec::new(),
             comment: None,
         });
@@ -114,6 +115,12 @@ impl Function {
         }
     }
 
+    /// `RETURN` and its expression, if it was made so.
+    pub(crate) fn return_clause(&self) -> Option<String> {
+        let value = self.body.strip_prefix("SELECT ").filter(|_| self.has_return)?;
+        Some(format!("RETURN {value}"))
+    }
+
     /// The statement that would make it again.
     pub(crate) fn definition(&self) -> String {
         let name = [&self.schema, &self.name].map(|part| quote_identifier(part)).join(".");
@@ -122,13 +129,14 @@ impl Function {
             's' => " STABLE",
             _ => "",
         };
+        let as_string = || format!("AS '{}'", self.body.replace('\'', "''"));
         format!(
             "CREATE OR REPLACE FUNCTION {name}({})\n RETURNS {}\n LANGUAGE sql{volatility}{}\n\
-             AS '{}'\n",
+             {}\n",
             self.arguments(),
             self.result(),
             if self.is_strict { " STRICT" } else { "" },
-            self.body.replace('\'', "''"),
+            self.return_clause().unwrap_or_else(as_string),
         )
     }
 }
@@ -188,7 +196,8 @@ fn functions() -> Arc<dyn SystemTable> {
         .null("protrftypes", Oid.array())
         .null("proconfig proacl", Text.array())
         .column("prosrc", Text, |it| it.function.body.clone())
-        .null("proargdefaults probin prosqlbody", Text)
+        .null("proargdefaults probin", Text)
+        .column("prosqlbody", Text, |it| it.function.return_clause())
         .finish()
 }
 

@@ -3,10 +3,12 @@
 //! A view, like a policy's condition, depends only on what its own text names. A body's names are
 //! looked up at each call, so their bindings serve only to say in which schemas to look.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use datafusion::sql::sqlparser::tokenizer::Token;
 use foldhash::HashSet;
-use understudy_parser::{ast, name_parts};
+use understudy_parser::{SqlText, ast, name_parts};
 use understudy_values::Result;
 
 use super::{Binding, Oid, Relation, ViewDefinition};
@@ -64,18 +66,71 @@ impl ViewDefinition {
     /// The name is then still sought in its schema, for the sake of whatever takes its place.
     pub fn let_go_of(&mut self, dropped: &Relation) -> Result<()> {
         let own = Vec::from_iter(self.own_bindings()?.into_iter().cloned());
+        let is_of_body = |it: &mut Binding| it.oid == dropped.oid && !own.contains(it);
+        let place = |binding: Binding| match binding.called_name().unwrap_or(&binding.written) {
+            [bare] => Some((dropped.schema.clone(), bare.clone())),
+            _ => None,
+        };
+        let places = Vec::from_iter(self.bindings.extract_if(.., is_of_body).filter_map(place));
+        self.add_places(places)
+    }
+
+    /// Records the schema of each of these bare names.
+    pub fn add_places(&mut self, places: impl IntoIterator<Item = (String, String)>) -> Result<()> {
         // Every binding has an oid, which must be that of something that outlasts the view.
-        let Some(call) = own.iter().find(|it| it.called_name().is_some()) else { return Ok(()) };
-        let is_of_body =
-            |binding: &mut Binding| binding.oid == dropped.oid && !own.contains(binding);
-        for binding in Vec::from_iter(self.bindings.extract_if(.., is_of_body)) {
-            if let [bare] = binding.called_name().unwrap_or(&binding.written) {
-                let written = vec![String::new(), dropped.schema.clone(), bare.clone()];
-                self.bindings.push(Binding { written, oid: call.oid, columns: Vec::new() });
-            }
+        let call = self.own_bindings()?.into_iter().find(|it| it.called_name().is_some());
+        if let Some(&Binding { oid, .. }) = call {
+            let binding = |(schema, bare)| Binding {
+                written: vec![String::new(), schema, bare],
+                oid,
+                columns: Vec::new(),
+            };
+            self.bindings.extend(places.into_iter().map(binding));
         }
         Ok(())
     }
+}
+
+/// Begins the comment by which a dump says where the bare names in a view's functions are.
+const PLACES: &str = "/* its functions use ";
+
+/// Puts that comment within the text, since one at either end would not be kept.
+#[expect(clippy::disallowed_methods, reason = "`replace` checks that no token changes")]
+pub fn with_places(text: SqlText, places: BTreeSet<(String, String)>) -> Result<SqlText> {
+    if places.is_empty() {
+        return Ok(text);
+    }
+    let name =
+        |(schema, bare): &(String, String)| SqlText::default().name(schema).syntax(".").name(bare);
+    // No name may end the comment, or begin another.
+    let names = SqlText::default().list(places.iter().map(name)).to_string().replace('*', " * ");
+    let comment = SqlText::as_written(&format!("{PLACES}{names} */)"))?;
+    let closing = text.tokens()?.into_iter().rfind(|it| it.token == Token::RParen);
+    text.replace(Vec::from_iter(closing.map(|it| (it.span, comment))))
+}
+
+/// The text without [that comment](PLACES), and the schemas and names that were in it.
+#[expect(clippy::disallowed_methods, reason = "these are parts of a client's statement")]
+pub fn without_places(text: &SqlText) -> (SqlText, Vec<(String, String)>) {
+    let whole = text.to_string();
+    let tokens =
+        |it: &SqlText| Some(Vec::from_iter(it.tokens().ok()?.into_iter().map(|it| it.token)));
+    let parted = || {
+        let (before, rest) = whole.rsplit_once(PLACES)?;
+        let (names, after) = rest.split_once(" */")?;
+        let plain = SqlText::as_written(&[before, after].concat()).ok()?;
+        let words = tokens(&SqlText::as_written(&names.replace(" * ", "*")).ok()?)?;
+        let place = |name: &[Token]| match name {
+            [Token::Word(schema), Token::Period, Token::Word(bare)] if !schema.value.is_empty() => {
+                Some((schema.value.clone(), bare.value.clone()))
+            }
+            _ => None,
+        };
+        let places = words.split(|it| *it == Token::Comma).map(place).collect::<Option<_>>()?;
+        // Otherwise it was a part of a string.
+        (tokens(&plain)? == tokens(text)?).then_some((plain, places))
+    };
+    parted().unwrap_or_else(|| (text.clone(), Vec::new()))
 }
 
 /// The names of tables and the calls in a text, as bindings have them.

@@ -50,6 +50,7 @@ use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 use understudy_values::{Result, SqlError, quote_identifier};
 
+pub use body_names::{with_places, without_places};
 pub use conversions::{Conversion, PastColumn};
 pub use dated::{Dated, DatedEntry, UNCOMMITTED, forget_dates};
 pub use function_reads::FunctionReads;

@@ -8,11 +8,12 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
 use understudy_binder::is_built_in;
-use understudy_parser::{SqlText, ast};
+use understudy_parser::{SqlText, ast, name_parts};
 use understudy_values::{Result, identifier};
 
 use super::Scope;
 use crate::catalog::{self, Binding, ViewDefinition};
+use crate::syntax::Name;
 
 const BUILT_IN: &str = "pg_catalog";
 
@@ -137,4 +138,43 @@ fn bare_calls(tree: &impl ast::Visit) -> HashMap<Span, String> {
     let mut calls = Calls(HashMap::default());
     let _ = tree.visit(&mut calls);
     calls.0
+}
+
+/// Gives each call the schema and the name that `meant` has for [it](Binding::written_call). Any
+/// other is of a built-in function.
+pub(super) fn qualify_calls(query: &mut ast::Query, meant: &HashMap<Name, [String; 2]>) {
+    struct Qualifier<'m>(&'m HashMap<Name, [String; 2]>);
+    impl Qualifier<'_> {
+        fn qualify(&self, name: &mut ast::ObjectName, arguments: usize) {
+            let parts = name_parts(name);
+            if let Some(meant) = self.0.get(&Binding::written_call(&parts, arguments)) {
+                *name = Vec::from(meant.clone().map(|it| ast::Ident::with_quote('"', it))).into();
+            } else if matches!(&parts[..], [bare] if is_built_in(bare)) {
+                name.0.insert(0, ast::ObjectNamePart::Identifier(BUILT_IN.into()));
+            }
+        }
+    }
+    impl ast::VisitorMut for Qualifier<'_> {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+            if let ast::Expr::Function(call) = expr
+                && let ast::FunctionArguments::List(list) = &call.args
+            {
+                self.qualify(&mut call.name, list.args.len());
+            }
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> ControlFlow<()> {
+            use ast::TableFactor::{Function, Table};
+            if let Table { name, args: Some(ast::TableFunctionArgs { args, .. }), .. }
+            | Function { name, args, .. } = factor
+            {
+                self.qualify(name, args.len());
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let _ = ast::VisitMut::visit(query, &mut Qualifier(meant));
 }

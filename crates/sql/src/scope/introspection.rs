@@ -229,8 +229,9 @@ impl Scope {
     }
 
     fn show_function(&self, relation: &Relation) -> Option<shown::Function> {
-        let FunctionDefinition { name, parameters, returns, is_strict, volatility, body } =
-            relation.function()?.clone();
+        let function = relation.function()?;
+        let FunctionDefinition { name, parameters, returns, is_strict, volatility, body, .. } =
+            function.clone();
         let reads = catalog::FunctionReads::of(&self.catalog, relation.oid).unwrap_or_default();
         Some(shown::Function {
             oid: relation.oid.0,
@@ -240,7 +241,8 @@ impl Scope {
             returns,
             is_strict,
             volatility,
-            body: self.body_text(relation.oid, &body).unwrap_or(body).to_string(),
+            body: self.body_text(relation.oid, function).unwrap_or(body).to_string(),
+            has_return: function.keeps_names || !reads.0.is_empty(),
             uses: uses(&reads.0),
             comment: catalog::comment(&self.catalog, Subject::Object(relation.oid)),
         })

@@ -3,16 +3,17 @@
 //! As in PostgreSQL, the names in its body are looked up at each call, and with the caller's
 //! privileges even when the call is in somebody else's view. So whoever replaces a function gains
 //! no sight of what the views that call it may read. But within a view the caller's search path
-//! [is not used](BodyScope). And a body given by `RETURN` [keeps its tables](FunctionReads).
+//! [is not used](BodyScope). And a body given by `RETURN` [keeps its names](FunctionReads).
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use understudy_binder::{self as binder, BuiltInRival, KnownRelation, Returns, SqlFunction};
-use understudy_parser::SqlText;
+use understudy_parser::{SqlText, ast};
 use understudy_placement::Timestamp;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
+use super::call_names::qualify_calls;
 use super::{Needed, Reading, Scope};
 use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{self, Binding, Body, Entries, FunctionReads, Oid, Relation, ViewDefinition};
@@ -116,6 +117,10 @@ impl Scope {
     ) -> Result<SqlFunction<'_>> {
         let FunctionDefinition { name, parameters, returns, is_strict, body, .. } =
             function.clone();
+        let mut body = body.query()?;
+        if function.keeps_names && oid != Oid(0) {
+            self.restore_calls(oid, &mut body)?;
+        }
         Ok(SqlFunction {
             oid: oid.0,
             schema: schema.to_owned(),
@@ -124,23 +129,24 @@ impl Scope {
             parameters,
             returns,
             is_strict,
-            body: body.query()?,
+            body,
             catalog: self,
         })
     }
 
-    /// The lasting relations that have been named in this scope, in which a body was just bound.
-    pub fn take_reads(&self) -> Result<FunctionReads> {
-        let bindings = std::mem::take(&mut self.notes.lock().bindings);
-        let (mut reads, mut seen) = (Vec::new(), HashSet::default());
-        for binding in bindings.into_iter().filter(Binding::is_read) {
-            if seen.insert(binding.written.clone())
-                && !self.relation_of(binding.oid)?.is_temporary()
+    /// Gives each call in a body the schema and the present name of the function that it meant.
+    fn restore_calls(&self, function: Oid, body: &mut ast::Query) -> Result<()> {
+        let mut meant = HashMap::default();
+        for binding in FunctionReads::of(self, function)?.0 {
+            if binding.called_name().is_some()
+                && let Relation { schema, body: Body::Function(called), .. } =
+                    self.relation_of(binding.oid)?
             {
-                reads.push(binding);
+                meant.insert(binding.written, [schema, called.name]);
             }
         }
-        Ok(FunctionReads(reads))
+        qualify_calls(body, &meant);
+        Ok(())
     }
 
     /// What a name meant when the function was made, unless that has been dropped. It is read as of
@@ -179,15 +185,19 @@ impl Scope {
         }))
     }
 
-    /// A body that reads the same tables and columns by their present names.
-    pub(super) fn body_text(&self, function: Oid, body: &SqlText) -> Result<SqlText> {
+    /// A body that means the same, by the present names.
+    pub(super) fn body_text(&self, oid: Oid, function: &FunctionDefinition) -> Result<SqlText> {
         let mut bindings = Vec::new();
-        for binding in FunctionReads::of(&self.catalog, function)?.0 {
+        for binding in FunctionReads::of(&self.catalog, oid)?.0 {
             let relation = self.peek_relation(binding.oid)?;
             bindings.extend(relation.map(|relation| binding.with_successors(&relation)));
         }
-        let as_view = ViewDefinition { query: body.clone(), columns: Vec::new(), bindings };
-        self.with_present_names(&as_view, Vec::new())
+        let as_view =
+            ViewDefinition { query: function.body.clone(), columns: Vec::new(), bindings };
+        match function.keeps_names {
+            true => self.present_text(&as_view),
+            false => self.with_present_names(&as_view, Vec::new()),
+        }
     }
 
     /// The function that a statement names, by its signature or, if it has no namesake, without.
@@ -276,10 +286,10 @@ impl BodyScope<'_> {
         find: impl Fn(&[String]) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         let [bare] = name else { return find(name) };
-        for schema in ViewDefinition::places_of(self.bindings, bare) {
-            if let Some(found) = find(&[schema.clone(), bare.clone()])? {
-                return Ok(Some(found));
-            }
+        let mut places = ViewDefinition::places_of(self.bindings, bare).peekable();
+        if places.peek().is_some() {
+            let find_in = |schema: &String| find(&[schema.clone(), bare.clone()]).transpose();
+            return places.find_map(find_in).transpose();
         }
         let known = self.bindings.iter().filter(|binding| binding.written == name);
         for binding in known.chain(self.calls()) {
@@ -302,6 +312,7 @@ impl BodyScope<'_> {
     ) -> Result<()> {
         if let [bare] = name
             && self.bindings.iter().any(Binding::is_skipped_body)
+            && ViewDefinition::places_of(self.bindings, bare).next().is_none()
             && !self.scope.is_outlining()
             && disagrees(&self.reader())?
         {

@@ -7,7 +7,7 @@
 //!   does not: `'today'` becomes `'2024-06-01'::date`, and a `timestamptz` gets its offset.
 //! - A literal that names a relation, as in `nextval('s')`, is replaced by the relation's oid.
 //! - The names of tables and columns are stored beside the text, with the ids that they stood for
-//!   (see [`Binding`](catalog::Binding) and [`Check`](catalog::Check)).
+//!   (see [`Binding`] and [`Check`](catalog::Check)).
 //!
 //! What PostgreSQL evaluates at each use still is: `now()`, or a cast of a column to `timestamptz`.
 //!
@@ -20,7 +20,9 @@ use understudy_parser::SqlText;
 use understudy_values::{ColumnEncoder, Format, Result, SqlType};
 
 use super::Scope;
-use crate::catalog::{self, Oid, Relation, decode, is_regclass_cast, is_word, oid_literals};
+use crate::catalog::{
+    self, Binding, Oid, Relation, decode, is_regclass_cast, is_word, oid_literals,
+};
 use crate::error::no_parameter;
 
 impl Scope {
@@ -34,11 +36,16 @@ impl Scope {
         let scope = self.fork().needing(self.needed());
         let mut binder = Binder::new(&scope, self.context, &[]).noting_literals();
         bind(&mut binder)?;
+        scope.with_noted_values(text, binder)
+    }
+
+    /// The same, where `binder` has just bound the text in this scope, and noted its literals.
+    pub fn with_noted_values(&self, text: &SqlText, binder: Binder) -> Result<SqlText> {
         // The text will be bound among the parameters of other statements.
         if !binder.parameter_types().is_ok_and(|types| types.is_empty()) {
             return Err(no_parameter(1));
         }
-        let mut edits = scope.contested_calls(text, binder.noted_calls())?;
+        let mut edits = self.contested_calls(text, binder.noted_calls())?;
         let mut literals = binder.session_literals();
         // If a literal is read as several types, the others can also read the spelling with an
         // offset.
@@ -63,6 +70,20 @@ impl Scope {
             ));
         }
         text.replace(edits)
+    }
+
+    /// What the names in a text have meant, once that has been bound in this scope.
+    pub fn take_bindings(&self, text: &SqlText) -> Result<Vec<Binding>> {
+        let mut bindings = std::mem::take(&mut self.notes.lock().bindings);
+        for (_, oid) in oid_literals(text)? {
+            if let Some(relation) = self.find_oid(oid)? {
+                self.ensure_reachable(&relation)?;
+                bindings.push(Binding { written: Vec::new(), oid, columns: Vec::new() });
+            }
+        }
+        let mut seen = foldhash::HashSet::default();
+        bindings.retain(|binding| seen.insert((binding.written.clone(), binding.oid)));
+        Ok(bindings)
     }
 
     /// Returns `None` for the name of an index or a system table, which has no entry of its own.

@@ -7,6 +7,7 @@
 //! instead, and each `*` that stands for its columns is written out. Where that cannot be done, the
 //! subquery is [marked](FORMER_COLUMNS) as one that keeps the table's key.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
@@ -19,7 +20,7 @@ use understudy_values::{Result, identifier};
 use super::Scope;
 use super::namesakes::Aliases;
 use super::stored_sql::full_name;
-use crate::catalog::{Binding, ColumnDefinition, Relation, ViewDefinition, is_word};
+use crate::catalog::{Binding, ColumnDefinition, Relation, ViewDefinition, is_word, with_places};
 use crate::syntax::Name;
 
 /// A name in `FROM` that is not that of a `WITH` query.
@@ -242,6 +243,35 @@ impl Scope {
 
     /// A query that would define the same view in this session.
     pub(super) fn view_text(&self, view: &ViewDefinition) -> Result<SqlText> {
+        with_places(self.present_text(view)?, self.unsearched_places(view)?)
+    }
+
+    /// Where the bare names in the bodies of a view's functions are, if this session would not look
+    /// there.
+    fn unsearched_places(&self, view: &ViewDefinition) -> Result<BTreeSet<(String, String)>> {
+        let (mut found, mut words) = (BTreeSet::new(), HashSet::default());
+        if view.bindings.iter().all(|binding| binding.called_name().is_none()) {
+            return Ok(found);
+        }
+        for binding in view.bindings.iter().filter(|it| it.is_read() || it.called_name().is_some())
+        {
+            let Some(relation) = self.peek_relation(binding.oid)? else { continue };
+            if let Some(function) = relation.function().filter(|it| !it.keeps_names) {
+                words.extend(function.body.tokens()?.iter().filter_map(name_of));
+            }
+            if let [bare] = binding.called_name().unwrap_or(&binding.written) {
+                found.insert((relation.schema, bare.clone()));
+            }
+        }
+        found.retain(|(_, bare)| words.contains(bare));
+        let recorded = view.bindings.iter().filter_map(Binding::place);
+        found.extend(recorded.map(|(schema, bare)| (schema.clone(), bare.clone())));
+        found.retain(|(schema, _)| self.search_path().all(|searched| searched != schema));
+        Ok(found)
+    }
+
+    /// The text of a view or of a function's body, with all its names as they are now.
+    pub(super) fn present_text(&self, view: &ViewDefinition) -> Result<SqlText> {
         self.with_relation_names(&self.with_present_names(view, self.qualified_calls(view)?)?)
     }
 

@@ -21,8 +21,6 @@ pub enum Definition {
         name: Name,
         or_replace: bool,
         function: FunctionDefinition,
-        /// The body is not a string, so it keeps the tables and columns that it is made with.
-        keeps_names: bool,
         /// The table or view of `RETURNS SETOF`, whose columns `function` has yet to be given.
         rows_of: Option<Name>,
     },

@@ -26,6 +26,10 @@ pub struct FunctionDefinition {
     /// What its author declared, as `pg_proc` spells it. Plans go by the body instead.
     pub volatility: char,
     pub body: SqlText,
+    /// Whether the body was given by `RETURN`, so that all its names and literals were bound when
+    /// the function was made. Up to format 9 only its tables were.
+    #[serde(deserialize_with = "crate::old_formats::keeps_names")]
+    pub keeps_names: bool,
 }
 
 /// What a function is called among its schema's relations, such as `margin(integer, numeric)`.
@@ -85,9 +89,16 @@ impl Reader<'_> {
         let body = body.ok_or_else(|| missing("function body"))??;
         let own = name.pop().expect("a name has a part");
         name.push(signature(&own, &parameters));
-        let function =
-            FunctionDefinition { name: own, parameters, returns, is_strict, volatility, body };
-        Ok(Definition::CreateFunction { name, or_replace, function, keeps_names, rows_of })
+        let function = FunctionDefinition {
+            name: own,
+            parameters,
+            returns,
+            is_strict,
+            volatility,
+            body,
+            keeps_names,
+        };
+        Ok(Definition::CreateFunction { name, or_replace, function, rows_of })
     }
 
     /// A function's name, which ends in its signature if its parameters are listed.

@@ -360,7 +360,7 @@ async fn a_views_reader_cannot_redirect_the_names_in_its_functions() {
         CREATE FUNCTION is_cleared(n int) RETURNS bool
             LANGUAGE sql AS 'SELECT EXISTS (SELECT FROM cleared WHERE id = n)';
         CREATE FUNCTION open_id() RETURNS int RETURN 0;
-        CREATE FUNCTION is_open(n int) RETURNS bool RETURN n = open_id();
+        CREATE FUNCTION is_open(n int) RETURNS bool LANGUAGE sql AS 'SELECT n = open_id()';
         CREATE VIEW public.by_table AS SELECT word FROM secret WHERE is_cleared(id);
         CREATE VIEW public.by_function AS SELECT word FROM secret WHERE is_open(id);
         GRANT USAGE ON SCHEMA rules TO ann;
@@ -389,7 +389,8 @@ async fn a_strangers_function_that_fits_better_takes_no_call_from_a_view() {
     let setup = "GRANT CREATE ON SCHEMA public TO ann; CREATE SCHEMA rules;
         CREATE FUNCTION rules.halved(n float8) RETURNS float8 RETURN n / 2;
         SET search_path = public, rules;
-        CREATE FUNCTION is_open(n int) RETURNS bool RETURN sqrt(n) > 5 OR halved(n) > 5;
+        CREATE FUNCTION is_open(n int) RETURNS bool
+            LANGUAGE sql AS 'SELECT sqrt(n) > 5 OR halved(n) > 5';
         CREATE VIEW by_function AS SELECT word FROM secret WHERE is_open(id);
         CREATE VIEW by_itself AS SELECT word FROM secret WHERE sqrt(id) > 5;
         GRANT USAGE ON SCHEMA rules TO ann; GRANT SELECT ON by_function, by_itself TO ann";

@@ -189,3 +189,54 @@ async fn a_snapshot_can_be_imported_only_while_its_transaction_lasts() {
     rows(&exporter, "COMMIT").await;
     assert_eq!(refusal(&other, &import).await.0, "22023");
 }
+
+#[test]
+fn a_dump_keeps_the_whole_rows_of_policies() {
+    let setup = "CREATE TABLE sale (id int, a int, b int, c int, d int);
+        INSERT INTO sale VALUES (1, 0, 0, 0, 0), (2, 1, 0, 0, 0), (3, 0, 1, 0, 0),
+            (4, 0, 0, 1, 0), (5, 0, 0, 0, 1);
+        GRANT SELECT ON sale TO PUBLIC; ALTER TABLE sale ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY a ON sale USING (to_jsonb(sale) ->> 'a' = '0');
+        CREATE POLICY b ON sale AS RESTRICTIVE USING (to_jsonb(sale.*) ->> 'b' = '0' OR id < 0);
+        CREATE POLICY c ON sale AS RESTRICTIVE
+            USING (EXISTS (SELECT 1 WHERE to_jsonb(sale) ->> 'c' = '0'));
+        CREATE POLICY d ON sale AS RESTRICTIVE
+            USING (EXISTS (SELECT 1 WHERE to_jsonb(sale) ->> 'mark' = '0' AND d >= 0));
+        ALTER TABLE sale RENAME d TO mark";
+    let (system, postgres) = (System::start(&["--workers", "2"]), Postgres::start());
+    let (ours, theirs) = (system.url(), postgres.database("dumped"));
+    let file = system.directory.path().join("dump.sql");
+    for (change, table) in [(setup, "sale"), ("ALTER TABLE sale RENAME TO sold", "sold")] {
+        let read = ["SET ROLE pg_monitor", &format!("SELECT id FROM {table}")];
+        succeed(&mut psql(&ours, &[change]));
+        succeed(Command::new("pg_dump").args(["--no-table-access-method", &ours, "-f"]).arg(&file));
+        for url in [&ours, &theirs] {
+            succeed(psql(url, &[&format!("DROP TABLE IF EXISTS {table}")]).arg("-f").arg(&file));
+            assert_eq!(succeed(&mut psql(url, &read)).trim(), "1", "{table} in {url}");
+        }
+    }
+}
+
+#[test]
+fn a_dump_keeps_what_the_names_in_functions_mean() {
+    let setup = r#"CREATE SCHEMA "a */ ""b"; SET search_path = "a */ ""b", public;
+        CREATE TABLE rate AS SELECT 20 AS percent; CREATE TABLE public.rate AS SELECT 5 AS percent;
+        CREATE FUNCTION public.tax() RETURNS int LANGUAGE sql AS 'SELECT percent FROM rate';
+        CREATE VIEW public.taxes AS SELECT tax();
+        CREATE TABLE public.price AS SELECT 100 AS net, 120 AS gross;
+        CREATE POLICY taxed ON price USING (gross - net = tax());
+        ALTER TABLE price ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION net() RETURNS int RETURN (SELECT net FROM price);
+        CREATE FUNCTION public.doubled() RETURNS int RETURN 2 * net()"#;
+    let [first, second] = [(); 2].map(|()| System::start(&["--workers", "2"]));
+    let file = first.directory.path().join("dump.sql");
+    succeed(&mut psql(&first.url(), &[setup]));
+    succeed(Command::new("pg_dump").args([&first.url(), "-f"]).arg(&file));
+    succeed(psql(&second.url(), &[]).arg("-f").arg(&file));
+    let checks = [
+        "ALTER TABLE price RENAME net TO former; ALTER TABLE price RENAME gross TO net",
+        "SET ROLE pg_read_all_data",
+        "SELECT tax, doubled() FROM taxes",
+    ];
+    assert_eq!(succeed(&mut psql(&second.url(), &checks)).trim(), "20|200");
+}

@@ -21,7 +21,7 @@ use crate::access::Object;
 use crate::bulk::{BulkWrite, Lowered, whole_rows};
 use crate::catalog::{
     self, Binding, Body, Relation, Table, TableDefinition, ViewDefinition, ViewOptions,
-    oid_literals,
+    without_places,
 };
 use crate::context::StatementContext;
 use crate::error::no_parameter;
@@ -209,37 +209,32 @@ async fn define_view(
             .list(names)
             .syntax(")");
     }
-    let mut bindings = std::mem::take(&mut scope.notes.lock().bindings);
-    for (_, oid) in oid_literals(&query)? {
-        if let Some(relation) = scope.find_oid(oid)? {
-            scope.ensure_reachable(&relation)?;
-            bindings.push(Binding { written: Vec::new(), oid, columns: Vec::new() });
-        }
-    }
+    let mut bindings = scope.take_bindings(&query)?;
     if needed == Needed::Signatures {
         let call = bindings.iter().find(|it| !it.written.is_empty() && !it.is_read());
         bindings.extend(call.map(|call| Binding::skipped_body(call.oid)));
     }
-    let mut seen = foldhash::HashSet::default();
-    bindings.retain(|binding| seen.insert((binding.written.clone(), binding.oid)));
     Ok((planned, ViewDefinition { query, columns, bindings }))
 }
 
 /// As [`define_view`], where the plan will not be run. Also says how much was needed.
 ///
 /// A dump empties the search path, and does not know what a body that is a string reads, so it may
-/// make that after the view. The names in such a body are then sought when the view is read, as
-/// they are after a function has been replaced.
+/// make that after the view. The names in such a body are then sought when the view is read, in
+/// the schemas that [the text gives](without_places).
 pub(super) async fn define_unread_view(
     context: &mut StatementContext<'_>,
     written: &SqlText,
     names: &[String],
 ) -> Result<(BoundQuery, ViewDefinition, Needed)> {
     let may_skip = !context.scope().checks_function_bodies()?;
+    let (written, places) = &without_places(written);
     let unknown_names = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_FUNCTION];
     match define_view(context, written, names, Needed::Definitions).await {
         Err(error) if may_skip && unknown_names.contains(&error.state) => {
-            let (planned, view) = define_view(context, written, names, Needed::Signatures).await?;
+            let (planned, mut view) =
+                define_view(context, written, names, Needed::Signatures).await?;
+            view.add_places(places.iter().cloned())?;
             Ok((planned, view, Needed::Signatures))
         }
         defined => defined.map(|(planned, view)| (planned, view, Needed::Definitions)),

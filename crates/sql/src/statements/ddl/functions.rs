@@ -5,7 +5,7 @@ use understudy_binder::{Binder, Returns};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{ensure_free, give_to_user, new_oid, store_relation};
-use crate::catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX};
+use crate::catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition};
 use crate::context::StatementContext;
 use crate::scope::{Needed, Purpose, Scope};
 use crate::syntax::{FunctionDefinition, Name};
@@ -37,7 +37,6 @@ pub(super) async fn create_function(
     name: &Name,
     or_replace: bool,
     function: &FunctionDefinition,
-    keeps_names: bool,
 ) -> Result<()> {
     let scope = context.scope();
     let (schema, name) = scope.resolve_new_name(name, false)?;
@@ -45,31 +44,21 @@ pub(super) async fn create_function(
         return Err(SqlError::unsupported("a temporary function"));
     }
     let must_bind = scope.checks_function_bodies()?;
-    let mut reads = FunctionReads::default();
-    if must_bind || keeps_names {
-        let (scope, function) = (scope.fork(), function.clone());
-        let checking = move || {
-            let bind = |needed| {
-                let scope = scope.fork().with_purpose(Purpose::Checking).needing(needed);
-                // It has no oid yet, and no call can mean it.
-                let function = scope.for_binder(Oid(0), "", &function)?;
-                Binder::new(&scope, scope.context, &[]).check_function(&function)?;
-                scope.take_reads()
-            };
-            if must_bind {
-                bind(Needed::Definitions)?;
-            }
-            // What the functions that it calls read is their own affair. But a call may stand where
-            // a constant is needed, as in `ntile`, and only its body gives that.
-            let own_reads = || bind(Needed::Signatures).or_else(|_| bind(Needed::Definitions));
-            match keeps_names.then(own_reads) {
-                Some(Ok(reads)) => Ok(reads),
-                Some(Err(mistake)) if must_bind => Err(mistake),
-                _ => Ok(FunctionReads::default()),
-            }
-        };
-        reads = context.services.on_planning_thread(checking).await?;
-    }
+    let (own_scope, written) = (scope.fork(), function.clone());
+    let defining = move || {
+        let checking = |needed| own_scope.fork().with_purpose(Purpose::Checking).needing(needed);
+        if must_bind {
+            bind_body(&checking(Needed::Definitions), &written)?;
+        }
+        // A call may stand where a constant is needed, as in `ntile`, and only its body gives that.
+        let fix = |needed| with_fixed_meaning(&checking(needed), &written);
+        let fixed = || fix(Needed::Signatures).or_else(|_| fix(Needed::Definitions));
+        match written.keeps_names.then(fixed) {
+            Some(outcome) if outcome.is_ok() || must_bind => outcome,
+            _ => Ok((FunctionDefinition { keeps_names: false, ..written }, Default::default())),
+        }
+    };
+    let (function, reads) = context.services.on_planning_thread(defining).await?;
     let old = scope.function_in(&schema, &function.name, function.parameters.len())?;
     let oid = match &old {
         Some(old) if old.name != name => {
@@ -94,11 +83,38 @@ pub(super) async fn create_function(
             new_oid(context).await?
         }
     };
-    let relation = Relation { oid, schema, name, body: Body::Function(function.clone()) };
+    let relation = Relation { oid, schema, name, body: Body::Function(function) };
     store_relation(context, &relation);
     reads.store(context.transaction, oid)?;
     if old.is_none() {
         give_to_user(context, &relation)?;
     }
     Ok(())
+}
+
+/// The function has no oid yet, and no call can mean it.
+fn bind_body(scope: &Scope, function: &FunctionDefinition) -> Result<()> {
+    let function = scope.for_binder(Oid(0), "", function)?;
+    Binder::new(scope, scope.context, &[]).check_function(&function)
+}
+
+/// Settles, as for a view, all in the body that depends on the session, but for temporary tables.
+fn with_fixed_meaning(
+    scope: &Scope,
+    written: &FunctionDefinition,
+) -> Result<(FunctionDefinition, FunctionReads)> {
+    let mut binder = Binder::new(scope, scope.context, &[]).noting_literals();
+    binder.check_function(&scope.for_binder(Oid(0), "", written)?)?;
+    let body = scope.with_noted_values(&written.body, binder)?;
+    let function = FunctionDefinition { body: body.clone(), ..written.clone() };
+    scope.notes.lock().bindings.clear();
+    bind_body(scope, &function)?;
+    let bindings = scope.take_bindings(&body)?;
+    let mut reads = Vec::new();
+    for binding in (ViewDefinition { query: body, columns: Vec::new(), bindings }).own_bindings()? {
+        if !scope.relation_of(binding.oid)?.is_temporary() {
+            reads.push(binding.clone());
+        }
+    }
+    Ok((function, FunctionReads(reads)))
 }

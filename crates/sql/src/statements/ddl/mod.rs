@@ -71,9 +71,9 @@ async fn apply_definition(
             }
         }
         Definition::CreateView(view) => create_view(context, view).await?,
-        Definition::CreateFunction { name, or_replace, function, keeps_names, rows_of } => {
+        Definition::CreateFunction { name, or_replace, function, rows_of } => {
             let function = &functions::with_rows_of(&context.scope(), function, rows_of.as_ref())?;
-            functions::create_function(context, name, *or_replace, function, *keeps_names).await?
+            functions::create_function(context, name, *or_replace, function).await?
         }
         Definition::CreateSchema { name, if_not_exists, owner } => {
             create_schema(context, name, *if_not_exists, owner.as_deref()).await?

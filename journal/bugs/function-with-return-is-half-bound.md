@@ -1,0 +1,23 @@
+# A function made with `RETURN` went by its caller's path, and lost its names in a dump
+
+**Found by.** The project's own pages admitted it, and an independent review of those, by a model,
+reproduced it.
+
+**How it showed.** A function that returned `net + rate()` gave 105 for 120 to a caller with another
+`rate` in its path. And once loaded from a dump, a function read another column after a rename.
+
+**Cause.** Only the tables and columns of such a body were bound when it was made. A dump gave it as
+a string, whose names are all looked up at each call.
+
+**Fix.** Its calls and its literals are settled too, by the code that does so for a view, and what
+it calls cannot be dropped. Any other call in it is of a built-in function.
+`pg_get_function_sqlbody` gives the body, so a dump has it as `RETURN`.
+
+**Test.** [`function_calls.slt`](../../tests/sql/function_calls.slt) and
+`a_dump_keeps_what_the_names_in_functions_mean`. The tests had renamed only tables and columns.
+
+**Cost.** A function's entry has one more field, in format 10. One from an earlier format keeps only
+its tables until it is made again.
+
+**What remains.** A temporary table in such a body is looked up at each call, and the type of a
+column that it reads can be changed.
