@@ -42,6 +42,7 @@ mod plan_reuse;
 mod privacy;
 mod protocol;
 mod resizing;
+mod revocations;
 mod roles;
 mod saved_files;
 mod scans;
