@@ -19,11 +19,8 @@ def test_a_cursor_heeds_a_later_update(query, expected):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-@pytest.mark.parametrize(
-    "change",
-    ["UPDATE u SET w = 9", "SAVEPOINT s; UPDATE t SET v = 9; ROLLBACK TO s"],
-)
-def test_a_cursor_ignores_a_change_that_leaves_its_locked_rows_alone(change):
+def test_a_cursor_ignores_a_change_that_leaves_its_locked_rows_alone():
+    change = "SAVEPOINT s; UPDATE t SET v = 9; ROLLBACK TO s"
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute("CREATE TABLE t AS SELECT 1 k, 1 v; CREATE TABLE u AS SELECT 1 k, 2 w")
         query = "SELECT v, w FROM t JOIN u USING (k) FOR UPDATE OF t"

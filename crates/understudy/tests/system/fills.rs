@@ -278,13 +278,20 @@ async fn select_alone_gives_no_way_to_lock() {
     denied(
         &shop.ann,
         "SELECT * FROM sales FOR SHARE; SELECT * FROM sales WHERE id = 1 FOR UPDATE; \
-         SELECT * FROM sales_view FOR UPDATE; SELECT * FROM totals, sales FOR UPDATE OF totals; \
-         WITH s AS (SELECT * FROM sales) SELECT * FROM s FOR UPDATE; \
+         SELECT * FROM sales_view FOR UPDATE; SELECT * FROM totals, sales FOR UPDATE OF sales; \
+         SELECT * FROM (SELECT * FROM sales) AS s FOR UPDATE; \
          MERGE INTO sales USING totals ON true WHEN MATCHED THEN DO NOTHING; \
          CREATE TABLE child (id int REFERENCES sales); CREATE INDEX ON sales (amount); TRUNCATE \
          sales",
     )
     .await;
+    // As in PostgreSQL, these only read the sales.
+    let reads = "BEGIN; SELECT * FROM totals, sales FOR UPDATE OF totals;
+        WITH s AS (SELECT * FROM sales) SELECT * FROM s FOR UPDATE";
+    rows(&shop.ann, reads).await;
+    let owner = shop.system.connect().await;
+    rows(&owner, "BEGIN; LOCK sales IN EXCLUSIVE MODE NOWAIT; ROLLBACK").await;
+    rows(&shop.ann, "ROLLBACK").await;
     for mode in ["SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"] {
         rows(&shop.ann, "BEGIN").await;
         denied(&shop.ann, &format!("LOCK sales IN {mode} MODE")).await;
