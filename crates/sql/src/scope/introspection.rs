@@ -92,7 +92,7 @@ impl Scope {
         for schema in searched {
             if SYSTEM_SCHEMAS.contains(&schema) && self.is_system_table(schema, name) {
                 return Ok(Some(schema));
-            } else if self.find_in(schema, name)?.is_some() {
+            } else if self.find_in(schema, name)?.is_some() && self.may_search(self, schema) {
                 break;
             }
         }
@@ -155,8 +155,12 @@ impl Scope {
         // Stored SQL is shown when the query runs. The listing covers what that looks up.
         let showing = Arc::new(Scope { catalog: self.catalog.detached(), ..self.fork() });
         let by_oid = relations.iter().map(|relation| (relation.oid, relation)).collect();
-        let mut access =
-            crate::access::shown_access(&self.catalog, &self.identity.role, &relations)?;
+        let mut access = crate::access::shown_access(
+            &self.catalog,
+            &self.identity.role,
+            &self.identity.login,
+            &relations,
+        )?;
         for table in &relations {
             showing.show_policies(table, &mut access)?;
         }
@@ -225,8 +229,9 @@ impl Scope {
     }
 
     fn show_function(&self, relation: &Relation) -> Option<shown::Function> {
-        let FunctionDefinition { name, parameters, returns, is_strict, volatility, body } =
-            relation.function()?.clone();
+        let function = relation.function()?;
+        let FunctionDefinition { name, parameters, returns, is_strict, volatility, body, .. } =
+            function.clone();
         let reads = catalog::FunctionReads::of(&self.catalog, relation.oid).unwrap_or_default();
         Some(shown::Function {
             oid: relation.oid.0,
@@ -236,7 +241,8 @@ impl Scope {
             returns,
             is_strict,
             volatility,
-            body: self.body_text(relation.oid, &body).unwrap_or(body).to_string(),
+            body: self.body_text(relation.oid, function).unwrap_or(body).to_string(),
+            has_return: function.keeps_names || !reads.0.is_empty(),
             uses: uses(&reads.0),
             comment: catalog::comment(&self.catalog, Subject::Object(relation.oid)),
         })
