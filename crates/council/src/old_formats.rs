@@ -6,14 +6,14 @@
 
 use std::ops::Range;
 
-use serde::Deserializer;
+use serde::{Deserialize, Deserializer};
 use understudy_formats::{Format, changed_in};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use crate::member::image::{Frame, Image, Record};
 use crate::seats::Seats;
-use crate::state::{Backdated, Mark, Scale, State};
+use crate::state::{Backdated, Mark, Resource, Scale, State};
 
 understudy_formats::stored_types! {
     "frame" => Frame,
@@ -29,11 +29,24 @@ pub fn scale<'de, D: Deserializer<'de>>(from: D) -> Result<Scale, D::Error> {
     changed_in(Format(9), from, Scale::Uneven)
 }
 
+/// For what the history keeps for incremental backups.
+pub fn absent_before_holds<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    changed_in(Format(10), from, |()| T::default())
+}
+
 pub fn backdated<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Backdated>, D::Error> {
     let convert = |(table, undecided)| Backdated { table, undecided, is_overtaken: false };
     changed_in(Format(9), from, |old: Vec<(TableId, Range<Timestamp>)>| {
         old.into_iter().map(convert).collect()
     })
+}
+
+pub fn replaced<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Vec<(Resource, Timestamp)>, D::Error> {
+    changed_in(Format(10), from, |()| Vec::new())
 }
 
 pub fn answered_after<'de, D: Deserializer<'de>>(from: D) -> Result<Option<(i64, i64)>, D::Error> {

@@ -56,17 +56,28 @@ pub struct CatalogChange {
 
 impl CatalogChange {
     /// As a key to be checked, this stands for every change that [is listed](Self::is_listed).
+    /// Before a key, it stands for those changes to that key.
     pub const LISTING: &str = "?";
 
     /// An entry whose key begins with this is *dated*. Its commit replaces the first eight bytes of
     /// its value with the timestamp of its decision, little-endian, which the writer cannot know.
     pub const DATED: &str = "dated/";
 
+    /// How the name of a session's temporary schema begins.
+    pub const TEMPORARY_SCHEMA: &str = "pg_temp_";
+
+    /// Whether it sets or removes the name of a relation or an index in such a schema.
+    pub(crate) fn is_in_temporary_schema(&self) -> bool {
+        let is_temporary = |name: &str| name.starts_with(Self::TEMPORARY_SCHEMA);
+        ["name/", "index/"].iter().any(|kind| self.key.strip_prefix(kind).is_some_and(is_temporary))
+    }
+
     /// Whether it concerns a reader of `key`. A key that ends in `*` stands for all that begin as
     /// it does.
     pub fn affects(&self, key: &str) -> bool {
         key == self.key
-            || (key == Self::LISTING && self.is_listed)
+            || (key.strip_prefix(Self::LISTING))
+                .is_some_and(|rest| self.is_listed && (rest.is_empty() || rest == self.key))
             || key.strip_suffix('*').is_some_and(|prefix| self.key.starts_with(prefix))
     }
 }
@@ -230,6 +241,12 @@ impl Catalog {
             view.commits -= 1;
         }
         Ok(view)
+    }
+
+    /// The commits that were decided after `timestamp`, newest first.
+    pub fn commits_after(&self, timestamp: Timestamp) -> Vec<(Timestamp, Arc<[CatalogChange]>)> {
+        let later = self.recent.iter().rev().take_while(|commit| commit.timestamp > timestamp);
+        later.map(|commit| (commit.timestamp, commit.changes.clone())).collect()
     }
 
     /// The changes that `snapshot` sees although they were decided after it was issued.

@@ -4,6 +4,7 @@
 //! [`State::apply_all`] is deterministic and never fails. A command that is out of date, repeated
 //! or meaningless changes nothing, and its answer says so.
 
+mod catalog_history;
 mod changes;
 mod chronology;
 mod counters;
@@ -36,6 +37,8 @@ use understudy_placement::{
 };
 use understudy_rows::TableId;
 
+use self::catalog_history::CatalogHistory;
+pub use self::catalog_history::Superseded;
 use self::changes::Changes;
 pub use self::chronology::Unreadable;
 pub(crate) use self::chronology::{EntryTime, Scale};
@@ -51,7 +54,7 @@ pub use self::lineage::Mark;
 pub(crate) use self::lineage::Witness;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
-pub use self::past_tables::PastTable;
+pub use self::past_tables::{PastTable, SerialPlace};
 use self::positions::UnsettledWrites;
 pub use self::positions::{Claim, Positions};
 pub use self::proposals::{
@@ -162,9 +165,20 @@ pub(crate) enum Command {
     Relocate(Move),
     /// Gives whether it is the next revision, and so was taken.
     SetRoster(Roster),
+    /// From now on, the changes to the catalog are part of the history.
+    KeepCatalogHistory,
+    /// See [`Client::hold_history`](crate::Client::hold_history).
+    HoldHistory {
+        series: String,
+        from: Timestamp,
+    },
 }
 
 impl Command {
+    pub fn has_proposals(&self) -> bool {
+        matches!(self, Command::Commit { proposals, .. } if !proposals.is_empty())
+    }
+
     /// The size of its [large](When::large_size) proposals.
     pub fn large_size(&self) -> usize {
         let Command::Commit { proposals, .. } = self else { return 0 };
@@ -329,9 +343,17 @@ impl State {
             Command::SetRetention(retention) => {
                 let now = self.timestamps.stamp();
                 if retention.is_zero() || self.history.retention.is_zero() {
-                    self.dropped.extend(self.history.forget_before(now));
+                    self.dropped.extend(self.history.forget_all(now));
                 }
                 self.history.retention = retention;
+            }
+            Command::KeepCatalogHistory => {
+                self.history
+                    .catalog
+                    .get_or_insert(CatalogHistory::after(self.catalog.last_change()));
+            }
+            Command::HoldHistory { series, from } => {
+                self.dropped.extend(self.history.hold(series, from))
             }
             Command::CutHistory(cuts) => self.cut_history(cuts),
             Command::ForgetHistory(horizon) => {
@@ -344,24 +366,21 @@ impl State {
     }
 
     /// Forgets the catalog's versions behind the horizon. The rows that they owned are dropped,
-    /// unless they are the past of a table that still exists.
+    /// unless they are the past of a table that still exists, or a backup needs them.
     fn fold_catalog(&mut self) {
         let horizon = self.horizon;
         let replaced = self.catalog.replacements().take_while(|it| it.decided <= horizon);
         let replaced = Vec::from_iter(replaced);
         let mut disowned = BTreeSet::from_iter(self.catalog.advance_horizon(horizon));
-        for Replacement { key, entry, table, author, until, has_successor, .. } in replaced {
-            if !has_successor {
-                self.dropped.extend(self.history.forget_key(&key, table));
-            } else if disowned.remove(&table) {
-                let account = HistoryAccount { author, key };
-                self.dropped.extend(self.history.keep(FormerTable {
-                    account,
-                    entry,
-                    table,
-                    until,
-                }));
-            }
+        for Replacement { key, entry, table, author, until, has_successor, decided } in replaced {
+            let account = HistoryAccount { author, key };
+            let former = FormerTable { account, entry, table, until, dropped_at: None };
+            self.dropped.extend(match (disowned.remove(&table), has_successor) {
+                (true, true) => self.history.keep(former),
+                (true, false) => self.history.note_dropped(former, decided),
+                (false, true) => Vec::new(),
+                (false, false) => self.history.forget_key(&former.account.key, table),
+            });
         }
         self.dropped.extend(disowned);
     }
@@ -496,10 +515,8 @@ impl State {
         }
     }
 
-    fn decide_commit(
-        &mut self,
-        Proposal { transaction, participants, mut positions, recorded, used, when }: Proposal,
-    ) -> CommitDecision {
+    fn decide_commit(&mut self, proposal: Proposal) -> CommitDecision {
+        let transaction = proposal.transaction;
         match self.decisions.of(transaction) {
             Decision::Decided(Outcome::Committed(timestamp)) => {
                 return CommitDecision::Committed(timestamp);
@@ -507,7 +524,7 @@ impl State {
             Decision::Decided(Outcome::Aborted) => {
                 // The first answer may have been lost with its leader, so its reason is worked out
                 // again.
-                let reason = self.validate(transaction, &positions, &recorded, &used, &when).err();
+                let reason = self.validate(&proposal).err();
                 return CommitDecision::Refused(
                     reason.unwrap_or(CouncilError::Aborted(transaction)),
                 );
@@ -515,9 +532,11 @@ impl State {
             Decision::Forgotten => return CommitDecision::Forgotten,
             Decision::Undecided => {}
         }
-        if let Err(error) = self.validate(transaction, &positions, &recorded, &used, &when) {
-            // Both refusals are for good, so a late copy of this proposal is refused too.
-            let may_try_again = match (&error, &when) {
+        if let Err(error) = self.validate(&proposal) {
+            // These refusals are for good, so a late copy of this proposal is refused too.
+            let may_try_again = match (&error, &proposal.when) {
+                // It may yet validate the reads behind its copies.
+                (CouncilError::OldCopyUsed, _) => true,
                 // It has not tried to validate its reads yet, and may do so now.
                 (CouncilError::TargetUsed, When::AtSnapshot { catalog_changes, .. }) => {
                     !catalog_changes.is_empty()
@@ -533,6 +552,7 @@ impl State {
             }
             return CommitDecision::Refused(error);
         }
+        let Proposal { participants, mut positions, recorded, used, replaced, when, .. } = proposal;
         self.slices.positions.record(&positions).expect("they have just been checked");
         let slices = SliceMask::of(participants);
         let listed =
@@ -552,6 +572,7 @@ impl State {
             When::Now { written, catalog_changes, author, .. } => {
                 let timestamp = self.timestamps.stamp();
                 self.changes.note(&written, timestamp);
+                self.note_superseded(&catalog_changes, timestamp);
                 self.catalog.commit(timestamp, timestamp, catalog_changes, author);
                 timestamp
             }
@@ -559,11 +580,14 @@ impl State {
                 let now = self.timestamps.stamp();
                 self.note_backdated(&written, &catalog_changes, snapshot..now);
                 self.changes.note(&written, now);
+                self.note_superseded(&catalog_changes, now);
                 self.catalog.commit(now, snapshot, catalog_changes, author);
                 self.usage.note_backdated(transaction, now);
                 snapshot
             }
         };
+        let replaced = replaced.into_iter().map(|(resource, _)| resource);
+        self.usage.refuse_uses_before(replaced, Timestamp(self.timestamps.floor));
         self.usage.note_commit(transaction, &used, timestamp);
         if !is_backdated {
             self.usage.revoke_unspared(&used, timestamp);
@@ -575,14 +599,9 @@ impl State {
         CommitDecision::Committed(timestamp)
     }
 
-    fn validate(
-        &self,
-        transaction: TransactionId,
-        positions: &Positions,
-        recorded: &Positions,
-        used: &[Resource],
-        when: &When,
-    ) -> Result<(), CouncilError> {
+    fn validate(&self, proposal: &Proposal) -> Result<(), CouncilError> {
+        let Proposal { transaction, ref positions, ref recorded, ref used, ref when, .. } =
+            *proposal;
         let logs = &self.slices.positions;
         if let Some(slice) = logs.first_lost(positions).or_else(|| logs.first_given_up(recorded)) {
             return Err(CouncilError::WritesLost(slice));
@@ -601,6 +620,9 @@ impl State {
                 if !self.usage.can_backdate(transaction, snapshot) =>
             {
                 Err(CouncilError::TargetUsed)
+            }
+            _ if proposal.replaced.iter().any(|&(it, since)| self.usage.was_used(it, since)) => {
+                Err(CouncilError::OldCopyUsed)
             }
             _ => Ok(()),
         }

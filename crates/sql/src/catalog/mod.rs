@@ -18,6 +18,7 @@
 //! | `dated/relation/OID` | a table's recent [`Conversion`]s, as a [`Dated`] list |
 //! | `restored` | a number that each full restore changes: see [`RESTORED`] |
 //! | `restoring/SOURCE` | as text, how far an unfinished restore has got with one table |
+//! | `restored_by/COMMAND` | as text, when a recent restore committed |
 //! | `last_backup` | see [`LAST_BACKUP`] |
 //!
 //! Roles and rights have entries too, as do counters: see [`access`](crate::access) and
@@ -30,6 +31,7 @@
 //! The entries that hold nothing are *pointers*, derived from a relation's own entry. They let DDL
 //! find what depends on an object by reading one prefix, and that read can be validated at commit.
 
+mod body_names;
 mod conversions;
 mod dated;
 mod function_reads;
@@ -42,13 +44,14 @@ mod view_options;
 
 use std::collections::BTreeSet;
 
-use understudy_council::CatalogView;
+use understudy_council::{CatalogChange, CatalogView};
 use understudy_formats::Encoded;
 use understudy_parser::parse_name;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 use understudy_values::{Result, SqlError, quote_identifier};
 
+pub use body_names::{with_places, without_places};
 pub use conversions::{Conversion, PastColumn};
 pub use dated::{Dated, DatedEntry, UNCOMMITTED, forget_dates};
 pub use function_reads::FunctionReads;
@@ -62,7 +65,7 @@ pub use packing::stored_value;
 pub use table::{Table, as_known};
 pub use view_options::ViewOptions;
 
-pub const TEMPORARY_PREFIX: &str = "pg_temp_";
+pub const TEMPORARY_PREFIX: &str = CatalogChange::TEMPORARY_SCHEMA;
 
 /// A restore keeps its objects' oids, which may be among those that open transactions have been
 /// given. So whoever takes a new oid relies on this entry, and a restore changes it.
@@ -414,11 +417,29 @@ pub trait Entries {
     fn decoded<T: serde::de::DeserializeOwned>(&self, key: String) -> Result<Option<T>> {
         self.read(key).map(|value| decode(&value)).transpose()
     }
+
+    /// Whether any rule of access may have changed since the entries' snapshot.
+    fn has_later_changes(&self) -> bool {
+        false
+    }
+
+    /// See [`Catalog::changed_later`].
+    fn read_later(&self, _key: &str) -> Option<Option<Encoded>> {
+        None
+    }
 }
 
 impl Entries for Catalog {
     fn read(&self, key: String) -> Option<Encoded> {
         self.peek(&key).map(|entry| entry.value.clone())
+    }
+
+    fn has_later_changes(&self) -> bool {
+        Catalog::has_later_changes(self)
+    }
+
+    fn read_later(&self, key: &str) -> Option<Option<Encoded>> {
+        Some(self.changed_later(key)?.map(|entry| entry.value.clone()))
     }
 }
 

@@ -19,6 +19,7 @@ mod namesakes;
 mod past_columns;
 mod past_privileges;
 mod policies;
+mod policy_text;
 mod sequence_functions;
 mod snapshots;
 mod sql_functions;
@@ -56,7 +57,7 @@ pub use target::{GUARDED_TARGET, Guard};
 use understudy_functions::Effects;
 pub use volatile_reads::VolatileReads;
 
-use crate::access::RoleId;
+use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{
     self, BUILT_IN_SCHEMAS, Binding, Body, Entries, ForeignKey, Oid, Relation, TEMPORARY_PREFIX,
     Table, decode,
@@ -92,6 +93,8 @@ impl Default for Moments {
 pub struct Environment {
     pub user: Arc<str>,
     pub role: Oid,
+    /// The history shows a plan, with the constants of its first run, by who logged in.
+    pub login: Oid,
     pub search_path: Arc<[String]>,
     /// Present once the session has put something in it.
     pub temporary_schema: Option<Arc<str>>,
@@ -111,6 +114,8 @@ pub struct Environment {
 pub struct Dependencies {
     entries: HashMap<String, Option<Encoded>>,
     temporary_tables: Vec<TableId>,
+    /// Those whose rows `FOR UPDATE` or `FOR SHARE` locks.
+    pub locked_tables: Vec<TableId>,
     /// The entries of each table's incremental views, on which a transaction does not rely.
     views: HashMap<Oid, Vec<Encoded>>,
     /// Whether the plan holds the time, or a fact about the session, as a constant, and so must not
@@ -121,6 +126,8 @@ pub struct Dependencies {
     /// Whether it makes a call that must come at its proper time, such as one of `setval`. For
     /// `nextval` any time will do, since sequences promise no order.
     pub has_effects: bool,
+    /// Whether it calls `nextval`.
+    pub draws_numbers: bool,
     pub volatile_reads: VolatileReads,
     /// The most that any view in it hides from its user.
     pub concealment: Concealment,
@@ -157,6 +164,25 @@ impl HiddenRows {
     }
 }
 
+/// How a query reads a relation, and so all the tables beneath it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reading {
+    Plain,
+    /// Only the tables in a view's `FROM` are locked with it.
+    Locking,
+    AsOf(Timestamp),
+}
+
+impl Reading {
+    fn at(time: Option<Timestamp>) -> Reading {
+        time.map_or(Reading::Plain, Reading::AsOf)
+    }
+
+    fn time(self) -> Option<Timestamp> {
+        if let Reading::AsOf(time) = self { Some(time) } else { None }
+    }
+}
+
 /// Why a text is being bound.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Purpose {
@@ -186,8 +212,11 @@ impl Dependencies {
         let has_same_views = |(&table, views): (&Oid, &Vec<Encoded>)| {
             catalog::incremental_views_of(transaction.catalog(), table) == *views
         };
+        let catalog = transaction.catalog();
+        let is_outdated = |key: &String| catalog.changed_later(key).is_some();
         !self.is_single_use
             && self.are_unchanged_in(transaction)
+            && !(catalog.has_later_changes() && self.entries.keys().any(is_outdated))
             && self.views.iter().all(has_same_views)
     }
 
@@ -234,11 +263,6 @@ pub struct Notes {
     /// The relations that the statement itself names.
     pub bindings: Vec<Binding>,
     provided: HashMap<String, binder::Relation>,
-    /// The statement locks the rows that it reads, which takes more than `SELECT`.
-    pub locks_rows: bool,
-    /// For each relation that such a statement reads, whether it has other policies for updating
-    /// than for selecting.
-    locked: Vec<bool>,
     /// For an internal statement, the only relations that it may use, and its privileges on them.
     pub confinement: Option<Vec<(Oid, Privileges)>>,
     /// What is being compiled will run on a thread that carries commits, and so must not call a
@@ -333,6 +357,9 @@ impl Scope {
         }
         let identity = Identity {
             caller: self.identity.caller.clone().or_else(|| Some(self.identity.role.clone())),
+            session: self.identity.session.clone(),
+            login: self.identity.login.clone(),
+            is_superuser: self.identity.is_superuser,
             process_id: self.identity.process_id,
             ..Identity::of(owner, &self.identity.database)
         };
@@ -362,12 +389,30 @@ impl Scope {
 
     pub fn find(&self, name: &[String]) -> Result<Option<Relation>> {
         let (schema, name) = self.split(name)?;
-        for schema in schema.map_or_else(|| self.relation_path().collect(), |schema| vec![schema]) {
-            if let Some(relation) = self.find_in(schema, name)? {
+        if let Some(schema) = schema {
+            return self.find_in(schema, name);
+        }
+        for schema in self.relation_path() {
+            if let Some(relation) = self.find_in(schema, name)?
+                && self.may_search(self, schema)
+            {
                 return Ok(Some(relation));
             }
         }
         Ok(None)
+    }
+
+    /// Whether a schema counts in the search path, as it does unless the user lacks `USAGE` on it.
+    /// Within a view the reader's privileges have no say in what a name means.
+    pub(super) fn may_search(&self, catalog: &impl Entries, schema: &str) -> bool {
+        // A role that has been dropped is better told that it may not use what it names.
+        let is_let_in = |actor: Actor| {
+            let held = actor.holds(catalog, Object::Schema(schema));
+            actor.roles().is_empty() || held.is_ok_and(|held| held.include(Privileges::USAGE))
+        };
+        self.view_path.is_some()
+            || schema.starts_with(TEMPORARY_PREFIX)
+            || Actor::of(catalog, &self.identity.role).is_ok_and(is_let_in)
     }
 
     pub fn find_in(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
@@ -429,6 +474,10 @@ impl Scope {
         BUILT_IN_SCHEMAS.contains(&schema) || self.entry(catalog::schema_key(schema)).is_some()
     }
 
+    fn has_usable_schema(&self, schema: &str) -> bool {
+        self.has_schema(schema) && self.may_search(self, schema)
+    }
+
     pub fn schema_oid(&self, schema: &str) -> Result<Oid> {
         match self.entry(catalog::schema_key(schema)) {
             Some(oid) => decode(&oid),
@@ -450,7 +499,7 @@ impl Scope {
             None if temporary => own,
             None => {
                 let mut listed = self.listed_schemas(Some(own));
-                listed.find(|&schema| schema == own || self.has_schema(schema)).ok_or_else(
+                listed.find(|&schema| schema == own || self.has_usable_schema(schema)).ok_or_else(
                     || {
                         SqlState::INVALID_SCHEMA_NAME
                             .error("no schema has been selected to create in")
@@ -511,13 +560,14 @@ impl Scope {
         })
     }
 
-    /// The schemas of the path that exist, and with `implicit` those that are searched without
-    /// being in it.
+    /// The schemas of the path that exist and may be used, and with `implicit` those that are
+    /// searched without being in it.
     pub fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
         let catalog =
             self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
         let temporary = self.searched_temporary_schema();
-        let exists = move |schema: &&str| temporary == Some(schema) || self.has_schema(schema);
+        let exists =
+            move |schema: &&str| temporary == Some(schema) || self.has_usable_schema(schema);
         let unlisted = self.unlisted_temporary_schema().into_iter().chain(catalog);
         unlisted.filter(move |_| implicit).chain(self.listed_schemas(temporary).filter(exists))
     }
@@ -551,10 +601,10 @@ impl Scope {
         &self,
         name: &[String],
         owners: &[RoleId],
-        as_of: Option<Timestamp>,
+        reading: Reading,
     ) -> Result<Option<binder::Relation>> {
         let Some(relation) = self.find(name)? else { return Ok(None) };
-        self.read_as(&relation, name, &relation.column_names(), owners, as_of).map(Some)
+        self.read_as(&relation, name, &relation.column_names(), owners, reading).map(Some)
     }
 
     /// Describes a relation that the user must be allowed to read, and notes that `name` finds it.
@@ -564,15 +614,15 @@ impl Scope {
         name: &[String],
         known: &[(ColumnId, String)],
         owners: &[RoleId],
-        as_of: Option<Timestamp>,
+        reading: Reading,
     ) -> Result<binder::Relation> {
         // This comes first, because planning a read of the past can make a fill of it fail.
-        if let Some(timestamp) = as_of.filter(|_| !self.is_outlining()) {
+        if let Some(timestamp) = reading.time().filter(|_| !self.is_outlining()) {
             self.may_read(relation)?;
             self.may_read_past(relation, timestamp)?;
         }
         let described =
-            self.describe(relation.clone(), known, (&self.identity.role, owners), as_of)?;
+            self.describe(relation.clone(), known, (&self.identity.role, owners), reading)?;
         if self.is_outlining() {
             return Ok(described);
         }
@@ -609,5 +659,15 @@ pub const CONCEALED_PLAN: &str =
 impl Entries for Scope {
     fn read(&self, key: String) -> Option<Encoded> {
         self.entry(key)
+    }
+
+    fn has_later_changes(&self) -> bool {
+        self.catalog.has_later_changes()
+    }
+
+    fn read_later(&self, key: &str) -> Option<Option<Encoded>> {
+        let later = self.catalog.read_later(key)?;
+        self.notes.lock().dependencies.is_single_use = true;
+        Some(later)
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct Definitions {
     /// The keys whose changes a listing of the catalog would show.
     listed: BTreeSet<String>,
     private: BTreeSet<TableId>,
+    /// The tables that it has given to entries which others can notice.
+    published: BTreeSet<TableId>,
     /// The tables whose rows are discarded when it ends.
     created: BTreeSet<TableId>,
     /// The catalog has changed since the buffer was last flushed.
@@ -41,9 +43,20 @@ impl Definitions {
     pub fn is_private(&self, table: TableId) -> bool {
         self.private.contains(&table)
     }
+
+    /// Whether others can see the table's rows, at the latest once the transaction has committed.
+    pub fn is_shown(&self, table: TableId) -> bool {
+        !self.is_private(table) || self.published.contains(&table)
+    }
 }
 
 impl Transaction {
+    /// Takes note of the `followed` changes that the gateway has heard of since the snapshot, for
+    /// [`Catalog::changed_later`](super::Catalog::changed_later).
+    pub fn follow_catalog(&mut self, followed: super::catalog::ChangeFilter) {
+        self.catalog.follow(self.coordinator.council(), followed);
+    }
+
     /// Sets or removes a catalog entry. Of two transactions that change one, the later to commit
     /// gets 40001.
     pub fn change_catalog(&mut self, key: String, entry: Option<CatalogEntry>) {
@@ -64,7 +77,8 @@ impl Transaction {
             (_, None) => _ = self.definitions.new_entries.insert(key.clone()),
         }
         if audience != Audience::OwnSession {
-            self.sources.note_write();
+            self.sources.note_definition();
+            self.definitions.published.extend(entry.as_ref().and_then(|entry| entry.table));
         }
         if audience == Audience::Everybody && self.catalog.peek(&key) != entry.as_ref() {
             self.definitions.listed.insert(key.clone());

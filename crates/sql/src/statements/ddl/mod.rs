@@ -71,9 +71,9 @@ async fn apply_definition(
             }
         }
         Definition::CreateView(view) => create_view(context, view).await?,
-        Definition::CreateFunction { name, or_replace, function, keeps_names, rows_of } => {
+        Definition::CreateFunction { name, or_replace, function, rows_of } => {
             let function = &functions::with_rows_of(&context.scope(), function, rows_of.as_ref())?;
-            functions::create_function(context, name, *or_replace, function, *keeps_names).await?
+            functions::create_function(context, name, *or_replace, function).await?
         }
         Definition::CreateSchema { name, if_not_exists, owner } => {
             create_schema(context, name, *if_not_exists, owner.as_deref()).await?
@@ -146,12 +146,11 @@ fn ensure_free_in(scope: &Scope, schema: &str, name: &str) -> Result<()> {
 
 /// Makes the user the owner of a relation that it has just created.
 fn give_to_user(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
-    if relation.is_temporary() {
-        return Ok(());
-    }
-    let (object, identity) = (Object::Relation(relation.oid), &context.client.identity);
+    let identity = &context.client.identity;
+    let object = Object::of(relation, &identity.login);
     object.give_to(context.transaction, &identity.role, (relation.kind(), &relation.schema))?;
-    match identity.caller.as_ref().filter(|_| relation.view().is_some()) {
+    match identity.caller.as_ref().filter(|_| relation.view().is_some() && !relation.is_temporary())
+    {
         Some(author) => object.date_author(context.transaction, author, Default::default()),
         None => Ok(()),
     }
