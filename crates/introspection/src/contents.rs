@@ -143,7 +143,7 @@ pub struct Column {
     pub sql_type: SqlType,
     pub not_null: bool,
     pub default: Option<Deferred>,
-    /// The sequences that the default calls, if there is one.
+    /// The sequences that the default or the identity calls, if there is one.
     pub default_uses: Option<Deferred<Vec<Oid>>>,
     /// For an identity column, whether it is `GENERATED ALWAYS`. It is `None` for other columns.
     pub is_always_generated: Option<bool>,

@@ -346,6 +346,9 @@ fn format_type(arguments: &Arguments) -> String {
             Some(precision @ 0..),
         ) => time.to_string().replacen(' ', &format!("({precision}) "), 1),
         (Some(SqlType::Char(_)), Some(-1)) => "bpchar".to_owned(),
+        (Some(array), Some(-1)) if matches!(array.element(), Some(SqlType::Char(_))) => {
+            "bpchar[]".to_owned()
+        }
         (Some(found), modifier) => {
             found.with_typmod(modifier.map_or(-1, |modifier| modifier.max(-1) as i32)).to_string()
         }

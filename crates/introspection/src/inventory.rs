@@ -256,12 +256,23 @@ impl Inventory {
         }
     }
 
-    /// The sequence that a column owns.
+    /// The sequence of a column's identity, or else one that it owns.
     pub(crate) fn sequence_of(&self, table: Oid, column: usize) -> Option<&Class> {
-        let is_it = |class: &&Class| {
+        let is_owned = |class: &&Class| {
             class.sequence().is_some_and(|sequence| sequence.owner == Some((table, column)))
         };
-        self.classes.values().map(|class| &**class).find(is_it)
+        let owned = self.classes.values().map(|class| &**class).filter(is_owned);
+        owned.min_by_key(|class| !self.serves_an_identity(class))
+    }
+
+    /// An identity's column may own other sequences too, as it does if it was once a `serial`.
+    pub(crate) fn serves_an_identity(&self, class: &Class) -> bool {
+        let owner = class.sequence().and_then(|sequence| sequence.owner);
+        let column = owner.and_then(|(table, number)| self.classes.get(&table)?.column(number));
+        let uses = column
+            .filter(|it| it.is_always_generated.is_some())
+            .and_then(|it| it.default_uses.as_ref());
+        uses.is_some_and(|uses| uses.contains(&class.oid))
     }
 
     /// The unique index on the columns that a foreign key refers to.

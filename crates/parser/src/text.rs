@@ -61,7 +61,12 @@ impl SqlText {
 
     /// Appends `::` and a type.
     pub fn cast(self, sql_type: SqlType) -> SqlText {
-        self.append(&format!("::{sql_type}"))
+        // Without a length, `character` would be read as `character(1)`.
+        match (sql_type, sql_type.element()) {
+            (SqlType::Char(None), _) => self.append("::bpchar"),
+            (_, Some(SqlType::Char(_))) => self.append("::bpchar[]"),
+            _ => self.append(&format!("::{sql_type}")),
+        }
     }
 
     /// Appends another text.

@@ -18,7 +18,7 @@ use super::{Binder, Typed};
 
 const LABEL: &str = "literal";
 
-/// A string literal that was read as a date, a time, a relation's name, or an array of times.
+/// A string literal, and the type as which it was read.
 #[derive(Clone, Debug)]
 pub struct SessionLiteral {
     pub span: Span,
@@ -51,8 +51,19 @@ impl Binder<'_> {
         Binder { literal_notes: Some(LiteralNotes::default()), ..self }
     }
 
-    /// A literal that was bound several times, as the operand of `BETWEEN` is, is listed for each.
+    /// The literals that were read as a date, a time, a relation's name, or an array of times.
     pub fn session_literals(self) -> Vec<SessionLiteral> {
+        use SqlType::{Date, RegClass, Time, Timestamp, TimestampTz};
+        let mut literals = self.typed_literals();
+        literals.retain(|&SessionLiteral { sql_type, .. }| {
+            let plain = sql_type.element().unwrap_or(sql_type);
+            sql_type == RegClass || matches!(plain, Date | Time | Timestamp | TimestampTz)
+        });
+        literals
+    }
+
+    /// A literal that was bound several times, as the operand of `BETWEEN` is, is listed for each.
+    pub fn typed_literals(self) -> Vec<SessionLiteral> {
         self.literal_notes.map(|notes| notes.found).unwrap_or_default()
     }
 
@@ -92,7 +103,6 @@ impl Binder<'_> {
     /// Call it when `value` is given a type. It removes the label, so that two equal expressions
     /// compare as equal again, which `GROUP BY` needs.
     pub(super) fn note_literal(&mut self, value: &mut Typed, sql_type: SqlType) {
-        use SqlType::{Date, RegClass, Time, Timestamp, TimestampTz};
         let (Some(notes), Expr::Literal(constant, metadata)) =
             (&mut self.literal_notes, &mut value.expr)
         else {
@@ -100,11 +110,7 @@ impl Binder<'_> {
         };
         let label =
             metadata.take().and_then(|metadata| metadata.inner().get(LABEL)?.parse::<usize>().ok());
-        let is_temporal =
-            matches!(sql_type.element().unwrap_or(sql_type), Date | Time | Timestamp | TimestampTz);
-        if let (Some(label), Some(text)) = (label, constant.try_as_str().flatten())
-            && (is_temporal || sql_type == RegClass)
-        {
+        if let (Some(label), Some(text)) = (label, constant.try_as_str().flatten()) {
             notes.found.push(SessionLiteral {
                 span: notes.spans[label],
                 text: text.to_owned(),

@@ -168,16 +168,14 @@ fn dependencies() -> Arc<dyn SystemTable> {
             rows.extend(used.map(|&used| {
                 (PG_REWRITE, class.oid, (used, 0), if used == class.oid { "i" } else { "n" })
             }));
-            for (column, &default) in class.columns.iter().zip(&class.default_oids) {
+            let columns = class.columns.iter().zip(&class.default_oids);
+            for (column, &default) in columns.filter(|(column, _)| column.default.is_some()) {
                 let called = column.default_uses.iter().flat_map(|uses| uses.iter());
                 rows.extend(called.map(|&sequence| (PG_ATTRDEF, default, (sequence, 0), "n")));
             }
             if let Some((table, number)) = class.sequence().and_then(|sequence| sequence.owner) {
-                let identity = all
-                    .classes
-                    .get(&table)
-                    .and_then(|table| table.column(number)?.is_always_generated);
-                rows.push((PG_CLASS, class.oid, (table, number), identity.map_or("a", |_| "i")));
+                let kind = if all.serves_an_identity(class) { "i" } else { "a" };
+                rows.push((PG_CLASS, class.oid, (table, number), kind));
             }
         }
         for function in all.functions.values() {

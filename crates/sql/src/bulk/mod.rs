@@ -17,6 +17,7 @@ mod returning;
 mod stars;
 mod write;
 
+pub use conflicts::numbered;
 pub use layout::{Lowered, RepeatedKey, UpdatedKey, checked, name_at, project, whole_rows};
 pub use lower::lower;
 pub use modifying_with::{ModifyingWith, described, inserted_earlier};

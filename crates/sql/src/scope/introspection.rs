@@ -286,7 +286,7 @@ impl Scope {
                     let (default, default_uses) = self.shown_default(it).unzip();
                     shown::Column {
                         not_null: it.not_null,
-                        default,
+                        default: default.filter(|_| it.identity.is_none()),
                         default_uses,
                         is_always_generated: it.identity.map(|it| it == Generated::Always),
                         precision: it.precision,
@@ -350,7 +350,7 @@ impl Scope {
     }
 
     fn shown_default(self: &Arc<Self>, column: &ColumnDefinition) -> Option<ShownDefault> {
-        let text = column.default.clone().filter(|_| column.identity.is_none())?;
+        let text = column.default.clone()?;
         let (scope, copy) = (self.clone(), text.clone());
         let uses = move || {
             catalog::oid_literals(&copy).into_iter().flatten().map(|(_, oid)| oid.0).collect()

@@ -15,7 +15,7 @@
 //! defines the same object again.
 
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-use understudy_binder::{Binder, SessionLiteral};
+use understudy_binder::{Binder, RowTable, SessionLiteral};
 use understudy_parser::SqlText;
 use understudy_values::{ColumnEncoder, Format, Result, SqlType};
 
@@ -70,6 +70,30 @@ impl Scope {
             ));
         }
         text.replace(edits)
+    }
+
+    /// Returns an expression over `tables` with a cast on each literal that is read as one of
+    /// `types`, or as an array of it. Its value then no longer depends on any column's type.
+    pub fn with_literals_cast(
+        &self,
+        text: &SqlText,
+        tables: &[RowTable],
+        types: &[SqlType],
+    ) -> Result<SqlText> {
+        let scope = self.fork();
+        let mut binder = Binder::new(&scope, self.context, &[]).noting_literals();
+        binder.expression(&text.expression()?, tables, None)?;
+        let (mut literals, tokens) = (binder.typed_literals(), text.tokens()?);
+        let kind = |it: &SqlType| it.element().unwrap_or(*it).unconstrained();
+        literals.retain(|it| types.iter().any(|old| kind(old) == kind(&it.sql_type)));
+        literals.sort_by_key(|literal| literal.span.start);
+        literals.dedup_by_key(|literal| literal.span);
+        let edit = |SessionLiteral { span, text, sql_type }| {
+            let after = tokens.partition_point(|token| token.span.start < span.end);
+            let typed = SqlText::default().literal(&text).cast(sql_type.unconstrained());
+            (!has_written_type(&tokens, after)).then_some((span, typed))
+        };
+        text.replace(literals.into_iter().filter_map(edit).collect())
     }
 
     /// What the names in a text have meant, once that has been bound in this scope.

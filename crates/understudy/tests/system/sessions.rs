@@ -4,7 +4,7 @@ use futures::future::join_all;
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
-use crate::support::{System, refusal, rows};
+use crate::support::{System, refusal, rows, until};
 
 async fn run(client: &Client, sql: &str) {
     client.batch_execute(sql).await.unwrap();
@@ -226,4 +226,15 @@ async fn deep_plans_and_expressions_reach_the_workers() {
         assert_eq!(rows(&client, &chain).await, ["385"]);
         assert_eq!(rows(&client, &key).await, ["140"]);
     }
+}
+
+#[tokio::test]
+async fn a_default_goes_with_its_temporary_sequence() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, other) = (system.connect().await, system.connect().await);
+    rows(&other, "CREATE TEMP SEQUENCE s; CREATE TABLE t (v int, n int DEFAULT nextval('s'))")
+        .await;
+    drop(other);
+    until(&client, "SELECT count(*) FROM pg_attrdef", &["0"]).await;
+    assert_eq!(rows(&client, "INSERT INTO t VALUES (1) RETURNING n").await, ["NULL"]);
 }

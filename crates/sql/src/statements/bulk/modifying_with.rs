@@ -16,14 +16,16 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use understudy_binder::BoundQuery;
+use understudy_binder::{BoundQuery, has_written_order};
 use understudy_functions::packed;
 use understudy_rewrite::is_repeatable;
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::{Staged, Staging, apply_staged, returned_rows, rows_in_order, stage_rows};
-use crate::bulk::{BulkWrite, ModifyingWith, Returning, described, inserted_earlier, project};
+use crate::bulk::{
+    BulkWrite, ModifyingWith, Returning, described, inserted_earlier, numbered, project,
+};
 use crate::context::StatementContext;
 use crate::error::failed;
 use crate::expression::Compiler;
@@ -213,12 +215,7 @@ async fn returned_plan(
         return returning.of(rows);
     }
     let has_order = order.is_some();
-    let mut rows = stage(context, with, returning.stored(rows, order)?).await?;
-    let mut columns = Vec::from_iter(rows.schema().columns().into_iter().map(Expr::Column));
-    if has_order {
-        rows = LogicalPlanBuilder::new(rows).sort_by(columns.pop())?.build()?;
-    }
-    project(rows, columns)
+    stage(context, with, returning.stored(rows, order)?, has_order).await
 }
 
 /// Runs a `WITH` query into a staging table, and gives a scan of its columns there.
@@ -230,14 +227,21 @@ async fn stage_query(
     let columns = query.plan.schema().columns().into_iter().zip(&query.columns);
     let stored =
         columns.map(|(held, column)| packed(Expr::Column(held), column.sql_type)).collect();
-    stage(context, with, project(query.plan.clone(), stored)?).await
+    let (mut stored, has_order) =
+        (project(query.plan.clone(), stored)?, has_written_order(&query.plan));
+    if has_order {
+        stored = numbered(context.services.engine().state(), stored, true)?;
+    }
+    stage(context, with, stored, has_order).await
 }
 
-/// Likewise for rows that have the form in which a table stores them.
+/// Likewise for rows that have the form in which a table stores them. With `has_order`, their
+/// last column only says in which order they are to be read.
 async fn stage(
     context: &mut StatementContext<'_>,
     with: &ModifyingWith,
     stored: LogicalPlan,
+    has_order: bool,
 ) -> Result<LogicalPlan> {
     let width = stored.schema().fields().len();
     let rows = context.optimize(stored).await?;
@@ -249,9 +253,13 @@ async fn stage(
             context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
         }
     }
-    let scan = Staging::new(context, rows).await?.fill(context).await?.scan;
-    let without_id = scan.schema().columns().into_iter().take(width).map(Expr::Column);
-    project(scan, without_id.collect())
+    let mut scan = Staging::new(context, rows).await?.fill(context).await?.scan;
+    let mut columns =
+        Vec::from_iter(scan.schema().columns().into_iter().take(width).map(Expr::Column));
+    if has_order {
+        scan = LogicalPlanBuilder::new(scan).sort_by(columns.pop())?.build()?;
+    }
+    project(scan, columns)
 }
 
 async fn bind_query(

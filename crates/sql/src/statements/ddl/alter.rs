@@ -6,41 +6,34 @@
 //! that is volatile or very long copies the table. Every change locks the table first, so that
 //! writers in progress finish instead of being overtaken.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::common::Column;
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
-use understudy_binder::with_effects_kept;
 use understudy_functions::pack_column;
-use understudy_parser::{SqlText, ast};
 use understudy_rows::{ColumnId, Value, value_at};
 use understudy_transaction::LockMode;
-use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType, round_microseconds};
+use understudy_values::{Result, SqlError, SqlState, round_microseconds};
 
 use super::columns::compile_default;
 use super::create::{fill, key_name, second_primary_key};
 use super::drop::drop_relations;
-use super::indexes::{
-    add_foreign_key, add_index, bind_index, drop_broken_references, index_spec, rename_index,
-    validate_cross_row_constraints,
-};
+use super::indexes::{add_foreign_key, add_index, drop_broken_references, rename_index};
 use super::policies::{drop_policies, switch_policies};
+use super::retyping::set_types;
 use super::sequences::{
-    default_for, restart_sequence, retype_sequence, sequence_owner, sequences_of,
+    default_for, identity_sequence, restart_sequence, sequence_owner, sequences_of,
+    serves_an_identity,
 };
 use super::{ensure_free, new_table_id, store_relation};
 use crate::access::Object;
-use crate::bulk::{by_position, checked, project};
-use crate::catalog::{self, Body, Conversion, Oid, Relation, Table, TableDefinition, ViewOptions};
+use crate::bulk::checked;
+use crate::catalog::{self, Body, Check, Oid, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler, Inputs};
 use crate::scope::SequenceUses;
-use crate::syntax::{
-    Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name, build,
-};
+use crate::syntax::{Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name};
 
 /// For all of a table's `missing` values together. They travel with every request for the table,
 /// and merges write them out for old rows, outside any quota.
@@ -179,6 +172,9 @@ async fn apply(
             options.store(context.transaction, relation.oid);
         }
         Alteration::OwnedBy(column) => {
+            if serves_an_identity(&context.scope(), relation)? {
+                return Err(SqlError::unsupported("changing what owns an identity's sequence"));
+            }
             if let Body::Sequence(sequence) = &mut relation.body {
                 sequence.owner = sequence_owner(context, column.as_ref())?;
             }
@@ -295,7 +291,7 @@ async fn alter_table(
                 refuse_identity(table.column_mut(column)?)?;
             }
             if !std::mem::replace(&mut table.column_mut(column)?.not_null, *not_null) && *not_null {
-                validate_row_constraints(context, relation).await?;
+                validate_row_constraints(context, with_checks(relation, |_| false)?).await?;
             }
         }
         Alteration::SetType { .. } => unreachable!("types are changed together"),
@@ -315,9 +311,7 @@ async fn alter_table(
         }
         Alteration::Restart { column: Some(name), first } => {
             let column = table.column_mut(name)?;
-            let sequence = sequences_of(context, oid, Some(column.id))?
-                .pop()
-                .filter(|_| column.identity.is_some());
+            let sequence = identity_sequence(&context.scope(), column)?;
             let plain = || {
                 SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
                     .error(format!("column \"{name}\" is not an identity column"))
@@ -370,7 +364,7 @@ async fn alter_table(
     Ok(())
 }
 
-fn expect_plain_table(relation: &Relation) -> Result<()> {
+pub(super) fn expect_plain_table(relation: &Relation) -> Result<()> {
     match &relation.body {
         Body::Table(TableDefinition { query: None, .. }) => Ok(()),
         _ => Err(SqlError::unsupported(format!("altering the columns of a {}", relation.kind()))),
@@ -423,7 +417,11 @@ async fn add_column(
     };
     let may_break = column.not_null && missing.is_null();
     table.add_column(&column, missing)?;
-    if may_break { validate_row_constraints(context, relation).await } else { Ok(()) }
+    if may_break {
+        validate_row_constraints(context, with_checks(relation, |_| false)?).await
+    } else {
+        Ok(())
+    }
 }
 
 async fn add_constraint(
@@ -442,7 +440,8 @@ async fn add_constraint(
                 condition,
             )?;
             relation.body = Body::Table(table);
-            validate_row_constraints(context, relation).await
+            let is_new = |check: &Check| !old.definition.has_constraint(&check.name);
+            validate_row_constraints(context, with_checks(relation, is_new)?).await
         }
         Constraint::Unique(index) => add_index(context, relation, index, true).await,
         Constraint::ForeignKey(key) => add_foreign_key(context, relation, key, true).await,
@@ -491,131 +490,27 @@ pub(super) async fn rewrite(
     old: &Table,
 ) -> Result<()> {
     relation.table_mut()?.id = new_table_id(context, &old.schema).await?;
-    fill(context, Table::new(relation.clone())?, scan(old, old.positions(&[])?)?).await.map(drop)
+    fill(context, with_checks(relation, |_| false)?, scan(old, old.positions(&[])?)?)
+        .await
+        .map(drop)
 }
 
-/// Carries out all the statement's changes of type in one copy of the table. Each `USING` sees the
-/// row as it was `before` the statement, even its columns that have just been dropped.
-async fn set_types(
-    context: &mut StatementContext<'_>,
-    before: &Relation,
-    relation: &mut Relation,
-    parts: &[Alteration],
-) -> Result<()> {
-    expect_plain_table(relation)?;
-    let (before, old) = (Table::new(before.clone())?, Table::new(relation.clone())?);
-    let (scope, mut table) = (context.scope(), old.definition.clone());
-    // The new values in the statement's order, and which of them each position takes.
-    let (mut values, mut converted) = (Vec::new(), BTreeMap::new());
-    let mut conversion = Conversion::of(&before, scope.context);
-    for part in parts {
-        let Alteration::SetType { column: name, sql_type, precision, using } = part else {
-            unreachable!("the parts are of one pass")
-        };
-        let (position, sql_type) = (old.position(name)?, *sql_type);
-        sql_type.packed().column_type()?;
-        if !sql_type.can_be_key()
-            && (old.shape.key.contains(&position) || old.shape.order.contains(&position))
-        {
-            return Err(SqlError::unsupported(format!("a key or an order of type {sql_type}")));
-        }
-        let before_change = &old.definition.columns[position];
-        let missing = Some(before_change.missing.clone());
-        table.note_added_with(before_change.id, missing, before_change.sql_type);
-        let column = &mut table.columns[position];
-        if converted.contains_key(&position) && column.sql_type != old.columns[position].sql_type {
-            return Err(SqlError::unsupported(format!("altering the type of \"{name}\" twice")));
-        }
-        if column.identity.is_some() {
-            for mut sequence in sequences_of(context, old.oid, Some(column.id))? {
-                retype_sequence(context, &mut sequence, sql_type)?;
-            }
-        }
-        if let Some(default) = column.default.take() {
-            let default = scope.with_calls_qualified(&default)?;
-            let default = with_type_of_literal(default, column.sql_type, sql_type)?;
-            column.default = Some(compile_default(&scope, name, sql_type, &default)?.0);
-        }
-        (column.sql_type, column.precision, column.missing) = (sql_type, *precision, Value::Null);
-        // A function's result is cast to the type that it declares, whatever the column's is.
-        let users = users_of_column(context, relation.oid, column.id).await?;
-        if users.iter().any(|user| user.view().is_some()) {
-            return Err(SqlError::unsupported("altering the type of a column that a view uses"));
-        } else if !policies_using(context, relation.oid, column.id).await?.is_empty() {
-            return Err(SqlError::unsupported("altering the type of a column that a policy uses"));
-        }
-
-        let (written, text) = match using {
-            Some((written, text)) => ((**written).clone(), text.clone()),
-            None => (build::column(&old.name, name), SqlText::default().name(name)),
-        };
-        let (target, tables) =
-            (ResultColumn { name: name.clone(), sql_type }, [before.called(&old.name)]);
-        let value =
-            Compiler::new(&scope, &[]).binder.expression(&written, &tables, Some(&target))?;
-        conversion.add(&before, column, text, &value.expr);
-        let scanned =
-            |at: usize| Expr::Column(Column::new(Some("altered"), &before.columns[at].name));
-        converted.insert(position, values.len());
-        values.push(by_position(value.expr, &tables, scanned)?);
-    }
-
-    // The literals that are compared with the columns may now have other types.
-    let changed: Vec<_> = converted.keys().map(|&at| table.columns[at].id).collect();
-    for check in std::mem::take(&mut table.checks) {
-        if check.columns.iter().any(|(used, _)| changed.contains(used)) {
-            let condition = scope.with_calls_qualified(&table.current_condition(&check)?)?;
-            table.add_check(&scope, (&old.schema, &old.name), Some(&check.name), &condition)?;
-        } else {
-            table.checks.push(check);
-        }
-    }
-    let altered = Table::new(Relation { body: Body::Table(table.clone()), ..relation.clone() })?;
-    for index in &mut table.indexes {
-        if index.columns.iter().any(|used| changed.contains(used)) {
-            *index = bind_index(&scope, &altered, &index_spec(&scope, &old.definition, index)?)?;
-        }
-    }
-
-    let place = |at: usize| {
-        converted.remove(&at).unwrap_or_else(|| {
-            values.push(Expr::Column(Column::new(Some("altered"), &old.columns[at].name)));
-            values.len() - 1
-        })
-    };
-    let places = Vec::from_iter(old.positions(&[])?.into_iter().map(place));
-    // The optimizer would merge the two projections, and so make the calls in the table's order.
-    let rows = with_effects_kept(project(before.scan("altered")?, values)?)?;
-    let rows = LogicalPlanBuilder::new(rows).select(places)?.build()?;
-    table.id = new_table_id(context, &old.schema).await?;
-    relation.body = Body::Table(table);
-    fill(context, Table::new(relation.clone())?, rows).await?;
-    validate_cross_row_constraints(context, relation, |id| changed.contains(id)).await?;
-    if !old.is_temporary {
-        conversion.store(
-            context.transaction,
-            old.oid,
-            context.services.council().history_horizon(),
-        )?;
-    }
-    store_relation(context, relation);
-    Ok(())
-}
-
-/// A default such as `'007'` got its value from the column's old type, and must keep that value.
-fn with_type_of_literal(default: SqlText, old: SqlType, new: SqlType) -> Result<SqlText> {
-    let is_quoted = matches!(build::unnested(&default.expression()?),
-        ast::Expr::Value(literal) if literal.value.clone().into_string().is_some());
-    let could_differ = old.unconstrained() != new.unconstrained() && !old.is_text();
-    Ok(if is_quoted && could_differ { default.cast(old.unconstrained()) } else { default })
+/// The table with only the checks that a change must test. A row need not still pass the others,
+/// such as `ends > now()`.
+pub(super) fn with_checks(
+    relation: &Relation,
+    is_due: impl Fn(&Check) -> bool,
+) -> Result<Arc<Table>> {
+    let mut relation = relation.clone();
+    relation.table_mut()?.checks.retain(is_due);
+    Table::new(relation)
 }
 
 /// Fails unless every row meets the table's constraints. The rows are tested where they are.
 async fn validate_row_constraints(
     context: &mut StatementContext<'_>,
-    relation: &Relation,
+    table: Arc<Table>,
 ) -> Result<()> {
-    let table: Arc<Table> = Table::new(relation.clone())?;
     let (scope, all) = (context.scope(), Vec::from_iter(0..table.columns.len()));
     let tested =
         checked(&mut Compiler::new(&scope, &[]), &table, scan(&table, all.clone())?, &all)?;
@@ -628,7 +523,7 @@ async fn validate_row_constraints(
 }
 
 /// The views and functions that use a column of the table, as the catalog now has it.
-async fn users_of_column(
+pub(super) async fn users_of_column(
     context: &mut StatementContext<'_>,
     table: Oid,
     column: ColumnId,
@@ -637,7 +532,7 @@ async fn users_of_column(
     context.services.on_planning_thread(move || scope.users_of_column(table, column)).await
 }
 
-async fn policies_using(
+pub(super) async fn policies_using(
     context: &mut StatementContext<'_>,
     table: Oid,
     column: ColumnId,

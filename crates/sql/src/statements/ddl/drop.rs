@@ -135,7 +135,7 @@ pub async fn drop_relations(
         if relation.function().is_some() {
             FunctionReads::default().store(context.transaction, relation.oid)?;
         } else if relation.sequence().is_some() {
-            drop_defaults_of(context, &relation, &to_drop, cascade)?;
+            drop_defaults_of(context.transaction, &relation, &to_drop, cascade)?;
         } else if relation.table().is_some() {
             let table = Table::new(relation)?;
             context.lock_table(&table, LockMode::Exclusive).await?;
@@ -248,11 +248,15 @@ pub fn remove_within(
     transaction: &mut Transaction,
     is_abandoned: impl Fn(&str) -> bool,
 ) -> Result<()> {
-    for relation in catalog::temporary_relations(transaction.catalog(), is_abandoned)? {
-        catalog::remove(transaction, &relation);
+    let abandoned = catalog::temporary_relations(transaction.catalog(), is_abandoned)?;
+    for relation in &abandoned {
+        if relation.sequence().is_some() {
+            drop_defaults_of(transaction, relation, &abandoned, true)?;
+        }
+        catalog::remove(transaction, relation);
         catalog::remove_comments(transaction, relation.oid);
         ViewOptions::default().store(transaction, relation.oid);
-        Object::of(&relation, &RoleId::administrator()).forget(transaction);
+        Object::of(relation, &RoleId::administrator()).forget(transaction);
     }
     Ok(())
 }

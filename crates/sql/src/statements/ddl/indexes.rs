@@ -142,6 +142,9 @@ pub(super) fn rename_index(
         found => found?,
     };
     ensure_free(context, &relation.schema, new)?;
+    if let Some(table) = relation.table().filter(|table| table.has_constraint(&name)) {
+        table.ensure_no_constraint(new, &relation.name)?;
+    }
     relation.table_mut()?.rename_part(&name, new);
     store_relation(context, &relation);
     Ok(())

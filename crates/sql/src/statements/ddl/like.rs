@@ -5,6 +5,7 @@ use std::sync::Arc;
 use understudy_rows::{TableId, Value};
 use understudy_values::Result;
 
+use super::sequences::identity_sequence;
 use crate::catalog::{self, Body, Oid, Relation, Subject, Table, TableDefinition};
 use crate::context::StatementContext;
 use crate::scope::Scope;
@@ -16,12 +17,8 @@ use crate::syntax::{
 /// What one table takes from another, as if it had been written out.
 pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Result<NewTable> {
     let (_, model) = model(scope, like)?;
-    let relations = catalog::sequences_owned_by(&scope.catalog, model.oid)?;
-    let options_of = |id| {
-        let its = relations
-            .iter()
-            .filter_map(Relation::sequence)
-            .find(|it| it.owner == Some((model.oid, id)))?;
+    let options_of = |sequence: Relation| {
+        let its = sequence.sequence()?;
         let [start, increment, least, greatest] =
             [its.start, its.increment, its.least, its.greatest].map(Some);
         Some(SequenceOptions {
@@ -44,10 +41,9 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
                 default: default.map(|it| scope.with_calls_qualified(it)).transpose()?,
                 precision: column.precision,
                 identity: column.identity.filter(|_| like.identity),
-                sequence: column
-                    .identity
+                sequence: identity_sequence(scope, column)?
                     .filter(|_| like.identity)
-                    .and_then(|_| options_of(column.id)),
+                    .and_then(options_of),
             })
         });
     let mut constraints = Vec::new();

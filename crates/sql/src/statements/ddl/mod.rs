@@ -21,6 +21,7 @@ mod names;
 mod owners;
 mod policies;
 mod primary_key;
+mod retyping;
 mod roles;
 mod sequences;
 

@@ -2,6 +2,7 @@
 //! with them.
 
 use understudy_parser::SqlText;
+use understudy_transaction::Transaction;
 use understudy_values::{Result, SqlError, SqlType};
 
 use understudy_rows::ColumnId;
@@ -9,8 +10,11 @@ use understudy_rows::ColumnId;
 use super::columns::compile_default;
 use super::names::invented_name;
 use super::{ensure_free, give_to_user, new_oid, store_relation};
-use crate::catalog::{self, Body, Oid, Relation, SequenceDefinition, Table, oid_literals};
+use crate::catalog::{
+    self, Body, ColumnDefinition, Oid, Relation, SequenceDefinition, Table, oid_literals,
+};
 use crate::context::StatementContext;
+use crate::scope::Scope;
 use crate::scope::next_value_of;
 use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions};
 
@@ -132,6 +136,29 @@ pub fn sequences_of(
     Ok(relations)
 }
 
+/// The sequence that an identity's default names. The column may own others too, as it does if it
+/// was once a `serial`.
+pub(super) fn identity_sequence(
+    scope: &Scope,
+    column: &ColumnDefinition,
+) -> Result<Option<Relation>> {
+    let Some(default) = column.default.as_ref().filter(|_| column.identity.is_some()) else {
+        return Ok(None);
+    };
+    oid_literals(default)?.first().map_or(Ok(None), |&(_, oid)| scope.find_oid(oid))
+}
+
+pub(super) fn serves_an_identity(scope: &Scope, sequence: &Relation) -> Result<bool> {
+    let Some((table, id)) = sequence.sequence().and_then(|it| it.owner) else { return Ok(false) };
+    let Some(table) = scope.find_oid(table)? else { return Ok(false) };
+    let mut columns = table.table().into_iter().flat_map(|it| &it.columns);
+    Ok(columns.any(|it| it.id == id && it.identity.is_some() && draws_from(it, sequence)))
+}
+
+fn draws_from(column: &ColumnDefinition, sequence: &Relation) -> bool {
+    column.default.iter().flat_map(oid_literals).flatten().any(|(_, oid)| oid == sequence.oid)
+}
+
 /// The default that is stored for a column of `table`. It makes the column's sequence, if it is to
 /// have one.
 pub(super) async fn default_for(
@@ -189,15 +216,12 @@ pub(super) async fn default_for(
 
 /// Deals with the defaults that call a sequence which is being dropped.
 pub(super) fn drop_defaults_of(
-    context: &mut StatementContext<'_>,
+    transaction: &mut Transaction,
     sequence: &Relation,
     to_drop: &[Relation],
     cascade: bool,
 ) -> Result<()> {
-    let calls = |default: &Option<SqlText>| {
-        default.iter().flat_map(oid_literals).flatten().any(|(_, oid)| oid == sequence.oid)
-    };
-    for mut relation in catalog::tables_drawing_from(context.transaction.catalog(), sequence.oid)? {
+    for mut relation in catalog::tables_drawing_from(transaction.catalog(), sequence.oid)? {
         if to_drop.iter().any(|other| other.oid == relation.oid) {
             continue;
         } else if !cascade {
@@ -205,11 +229,11 @@ pub(super) fn drop_defaults_of(
             return Err(super::drop::needed_by(&format!("sequence {}", sequence.name), &user));
         }
         for column in
-            relation.table_mut()?.columns.iter_mut().filter(|column| calls(&column.default))
+            relation.table_mut()?.columns.iter_mut().filter(|column| draws_from(column, sequence))
         {
             (column.default, column.identity) = (None, None);
         }
-        store_relation(context, &relation);
+        catalog::store(transaction, &relation);
     }
     Ok(())
 }
