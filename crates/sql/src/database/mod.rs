@@ -1,6 +1,7 @@
 //! A gateway's entry point: it starts the shared services, and makes a session for each client.
 
 mod image;
+mod leftovers;
 mod one_table;
 mod point_in_time;
 mod review;
@@ -22,7 +23,6 @@ pub use point_in_time::table_in_entry;
 
 use crate::access::{Account, Actor, RoleId};
 use crate::activity::{CancelKey, Report, SessionRegistry, process_id};
-use crate::catalog::TEMPORARY_PREFIX;
 use crate::error::failed;
 use crate::interrupt::Interrupt;
 use crate::monitor::{Signal, SystemMonitor};
@@ -30,7 +30,6 @@ use crate::plan::PlanCache;
 use crate::scope::Identity;
 use crate::services::Services;
 use crate::session::Session;
-use crate::statements::sweep_schemas;
 
 /// A system holds one database.
 const DATABASE_NAME: &str = "understudy";
@@ -99,13 +98,12 @@ impl Database {
             default_variables,
             file_locations,
         } = settings;
-        let of_gateway = format!("{TEMPORARY_PREFIX}{}_", host.node).replace('-', "_");
-        let of_process = format!("{of_gateway}{incarnation}_");
+        let of_process = format!("{}{incarnation}_", leftovers::prefix_of(host.node));
         let coordinator = Coordinator::start(host.clone(), council.clone(), incarnation);
         coordinator.limit_rows(all_workers_bytes as usize / council.map().layout.worker_count());
         let engine = Engine::new(
             host.clone(),
-            council,
+            council.clone(),
             understudy_query::Settings {
                 memory_bytes: QUERIES.of(memory_bytes),
                 spill_directory,
@@ -132,10 +130,7 @@ impl Database {
             temporary_prefix: of_process.clone(),
             connections: AtomicU64::default(),
         }));
-        // The sessions of this gateway's earlier processes had no chance to clear up.
-        sweep_schemas(&database.0.services, None, move |schema| {
-            schema.starts_with(&of_gateway) && !schema.starts_with(&of_process)
-        });
+        leftovers::sweep(&database.0.services, council, of_process);
         Ok(database)
     }
 
