@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{NodeId, Site, WorkerId};
+use understudy_placement::{NodeId, Site, SliceId, WorkerId};
 
 use crate::seats::Seats;
 
@@ -21,7 +21,7 @@ pub struct Fleet {
 }
 
 /// A supervisor's word that it is there, and will run whatever is seated on its machine.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Attendance {
     /// The machine's host. One that the topology no longer has is given no node.
     pub host: String,
@@ -29,6 +29,29 @@ pub struct Attendance {
     pub known: Option<u64>,
     /// Measured only while the council [wants it](Instructions::wants_room).
     pub room: Option<Room>,
+    /// What it has not deleted, under those seats.
+    pub kept: Vec<KeptDirectory>,
+}
+
+/// A directory that a node has given up, and that is still there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptDirectory {
+    /// The node after which it is named.
+    pub node: NodeId,
+    /// It may have rows that are intact on fewer than two other disks.
+    pub may_be_needed: bool,
+    /// Why it stays, if an operator should know.
+    pub alert: Option<String>,
+    /// The slices for which it has a third worker's record.
+    pub records: BTreeSet<SliceId>,
+}
+
+impl KeptDirectory {
+    /// The alert as a sentence.
+    pub fn alert_on(&self, host: &str) -> Option<String> {
+        let (node, reason) = (self.node, self.alert.as_ref()?);
+        Some(format!("the former directory of {node} on {host} is kept, because {reason}"))
+    }
 }
 
 /// What a machine could take on.
@@ -62,6 +85,8 @@ pub struct Instructions {
     /// The [command](Intent::command) that asks for this. Another begins afresh, since the operator
     /// may have removed the cause of a failure.
     pub command: Option<u64>,
+    /// As in [`Findings`]. A supervisor heeds no other council.
+    pub is_established: bool,
 }
 
 /// What the leader has found. A new leader begins with nothing.
@@ -73,6 +98,9 @@ pub struct Findings {
     pub alerts: Vec<String>,
     /// What a running `resize` has yet to do. `None` if there is none.
     pub moves: Option<Vec<(PlannedMove, Option<SeedProgress>)>>,
+    /// Most of the workers have registered. So this is not a council that was founded again in the
+    /// place of one whose data they have.
+    pub is_established: bool,
 }
 
 /// What a `resize` is about to do. The leader remembers it only for as long as it is repeated, so
@@ -105,6 +133,8 @@ pub struct Prospects {
     pub attending: BTreeSet<u32>,
     /// Of those that have been measured since the command began.
     pub rooms: BTreeMap<u32, Room>,
+    /// What is kept by each machine that has looked at its directories under these seats.
+    pub kept: BTreeMap<u32, Vec<KeptDirectory>>,
 }
 
 /// How far a machine has come with copying the files of a worker that is to move there.

@@ -50,12 +50,13 @@ pub use client::{Client, Hold, system_of_worker};
 pub use error::CouncilError;
 pub use fair_cuts::{HistoryAccount, fair_cuts};
 pub use fleet::{
-    Attendance, Findings, Fleet, Instructions, Intent, PlannedMove, Prospects, Room, SeedProgress,
+    Attendance, Findings, Fleet, Instructions, Intent, KeptDirectory, PlannedMove, Prospects, Room,
+    SeedProgress,
 };
 pub use indirect::Hearsay;
 pub use member::{
-    Config, Seating, fuzzing, seats_of_member, serve, serve_seated, serve_with_history,
-    system_of_member,
+    Config, MemberAddress, Seating, fuzzing, seats_of_member, serve, serve_seated,
+    serve_with_history, system_of_member,
 };
 pub use protocol::ClockReading;
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};

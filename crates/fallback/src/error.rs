@@ -79,6 +79,20 @@ pub enum DrainError {
         /// The worker that had the only current copy.
         peer: WorkerId,
     },
+    /// The worker's record, which it keeps as a third worker, may be the only one of some commits.
+    #[error(
+        "{slice} may need the commits that it keeps as a third worker, since {survivor}, which has \
+         the only current copy, is not serving"
+    )]
+    SurvivorIsLost {
+        /// The first such slice.
+        slice: SliceId,
+        /// The worker that had the only current copy.
+        survivor: WorkerId,
+    },
+    /// The worker's record is the second copy of some commits.
+    #[error("no other worker has yet fetched the commits to {0} that it keeps as a third worker")]
+    RecordNotRelieved(SliceId),
     /// The worker still had current copies when the time ran out.
     #[error("its peers have not taken over, as happens when the council has no majority")]
     NotRelieved,

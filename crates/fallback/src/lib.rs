@@ -30,6 +30,7 @@
 //! | modules | what they do |
 //! | --- | --- |
 //! | `service` | starts everything, and answers other workers' requests |
+//! | `former_directory` | says when a directory that a worker has left may be deleted |
 //! | `catch_up`, `last_copy` | make a stale copy current, with or without a current one to copy from |
 //! | `failover` | asks the council to change a slice's roles |
 //! | `replication` | sends and receives log entries |
@@ -54,6 +55,7 @@ mod entry;
 mod error;
 mod failover;
 mod files;
+mod former_directory;
 pub mod fuzzing;
 mod housekeeping;
 mod last_copy;
@@ -83,8 +85,9 @@ pub use failover::full_disk::{fail_over_from, note_failed_write, room_on_other_c
 pub use files::compare::{Comparison, compare};
 pub use files::repair::repair;
 pub use files::seed::{FileCheck, SEED_PREFIX, Seeder, seed_folder};
-pub use files::sweep::unswept_files;
+pub use files::sweep::{SET_ASIDE, finish_setting_aside, unswept_files};
 pub use files::transfer::{room_for, ship};
+pub use former_directory::{Examination, FormerDirectory, Need};
 pub use last_copy::salvage::{Assessment, Loss, assess, salvage};
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
 pub use service::Fallback;

@@ -168,6 +168,17 @@ pub enum Request {
     /// Asks the acting primary for the files that its entries up to here name and that no third
     /// worker is known to have, with their sizes.
     UncommittedFiles { upto: u64 },
+    /// Asks for the files that the state names. The answer is `None` unless the copy is current,
+    /// and is that of this process.
+    CurrentFiles(Incarnation),
+    /// Asks whether the state names the file, and no holder has it intact. It is read to find out.
+    Lacks(FilePath),
+    /// Gives the next part of such a file. The answer is whether it was taken and, for the last,
+    /// whether the file is now intact.
+    Give { file: FilePath, offset: u64, chunk: Chunk },
+    /// From a worker that has a record of the slice. The answer is `None` unless the copy is the
+    /// acting primary, and otherwise whether any worker that is to relieve the asker has done so.
+    IsRecordRelieved,
 }
 
 /// What a read does about the parts of a file that the device cannot read.

@@ -98,6 +98,12 @@ pub enum Bug {
     RegisterAtAnySeat,
     /// A moved worker's former directory is deleted before its slices have two copies.
     ReleaseFormerSeatEarly,
+    /// A former directory is deleted although no current copy has been shown to have its files.
+    DeleteFormerFilesUnread,
+    /// A former directory is deleted whatever it keeps as a third worker.
+    DeleteFormerRecord,
+    /// Two members hear each other although they have a third at different addresses.
+    HearOtherMembership,
     /// A moved worker becomes current for one of the two slices that it shares with a peer.
     PromoteHalfOfAPair,
     /// A file that is copied ahead of a move has its name before it is complete.
@@ -116,7 +122,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 54] = [
+    pub const ALL: [Bug; 57] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -164,6 +170,9 @@ impl Bug {
         Bug::HearFormerMember,
         Bug::RegisterAtAnySeat,
         Bug::ReleaseFormerSeatEarly,
+        Bug::DeleteFormerFilesUnread,
+        Bug::DeleteFormerRecord,
+        Bug::HearOtherMembership,
         Bug::PromoteHalfOfAPair,
         Bug::SeedUnderFinalName,
         Bug::ExcuseByLaterMap,

@@ -37,6 +37,8 @@ pub enum Regime {
     Resizing,
     /// More goes wrong while a worker is moved. No row may be lost.
     InterruptedResizing,
+    /// A machine that is healed away has the only intact copy of some files. No row may be lost.
+    HealingBesideDamage,
 }
 
 /// A family of transactions that is good at exposing one kind of anomaly.
@@ -105,6 +107,8 @@ pub const FIRST_INTERRUPTED_HEALING_SEED: u64 = 65_000_000_000;
 pub const FIRST_RESIZING_SEED: u64 = 66_000_000_000;
 /// From this one up, they are moved amid other faults.
 pub const FIRST_INTERRUPTED_RESIZING_SEED: u64 = 67_000_000_000;
+/// From this one up, the peer of a worker that is healed has damaged files.
+pub const FIRST_HEALING_BESIDE_DAMAGE_SEED: u64 = 68_000_000_000;
 
 const SPARE_MACHINES: u32 = 2;
 
@@ -147,6 +151,7 @@ impl Plan {
             let (workers, cluster_size, machines, council_members) =
                 dice.pick(&[(3, 3, 3, 3), (4, 4, 4, 3), (6, 3, 3, 3), (6, 3, 6, 5), (4, 2, 4, 3)]);
             let regime = match seed {
+                FIRST_HEALING_BESIDE_DAMAGE_SEED.. => Regime::HealingBesideDamage,
                 FIRST_INTERRUPTED_RESIZING_SEED.. => Regime::InterruptedResizing,
                 FIRST_RESIZING_SEED.. => Regime::Resizing,
                 FIRST_INTERRUPTED_HEALING_SEED.. => Regime::InterruptedHealing,
@@ -239,6 +244,7 @@ impl Plan {
                 | Regime::InterruptedHealing
                 | Regime::Resizing
                 | Regime::InterruptedResizing
+                | Regime::HealingBesideDamage
         ) {
             return Fleet::default();
         }

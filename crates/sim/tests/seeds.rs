@@ -1,9 +1,9 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
 use understudy_sim::{
-    Bug, FIRST_DAMAGE_SEED, FIRST_HEALING_SEED, FIRST_INTERRUPTED_HEALING_SEED,
-    FIRST_INTERRUPTED_RESIZING_SEED, FIRST_LOSSY_SEED, FIRST_RESIZING_SEED,
-    FIRST_SMALL_BUDGET_SEED, FIRST_VIEW_SEED, FIRST_WEAK_THIRD_COPY_SEED,
+    Bug, FIRST_DAMAGE_SEED, FIRST_HEALING_BESIDE_DAMAGE_SEED, FIRST_HEALING_SEED,
+    FIRST_INTERRUPTED_HEALING_SEED, FIRST_INTERRUPTED_RESIZING_SEED, FIRST_LOSSY_SEED,
+    FIRST_RESIZING_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_VIEW_SEED, FIRST_WEAK_THIRD_COPY_SEED,
     FIRST_WRONG_EVICTION_SEED, Violation, simulate, specimens, sweep,
 };
 
@@ -395,6 +395,19 @@ fn is_never_served_again(violation: &Violation) -> bool {
 #[test]
 fn catches_deleting_a_former_directory_before_the_rebuild_has_ended() {
     catches_as(FIRST_INTERRUPTED_HEALING_SEED, Bug::ReleaseFormerSeatEarly, is_never_served_again);
+}
+
+#[test]
+fn a_former_directory_repairs_the_files_that_only_it_has_intact() {
+    let seeds = FIRST_HEALING_BESIDE_DAMAGE_SEED..FIRST_HEALING_BESIDE_DAMAGE_SEED + 16;
+    let totals = sweep(seeds, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    assert!(totals.counts.contains_key("probes: a file is repaired from a former directory"));
+}
+
+#[test]
+fn catches_deleting_a_former_directory_that_has_the_only_intact_file() {
+    catches_as(FIRST_HEALING_BESIDE_DAMAGE_SEED, Bug::DeleteFormerFilesUnread, is_unreadable);
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub enum Request {
     IsDeparting,
     Adopt(Vec<Machine>),
     Layout,
+    /// Gives a member the operator's word that the system is new.
+    Found,
     /// Asks any node for the latest that it has heard of.
     Seats,
     /// Asks any node for the machines that it knows, and the settings that it runs with.
@@ -159,6 +161,9 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                     };
                     blocking(read).await.unwrap_or(Reply::Nothing)
                 }
+                Request::Found => {
+                    Reply::Done(blocking(move || lifecycle.system.settle_layout()).await)
+                }
                 Request::PendingChanges => Reply::PendingChanges(
                     blocking(move || reconfiguration::pending(&lifecycle.system)).await,
                 ),
@@ -254,6 +259,9 @@ pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
         async move {
             match request {
                 Request::Status => Reply::Worker(worker.status_aside().await),
+                Request::Depart(Departure::Move) => {
+                    Reply::Done(worker.drain_for_move().await.map_err(words))
+                }
                 Request::Depart(_) => Reply::Done(worker.drain().await.map_err(words)),
                 Request::CurrentCopies => Reply::CurrentCopies(worker.current_copies()),
                 Request::Assess(slice) => {

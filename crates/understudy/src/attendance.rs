@@ -1,12 +1,10 @@
 //! A supervisor's dealings with the council: it follows the seats, offers the machine's room,
 //! copies the files of workers that are to come, and deletes the directories that are given up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::TcpListener;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use futures::future::join_all;
 use tokio::sync::watch;
@@ -23,6 +21,7 @@ use crate::joining;
 use crate::seeding::{self, Seeding};
 use crate::settings::Settings;
 use crate::system::System;
+use crate::tidying::Tidying;
 
 /// After this long without an answer, the members may be at addresses that this machine lacks.
 const ANSWER_LIMIT: Duration = Duration::from_secs(4);
@@ -39,10 +38,9 @@ pub struct Attendant {
     host: Host,
     addresses: AddressBook,
     council: Client,
-    /// The nodes whose directories were to be deleted, and could not or must not be.
-    kept: BTreeSet<NodeId>,
-    /// The workers that have given up directories here, but were not serving when last asked.
-    needed: BTreeSet<NodeId>,
+    /// Until then, `council` has only a guess at it.
+    has_layout: bool,
+    tidying: Tidying,
     /// Those of the council's members, as last heard while this machine had no node.
     heard_settings: Option<Settings>,
     seeding: Seeding,
@@ -55,14 +53,14 @@ impl Attendant {
         let addresses = AddressBook::from(system.peers()?);
         let host = real::operator(&system.directory, addresses.clone())?;
         let council = Client::new(&host, system.council_config()?);
-        let (kept, needed, heard_settings, seeding) = Default::default();
+        let (has_layout, tidying, heard_settings, seeding) = Default::default();
         Ok(Attendant {
             system: latest,
             host,
             addresses,
             council,
-            kept,
-            needed,
+            has_layout,
+            tidying,
             heard_settings,
             seeding,
         })
@@ -72,39 +70,50 @@ impl Attendant {
     pub async fn run(mut self) {
         let (mut known, mut room, mut topology_due) = (None, None, Instant::now());
         loop {
+            if !self.has_layout {
+                self.learn_layout().await;
+            }
             if topology_due <= Instant::now() && self.follow_topology().await {
                 topology_due = Instant::now() + TOPOLOGY_PERIOD;
             }
-            let host = self.system.borrow().machine.host.clone();
-            let attending = self.council.attend(Attendance { host, known, room: room.take() });
-            let Ok(Ok(Instructions { seats, wants_room, seed, command })) =
+            let (host, kept) =
+                (self.system.borrow().machine.host.clone(), self.tidying.kept.clone());
+            let attending =
+                self.council.attend(Attendance { host, known, room: room.take(), kept });
+            let Ok(Ok(Instructions { seats, wants_room, seed, command, is_established: true })) =
                 timeout(ANSWER_LIMIT, attending).await
             else {
+                // A client keeps to the first council that answers it, which may be the wrong one.
+                if self.council.refusal().is_some() {
+                    self.renew_client();
+                }
                 let heard = joining::with_latest_seats(&self.system(), &self.host).await;
                 self.adopt(heard.seats).await;
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
-            if let Some(seats) = seats {
-                let version = seats.version;
-                known = self.adopt(Arc::new(seats)).await.then_some(version);
+            let seats = seats.map(Arc::new);
+            if let Some(seats) = &seats {
+                known = self.adopt(seats.clone()).await.then_some(seats.version);
                 block_in_place(|| seeding::discard_unless_resizing(&self.system()));
             }
-            if known != Some(self.system.borrow().seats.version) {
+            let system = self.system();
+            if known != Some(system.seats.version) {
+                // A disk that is too full for the seats needs the room all the more.
+                if let Some(seats) = seats.filter(|it| it.supersedes(&system.seats)) {
+                    self.tidy(&system.with_seats(seats));
+                }
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
-            // No room is offered meanwhile, so no node is seated in a directory as it is deleted.
-            if known != Some(0) {
-                let unneeded = self.unneeded_directories().await;
-                block_in_place(|| self.delete_directories(unneeded));
-            }
-            let system = self.system();
-            if !system.is_enrolled() && system.local_nodes().is_empty() && self.is_tidy(&system) {
+            // No seats are adopted meanwhile, so no node starts in a directory as it is deleted.
+            self.tidy(&system);
+            let is_tidy = self.tidying.kept.iter().all(|it| !it.may_be_needed);
+            if !system.is_enrolled() && system.local_nodes().is_empty() && is_tidy {
                 return;
             }
             // A former directory that is about to be deleted is not in a copier's way for long.
-            let seed = seed.into_iter().filter(|&it| !self.needed.contains(&it.into())).collect();
+            let seed = seed.into_iter().filter(|&it| !self.tidying.is_pending(it.into())).collect();
             self.seeding.begin(command);
             self.seeding.follow(seed, &system, &self.host, &self.council);
             if wants_room {
@@ -113,9 +122,34 @@ impl Attendant {
         }
     }
 
-    fn is_tidy(&self, system: &System) -> bool {
-        let mut nodes = system.node_directories().into_iter();
-        nodes.all(|it| self.kept.contains(&it) || !system.has_given_up(it, system.place() as u32))
+    /// A machine with no nodes has nobody else to learn it, and would pass for a new one.
+    async fn learn_layout(&mut self) {
+        let system = self.system();
+        let is_known = || matches!(system.known_layout(), Ok(Some(_)));
+        // One that has yet to join must go on counting as new.
+        let is_listed = async || {
+            let heard = joining::topology_of_council(&system, &self.host).await;
+            heard.is_some_and(|(all, _)| all.iter().any(|it| it.host == system.machine.host))
+        };
+        if !is_known() && system.local_nodes().is_empty() && is_listed().await {
+            _ = timeout(MEASURING_LIMIT, joining::ask_council(&system, &self.host)).await;
+        }
+        if is_known() {
+            self.has_layout = true;
+            self.renew_client();
+        }
+    }
+
+    fn renew_client(&mut self) {
+        if let Ok(config) = self.system().council_config() {
+            self.council = Client::new(&self.host, config);
+            (self.tidying, self.seeding) = Default::default();
+        }
+    }
+
+    fn tidy(&mut self, system: &System) {
+        let deleted = block_in_place(|| self.tidying.follow(system, &self.host, &self.council));
+        deleted.into_iter().for_each(|node| self.seeding.forget(node));
     }
 
     fn system(&self) -> System {
@@ -147,7 +181,9 @@ impl Attendant {
     async fn follow_topology(&mut self) -> bool {
         let system = self.system();
         let mut heard = None;
-        if system.local_nodes().is_empty() {
+        if system.is_replaced() {
+            return true;
+        } else if system.local_nodes().is_empty() {
             heard = joining::topology_of_council(&system, &self.host).await;
             if heard.is_none() {
                 return false;
@@ -186,50 +222,6 @@ impl Attendant {
         true
     }
 
-    /// A worker may have lost its new disk, and a peer, since it gave up a directory here. That is
-    /// then the last copy of some rows. A member's is not, as a majority has just answered.
-    async fn unneeded_directories(&mut self) -> Vec<NodeId> {
-        let system = self.system();
-        let mut nodes = system.node_directories();
-        nodes.retain(|&node| system.has_given_up(node, system.place() as u32));
-        self.kept.retain(|node| nodes.contains(node));
-        nodes.retain(|node| !self.kept.contains(node) && system.pid_of(*node).is_none());
-        let is_needed = async |node| {
-            matches!(node, NodeId::Worker(_))
-                && !matches!(
-                    admin::ask(&self.host, node, Request::Status, MEASURING_LIMIT).await,
-                    Some(Reply::Worker(status)) if status.fallback.serving
-                )
-        };
-        let mut answers = join_all(nodes.clone().into_iter().map(is_needed)).await.into_iter();
-        let needed = BTreeSet::from_iter(nodes.extract_if(.., |_| answers.next() == Some(true)));
-        for node in needed.difference(&self.needed) {
-            tracing::warn!("the former directory of {node} stays until that worker serves");
-        }
-        self.needed = needed;
-        nodes
-    }
-
-    fn delete_directories(&mut self, nodes: Vec<NodeId>) {
-        let system = self.system();
-        for node in nodes {
-            let path = system.directory.join(node.to_string());
-            let owner = system.owner_of(node);
-            let deleted = match owner.is_none() || owner == system.seats.system {
-                true => delete(&path),
-                false => Err(io::Error::other("it belongs to another system")),
-            };
-            match deleted {
-                Ok(()) => {
-                    tracing::info!("deleted the directory of {node}, which is whole elsewhere")
-                }
-                Err(error) => tracing::warn!(%error, "the former directory of {node} stays"),
-            }
-            self.seeding.forget(node);
-            self.kept.extend(path.exists().then_some(node));
-        }
-    }
-
     async fn measure(&self) -> Result<Room> {
         let system = self.system();
         let (machine, settings) = (&system.machine, &system.topology.settings);
@@ -261,17 +253,4 @@ impl Attendant {
             stored_bytes: BTreeMap::from_iter(sizes.into_iter().flatten()),
         })
     }
-}
-
-/// The directory itself may be a link or a mount point, which is left for the node's return.
-fn delete(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        match entry.file_type()?.is_dir() {
-            true => fs::remove_dir_all(entry.path())?,
-            false => fs::remove_file(entry.path())?,
-        }
-    }
-    _ = fs::remove_dir(directory);
-    Ok(())
 }

@@ -92,6 +92,23 @@ pub enum Error {
          topology's name and credentials"
     )]
     MayExist(String),
+    #[error(
+        "a system is founded only once every machine has said that it has none, and these have \
+         not: {0}. Run `up` on them. If they are broken, and the system is new, run `understudy \
+         vouch`"
+    )]
+    NotAllNew(String),
+    #[error(
+        "the system exists already, as {0} knows, but no member of the council that answers has \
+         its data. Start the members on their latest directories"
+    )]
+    Exists(String),
+    #[error(
+        "this machine has been replaced, and is ignored. To add it again as a new one, give it an \
+         empty directory in place of {}",
+        .0.display()
+    )]
+    Replaced(PathBuf),
     #[error("this machine has left the system, and can join again only while the others run")]
     HasLeft,
     #[error("some rows are refused")]

@@ -47,7 +47,7 @@ pub struct PendingMove {
 }
 
 impl Healing {
-    pub fn of(system: &System, Findings { silent, mut alerts, moves }: Findings) -> Healing {
+    pub fn of(system: &System, Findings { silent, mut alerts, moves, .. }: Findings) -> Healing {
         let host = |place: u32| {
             let machine = system.topology.machines.get(place as usize);
             machine.map(|machine| machine.host.clone()).unwrap_or_default()

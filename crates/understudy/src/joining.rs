@@ -6,18 +6,22 @@
 //! own disk whether the system is new, or it has replaced a dead machine. So it asks the council's
 //! members, which answer from their machines' directories before they have started.
 //!
-//! An answer with a layout is final. The system is new only if as many members have none as it
-//! takes to start a council, and they all would choose the same.
+//! An answer with a layout is final. Only a member chooses one, and so *founds* the system. It does
+//! so only if as many members have none as it takes to start a council, they all would choose the
+//! same, and [every machine is new](crate::enrolment::search::Findings::require_all_new).
 
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::{CouncilId, Layout, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
+use crate::enrolment::{Obstacles, search};
 use crate::error::{Error, Result};
 use crate::settings::Settings;
 use crate::system::System;
@@ -67,42 +71,70 @@ pub async fn topology_of_council(system: &System, host: &Host) -> Option<(Vec<Ma
 pub async fn learn_layout(system: &System, host: &Host) -> Result<()> {
     let members = system.topology.council_size();
     // A member starts when a majority of the others has answered it.
-    let quorum = members.min((members - 1) / 2 + 2);
-    let mut pause = FIRST_PAUSE;
-    while system.known_layout()?.is_none() && !ask_council(system, host, quorum).await? {
+    let quorum = members.min((members - 1) / 2 + 2) as usize;
+    let (mut pause, mut obstacles) = (FIRST_PAUSE, Obstacles::default());
+    while system.known_layout()?.is_none() {
+        let Some(new_members) = ask_council(system, host).await? else { break };
+        if matches!(host.node, NodeId::Council(_)) && new_members.len() >= quorum {
+            let Err(obstacle) = require_new_system(system).await else {
+                return system.settle_layout();
+            };
+            if let Some(obstacle) = obstacles.news(Some(obstacle)) {
+                tracing::warn!("waiting, because {obstacle}");
+            }
+        }
         if pause == FIRST_PAUSE {
             tracing::info!("waiting for the council's members to say how the clusters are formed");
         }
-        tokio::time::sleep(pause).await;
+        sleep(pause).await;
         pause = MAX_PAUSE.min(pause.mul_f32(1.3));
     }
     Ok(())
 }
 
-/// Saves the layout and gives true, if a member knows it or `quorum` members are new.
-pub async fn ask_council(system: &System, host: &Host, quorum: u32) -> Result<bool> {
+async fn require_new_system(system: &System) -> Result<()> {
+    if system.seats.version > 0 {
+        return Err(Error::Exists(system.machine.host.clone()));
+    }
+    search::ask_around(system, |it| it.require_all_new().is_err()).await?.require_all_new()
+}
+
+/// Saves the layout and gives `None`, if a member knows it. Otherwise gives those that are new.
+pub async fn ask_council(system: &System, host: &Host) -> Result<Option<Vec<NodeId>>> {
     let ask = async |member: NodeId| {
         (member, admin::ask(host, member, Request::Layout, SILENCE_LIMIT).await)
     };
     let members = (0..system.topology.council_size()).map(|number| CouncilId(number).into());
     let mut replies = FuturesUnordered::from_iter(members.map(ask));
-    let (own, mut agreeing, mut dissenter) = (system.topology.choose_layout()?, 0, None);
+    let (own, mut agreeing, mut dissenter) = (system.topology.choose_layout()?, Vec::new(), None);
     let shape = |layout: &Layout| (layout.worker_count(), layout.clusters().len());
     while let Some((member, reply)) = replies.next().await {
         match reply {
             Some(Reply::Layout { layout, is_known: true }) if shape(&layout) == shape(&own) => {
-                return system.save_layout(Some(&layout)).map(|()| true);
+                return system.save_layout(Some(&layout)).map(|()| None);
             }
-            Some(Reply::Layout { layout, .. }) if layout == own => agreeing += 1,
+            Some(Reply::Layout { layout, .. }) if layout == own => agreeing.push(member),
             Some(Reply::Layout { .. }) => dissenter = Some(member),
             _ => {}
         }
     }
-    if let Some(member) = dissenter {
-        return Err(Error::OtherTopology(member));
+    dissenter.map_or(Ok(Some(agreeing)), |member| Err(Error::OtherTopology(member)))
+}
+
+/// For a gateway with an empty directory, which cannot tell a council that was founded again, and
+/// would serve its empty catalog. Only the workers can.
+pub async fn until_council_is_established(system: &System, host: &Host) -> Result<()> {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        // A client keeps to the first council that answers it.
+        let council = Client::new(host, system.council_config()?);
+        match (council.healing().await, council.refusal()) {
+            (Ok((_, findings)), _) if findings.is_established => return Ok(()),
+            (_, Some(refusal)) => return Err(refusal.into()),
+            _ if pause == FIRST_PAUSE => tracing::info!("waiting for most of the workers to start"),
+            _ => {}
+        }
+        sleep(pause).await;
+        pause = MAX_PAUSE.min(pause.mul_f32(1.3));
     }
-    if agreeing >= quorum {
-        system.save_layout(Some(&own))?;
-    }
-    Ok(agreeing >= quorum)
 }

@@ -9,16 +9,17 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
-use understudy_council::{Client, Fleet, Seating};
+use understudy_council::{Client, Fleet, MemberAddress, Seating};
 use understudy_host::real::AddressBook;
 use understudy_placement::{GatewayId, NodeId, Site};
 
 use crate::error::{Context, Result};
 use crate::system::System;
-use crate::topology::Machine;
+use crate::topology::{Machine, NodeLocation};
 
 /// How long a node that has agreed to leave waits for a sign that the operator heard it agree.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(10);
+const SAVED_SEATS_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Departure {
@@ -26,6 +27,8 @@ pub enum Departure {
     Stop,
     /// Becomes a new process of the installed program, if that will do. It needs no supervisor.
     Restart,
+    /// The same, unless it loses its seat first.
+    Move,
 }
 
 pub struct Lifecycle {
@@ -53,6 +56,7 @@ impl Lifecycle {
             seating: Seating {
                 seats: watch::Sender::new(system.seats.clone()),
                 fleet: watch::Sender::new(fleet_for(node, system)),
+                members: watch::Sender::new(members_of(system)),
             },
             worker_sites: watch::Sender::new(system.worker_sites()),
             gateways: watch::Sender::new(gateways_of(system)),
@@ -113,6 +117,26 @@ impl Lifecycle {
         });
     }
 
+    /// The council cannot tell a node that all its members have moved. The supervisor then finds
+    /// the seats by asking other nodes, and saves them.
+    pub async fn take_saved_seats(self: Arc<Self>) {
+        let mut last_saved = None;
+        loop {
+            tokio::time::sleep(SAVED_SEATS_PERIOD).await;
+            let lifecycle = self.clone();
+            let take = move || {
+                let saved_at = lifecycle.system.seats_saved_at();
+                if saved_at != last_saved {
+                    lifecycle.system.with_saved_seats().seats.publish(&lifecycle.seating.seats);
+                }
+                saved_at
+            };
+            if self.latest.try_lock().is_some_and(|it| it.topology.machines.len() > 1) {
+                last_saved = tokio::task::spawn_blocking(take).await.unwrap_or_default();
+            }
+        }
+    }
+
     pub async fn follow_seats(self: Arc<Self>) {
         let mut changes = self.seating.seats.subscribe();
         let mut version = self.system.seats.version;
@@ -145,6 +169,7 @@ impl Lifecycle {
         self.addresses.replace(system.peers()?);
         self.worker_sites.send_replace(system.worker_sites());
         self.gateways.send_replace(gateways_of(system));
+        self.seating.members.send_replace(members_of(system));
         self.seating.fleet.send_replace(fleet_for(self.node, system));
         Ok(())
     }
@@ -153,6 +178,15 @@ impl Lifecycle {
 fn gateways_of(system: &System) -> Vec<GatewayId> {
     let nodes = system.locations().into_iter().map(|location| location.node);
     nodes.filter_map(|node| if let NodeId::Gateway(id) = node { Some(id) } else { None }).collect()
+}
+
+fn members_of(system: &System) -> Vec<MemberAddress> {
+    let members = system.locations().into_iter().filter(|it| matches!(it.node, NodeId::Council(_)));
+    let address = |it: NodeLocation| MemberAddress {
+        generation: system.seats.generation(it.node),
+        hash: xxhash_rust::xxh3::xxh3_64(it.address().as_bytes()),
+    };
+    members.map(address).collect()
 }
 
 /// Only a member has a use for it.

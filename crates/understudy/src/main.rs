@@ -36,6 +36,7 @@ mod settings;
 mod stored_layout;
 mod supervisor;
 mod system;
+mod tidying;
 mod topology;
 mod usage;
 mod waiting;

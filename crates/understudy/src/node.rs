@@ -70,6 +70,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         tracing::info!(%node, address, version = *program::VERSION, "starting");
         admin::serve_starting(&host, lifecycle.clone());
         tokio::spawn(lifecycle.clone().follow_seats());
+        tokio::spawn(lifecycle.clone().take_saved_seats());
         crashes::serve(system, &host);
         joining::learn_layout(system, &host).await?;
         system.copy_layout_to(&location)?;
@@ -195,6 +196,9 @@ async fn start_gateway(
         default_variables: chosen.default_variables(),
         file_locations: chosen.file_locations(),
     };
+    if system.topology.machines.len() > 1 && system.owner_of(location.node).is_none() {
+        joining::until_council_is_established(system, host).await?;
+    }
     let council = understudy_council::Client::new(host, system.council_config()?);
     lifecycle.take_seats_from(&council);
     let database = loop {

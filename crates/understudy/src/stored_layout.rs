@@ -39,6 +39,11 @@ impl System {
         self.known_layout()?.map_or_else(|| Ok(self.topology.choose_layout()?), Ok)
     }
 
+    /// Founds the system, unless this machine knows the layout already.
+    pub fn settle_layout(&self) -> Result<()> {
+        self.save_layout(Some(&self.layout()?))
+    }
+
     pub fn save_layout(&self, layout: Option<&Layout>) -> Result<()> {
         self.write_file(FILE, &text_of(layout))
     }
@@ -70,7 +75,7 @@ impl System {
         let directory = holds_data(location).then(|| self.directory_of(location))?;
         let of_format_8 = || {
             let is_marked = directory.join(MARK_OF_FORMAT_8).is_dir();
-            is_marked.then(|| self.topology.layout_of_format_8().ok())?
+            is_marked.then(|| self.first_topology().layout_of_format_8().ok())?
         };
         layout_in(&directory).ok()?.or_else(of_format_8)
     }

@@ -19,8 +19,8 @@ mod status;
 use std::sync::Arc;
 
 use understudy_council::{Client, CouncilError};
-use understudy_fallback::{DrainError, Fallback};
-use understudy_host::Host;
+use understudy_fallback::{DrainError, Examination, Fallback, FileCheck, Need};
+use understudy_host::{Disk, Host};
 use understudy_placement::{Epoch, Member, NodeId, SliceId, WorkerId};
 use understudy_rows::{Filter, TableShape};
 use understudy_storage::{StorageError, Store, TableView};
@@ -31,7 +31,7 @@ use understudy_transaction::{
 pub use salvage::SalvageOffer;
 pub use settings::Settings;
 pub use status::Status;
-pub use understudy_fallback::Seeder;
+pub use understudy_fallback::{FormerDirectory, Seeder};
 
 /// Why a worker could not start.
 #[derive(Debug, thiserror::Error)]
@@ -47,9 +47,20 @@ pub enum StartError {
 
 /// Runs `seeder` with the checks that a worker's files must pass.
 pub async fn seed(seeder: Seeder) {
+    let check = file_check(seeder.disk.clone(), seeder.worker);
+    seeder.run(check).await
+}
+
+/// Examines `directory` with the same checks.
+pub async fn examine(directory: FormerDirectory) -> Result<Examination, Need> {
+    let check = file_check(directory.disk.clone(), directory.worker);
+    directory.examine(check).await
+}
+
+fn file_check(disk: Arc<dyn Disk>, worker: WorkerId) -> FileCheck {
     let (incarnation, settings) = Default::default();
-    let store = Store::new(seeder.disk.clone(), seeder.worker, incarnation, settings);
-    seeder.run(Arc::new(move |file, path| store.verify(file, path).is_ok())).await
+    let store = Store::new(disk, worker, incarnation, settings);
+    Arc::new(move |file, path| store.verify(file, path).is_ok())
 }
 
 /// A running worker. Clones share everything.
@@ -150,6 +161,11 @@ impl Worker {
     /// See [`Fallback::drain`].
     pub async fn drain(&self) -> Result<(), DrainError> {
         self.fallback.drain().await
+    }
+
+    /// The same for a worker that is to leave its directory behind.
+    pub async fn drain_for_move(&self) -> Result<(), DrainError> {
+        self.fallback.drain_for_move().await
     }
 
     /// Takes an error met while scanning a view. A damaged file is replaced from the other copy in

@@ -59,6 +59,13 @@ impl Client {
         self.propose(Command::SetRoster(Roster { revision: edited.revision + 1, ..edited })).await
     }
 
+    /// Like [`set_roster`](Self::set_roster), for one in which machines have taken the places of
+    /// others. `renewed` has the workers and members there, whose old processes are shut out.
+    pub async fn replace(&self, edited: Roster, renewed: Vec<Move>) -> Result<bool, CouncilError> {
+        let roster = Roster { revision: edited.revision + 1, ..edited };
+        self.propose(Command::Replace(roster, renewed)).await
+    }
+
     /// Tells the leader what a resize is about to do. Gives `None` while another is running.
     pub async fn intend(&self, intent: Intent) -> Result<Option<Prospects>, CouncilError> {
         self.ask(Question::Intend(intent)).await

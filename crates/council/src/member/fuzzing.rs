@@ -5,7 +5,7 @@ use understudy_host::codec::{decode, exercise};
 
 use super::image::{Image, Record};
 use super::peers::Message;
-use super::seating::Generations;
+use super::seating::Membership;
 use crate::Seats;
 use crate::protocol::{Question, Reply, Request};
 use crate::state::State;
@@ -16,7 +16,7 @@ pub fn messages(bytes: &[u8]) {
     exercise::<Request>(bytes);
     exercise::<Reply>(bytes);
     exercise::<Update>(bytes);
-    exercise::<(Option<SystemId>, Generations, Message)>(bytes);
+    exercise::<(Option<SystemId>, Membership, Message)>(bytes);
 }
 
 /// A member's file, and then what lies behind each of its checksums.
@@ -35,5 +35,5 @@ pub fn is_bare_proposal(bytes: &[u8]) -> bool {
 
 /// Whether the message is a leader's request that another member confirm it.
 pub fn is_confirmation(bytes: &[u8]) -> bool {
-    matches!(decode::<(Option<SystemId>, Generations, _)>(bytes), Ok((.., Message::Confirm(_))))
+    matches!(decode::<(Option<SystemId>, Membership, _)>(bytes), Ok((.., Message::Confirm(_))))
 }

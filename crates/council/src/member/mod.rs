@@ -42,7 +42,7 @@ use self::machine::{Raft, StateMachine};
 use self::peers::{Peers, Sender};
 use self::recovery::Fences;
 use self::seating::KnownSeats;
-pub use self::seating::{Seating, seats_of_member};
+pub use self::seating::{MemberAddress, Seating, seats_of_member};
 use self::store::Store;
 use crate::protocol::{Question, Reply, Request};
 use crate::raft::{Vote, on_host};
@@ -146,7 +146,7 @@ async fn run(
     host: &Host,
     Config { members, layout }: Config,
     retention: Duration,
-    Seating { seats, fleet }: Seating,
+    seating: Seating,
 ) -> Result<Infallible, Failure> {
     let NodeId::Council(id) = host.node else {
         return Err("only a council node can be a member".into());
@@ -169,7 +169,7 @@ async fn run(
         tracing::warn!(member = %id, "its log is damaged; the other members will make it good");
     }
     let store = Store::new(host, image);
-    let seats = Arc::new(KnownSeats::load(host, seats).await);
+    let seats = Arc::new(KnownSeats::load(host, &seating).await);
     let context = Arc::new(MemberContext {
         host: host.clone(),
         id,
@@ -179,7 +179,7 @@ async fn run(
         machine: StateMachine::new(State::initial(layout.clone()), store.clone(), seats.clone()),
         store,
         seats,
-        fleet,
+        fleet: seating.fleet,
         fences: Fences::default(),
         vouched_for: AtomicBool::new(false),
         was_damaged: is_damaged,
@@ -234,11 +234,11 @@ async fn shorten_log(store: Store, raft: Raft) {
 impl MemberContext {
     fn listen(self: &Arc<MemberContext>) {
         let context = self.clone();
-        self.host.serve(Service::Raft, move |from, (system, generations, message)| {
+        self.host.serve(Service::Raft, move |from, (system, membership, message)| {
             let context = context.clone();
             on_host(&context.host.clone(), async move {
                 let NodeId::Council(from) = from else { return None };
-                peers::answer(context, from, system, generations, message).await
+                peers::answer(context, from, system, membership, message).await
             })
         });
         let context = self.clone();

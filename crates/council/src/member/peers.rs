@@ -26,7 +26,7 @@ use understudy_host::{Host, Service, SystemId};
 use understudy_placement::{CouncilId, NodeId};
 
 use super::MemberContext;
-use super::seating::{Generations, KnownSeats};
+use super::seating::{KnownSeats, Membership};
 use super::store::Store;
 use super::thrift::{Acknowledged, REST};
 use crate::Seats;
@@ -126,7 +126,7 @@ pub(super) async fn answer(
     context: Arc<MemberContext>,
     from: CouncilId,
     system: Option<SystemId>,
-    generations: Generations,
+    membership: Membership,
     message: Message,
 ) -> Option<Bytes> {
     let only_inform = || {
@@ -140,7 +140,9 @@ pub(super) async fn answer(
     if let Message::Inspect { seats, .. } = &message {
         context.seats.learn(seats.clone()).await;
     }
-    if !context.seats.admits(from, generations) {
+    if context.seats.is_disputed_by(from, &membership) {
+        return None;
+    } else if !context.seats.admits(from, &membership) {
         // It may learn of the seats in the same way.
         return only_inform();
     }
@@ -349,7 +351,7 @@ mod tests {
             let forged = Vote::new(status.term + 1, leader);
             world.boot(CouncilId((leader + 1) % 3)).serve(
                 Service::Raft,
-                move |_, (_, _, message): (Option<SystemId>, Generations, Message)| async move {
+                move |_, (_, _, message): (Option<SystemId>, Membership, Message)| async move {
                     matches!(message, Message::Append(request) if request.vote < forged)
                         .then(|| encode(&Appended::HigherVote(forged)))
                 },

@@ -9,9 +9,18 @@
 //! 2. Both an inspection and its answer carry the seats. So those who answer the new member's
 //!    recovery never hear the old one again. One that was absent from it learns the seats before it
 //!    names the term to be fenced, and so has no promise from the old one in any later term.
+//!
+//! While the council is stopped or has no majority, nothing can be logged, and a member is moved by
+//! the topology alone. Its seat then keeps its generation, so one more rule is needed:
+//!
+//! 3. Each message names every member's address, and is ignored if the receiver has another for a
+//!    seat of the same generation. So those who hear a member's predecessor make no majority with
+//!    those who hear its successor. To change sides a member must start again, and so recover.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use understudy_formats::{Encoded, Format, seal, unseal_any};
 use understudy_host::{Bug, Disk, Host, probe};
@@ -28,6 +37,17 @@ pub struct Seating {
     pub seats: watch::Sender<Arc<Seats>>,
     /// The process keeps this up to date. Nothing is healed while it has fewer than two machines.
     pub fleet: watch::Sender<Arc<Fleet>>,
+    /// Where the process takes each member to be, which it also keeps up to date.
+    pub members: watch::Sender<Vec<MemberAddress>>,
+}
+
+/// Where a member of the council is called.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MemberAddress {
+    /// That of the seat which has the address.
+    pub generation: u64,
+    /// A hash of the address.
+    pub hash: u64,
 }
 
 /// The seats that a member has saved in its directory, if any.
@@ -37,21 +57,31 @@ pub fn seats_of_member(disk: &dyn Disk) -> Option<Seats> {
     Seats::from_stored(&Encoded::in_format(Format(format), body.to_vec().into())).ok()
 }
 
-/// Those of the sender's seat and of the receiver's.
-pub(super) type Generations = [u64; 2];
+/// What the sender of a message takes the council to be.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Membership {
+    /// Those of the sender's seat and of the receiver's.
+    generations: [u64; 2],
+    addresses: Vec<MemberAddress>,
+}
 
 pub(super) struct KnownSeats {
     host: Host,
     generation: u64,
     seats: watch::Sender<Arc<Seats>>,
+    members: watch::Sender<Vec<MemberAddress>>,
     saving: Mutex<()>,
+    has_warned: AtomicBool,
 }
 
 impl KnownSeats {
     /// A file that is lost or damaged is made good by recovery, as the log is.
-    pub async fn load(host: &Host, seats: watch::Sender<Arc<Seats>>) -> KnownSeats {
+    pub async fn load(host: &Host, seating: &Seating) -> KnownSeats {
+        let Seating { seats, members, .. } = seating.clone();
+        let (saving, has_warned) = Default::default();
         let generation = seats.borrow().generation(host.node);
-        let known = KnownSeats { host: host.clone(), generation, seats, saving: Mutex::default() };
+        let known =
+            KnownSeats { host: host.clone(), generation, seats, members, saving, has_warned };
         if let Some(saved) = seats_of_member(&*host.disk) {
             known.learn(Arc::new(saved)).await;
         }
@@ -88,12 +118,30 @@ impl KnownSeats {
         self.seats.borrow().version == version
     }
 
-    pub fn for_message_to(&self, member: CouncilId) -> Generations {
-        [self.generation, self.seats.borrow().generation(member.into())]
+    pub fn for_message_to(&self, member: CouncilId) -> Membership {
+        let generations = [self.generation, self.seats.borrow().generation(member.into())];
+        Membership { generations, addresses: self.members.borrow().clone() }
     }
 
-    pub fn admits(&self, from: CouncilId, generations: Generations) -> bool {
-        let agrees = generations == [self.seats.borrow().generation(from.into()), self.generation];
+    /// Whether the sender has some member at another address, which no logged move explains.
+    pub fn is_disputed_by(&self, from: CouncilId, theirs: &Membership) -> bool {
+        let differ = |(own, other): (&MemberAddress, &MemberAddress)| {
+            own.generation == other.generation && own.hash != other.hash
+        };
+        let disputed = self.members.borrow().iter().zip(&theirs.addresses).position(differ);
+        let Some(member) = disputed.map(|it| CouncilId(it as u32)) else { return false };
+        if !self.has_warned.swap(true, Relaxed) {
+            tracing::warn!(
+                "{from} is ignored while its topology has {member} at another address. Give every \
+                 machine the latest file"
+            );
+        }
+        !self.host.planted(Bug::HearOtherMembership)
+    }
+
+    pub fn admits(&self, from: CouncilId, theirs: &Membership) -> bool {
+        let agrees =
+            theirs.generations == [self.seats.borrow().generation(from.into()), self.generation];
         if !agrees {
             probe!("council: a message from or for another seat is ignored");
         }

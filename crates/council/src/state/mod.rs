@@ -162,6 +162,9 @@ pub(crate) enum Command {
     Relocate(Move),
     /// Gives whether it is the next revision, and so was taken.
     SetRoster(Roster),
+    /// A `SetRoster` in which machines take the places of others. It also raises the generation of
+    /// each of these seats, which stay at their places.
+    Replace(Roster, Vec<Move>),
 }
 
 impl Command {
@@ -258,6 +261,7 @@ impl State {
                 return encode(&(self.is_free_to_move(wanted.node) && self.reseat(wanted)));
             }
             Command::SetRoster(roster) => return encode(&self.set_roster(roster)),
+            Command::Replace(roster, renewed) => return encode(&self.replace(roster, renewed)),
             Command::ReleaseFormerSeats { node, generation } => {
                 self.release_former_seats(node, generation)
             }

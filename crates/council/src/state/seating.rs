@@ -87,6 +87,24 @@ impl State {
         true
     }
 
+    /// Gives whether it was done. A seat's new generation fences its old process, as after a move.
+    pub(super) fn replace(&mut self, roster: Roster, renewed: Vec<Move>) -> bool {
+        let is_listed = |node: &NodeId| renewed.iter().any(|it| it.node == *node);
+        let is_replaced = |place| renewed.iter().any(|it| it.to == place);
+        if renewed.iter().any(|it| it.generation != self.seats.generation(it.node))
+            || self.seats.moved.iter().any(|(it, seat)| is_replaced(seat.machine) && !is_listed(it))
+            || !self.set_roster(roster)
+        {
+            return false;
+        }
+        for Move { node, generation, to, port, .. } in renewed {
+            let seat = Arc::make_mut(&mut self.seats).moved.entry(node).or_default();
+            (seat.machine, seat.port, seat.generation) = (to, port, generation + 1);
+            self.nodes.end_incarnation(node);
+        }
+        true
+    }
+
     /// Notes which of the slice's copies have become current at new seats. A move ends the worker's
     /// incarnation, so the newest is always at the present seat.
     pub(super) fn note_rebuilt(&mut self, slice: SliceId) {

@@ -7,10 +7,11 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use understudy_council::fuzzing::is_confirmation;
 use understudy_council::{
-    Attendance, Client, CouncilError, Fleet, MemberState, Move, Seating, serve_seated,
+    Attendance, Client, CouncilError, Fleet, MemberAddress, MemberState, Move, Roster, Seating,
+    serve_seated,
 };
 use understudy_host::{Bug, Service};
-use understudy_placement::{NodeId, Site, WorkerId};
+use understudy_placement::{CouncilId, NodeId, Site, WorkerId};
 
 use crate::{System, seconds, simulate};
 
@@ -91,9 +92,8 @@ fn a_member_that_missed_a_move_votes_with_the_new_member_and_not_the_old() {
 #[test]
 fn a_leader_that_is_cut_off_says_nothing_of_the_seats() {
     simulate(1, 3, |system| async move {
-        let attend = || {
-            system.operator.attend(Attendance { host: String::new(), known: Some(0), room: None })
-        };
+        let attend =
+            || system.operator.attend(Attendance { known: Some(0), ..Attendance::default() });
         attend().await.unwrap();
         system.world.filter_calls(|_, _, service, _| service != Service::Raft);
         assert!(attend().await.is_err());
@@ -125,5 +125,51 @@ fn the_last_machine_to_start_after_a_long_outage_is_given_time() {
         // No machine offers room, so an alert shows that a move is due.
         assert_eq!(alerts_after(40).await, "");
         assert!(alerts_after(40).await.starts_with("worker-3 cannot be moved"));
+    });
+}
+
+/// Starts the member with a topology that has the first member at this address.
+fn start_with_first_at(system: &System, member: CouncilId, address: u64) {
+    let at = |hash| MemberAddress { generation: 0, hash };
+    let members = watch::Sender::new([address, 1, 2, 3, 4].map(at).to_vec());
+    let (host, seating) = (system.world.boot(member), Seating { members, ..Seating::default() });
+    serve_seated(&host, system.config.clone(), Duration::ZERO, seating);
+}
+
+/// It would count the first member's predecessor, while the others count the successor.
+#[test]
+fn a_member_that_missed_an_edit_of_the_topology_makes_no_majority() {
+    let commits = |bug: Option<Bug>| {
+        simulate(1, 5, |system| async move {
+            bug.inspect(|&bug| system.world.plant(bug));
+            system.members().for_each(|member| start_with_first_at(&system, member, 10));
+            system.operator.allocate_ids(1).await.unwrap();
+            let others = system.members().filter(|member| member.0 != 1);
+            others.for_each(|member| start_with_first_at(&system, member, 20));
+            sleep(seconds(5)).await;
+            system.operator.allocate_ids(1).await.unwrap();
+            [3, 4].into_iter().for_each(|member| system.world.kill(CouncilId(member)));
+            sleep(seconds(5)).await;
+            system.operator.allocate_ids(1).await.is_ok()
+        })
+    };
+    assert_eq!([None, Some(Bug::HearOtherMembership)].map(commits), [false, true]);
+}
+
+#[test]
+fn a_replacement_shuts_out_the_old_processes() {
+    simulate(1, 3, |system| async move {
+        let [_, other, replaced] = system.ranks().await;
+        let worker = NodeId::from(WorkerId(0));
+        let renewal = |node| Move { node, generation: 0, from: 0, to: 0, port: 1 };
+        let renewed = vec![renewal(replaced.into()), renewal(worker)];
+        system.world.pause(replaced);
+        assert!(system.operator.replace(Roster::default(), renewed).await.unwrap());
+        let client = Client::new(&system.world.boot(worker), system.config.clone());
+        assert_eq!(client.register().await, Err(CouncilError::Reseated(worker)));
+        system.world.kill(other);
+        system.start(replaced);
+        assert!(system.operator.allocate_ids(1).await.is_err());
+        assert!(!system.world.is_running(replaced), "it stops once it hears of its successor");
     });
 }

@@ -31,6 +31,8 @@ pub struct FileSet {
     pub swept: Option<(Position, Instant)>,
     /// The files that some task is deleting or fetching without holding the lock.
     pub busy: BTreeSet<FilePath>,
+    /// When each file of which the device reads nothing was first found so.
+    pub unreadable_since: BTreeMap<FilePath, Instant>,
 }
 
 impl FileSet {

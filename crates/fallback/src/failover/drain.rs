@@ -9,22 +9,41 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
+use understudy_placement::NodeId;
 
+use crate::copy::SliceCopy;
 use crate::copy::local::LocalCopies;
 use crate::error::DrainError;
 use crate::machine::Machine;
 use crate::messages::Request;
+use crate::node::Node;
 use crate::node::health::Fault;
 
 /// How many heartbeat timeouts the peers are given to take over.
 const DRAIN_TIMEOUTS: u32 = 20;
+/// How many a survivor is given to say that it acts, since it may only just have taken over.
+const SURVIVOR_TIMEOUTS: u32 = 4;
 
-pub(crate) async fn drain<M: Machine>(local: &LocalCopies<M>) -> Result<(), DrainError> {
+/// What becomes of the directory of a worker that is drained.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Directory {
+    Stays,
+    IsLeft,
+}
+
+pub(crate) async fn drain<M: Machine>(
+    local: &LocalCopies<M>,
+    directory: Directory,
+) -> Result<(), DrainError> {
     holds_current_copies(local)?;
+    wait_for_records(local, Directory::Stays, SURVIVOR_TIMEOUTS).await?;
     if local.node.leaving.swap(true, Relaxed) {
         return Err(DrainError::Underway);
     }
-    let relieved = wait_until_relieved(local).await;
+    let mut relieved = wait_until_relieved(local).await;
+    if relieved.is_ok() && directory == Directory::IsLeft {
+        relieved = wait_for_records(local, directory, DRAIN_TIMEOUTS).await;
+    }
     local.node.leaving.store(relieved.is_ok(), Relaxed);
     relieved
 }
@@ -38,6 +57,53 @@ async fn wait_until_relieved<M: Machine>(local: &LocalCopies<M>) -> Result<(), D
         sleep(local.node.settings.heartbeat_timeout / 20).await;
     }
     Ok(())
+}
+
+async fn wait_for_records<M: Machine>(
+    local: &LocalCopies<M>,
+    directory: Directory,
+    timeouts: u32,
+) -> Result<(), DrainError> {
+    let deadline = Instant::now() + local.node.settings.heartbeat_timeout * timeouts;
+    loop {
+        let outcome = require_spare_records(&local.node, directory).await;
+        if outcome.is_ok() || Instant::now() > deadline {
+            return outcome;
+        }
+        holds_current_copies(local)?;
+        sleep(local.node.settings.heartbeat_timeout / 20).await;
+    }
+}
+
+/// Fails if some slice cannot do without a record that this worker keeps, whether or not the roles
+/// still name it as the third worker.
+async fn require_spare_records(node: &Node, directory: Directory) -> Result<(), DrainError> {
+    let slices = Vec::from_iter(node.third_copies.lock().records.keys().copied());
+    if !slices.is_empty() {
+        node.council.refresh_slices(slices.clone()).await.map_err(|_| DrainError::NotRelieved)?;
+    }
+    let map = node.council.map();
+    for slice in slices.into_iter().filter(|&slice| map.roles(slice).standby.is_none()) {
+        let survivor = map.roles(slice).acting.worker;
+        let asked = node.ask::<Option<bool>>(survivor, slice, Request::IsRecordRelieved);
+        match timeout(node.settings.heartbeat_timeout, asked).await {
+            Ok(Ok(Some(false))) if directory == Directory::IsLeft => {
+                return Err(DrainError::RecordNotRelieved(slice));
+            }
+            Ok(Ok(Some(_))) => {}
+            _ => return Err(DrainError::SurvivorIsLost { slice, survivor }),
+        }
+    }
+    Ok(())
+}
+
+/// The survivor's answer to `keeper`. A new third worker has the earlier commits once an entry has
+/// been committed under it. If none is to be had, there is nobody to wait for.
+pub(crate) fn is_record_relieved<M: Machine>(copy: &SliceCopy<M>, keeper: NodeId) -> Option<bool> {
+    let state = copy.state.lock();
+    let (roles, primary) = (state.roles, state.primary.as_ref()?);
+    let has_all = primary.committed_in >= roles.epoch;
+    Some(roles.third_worker.is_none_or(|third| keeper != third.worker.into() && has_all))
 }
 
 /// True if the roles name any copy here. Fails if one is the last of its slice.

@@ -6,18 +6,23 @@
 //! only after the holders have been asked for it.
 
 use std::io;
+use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use understudy_host::{Bug, probe};
 use understudy_placement::WorkerId;
 
 use crate::bad_sectors;
 use crate::copy::SliceCopy;
+use crate::durable::Durably;
 use crate::error::FileError;
 use crate::files::{sweep, transfer};
 use crate::machine::{FilePath, Machine, Role};
-use crate::messages::{BadSectors, Defect, Request};
+use crate::messages::{BadSectors, Chunk, Defect, Request};
+
+/// For how long a file of which nothing can be read keeps its slice's other files on one disk.
+const UNREADABLE_LIMIT: Duration = Duration::from_secs(30);
 
 /// What came of asking the holders for a file.
 enum Search {
@@ -46,6 +51,47 @@ pub async fn repair<M: Machine>(copy: &SliceCopy<M>, file: &str) -> Result<(), F
     };
     tracing::warn!("repaired {file} from {source}");
     Ok(())
+}
+
+/// Reads the file, repairs it if need be, and gives whether the copy is left without it.
+pub(crate) async fn lacks<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
+    let _pinned = copy.pin(vec![file.to_owned()]);
+    transfer::owns(copy, file)
+        && !transfer::is_intact(copy, file).await
+        && transfer::is_named(copy, file)
+        && repair(copy, file).await.is_err()
+        && transfer::is_named(copy, file)
+}
+
+/// Takes a part of a file from a [former directory](crate::former_directory), which cannot be
+/// called. The file replaces this copy's only if all of it arrives intact.
+pub(crate) async fn take_given<M: Machine>(
+    copy: &SliceCopy<M>,
+    file: &str,
+    offset: u64,
+    Chunk { file_bytes, bytes }: Chunk,
+) -> bool {
+    if !transfer::is_named(copy, file) {
+        return false;
+    }
+    let (node, partial) = (&copy.node, transfer::partial_path(&format!("{file}.given")));
+    let _busy = transfer::lock_file(copy, file).await;
+    copy.files.lock().lease(&partial);
+    let is_last = offset.saturating_add(bytes.len() as u64) >= file_bytes;
+    let (disk, path) = (node.host.disk.clone(), partial.clone());
+    let open = move || if offset == 0 { disk.create(&path) } else { disk.open(&path) };
+    let Ok(target) = node.host.compute(open).await else { return false };
+    let is_written = node.host.durably(target.write_and_sync(offset, bytes)).await.is_ok();
+    if !is_written || !is_last {
+        return is_written;
+    }
+    let is_repaired = transfer::is_intact_at(copy, file, &partial).await
+        && transfer::publish(node, &partial, file).await.is_ok();
+    if is_repaired {
+        copy.files.lock().complete.insert(file.to_owned());
+        tracing::warn!("repaired {file} from a former directory");
+    }
+    is_repaired
 }
 
 /// Fetches the files that a stale copy's state names and its disk lacks. Returns false if a holder
@@ -126,6 +172,7 @@ pub(crate) async fn obtain_for_catch_up<M: Machine>(
 pub(crate) async fn defect_of<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> Option<Defect> {
     let is_needed = || *copy.role.borrow() == Role::Acting && transfer::is_named(copy, &file);
     if !is_needed() || transfer::is_intact(copy, &file).await {
+        copy.files.lock().unreadable_since.remove(&file);
         return None;
     }
     let (disk, path) = (copy.node.host.disk.clone(), file.clone());
@@ -133,9 +180,23 @@ pub(crate) async fn defect_of<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -
     let defect = match copy.node.host.compute(read).await {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Defect::Missing,
         Ok(true) => Defect::Damaged,
+        Ok(false) if is_alone_unreadable(copy, &file).await => Defect::Damaged,
         Ok(false) | Err(_) => Defect::Unreadable,
     };
     is_needed().then_some(defect)
+}
+
+/// For a file of which the device has just read nothing: whether that has lasted, and the device
+/// reads the log. The fault is then the file's, and not that of a disk which may come back.
+async fn is_alone_unreadable<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
+    let since =
+        *copy.files.lock().unreadable_since.entry(file.to_owned()).or_insert_with(Instant::now);
+    let (disk, logs) = (copy.node.host.disk.clone(), copy.node.log.files.all());
+    let read = move || {
+        let mut opened = logs.iter().filter_map(|log| disk.open(&log.name.path()).ok());
+        opened.any(|log| log.read_at(0, 1).is_ok())
+    };
+    since.elapsed() > UNREADABLE_LIMIT && copy.node.host.compute(read).await
 }
 
 /// The present third worker, and then those that it may have replaced.

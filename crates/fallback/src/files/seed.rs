@@ -83,6 +83,17 @@ fn seed_path(system: SystemId, file: &str) -> String {
     format!("{}/{}", seed_folder(system), file.replace('/', "."))
 }
 
+/// Asks a worker from outside. `None` if it does not answer.
+pub(crate) async fn ask<Reply: DeserializeOwned>(
+    host: &Host,
+    worker: WorkerId,
+    slice: SliceId,
+    request: Request,
+) -> Option<Reply> {
+    let reply = timeout(ANSWER_LIMIT, fetch_reply(host, worker, slice, request)).await;
+    decode(&reply.ok()?.ok()?).ok()
+}
+
 impl Seeder {
     /// Keeps the folder up to date until it is dropped. It returns only if its own disk fails or is
     /// too small, and has then reported that.
@@ -115,9 +126,11 @@ impl Seeder {
         for slice in Vec::from_iter(map.layout.slices_on(self.worker).map(|slice| slice.id)) {
             let roles = *map.roles(slice);
             let sizes: BTreeMap<FilePath, u64> =
-                self.ask(roles.acting.worker, slice, Request::NamedFiles).await?;
+                ask(&self.host, roles.acting.worker, slice, Request::NamedFiles).await?;
             // Any other copy names no files.
-            self.ask::<bool>(roles.acting.worker, slice, Request::IsActing).await?.then_some(())?;
+            ask::<bool>(&self.host, roles.acting.worker, slice, Request::IsActing)
+                .await?
+                .then_some(())?;
             for (file, bytes) in sizes {
                 wanted.insert(seed_path(self.system, &file), Wanted { file, bytes, slice, roles });
             }
@@ -153,16 +166,6 @@ impl Seeder {
         };
         let fetched = stream::iter(wanted).map(obtain).buffer_unordered(MAX_CONCURRENT_FILES);
         fetched.try_fold(true, |all, one| std::future::ready(Ok(all && one))).await
-    }
-
-    async fn ask<Reply: DeserializeOwned>(
-        &self,
-        worker: WorkerId,
-        slice: SliceId,
-        request: Request,
-    ) -> Option<Reply> {
-        let reply = timeout(ANSWER_LIMIT, fetch_reply(&self.host, worker, slice, request)).await;
-        decode(&reply.ok()?.ok()?).ok()
     }
 
     /// Deletes the folder's other files, which include any that were left half written.
@@ -205,7 +208,7 @@ impl Seeder {
         let read = |offset| {
             let (file, bad_sectors) = (wanted.file.clone(), BadSectors::Fail);
             let request = Request::Read { file, offset, bad_sectors };
-            self.ask::<Result<Chunk, String>>(source, wanted.slice, request)
+            ask::<Result<Chunk, String>>(&self.host, source, wanted.slice, request)
         };
         let offsets = (0..wanted.bytes).step_by(CHUNK_BYTES as usize);
         let mut chunks = stream::iter(offsets).map(read).buffered(MAX_CONCURRENT_CHUNKS);

@@ -18,7 +18,7 @@ use crate::copy::SliceCopy;
 use crate::durable::Durably;
 use crate::error::FileError;
 use crate::files::transfer;
-use crate::machine::{FilePath, Machine, Role, directory_of};
+use crate::machine::{FilePath, Machine, Role, directory_of, slice_of_file};
 
 /// A slice whose log stands still is swept this often, for the files that readers have let go.
 const IDLE_SWEEP: Duration = Duration::from_secs(20);
@@ -26,7 +26,7 @@ const IDLE_SWEEP: Duration = Duration::from_secs(20);
 const FILES_PER_SECOND_OF_REST: usize = 2000;
 
 /// Where spared files go. Only an operator deletes them.
-const SET_ASIDE: &str = "set-aside";
+pub const SET_ASIDE: &str = "set-aside";
 
 /// Called when a copy goes on without a file that its state names. The files that it does not name
 /// may be the lost file's inputs or its successor, and so the only place where those rows are left.
@@ -45,6 +45,22 @@ pub(crate) async fn spare_unnamed_files<M: Machine>(copy: &SliceCopy<M>) -> Resu
     let failed = |error| transfer::disk_error(&copy.node, SET_ASIDE, error);
     if host.compute(reserve).await.map_err(failed)? {
         host.durably(host.disk.sync_directory(SET_ASIDE)).await.map_err(failed)?;
+    }
+    Ok(())
+}
+
+/// Moves the files that were spared, and that no sweep has reached, in a directory that is about to
+/// be deleted.
+pub fn finish_setting_aside(disk: &dyn Disk) -> io::Result<()> {
+    for name in disk.list(SET_ASIDE)? {
+        let (file, path) = (name.replacen('.', "/", 1), format!("{SET_ASIDE}/{name}"));
+        if slice_of_file(&file).is_none() || disk.open(&path)?.size()? > 0 {
+            continue;
+        }
+        match transfer::is_absent(disk, &file) {
+            true => disk.remove(&path)?,
+            false => delete_or_set_aside(disk, &file)?,
+        }
     }
     Ok(())
 }

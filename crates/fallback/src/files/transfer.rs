@@ -30,7 +30,7 @@ use crate::machine::{FilePath, Machine, directory_of};
 use crate::messages::{BadSectors, Chunk, PullFailure, Request};
 use crate::node::Node;
 
-pub(super) const CHUNK_BYTES: u64 = 1 << 20;
+pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 pub(super) const MAX_CONCURRENT_CHUNKS: usize = 3;
 /// A large file is synced as it grows, so that no commit waits for the device behind all of it.
 pub(super) const SYNC_EVERY_BYTES: u64 = 8 * CHUNK_BYTES;
@@ -480,7 +480,7 @@ pub(crate) fn source_error(source: WorkerId, path: &str, reason: impl ToString) 
     FileError::Peer { path: path.to_owned(), peer: source, reason: reason.to_string() }
 }
 
-fn chunk_of(
+pub(crate) fn chunk_of(
     disk: &dyn Disk,
     path: &str,
     offset: u64,

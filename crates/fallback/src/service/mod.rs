@@ -18,7 +18,7 @@ use crate::copy::SliceCopy;
 use crate::copy::candidates::Candidates;
 use crate::copy::local::LocalCopies;
 use crate::error::{DrainError, StartError};
-use crate::failover::drain;
+use crate::failover::drain::{self, Directory};
 use crate::failover::reconfiguration;
 use crate::log::{Log, LogFiles};
 use crate::machine::Machine;
@@ -151,7 +151,13 @@ impl<M: Machine> Fallback<M> {
     /// On success no copy here is current, or will become so. On failure the worker carries on, and
     /// catches up with whatever it had given up.
     pub async fn drain(&self) -> Result<(), DrainError> {
-        drain::drain(&self.local).await
+        drain::drain(&self.local, Directory::Stays).await
+    }
+
+    /// Like [`drain`](Self::drain), but other workers must also have fetched the records that this
+    /// one keeps as a third worker.
+    pub async fn drain_for_move(&self) -> Result<(), DrainError> {
+        drain::drain(&self.local, Directory::IsLeft).await
     }
 }
 

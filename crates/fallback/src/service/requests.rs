@@ -11,6 +11,7 @@ use understudy_placement::{NodeId, Roles, SliceId};
 
 use crate::catch_up::backlog;
 use crate::copy::local::LocalCopies;
+use crate::failover::drain;
 use crate::files::{compare, repair, transfer};
 use crate::last_copy::{claim, equalize};
 use crate::machine::{FilePath, Machine, Role};
@@ -102,6 +103,16 @@ async fn answer<M: Machine>(
             encode(&transfer::sizes_by_name(copy?, backlog::uncommitted_files(copy?, upto)?).await)
         }
         Request::Defect(file) => encode(&repair::defect_of(copy?, file).await),
+        Request::CurrentFiles(incarnation) => {
+            let is_current =
+                incarnation == local.node.me.incarnation && *copy?.role.borrow() != Role::Stale;
+            encode(&copy.filter(|_| is_current).map(|copy| transfer::named_files(copy)))
+        }
+        Request::Lacks(file) => encode(&repair::lacks(copy?, &file).await),
+        Request::Give { file, offset, chunk } => {
+            encode(&repair::take_given(copy?, &file, offset, chunk).await)
+        }
+        Request::IsRecordRelieved => encode(&drain::is_record_relieved(copy?, caller)),
         Request::IsActing => encode(&(*copy?.role.borrow() == Role::Acting)),
         Request::Digest(position) => encode(&compare::digest_saved(copy?, position).await),
     })

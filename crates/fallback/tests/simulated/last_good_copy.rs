@@ -7,8 +7,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Positions;
 use understudy_fallback::{
-    DiskFull, FilePath, Pinned, Role, Settings, SliceCopy, Ticket, directory_of, fail_over_from,
-    note_failed_write,
+    DiskFull, DrainError, FilePath, Pinned, Role, Settings, SliceCopy, Ticket, directory_of,
+    fail_over_from, note_failed_write,
 };
 use understudy_host::TAKEOVER_TIMEOUT;
 use understudy_host::simulated::{DiskFaults, DiskImage, Scheduling};
@@ -50,13 +50,13 @@ impl System {
         *self.copy_on(worker).role().borrow()
     }
 
-    fn files(&self, worker: WorkerId) -> Vec<FilePath> {
+    pub fn files(&self, worker: WorkerId) -> Vec<FilePath> {
         self.copy_on(worker).inspect().files.clone()
     }
 
     /// Replaces all of the slice's files, and waits until the old ones are deleted. As with a
     /// compaction, the council records no position.
-    async fn compact(&self, acting: WorkerId) {
+    pub async fn compact(&self, acting: WorkerId) {
         sleep(seconds(1)).await;
         let copy = self.copy_on(acting);
         for _ in 0..FILES_KEPT {
@@ -73,11 +73,11 @@ impl System {
         sleep(seconds(8)).await;
     }
 
-    fn delete(&self, worker: WorkerId, file: &str) {
+    pub fn delete(&self, worker: WorkerId, file: &str) {
         self.hosts.lock()[&worker].disk.remove(file).unwrap();
     }
 
-    fn has_intact(&self, worker: WorkerId, files: &[FilePath]) -> bool {
+    pub fn has_intact(&self, worker: WorkerId, files: &[FilePath]) -> bool {
         let image = self.world.disk(worker).image().0;
         files.iter().all(|file| image.get(file) == Some(&contents_of(file)))
     }
@@ -443,6 +443,52 @@ fn a_file_of_which_nothing_can_be_read_is_not_given_up() {
         assert_eq!(system.role_of(B), Role::Stale);
         let disk = system.hosts.lock()[&A].disk.clone();
         disk.open(&files[0]).unwrap().write_at(0, &contents_of(&files[0])).unwrap();
+        system.assert_both_have(&files).await;
+    });
+}
+
+#[test]
+fn a_file_that_stays_unreadable_on_a_working_disk_stops_no_catch_up() {
+    idle(2, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        let files = system.files(A);
+        system.world.disk(A).make_unreadable(&files[0], 100);
+        system.boot(B);
+        system.until_serving().await;
+        assert!(system.has_intact(B, &files[1..]) && !system.has_intact(B, &files[..1]));
+    });
+}
+
+#[test]
+fn a_third_worker_whose_survivor_is_lost_is_not_drained() {
+    run_with(1, Layout::even(4, 2).unwrap(), Settings::default(), async |system| {
+        system.world.kill(B);
+        sleep(seconds(3)).await;
+        let third = system.third_worker(SLICE).await;
+        system.world.kill(A);
+        let outcome = system.worker(third).unwrap().drain().await;
+        assert!(matches!(outcome, Err(DrainError::SurvivorIsLost { .. })), "{outcome:?}");
+    });
+}
+
+#[test]
+fn a_third_worker_that_is_to_move_waits_until_another_has_its_record() {
+    run_with(1, Layout::even(4, 2).unwrap(), Settings::default(), async |system| {
+        system.stop_writing();
+        system.world.kill(B);
+        sleep(seconds(3)).await;
+        system.compact(A).await;
+        let (third, files) = (system.third_worker(SLICE).await, system.files(A));
+        let next = system.layout.slices_on(third).next().unwrap().peer_of(third);
+        let slow = DiskFaults { sync_ms: 100..=100, ..DiskFaults::default() };
+        system.world.disk(next).set_faults(slow);
+        system.worker(third).unwrap().drain_for_move().await.unwrap();
+        for lost in [third, A] {
+            system.world.kill(lost);
+            system.world.disk(lost).restore(DiskImage::default());
+        }
+        [A, B, third].into_iter().for_each(|worker| system.boot(worker));
         system.assert_both_have(&files).await;
     });
 }

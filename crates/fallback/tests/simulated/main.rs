@@ -1,5 +1,6 @@
 //! Replication under faults, with the real council, on the simulated host. All times are simulated.
 
+mod former_directories;
 mod last_good_copy;
 mod ledger;
 mod races;

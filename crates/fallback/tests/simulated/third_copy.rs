@@ -42,7 +42,7 @@ impl System {
         *self.council().refresh_map().await.unwrap().roles(slice)
     }
 
-    async fn third_worker(&self, slice: SliceId) -> WorkerId {
+    pub async fn third_worker(&self, slice: SliceId) -> WorkerId {
         self.roles(slice).await.third_worker.expect("the slice has a third worker").worker
     }
 

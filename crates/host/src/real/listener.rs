@@ -125,6 +125,10 @@ async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Re
             sink,
             greeting: frame::Greeting { to: network.node, ..greeting },
         });
+    } else if network.node == NodeId::Operator {
+        // A command that listens where a node once did is as good as no process to that node's
+        // callers, who have merely yet to hear of its move.
+        return Err(io::ErrorKind::ConnectionRefused.into());
     } else if (to == network.node) == to_relay {
         return turn_away(sink, format!("{from} wanted {to}, and this is {}", network.node)).await;
     } else if greeting.seat != peers.seat_of(from) {

@@ -38,6 +38,11 @@ impl World {
         (LeftBehind { disk, process: None }, mounted)
     }
 
+    /// A former disk, as the running process of `reader` sees it.
+    pub fn mount(&self, left: &LeftBehind, reader: NodeId) -> Arc<dyn Disk> {
+        left.disk.mount(self.process(reader).expect("the reader has been booted"))
+    }
+
     /// Pauses the node's process, and leaves the node with none, and with an empty disk.
     pub fn leave_behind(&self, node: NodeId) -> LeftBehind {
         self.process(node).inspect(|process| process.leave_behind());

@@ -104,6 +104,7 @@ impl<'a> Case<'a> {
                 | Regime::UntimelyDamage
                 | Regime::InterruptedHealing
                 | Regime::InterruptedResizing
+                | Regime::HealingBesideDamage
         ) && self.outages.contains(&outage)
     }
 

@@ -8,6 +8,7 @@ use understudy_placement::NodeId;
 
 use super::{Faults, note};
 use crate::check::Violation;
+use crate::convergence::copies_agree;
 use crate::observer;
 use crate::system::eventually;
 
@@ -73,6 +74,33 @@ impl Faults {
         self.wait_any_time().await;
         machines.bring_back(cut_off);
         self.demand_service().await
+    }
+
+    /// The rebuild takes damaged files, of which the machine that was cut off has the other copies.
+    pub(super) async fn source_is_damaged(&self) -> Result<(), Violation> {
+        observer::expect_damage();
+        let (cluster, machines) = (self.some_cluster(), &self.system.machines);
+        let (cut_off, former) = (machines.machine_of(cluster[0]), self.world.disk(cluster[0]));
+        self.cut_machine_off(cut_off).await;
+        // The rebuilt worker's disk will have the same damage.
+        cluster[..2].iter().for_each(|&worker| self.note_unfit(worker));
+        let (intact, source) = (former.image().0, self.world.disk(cluster[1]));
+        for (path, bytes) in source.image().0 {
+            if path.ends_with(".segment") && intact.get(&path) == Some(&bytes) {
+                note("a source of a rebuild is damaged", Some(cluster[1]));
+                source.flip_bit(&path, self.dice.roll(0..=bytes.len() as u64 - 1) as usize);
+            }
+        }
+        self.until_vacated(cut_off).await?;
+        self.until_rebuilt().await?;
+        machines.bring_back(cut_off);
+        eventually(async || match machines.has_former_directories(cut_off) {
+            true => Err("a former directory has not been deleted".to_owned()),
+            false => Ok(()),
+        })
+        .await?;
+        self.end_healing().await?;
+        copies_agree(&self.system).await
     }
 
     pub(super) async fn lose_machine(&self, machine: u32) {

@@ -63,6 +63,7 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
             Regime::InterruptedHealing => faults.healing_is_interrupted().await?,
             Regime::Resizing => faults.worker_is_moved().await?,
             Regime::InterruptedResizing => faults.move_is_interrupted().await?,
+            Regime::HealingBesideDamage => faults.source_is_damaged().await?,
             Regime::UntimelyDamage => faults.untimely_damage().await?,
         }
         faults.end_round(began).await?;

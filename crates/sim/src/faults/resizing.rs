@@ -123,7 +123,8 @@ impl Faults {
         let (node, machines) = (NodeId::from(worker), &self.system.machines);
         let (generation, from) = (machines.seats().generation(node), machines.machine_of(node));
         let running = self.system.worker(worker).ok_or("it is not running")?;
-        let drained = run_on(&running.host().clone(), async move { running.drain().await }).await?;
+        let drained =
+            run_on(&running.host().clone(), async move { running.drain_for_move().await }).await?;
         drained.map_err(|error| error.to_string())?;
         self.work(0..=100).await;
         for _ in 0..30 {

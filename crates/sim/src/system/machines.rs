@@ -17,10 +17,11 @@ use understudy_council::{Attendance, Fleet, Room, Seating, Seats};
 use understudy_host::MachineId;
 use understudy_host::simulated::LeftBehind;
 use understudy_placement::{NodeId, Site};
+use understudy_worker::FormerDirectory;
 
 use crate::observer;
 use crate::plan::Plan;
-use crate::system::System;
+use crate::system::{System, run_on};
 
 const IDLE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -57,7 +58,11 @@ impl Machines {
 
     pub fn seating_of(&self, member: NodeId) -> Seating {
         let seats = self.state.lock().seated_under.get(&member).cloned().unwrap_or_default();
-        Seating { seats: watch::Sender::new(seats), fleet: watch::Sender::new(self.fleet.clone()) }
+        Seating {
+            seats: watch::Sender::new(seats),
+            fleet: watch::Sender::new(self.fleet.clone()),
+            ..Seating::default()
+        }
     }
 
     pub fn machine_of(&self, node: NodeId) -> u32 {
@@ -88,15 +93,20 @@ impl Machines {
         state.former.values().chain(&state.given_up).for_each(LeftBehind::kill);
     }
 
+    pub fn has_former_directories(&self, machine: u32) -> bool {
+        self.state.lock().former.keys().any(|key| key.0 == machine)
+    }
+
     fn is_away(&self, machine: u32) -> bool {
         self.state.lock().away.contains(&machine)
     }
 
-    /// Deletes what the machine's nodes have given up, and describes it.
-    fn tidy(&self, machine: u32) -> Room {
+    /// Deletes those of the machine's directories that are given up and `may_go`, and describes it.
+    fn tidy(&self, machine: u32, may_go: impl Fn(NodeId) -> bool) -> Room {
         let State { seats, former, given_up, .. } = &mut *self.state.lock();
-        let is_given_up =
-            |&(on, node): &_, _: &mut _| on == machine && seats.has_given_up(node, on);
+        let is_given_up = |&(on, node): &_, _: &mut _| {
+            on == machine && seats.has_given_up(node, on) && may_go(node)
+        };
         given_up.extend(former.extract_if(.., is_given_up).map(|(_, left)| left));
         Room {
             free_bytes: u64::MAX,
@@ -123,13 +133,41 @@ impl System {
             if self.machines.is_away(machine) {
                 continue;
             }
-            let room = Some(self.machines.tidy(machine));
-            let answer = self.operator.attend(Attendance { host: host.into(), known, room }).await;
+            let redundant = self.redundant_directories(machine).await;
+            let may_go = |node| !matches!(node, NodeId::Worker(_)) || redundant.contains(&node);
+            let room = Some(self.machines.tidy(machine, may_go));
+            let attendance = Attendance { host: host.into(), known, room, kept: Vec::new() };
+            let answer = self.operator.attend(attendance).await;
             if let Some(seats) = answer.ok().and_then(|it| it.seats) {
                 known = Some(seats.version);
                 self.follow(Arc::new(seats));
             }
         }
+    }
+
+    /// The workers that have given up directories there, which pass a real supervisor's test.
+    async fn redundant_directories(&self, machine: u32) -> Vec<NodeId> {
+        let (host, seats) = (&self.operator_host, self.machines.seats());
+        let directory = |(&(on, node), left): (&(u32, NodeId), &LeftBehind)| {
+            let NodeId::Worker(worker) = node else { return None };
+            (on == machine && seats.has_given_up(node, on)).then(|| FormerDirectory {
+                host: host.clone(),
+                council: self.operator.clone(),
+                system: seats.system,
+                worker,
+                disk: self.world.mount(left, host.node),
+            })
+        };
+        let directories =
+            Vec::from_iter(self.machines.state.lock().former.iter().filter_map(directory));
+        let mut redundant = Vec::new();
+        for directory in directories {
+            let node = NodeId::from(directory.worker);
+            let examining =
+                async { understudy_worker::examine(directory).await?.require_redundant().await };
+            redundant.extend((run_on(host, examining).await == Ok(Ok(()))).then_some(node));
+        }
+        redundant
     }
 
     fn follow(self: &Arc<System>, seats: Arc<Seats>) {

@@ -2,35 +2,60 @@
 //! address.
 //!
 //! They cannot be restarted to learn it, because the dead machine's clusters have no worker to
-//! spare. Once the system has been resized, they learn it from the council's roster.
+//! spare. So it goes into the council's roster, where it also shuts out the old processes. Only if
+//! the council has no majority and no roster is each node told instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use understudy_council::{Client, Roster, RosterEntry, Standing};
+use understudy_council::{Client, Move, Roster, RosterEntry};
 use understudy_placement::{CouncilId, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
+use crate::enrolment::as_running;
 use crate::error::{Error, Result};
-use crate::polling::{State, StatusPoller};
+use crate::outage::{self, Outage};
+use crate::polling::{Node, State, StatusPoller};
 use crate::system::System;
-use crate::topology::{Machine, Topology, changes};
+use crate::topology::{Machine, NodeLocation, Topology, changes};
 
 pub async fn run(old: &System, topology: &Path) -> Result<()> {
     let machines = Topology::read(topology)?.machines;
-    if old.seats.roster.is_some() {
-        return replace_in_roster(old, &machines, topology).await;
-    }
-    changes::require_same_places(&old.topology.machines, &machines)
-        .map_err(|conflict| Error::NotAReplacement(conflict.to_string()))?;
+    let roster = roster_for(old, &machines)?;
+    let host = old.operator()?;
+    let poller = StatusPoller::new(old, host.clone())?;
+    let nodes = poller.nodes(&old.locations()).await;
+    let outages = outage::find(&host, &nodes, &poller.map()).await;
+    require_successors(old, &machines, &nodes, &outages)?;
+
+    let has_majority = !matches!(outages[..], [Outage::Council(_)]);
+    let (new, untold) = if old.seats.roster.is_some() {
+        // A new machine that has yet to be started cannot be told from an old one that is down.
+        let is_repeated = roster == old.roster();
+        let down = nodes.iter().filter(|node| is_repeated && node.state == State::Down).count();
+        (replace_in_roster(old, roster).await?, down)
+    } else if has_majority && machines.iter().any(|it| is_new(old, it)) {
+        let old = as_running(old).await?;
+        (replace_in_roster(&old, roster_for(&old, &machines)?).await?, 0)
+    } else {
+        tell_each_node(old, machines).await?
+    };
+    advise(old, &new, topology)?;
+    if untold > 0 { Err(Error::NotTold(untold)) } else { Ok(()) }
+}
+
+fn is_new(old: &System, machine: &Machine) -> bool {
+    !old.topology.machines.iter().any(|it| it.runs_as(machine))
+}
+
+/// Gives the new system, and how many nodes have not confirmed it.
+async fn tell_each_node(old: &System, machines: Vec<Machine>) -> Result<(System, usize)> {
     let new = old.with_machines(machines)?;
     let (host, machines) = (new.operator()?, &new.topology.machines);
-    let is_new = |machine: &Machine| !old.topology.machines.iter().any(|it| it.runs_as(machine));
-    require_successors(old, machines).await?;
     let mut locations = new.locations();
-    locations.retain(|location| !is_new(location.machine));
+    locations.retain(|location| !is_new(old, location.machine));
     let tell = |node| admin::ask(&host, node, Request::Adopt(machines.clone()), SILENCE_LIMIT);
     let replies = join_all(locations.iter().map(|location| tell(location.node))).await;
     new.save()?;
@@ -44,41 +69,72 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
         }
         failures += 1;
     }
-    advise(old, &new, topology)?;
-    if failures > 0 { Err(Error::NotTold(failures)) } else { Ok(()) }
+    Ok((new, failures))
 }
 
-async fn replace_in_roster(old: &System, machines: &[Machine], topology: &Path) -> Result<()> {
-    let roster = replaced(old.roster(), machines).map_err(Error::NotAReplacement)?;
-    require_successors(old, machines).await?;
+async fn replace_in_roster(old: &System, roster: Roster) -> Result<System> {
+    let renewal = |NodeLocation { node, machine, place, port, .. }| {
+        let successor = Machine::from(&roster.machines[place as usize]);
+        let (generation, port) = (old.seats.generation(node), shifted(port, machine, &successor));
+        let is_renewed = !machine.is_found_as(&successor) && !matches!(node, NodeId::Gateway(_));
+        is_renewed.then_some(Move { node, generation, from: place, to: place, port })
+    };
+    let renewed = old.locations().into_iter().filter_map(renewal).collect();
     let council = Client::new(&old.operator()?, old.council_config()?);
-    council.set_roster(roster.clone()).await?;
+    council.replace(roster.clone(), renewed).await?;
     let new = old.with_seats(Arc::new(council.healing().await?.0));
     if new.roster().machines != roster.machines {
         return Err(Error::NotAReplacement("the machines have changed meanwhile".into()));
     }
-    advise(old, &new, topology)
+    Ok(new)
 }
 
-/// Each machine that the roster lacks takes the place of the first with its shares and ports that
-/// `machines` lacks.
-fn replaced(mut roster: Roster, machines: &[Machine]) -> std::result::Result<Roster, String> {
-    let is_missing = |entry: &RosterEntry| {
-        entry.standing == Standing::Joined && machines.iter().all(|it| it.host != entry.host)
-    };
-    for new in machines.iter().map(RosterEntry::from) {
-        let is_alike = |it: &RosterEntry| {
-            (it.share, it.ports, it.standing) == (new.share, new.ports, new.standing)
+/// The port on `successor` of a node that had this one on `machine`.
+fn shifted(port: u16, machine: &Machine, successor: &Machine) -> u16 {
+    port.wrapping_sub(machine.node_port).wrapping_add(successor.node_port)
+}
+
+fn roster_for(old: &System, machines: &[Machine]) -> Result<Roster> {
+    if old.seats.roster.is_some() {
+        return replaced(old, machines).map_err(Error::NotAReplacement);
+    }
+    changes::require_same_places(&old.topology.machines, machines)
+        .map_err(|conflict| Error::NotAReplacement(conflict.to_string()))?;
+    Ok(old.with_machines(machines.to_vec())?.roster())
+}
+
+/// Each machine that the roster lacks takes the place of one with its shares that `machines` lacks:
+/// the first that has nodes, or else the first. During a resize, the shares may be those that a
+/// machine has or those that it is to have.
+fn replaced(old: &System, machines: &[Machine]) -> std::result::Result<Roster, String> {
+    let mut roster = old.roster();
+    let mut seated = vec![[0; 3]; roster.machines.len()];
+    for location in old.locations() {
+        let [members, gateways, workers] = &mut seated[location.place as usize];
+        *match location.node {
+            NodeId::Council(_) => members,
+            NodeId::Gateway(_) => gateways,
+            _ => workers,
+        } += 1;
+    }
+    let is_missing = |entry: &RosterEntry| machines.iter().all(|it| it.host != entry.host);
+    for machine in machines {
+        let new = RosterEntry::from(machine);
+        let is_alike = |&place: &usize| {
+            !old.has_left(place as u32)
+                && (new.share == roster.machines[place].share
+                    || roster.is_resizing && new.share == seated[place])
         };
-        let vacant = || roster.machines.iter().position(|it| is_missing(it) && is_alike(it));
-        let place = roster.place_of(&new.host).or_else(vacant);
-        match place.map(|place| &mut roster.machines[place]).filter(|it| is_alike(it)) {
-            Some(entry) => *entry = RosterEntry { homes: entry.homes.clone(), ..new },
-            None => {
-                let host = new.host;
-                return Err(format!("{host} takes no machine's place, so use `understudy resize`"));
-            }
-        }
+        let vacant = (0..seated.len()).filter(|it| is_missing(&roster.machines[*it]));
+        let vacant = vacant.filter(is_alike).min_by_key(|&it| seated[it] == [0; 3]);
+        let Some(place) = roster.place_of(&new.host).or(vacant).filter(is_alike) else {
+            let host = new.host;
+            return Err(format!("{host} takes no machine's place, so use `understudy resize`"));
+        };
+        let entry = &mut roster.machines[place];
+        let (before, RosterEntry { share, standing, .. }) = (Machine::from(&*entry), &*entry);
+        let homes = entry.homes.iter().map(|&(node, port)| (node, shifted(port, &before, machine)));
+        *entry = RosterEntry { homes: homes.collect(), share: *share, standing: *standing, ..new };
     }
     match roster.machines.iter().find(|it| is_missing(it) && it.share != [0; 3]) {
         Some(RosterEntry { host, .. }) => {
@@ -89,8 +145,7 @@ fn replaced(mut roster: Roster, machines: &[Machine]) -> std::result::Result<Ros
 }
 
 fn advise(old: &System, new: &System, topology: &Path) -> Result<()> {
-    let is_new = |machine: &&Machine| !old.topology.machines.iter().any(|it| it.runs_as(machine));
-    for Machine { host, .. } in new.topology.machines.iter().filter(is_new) {
+    for Machine { host, .. } in new.topology.machines.iter().filter(|it| is_new(old, it)) {
         println!(
             "On {host}, run:  understudy up --topology {} --machine {host}",
             topology.display()
@@ -104,18 +159,22 @@ fn advise(old: &System, new: &System, topology: &Path) -> Result<()> {
 
 /// A machine that is replaced is ignored from then on. So if it still runs, the machines that stay
 /// must be able to serve without it. One that is dead already has nothing more to take away.
-async fn require_successors(old: &System, machines: &[Machine]) -> Result<()> {
-    let locations = old.locations();
-    let nodes = StatusPoller::new(old, old.operator()?)?.nodes(&locations).await;
+fn require_successors(
+    old: &System,
+    machines: &[Machine],
+    nodes: &[Node],
+    outages: &[Outage],
+) -> Result<()> {
+    let running = nodes.iter().filter(|node| node.state != State::Down);
+    let running = BTreeSet::from_iter(running.map(|node| &node.host));
     let (mut leaving, mut staying) = (BTreeMap::new(), Vec::new());
-    for (location, node) in locations.iter().zip(nodes) {
-        let stays = machines.iter().any(|it| it.runs_as(location.machine));
-        match node.state {
-            State::Serving if stays => staying.push(location.node),
-            State::Serving | State::CatchingUp if !stays => {
-                leaving.insert(location.node, node.host);
-            }
-            _ => {}
+    for (location, node) in old.locations().iter().zip(nodes) {
+        let stays = machines.iter().any(|it| it.is_found_as(location.machine));
+        if stays && node.state == State::Serving {
+            staying.push(location.node);
+        } else if !stays && running.contains(&node.host) {
+            // Even a node that is down has its disk.
+            leaving.insert(location.node, &node.host);
         }
     }
     let refuse = |node: &NodeId, need: String| {
@@ -134,6 +193,17 @@ async fn require_successors(old: &System, machines: &[Machine]) -> Result<()> {
                 &one,
                 format!("the rows that it shares with {other} would have no copy"),
             );
+        }
+    }
+    // Any worker may have been a third worker of those rows, and have the only record of commits.
+    if let Some(worker) = leaving.keys().find(|it| matches!(it, NodeId::Worker(_))) {
+        for outage in outages {
+            if let Outage::Rows { workers: [one, other], .. } = outage {
+                return refuse(
+                    worker,
+                    format!("the rows on {one} and {other} may never come back"),
+                );
+            }
         }
     }
     let members = (0..old.topology.council_size()).map(|number| NodeId::from(CouncilId(number)));

@@ -20,8 +20,10 @@ use understudy_worker::SalvageOffer;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Context, Error, Result};
+use crate::healing::{Healing, Rebuild};
 use crate::polling::ANSWER_LIMIT;
 use crate::system::System;
+use crate::topology::racks::first_few;
 
 /// How long a worker that is running is given to describe its copy, or to bring its slice back.
 const DESCRIPTION_LIMIT: Duration = Duration::from_secs(10);
@@ -37,7 +39,8 @@ struct Stranded {
 
 pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Result<()> {
     let host = system.operator()?;
-    let stranded = survey(&host, &Client::new(&host, system.council_config()?)).await?;
+    let council = Client::new(&host, system.council_config()?);
+    let stranded = survey(&host, &council).await?;
     if stranded.is_empty() {
         println!("Every slice has a current copy. There is nothing to salvage.");
         return Ok(());
@@ -60,6 +63,7 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
             (worker, offers[&worker].assessment, silent)
         }));
     }
+    other_sources(system, &host, &council).await?.iter().for_each(|line| println!("{line}\n"));
     if plan.is_empty() {
         return Err(Error::NotSalvaged(stranded.len()));
     }
@@ -109,6 +113,23 @@ async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
         }
         tokio::time::sleep(PAUSE).await;
     }
+}
+
+/// A sentence for each place, besides the slices' own workers, that may have what would be lost.
+/// Any worker may have been a third worker.
+async fn other_sources(system: &System, host: &Host, council: &Client) -> Result<Vec<String>> {
+    let workers = BTreeSet::from_iter(council.map().layout.workers());
+    let silent = first_few(workers.difference(&answering(host, workers.clone()).await));
+    let mut lines = Vec::from_iter((!silent.is_empty()).then(|| {
+        format!("These workers are down, and may have the commits. Start them first: {silent}")
+    }));
+    let (seats, findings) = council.healing().await?;
+    let Healing { rebuilds, alerts, .. } = Healing::of(&system.with_seats(seats.into()), findings);
+    lines.extend(rebuilds.iter().map(|Rebuild { node, from, .. }| {
+        format!("{node} has a former directory on {from}. If that is down, start it first.")
+    }));
+    lines.extend(alerts.iter().map(|alert| format!("Alert: {alert}.")));
+    Ok(lines)
 }
 
 async fn answering(host: &Host, workers: BTreeSet<WorkerId>) -> BTreeSet<WorkerId> {

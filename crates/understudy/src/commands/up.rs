@@ -1,12 +1,12 @@
 //! `understudy up`: settle the topology, check that it can run here, and supervise its nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
-use understudy_placement::Layout;
+use understudy_placement::{Layout, NodeId};
 
 use super::{Directory, down};
 use crate::error::{Context, Error, Result};
@@ -158,6 +158,9 @@ pub async fn prepare(options: &Options) -> Result<System> {
     // The nodes may have been moved while this machine was away.
     let system = joining::with_latest_seats(&system, &system.operator()?).await;
     system.require_own_directories()?;
+    if system.seats.roster.is_none() {
+        require_distinct_ports(&system)?;
+    }
     for location in system.local_seats() {
         // In a system that exists, a port that is taken is the failure of one node, which reports
         // it.
@@ -169,11 +172,14 @@ pub async fn prepare(options: &Options) -> Result<System> {
         }
         _ = std::fs::remove_file(supervisor::failure_mark(&system, location.node));
     }
-    // A machine with the whole council has nobody to ask whether the system is new.
-    let has_council = system.machine.councils == system.topology.council_size();
-    let may_choose = has_council && system.seats.roster.is_none() && heard_layout.is_none();
-    let layout = if may_choose { Some(system.layout()?) } else { system.known_layout()? };
-    system.save_layout(layout.or(heard_layout).as_ref())?;
+    // A member that had the layout from any other machine could go on to found a second council.
+    let has_member = system.local_nodes().iter().any(|it| matches!(it, NodeId::Council(_)));
+    match system.topology.machines.len() {
+        1 => system.settle_layout()?,
+        _ => system.save_layout(
+            system.known_layout()?.or(heard_layout.filter(|_| !has_member)).as_ref(),
+        )?,
+    }
     // Without their roster, the machines of a resized system would number the nodes wrongly.
     if system.seats.version > 0 {
         system.save_seats()?;
@@ -209,7 +215,7 @@ async fn reconcile(
     match found {
         Some(found) => {
             let layout = found.layout.clone();
-            Ok((enrolment::enrol(found, file).await?, Some(layout)))
+            Ok((enrolment::enrol(found, file, is_new).await?, Some(layout)))
         }
         None if !wanted.is_enrolled() => Err(Error::HasLeft),
         None if file.machine(&wanted.machine.host)?.is_found_as(&wanted.machine) => {
@@ -325,6 +331,19 @@ fn require_same_machines(existing: &System, wanted: &System) -> Result<()> {
         return Err(other_machine(existing, wanted));
     }
     changes::require_survivors(old, new, &existing.layout()?, wanted.place()).map_err(unfit)
+}
+
+/// An edit may give a home the port of a node that has been moved to the same machine.
+fn require_distinct_ports(system: &System) -> Result<()> {
+    let mut taken = BTreeMap::new();
+    for location in system.locations() {
+        if let Some(other) = taken.insert((location.place, location.port), location.node) {
+            let (nodes, address) = ([other, location.node], location.address());
+            let conflict = changes::Conflict::SharedPort { nodes, address };
+            return Err(Error::Unfit { directory: system.directory.clone(), conflict });
+        }
+    }
+    Ok(())
 }
 
 fn other_machine(existing: &System, wanted: &System) -> Error {

@@ -2,12 +2,16 @@
 //!
 //! After a cold start the council waits for more than a majority, because a bare one that included
 //! an old disk could have forgotten a commit or a failover. Only the operator can know that no disk
-//! was restored or replaced.
+//! was restored or replaced, or that a system is new although some of its machines do not answer.
 
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use understudy_council::Client;
+use understudy_host::Host;
 
+use crate::admin::{self, Request, SILENCE_LIMIT};
+use crate::enrolment::search;
 use crate::error::{Error, Result};
 use crate::joining;
 use crate::system::System;
@@ -18,8 +22,7 @@ const JOINING_LIMIT: Duration = Duration::from_secs(20);
 pub async fn run(system: &System) -> Result<()> {
     let (host, majority) = (system.operator()?, system.topology.council_size() / 2 + 1);
     // In a system that has never run, the members have not even agreed on its layout.
-    let is_new =
-        system.known_layout()?.is_none() && joining::ask_council(system, &host, majority).await?;
+    let is_new = system.known_layout()?.is_none() && found(system, &host, majority).await?;
     let (council, began) = (Client::new(&host, system.council_config()?), Instant::now());
     let mut heard = council.start_with_fewer().await;
     while is_new && heard.len() < majority as usize && began.elapsed() < JOINING_LIMIT {
@@ -37,4 +40,20 @@ pub async fn run(system: &System) -> Result<()> {
         heard.iter().map(ToString::to_string).collect::<Vec<_>>().join(" and ")
     );
     Ok(())
+}
+
+/// Has the members found the system, unless one has or too few answer. Gives whether this machine
+/// then has the layout.
+async fn found(system: &System, host: &Host, majority: u32) -> Result<bool> {
+    let Some(members) = joining::ask_council(system, host).await? else { return Ok(true) };
+    if members.len() < majority as usize {
+        return Ok(false);
+    } else if let Some((host, _)) =
+        search::ask_around(system, |it| it.latest.is_some()).await?.latest
+    {
+        return Err(Error::Exists(host));
+    }
+    join_all(members.into_iter().map(|it| admin::ask(host, it, Request::Found, SILENCE_LIMIT)))
+        .await;
+    Ok(joining::ask_council(system, host).await?.is_none())
 }

@@ -4,18 +4,19 @@
 //! gives only addresses at which to [ask](search) for the rest. A new machine is added to the
 //! roster with no nodes.
 
-mod search;
+pub mod search;
 pub mod signpost;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use understudy_council::{Client, RosterEntry};
-use understudy_placement::Layout;
+use understudy_placement::{CouncilId, Layout};
 
 use self::search::Findings;
-use crate::admin::Whereabouts;
+use crate::admin::{self, Reply, Request, SILENCE_LIMIT, Whereabouts};
 use crate::error::{Error, Result};
 use crate::system::System;
 use crate::topology::changes::{self, Conflict};
@@ -26,6 +27,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A node that is just starting or dying may fail a call too.
 const REFUSAL_LIMIT: Duration = Duration::from_secs(10);
 const QUIET_WAIT: Duration = Duration::from_secs(3);
+/// Hundreds of machines may each be asking all the others.
+const PAUSE_PER_MACHINE: Duration = Duration::from_millis(50);
 
 /// A running system whose own list of machines must be used instead of the file's.
 pub struct Found {
@@ -33,17 +36,36 @@ pub struct Found {
     pub layout: Layout,
 }
 
+/// Passes over those obstacles to a founding that last only while the machines are starting.
+#[derive(Default)]
+pub struct Obstacles {
+    latest: Option<String>,
+    /// When that is to be told, unless it has been.
+    due: Option<Instant>,
+}
+
+impl Obstacles {
+    /// Gives the obstacle once, when it has lasted.
+    pub fn news(&mut self, obstacle: Option<Error>) -> Option<&str> {
+        let obstacle = obstacle.map(|it| it.to_string());
+        if obstacle != self.latest {
+            (self.latest, self.due) = (obstacle, Some(Instant::now() + QUIET_WAIT));
+        }
+        self.due.take_if(|due| *due <= Instant::now()).and(self.latest.as_deref())
+    }
+}
+
 /// `None` if the topology of `wanted` can be taken as it stands. `is_new` says that this machine
 /// has never been part of a system.
 ///
-/// New machines that cannot reach the old ones must not found a second system. So one that finds no
-/// system waits, for up to `patience`, while any machine turns it away or over a quarter are
-/// silent. Fewer may just be broken.
+/// A new machine that finds no system starts nothing, for up to `patience`, while any machine turns
+/// it away or over a quarter are silent. Its file or its network is then likely to be wrong.
 pub async fn find(wanted: &System, is_new: bool, patience: Duration) -> Result<Option<Found>> {
     let (began, mut unrefused, mut has_warned) = (Instant::now(), Instant::now(), false);
     loop {
-        let Findings { latest, asked, silent, refusing } = search::ask_around(wanted).await?;
-        if let Some(latest) = latest {
+        let Findings { latest, asked, silent, refusing, .. } =
+            search::ask_around(wanted, |it| !is_new || it.latest.is_some()).await?;
+        if let Some((_, latest)) = latest {
             return Ok(in_place_of(wanted, is_new, latest));
         } else if !is_new || refusing.is_empty() && 4 * silent.len() <= asked {
             return Ok(None);
@@ -62,19 +84,30 @@ pub async fn find(wanted: &System, is_new: bool, patience: Duration) -> Result<O
 
 /// For a new machine that found no system, and so has started the nodes that its file gave it.
 /// Returns if the system was only stopped, and has other machines. Those nodes have stored nothing,
-/// since they have yet to learn the layout.
+/// since they have yet to learn the layout. Meanwhile it says what they are waiting for.
 pub async fn until_mistaken(system: &System) {
-    while system.topology.machines.len() > 1 {
-        sleep(2 * RETRY_PAUSE).await;
-        if !matches!(system.known_layout(), Ok(None)) {
+    let (machines, mut obstacles) = (system.topology.machines.len() as u32, Obstacles::default());
+    let is_waiting = || machines > 1 && matches!(system.known_layout(), Ok(None));
+    while is_waiting() {
+        sleep((PAUSE_PER_MACHINE * machines).max(2 * RETRY_PAUSE)).await;
+        let Ok(findings) = search::ask_around(system, |it| it.latest.is_some()).await else {
+            continue;
+        };
+        let obstacle = findings.require_all_new().err();
+        if !is_waiting() {
             break;
-        } else if let Ok(Findings { latest: Some(latest), .. }) = search::ask_around(system).await
-            && in_place_of(system, true, latest).is_some()
-        {
+        } else if findings.latest.is_some_and(|(_, it)| is_mistaken(system, it)) {
             return;
+        } else if let Some(obstacle) = obstacles.news(obstacle) {
+            eprintln!("Waiting, because {obstacle}");
         }
     }
     std::future::pending().await
+}
+
+/// One that has a roster follows the seats by itself.
+fn is_mistaken(system: &System, heard: Whereabouts) -> bool {
+    system.seats.roster.is_none() && in_place_of(system, true, heard).is_some()
 }
 
 fn in_place_of(wanted: &System, is_new: bool, heard: Whereabouts) -> Option<Found> {
@@ -92,7 +125,16 @@ fn in_place_of(wanted: &System, is_new: bool, heard: Whereabouts) -> Option<Foun
 
 /// Adds this machine to the roster, unless it is on it. One that has no nodes may also correct its
 /// entry. `file` is the topology that `up` was given.
-pub async fn enrol(Found { mut system, layout }: Found, file: &Topology) -> Result<System> {
+pub async fn enrol(
+    Found { mut system, layout }: Found,
+    file: &Topology,
+    is_new: bool,
+) -> Result<System> {
+    if system.seats.roster.is_none() {
+        system = as_running(&system).await?;
+    } else if !is_new && system.is_replaced() {
+        return Err(Error::Replaced(system.directory));
+    }
     changes::require_same_nodes(&system.topology, &layout, file).map_err(Error::NotAResize)?;
     let machine = file.machine(&system.machine.host)?;
     let (members, layout) = (system.topology.council_size(), Arc::new(layout));
@@ -114,6 +156,29 @@ pub async fn enrol(Found { mut system, layout }: Found, file: &Topology) -> Resu
         system = system.with_seats(Arc::new(council.healing().await?.0));
     }
     Ok(system)
+}
+
+/// The first roster says for good where each node's home is. So it is made from the machines that
+/// the council's members run with, and not from a file that somebody may have edited, or from the
+/// list of a machine that has been away.
+pub async fn as_running(system: &System) -> Result<System> {
+    let host = system.operator()?;
+    let ask =
+        |number| admin::ask(&host, CouncilId(number).into(), Request::Whereabouts, SILENCE_LIMIT);
+    let replies = join_all((0..system.topology.council_size()).map(ask)).await.into_iter();
+    let answers = Vec::from_iter(replies.filter_map(|reply| match reply? {
+        Reply::Whereabouts(answer) => Some(answer),
+        _ => None,
+    }));
+    let (members, running) = (system.topology.council_size(), answers.len());
+    let latest = answers.iter().max_by_key(|it| it.seats.version);
+    let latest = latest.filter(|it| it.seats.roster.is_some() || 2 * running > members as usize);
+    let latest = latest.ok_or(Error::NoMajority { running, members })?;
+    if latest.seats.roster.is_none() && answers.iter().any(|it| it.machines != latest.machines) {
+        return Err(Error::NotAResize(Conflict::MembersDisagree));
+    }
+    let topology = Topology { machines: latest.machines.clone(), ..system.topology.clone() };
+    Ok(System { topology, ..system.clone() }.with_seats(latest.seats.clone()))
 }
 
 /// A node that comes home takes its first port again.

@@ -14,12 +14,14 @@ use understudy_host::{NetworkError, Service};
 use understudy_placement::NodeId;
 
 use crate::admin::{Reply, Request, Whereabouts};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::system::System;
 use crate::topology::Machine;
+use crate::topology::racks::first_few;
 
-/// Besides those that have members of the council.
-const MACHINES_ASKED: usize = 16;
+/// The first batch has so many machines, besides those that have members of the council.
+const MACHINES_SAMPLED: usize = 16;
+const MACHINES_AT_ONCE: usize = 64;
 const PORTS_TRIED: u32 = 4;
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// The first port usually answers, and the others are then spared.
@@ -27,10 +29,12 @@ const BETWEEN_PORTS: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Findings {
-    /// From a machine that knows the layout.
-    pub latest: Option<Whereabouts>,
+    /// The host of a machine that knows the layout, and its answer.
+    pub latest: Option<(String, Whereabouts)>,
     pub asked: usize,
-    /// The hosts that cannot be reached, or whose processes are stuck.
+    /// The hosts on which nothing runs.
+    pub idle: Vec<String>,
+    /// Those that cannot be reached, or whose processes are stuck.
     pub silent: Vec<String>,
     /// Those that run another system or release, or have other credentials.
     pub refusing: Vec<String>,
@@ -44,28 +48,56 @@ enum Finding {
     Answer(Whereabouts),
 }
 
-pub async fn ask_around(wanted: &System) -> Result<Findings> {
-    let (machines, peers) = (&wanted.topology.machines, wanted.peers()?);
-    let step = machines.len().div_ceil(MACHINES_ASKED);
-    let asked = machines.iter().enumerate().filter(|(nth, it)| nth % step == 0 || it.councils > 0);
-    let asked = Vec::from_iter(asked.map(|it| it.1).filter(|it| it.host != wanted.machine.host));
-    let each = try_join_all(asked.iter().map(|it| ask_machine(wanted, &peers, it))).await?;
-    let (mut findings, mut answers) = (Findings::default(), Vec::new());
-    for (machine, finding) in asked.iter().zip(each) {
-        match finding {
-            Finding::Answer(answer) if is_foreign(wanted, &answer) => {
-                findings.refusing.push(machine.host.clone())
-            }
-            Finding::Answer(answer) if answer.layout.is_some() => answers.push(answer),
-            Finding::Answer(_) | Finding::Idle => {}
-            Finding::Silent => findings.silent.push(machine.host.clone()),
-            Finding::Refusing => findings.refusing.push(machine.host.clone()),
+impl Findings {
+    /// The rule for founding. A machine that is silent or runs nothing may have the system's data,
+    /// so every one must have answered that it has none.
+    pub fn require_all_new(&self) -> Result<()> {
+        let unheard = first_few(self.refusing.iter().chain(&self.silent).chain(&self.idle));
+        match &self.latest {
+            Some((host, _)) => Err(Error::Exists(host.clone())),
+            None if unheard.is_empty() => Ok(()),
+            None => Err(Error::NotAllNew(unheard)),
         }
     }
+}
+
+/// Asks the machines in batches, until none is left or the findings are enough.
+pub async fn ask_around(
+    wanted: &System,
+    is_enough: impl Fn(&Findings) -> bool,
+) -> Result<Findings> {
+    let (machines, peers) = (&wanted.topology.machines, wanted.peers()?);
+    let step = machines.len().div_ceil(MACHINES_SAMPLED);
+    let others = machines.iter().enumerate().filter(|(_, it)| it.host != wanted.machine.host);
+    let (sample, rest): (Vec<_>, Vec<_>) =
+        others.partition(|(nth, it)| nth % step == 0 || it.councils > 0);
     // A `replace` that named this machine may not have reached every node.
-    let lists_it = |all: &[Machine]| all.iter().any(|it| it.host == wanted.machine.host);
-    let latest = answers.into_iter().max_by_key(|it| (it.seats.version, lists_it(&it.machines)));
-    Ok(Findings { latest, asked: asked.len(), ..findings })
+    let rank = |it: &Whereabouts| {
+        (it.seats.version, it.machines.iter().any(|it| it.host == wanted.machine.host))
+    };
+    let mut findings = Findings::default();
+    for batch in [&sample[..]].into_iter().chain(rest.chunks(MACHINES_AT_ONCE)) {
+        let asking = Vec::from_iter(batch.iter().map(|it| ask_machine(wanted, &peers, it.1)));
+        findings.asked += batch.len();
+        for (finding, (_, machine)) in try_join_all(asking).await?.into_iter().zip(batch) {
+            let host = machine.host.clone();
+            match finding {
+                Finding::Answer(it) if is_foreign(wanted, &it) => findings.refusing.push(host),
+                Finding::Answer(it) if it.layout.is_none() => {}
+                Finding::Answer(it) => {
+                    findings.latest.take_if(|(_, latest)| rank(latest) < rank(&it));
+                    findings.latest.get_or_insert((host, it));
+                }
+                Finding::Idle => findings.idle.push(host),
+                Finding::Silent => findings.silent.push(host),
+                Finding::Refusing => findings.refusing.push(host),
+            }
+        }
+        if is_enough(&findings) {
+            break;
+        }
+    }
+    Ok(findings)
 }
 
 /// A machine that has data must not take the roster of another system that has the same name.

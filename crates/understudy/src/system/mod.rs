@@ -14,6 +14,7 @@
 //! Whether a process lives is asked of its lock and never of a recorded pid, which could have been
 //! reused.
 
+mod contents;
 mod roster;
 mod seats;
 
@@ -29,12 +30,12 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::unistd::Pid;
 use understudy_council::Seats;
-use understudy_fallback::SEED_PREFIX;
 use understudy_host::real::privacy;
 use understudy_host::real::{self, Peers};
 use understudy_host::{Host, SystemId};
 use understudy_placement::NodeId;
 
+pub use self::contents::Contents;
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
 use crate::topology::{Machine, NodeLocation, Topology};
@@ -86,7 +87,7 @@ impl System {
                 "every machine must keep its place and its nodes".into(),
             ));
         }
-        if !machines[self.place()].runs_as(&self.machine) {
+        if !machines.get(self.place()).is_some_and(|it| it.runs_as(&self.machine)) {
             return Err(Error::NotAReplacement(format!(
                 "{} is running, and cannot change",
                 self.machine.host
@@ -116,13 +117,14 @@ impl System {
             nodes.retain(|node| !self.seats.moved.contains_key(node));
             nodes
         });
+        let has_data = |it: &NodeId| Contents::of(&self.directory.join(it.to_string())).has_data();
         for &missing in own.iter().filter(|node| !found.contains(*node)) {
             let is_alike = |node: &NodeId| match (node, missing) {
                 (NodeId::Worker(_), NodeId::Worker(_))
                 | (NodeId::Council(_), NodeId::Council(_)) => !own.contains(node),
                 _ => false,
             };
-            if let Some(found) = found.iter().copied().find(is_alike) {
+            if let Some(found) = found.iter().copied().filter(is_alike).find(has_data) {
                 return Err(Error::OtherNodes {
                     directory: self.directory.clone(),
                     found,
@@ -139,7 +141,7 @@ impl System {
         let mut nodes = nodes_named_in(&self.directory);
         nodes.retain(|node| {
             let contents = || Contents::of(&self.directory.join(node.to_string()));
-            let is_its_own = |it: Contents| it.has_been_opened || it.seeds.is_empty();
+            let is_its_own = |it: Contents| !it.own.is_empty() || it.seeds.is_empty();
             self.seats.roster.is_none() || is_its_own(contents())
         });
         nodes
@@ -331,27 +333,6 @@ impl System {
             .trim_start_matches("error: ")
             .to_owned();
         Error::Stillborn { name, last_words, log }
-    }
-}
-
-/// What a node's directory holds.
-#[derive(Default)]
-pub struct Contents {
-    /// A node has run in it, and has left the mark of its format.
-    pub has_been_opened: bool,
-    /// The folders of files that were copied ahead of a move.
-    pub seeds: Vec<PathBuf>,
-}
-
-impl Contents {
-    pub fn of(directory: &Path) -> Contents {
-        let mut contents = Contents::default();
-        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-            let name = entry.file_name().to_string_lossy().into_owned();
-            contents.has_been_opened |= name.starts_with("format-");
-            contents.seeds.extend(name.starts_with(SEED_PREFIX).then(|| entry.path()));
-        }
-        contents
     }
 }
 

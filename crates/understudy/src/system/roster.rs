@@ -7,7 +7,7 @@ use understudy_council::{Roster, RosterEntry, Standing};
 use understudy_placement::NodeId;
 
 use super::System;
-use crate::topology::{Machine, NodeLocation};
+use crate::topology::{Machine, NodeLocation, Topology};
 
 impl From<&RosterEntry> for Machine {
     fn from(entry: &RosterEntry) -> Machine {
@@ -62,13 +62,20 @@ impl System {
 
     /// Whether this is one of the system's machines.
     pub fn is_enrolled(&self) -> bool {
-        self.place() < self.topology.machines.len() && !self.has_left(self.place() as u32)
+        !self.is_replaced() && !self.has_left(self.place() as u32)
+    }
+
+    /// For a machine that has been in the system, whether another has taken its place.
+    pub fn is_replaced(&self) -> bool {
+        self.place() == self.topology.machines.len()
     }
 
     /// Whether the node has no more use for a directory on the machine at this place.
     pub fn has_given_up(&self, node: NodeId, place: u32) -> bool {
         let entry = self.seats.roster.as_ref().and_then(|it| it.machines.get(place as usize));
         match (node, entry) {
+            // The seats say nothing of a machine that has been replaced.
+            _ if place as usize >= self.topology.machines.len() => false,
             (NodeId::Gateway(_), Some(entry)) => entry.homes.iter().all(|home| home.0 != node),
             _ => self.seats.has_given_up(node, place),
         }
@@ -83,6 +90,14 @@ impl System {
         );
         homes.sort_by_key(|home| home.node);
         homes
+    }
+
+    /// The topology with the shares of workers that numbered them, whatever they are now.
+    pub fn first_topology(&self) -> Topology {
+        let mut topology = self.topology.clone();
+        topology.machines.iter_mut().for_each(|machine| machine.workers = 0);
+        self.home_sites().iter().for_each(|it| topology.machines[it.machine as usize].workers += 1);
+        topology
     }
 
     /// The ports for nodes that are moved to this machine, the lowest first.

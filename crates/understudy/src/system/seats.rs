@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use understudy_council::{Fleet, Roster, Seat, Seats, seats_of_member};
@@ -64,6 +64,10 @@ impl System {
         let moved = moved.iter().map(|(node, seat)| (node.to_string(), seat.clone())).collect();
         let saved = serde_json::json!(SavedSeats { system, version, moved, roster });
         self.write_file(FILE, &format!("{saved}\n"))
+    }
+
+    pub fn seats_saved_at(&self) -> Option<SystemTime> {
+        std::fs::metadata(self.directory.join(FILE)).and_then(|it| it.modified()).ok()
     }
 
     /// Resolves once the supervisor has saved other seats than these.
@@ -122,7 +126,9 @@ impl System {
     /// A sentence for each way in which one rack's loss would refuse rows.
     pub fn rack_warnings(&self, layout: &Layout) -> Vec<String> {
         let (workers, members) = (self.worker_sites(), self.member_sites());
-        racks::warnings_at(&self.topology, layout, &workers, &members)
+        let mut warnings = racks::warnings_at(&self.topology, layout, &workers, &members);
+        warnings.extend(racks::warning_of_format_8(&self.first_topology(), layout));
+        warnings
     }
 
     pub fn fleet(&self) -> Fleet {

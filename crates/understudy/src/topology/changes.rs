@@ -4,7 +4,7 @@
 //! under its name starts empty. That is how a lost disk is replaced. But an edit that did it to
 //! every node would make a new, empty database.
 
-use understudy_placement::{Layout, even_clusters};
+use understudy_placement::{Layout, NodeId, even_clusters};
 
 use super::racks::first_few;
 use super::{Machine, Topology};
@@ -50,6 +50,13 @@ pub enum Conflict {
          the machine, or remove it and add it under another name"
     )]
     Readdressed(String),
+    #[error(
+        "{} and {} would both listen on {address}, since one has been moved there. Start with the \
+         old file, and change the gateways with `understudy resize`",
+        nodes[0],
+        nodes[1]
+    )]
+    SharedPort { nodes: [NodeId; 2], address: String },
     #[error("the council's only member cannot be moved from {0}")]
     OnlyMember(String),
     #[error("the council's members run with different topologies. Start them all with one first")]

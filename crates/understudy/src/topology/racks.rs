@@ -38,6 +38,19 @@ pub fn warnings_at(
     clusters_by_rack.into_iter().map(two_copies).chain(council).collect()
 }
 
+/// That format paired neighbours in the file, which are likely to share a rack. Once racks are
+/// named, the other warnings say whether they do.
+pub fn warning_of_format_8(first: &Topology, layout: &Layout) -> Option<String> {
+    let is_it = |chosen: Result<Layout, _>| chosen.is_ok_and(|it| it == *layout);
+    let is_at_risk = first.machines.iter().all(|machine| machine.rack.is_none())
+        && first.machines.iter().filter(|machine| machine.workers > 0).count() > first.cluster_size
+        && is_it(first.layout_of_format_8())
+        && !is_it(first.choose_layout());
+    let warning = "an earlier release formed the clusters from neighbouring machines, so one rack \
+                   may hold both copies of some rows. Name the racks, and resize";
+    is_at_risk.then(|| warning.to_owned())
+}
+
 pub fn first_few(all: impl IntoIterator<Item = impl ToString>) -> String {
     let mut all = all.into_iter();
     let named = Vec::from_iter(all.by_ref().take(MAX_NAMED).map(|it| it.to_string())).join(", ");

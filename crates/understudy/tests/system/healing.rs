@@ -1,12 +1,14 @@
 //! Machines that fall silent while nobody is there.
 
 use std::fs;
+use std::net::TcpStream;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, getsid};
 use serde_json::{Value, json};
 
 use crate::fleet::{Entry, Fleet, entries, in_racks_of};
+use crate::resizing::edit;
 use crate::support::{eventually, fail, succeed};
 use crate::upkeep::under_load;
 
@@ -176,4 +178,26 @@ fn a_silent_rack_is_left_to_the_operator_and_the_other_clusters_can_be_restarted
         fleet.disks[0].status()["rack_warnings"],
         json!(["rack r0 holds a majority of the council"])
     );
+}
+
+#[test]
+fn a_machine_that_was_healed_away_causes_no_warning_and_its_successor_keeps_its_port() {
+    let fleet = Fleet { settings: "heal_after = \"3s\"\n", ..Fleet::new(3) };
+    fleet.start(&with_spare(1));
+    fleet.stop([2]);
+    eventually("they have moved", || fleet.nodes_on(3) == ["council-2", "worker-2"]);
+    eventually("they are whole", || healing(&fleet)["rebuilds"] == json!([]));
+    succeed(&mut fleet.up(2));
+    let first_port = ("127.0.0.3", fleet.disks[2].port + 2);
+    eventually("the empty machine answers", || TcpStream::connect(first_port).is_ok());
+
+    // This directory has only the first topology.
+    let desk = &fleet.disks[7];
+    fs::copy(&fleet.file, desk.directory.path().join("topology.toml")).unwrap();
+    fs::write(desk.directory.path().join("machine"), "127.0.0.1").unwrap();
+    assert_eq!(String::from_utf8(desk.command("status").output().unwrap().stderr).unwrap(), "");
+
+    fleet.stop([3]);
+    edit(fleet.file.path(), "workers = 0\ngateways = 0", "workers = 0\ngateways = 2");
+    assert!(fail(&mut fleet.up(3)).contains("would both listen on"));
 }

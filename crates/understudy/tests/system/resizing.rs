@@ -11,28 +11,28 @@ use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use crate::fleet::{Entry, Fleet, entries};
-use crate::support::{eventually, fail, succeed};
+use crate::support::{connect, eventually, fail, rows, succeed};
 use crate::upkeep::under_load;
 
-const SALES: &str =
+pub const SALES: &str =
     "CREATE TABLE sale AS SELECT n, md5(n::text) AS note FROM generate_series(1, 300000) n";
-const TOTAL: &str = "SELECT count(*), count(DISTINCT note) FROM sale";
-const ALL_SALES: &str = "300000|300000\n";
+pub const TOTAL: &str = "SELECT count(*), count(DISTINCT note) FROM sale";
+pub const ALL_SALES: &str = "300000|300000\n";
 
 /// Each machine's host, members and workers.
-fn shares(machines: &[(usize, u32, u32)]) -> Vec<Entry> {
+pub fn shares(machines: &[(usize, u32, u32)]) -> Vec<Entry> {
     let entry =
         |&(host, councils, workers)| Entry { host, disk: host, councils, workers, rack: None };
     machines.iter().map(entry).collect()
 }
 
-fn resize(fleet: &Fleet) -> Command {
+pub fn resize(fleet: &Fleet) -> Command {
     let mut command = fleet.disks[0].command("resize");
     command.arg("--topology").arg(fleet.file.path());
     command
 }
 
-fn edit(path: &std::path::Path, old: &str, new: &str) {
+pub fn edit(path: &std::path::Path, old: &str, new: &str) {
     let text = fs::read_to_string(path).unwrap();
     assert!(text.contains(old), "{text}");
     fs::write(path, text.replacen(old, new, 1)).unwrap();
@@ -243,4 +243,43 @@ fn a_destination_that_is_destroyed_halfway_costs_no_request() {
     });
     assert_eq!([3, 4].map(|host| fleet.nodes_on(host)), [["worker-2"], ["worker-1"]]);
     assert_eq!(fleet.psql(TOTAL), ALL_SALES);
+}
+
+#[test]
+fn a_gateway_that_was_paused_while_the_whole_council_moved_serves_again() {
+    let fleet = Fleet::new(2);
+    fleet.start(&shares(&[(0, 0, 2), (1, 3, 0), (2, 0, 0)]));
+    let gateway = fleet.disks[0].node("gateway-0")["pid"].as_i64().unwrap() as i32;
+    kill(Pid::from_raw(gateway), Signal::SIGSTOP).unwrap();
+    fleet.write(&shares(&[(0, 0, 2), (1, 0, 0), (2, 3, 0)]));
+    let mut running = resize(&fleet).spawn().unwrap();
+    eventually("the members have moved", || fleet.nodes_on(1).is_empty());
+    eventually("they have ended", || {
+        !(0..3).any(|it| fleet.has_directory(1, &format!("council-{it}")))
+    });
+    kill(Pid::from_raw(gateway), Signal::SIGCONT).unwrap();
+    assert!(running.wait().unwrap().success());
+    let mut create = Command::new("psql");
+    create.args([&fleet.disks[0].url(), "-c", "CREATE TABLE IF NOT EXISTS sale (n int)"]);
+    eventually("it serves", || create.output().unwrap().status.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_temporary_tables_of_a_gateway_that_is_removed_are_dropped() {
+    let (fleet, entries) = (Fleet::new(2), entries(&[1, 0]));
+    fleet.start(&entries);
+    fleet.psql("CREATE TABLE sale (n int)");
+    edit(fleet.file.path(), "gateways = 0", "gateways = 1");
+    succeed(&mut resize(&fleet));
+    let staying = fleet.disks[0].connect().await;
+    rows(&staying, "CREATE TEMP TABLE own AS SELECT 42").await;
+    let leaving = connect(&fleet.disks[0].url().replace("127.0.0.1", "127.0.0.2")).await;
+    rows(&leaving, "CREATE TEMP VIEW own AS SELECT n FROM sale").await;
+    let mut drop = Command::new("psql");
+    fail(drop.args([&fleet.disks[0].url(), "-c", "DROP TABLE sale"]));
+
+    fleet.write(&entries);
+    succeed(&mut resize(&fleet));
+    eventually("the view is gone", || drop.output().unwrap().status.success());
+    assert_eq!(rows(&staying, "TABLE own").await, ["42"]);
 }

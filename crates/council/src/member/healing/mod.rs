@@ -32,7 +32,7 @@ use crate::batcher::Batcher;
 use crate::protocol::ATTENDANCE_HOLD;
 use crate::state::Command;
 use crate::{
-    Attendance, Findings, Fleet, Instructions, Intent, Move, PlannedMove, Prospects, Room, Seats,
+    Attendance, Findings, Fleet, Instructions, Intent, Move, PlannedMove, Prospects, Seats,
 };
 
 /// A supervisor that has not attended for this long is taken to be gone.
@@ -47,7 +47,7 @@ pub(super) struct Healer {
     context: Arc<MemberContext>,
     proposals: Arc<Batcher<Command, Bytes>>,
     /// When each machine's supervisor last attended, and what it said.
-    attendance: Mutex<BTreeMap<u32, (Instant, Option<Room>)>>,
+    attendance: Mutex<BTreeMap<u32, (Instant, Attendance)>>,
     findings: Mutex<Findings>,
     intent: Mutex<Option<(Instant, Intent)>>,
     /// A resize is waiting for former seats to be released.
@@ -71,11 +71,12 @@ impl Healer {
         let with_progress = |planned: PlannedMove| {
             let NodeId::Worker(worker) = planned.node else { return (planned, None) };
             let attendance = self.attendance.lock();
-            let room = attendance.get(&planned.to).and_then(|(_, room)| room.as_ref());
+            let room = attendance.get(&planned.to).and_then(|(_, it)| it.room.as_ref());
             (planned, room.and_then(|room| room.seeds.get(&worker).cloned()))
         };
         let moves = self.intent().map(|it| it.moves.into_iter().map(with_progress).collect());
-        (self.seats(), Findings { moves, ..self.findings.lock().clone() })
+        let is_established = self.context.machine.state().has_most_workers();
+        (self.seats(), Findings { moves, is_established, ..self.findings.lock().clone() })
     }
 
     fn intent(&self) -> Option<Intent> {
@@ -97,10 +98,12 @@ impl Healer {
         let attendance = self.attendance.lock();
         let attending = attendance.iter().filter(|(_, (at, _))| at.elapsed() < ABSENT_AFTER);
         let rooms =
-            attending.clone().filter_map(|(&machine, (_, room))| Some((machine, room.clone()?)));
+            attending.clone().filter_map(|(&machine, (_, it))| Some((machine, it.room.clone()?)));
         let rooms = rooms.filter(|(_, room)| room.command == Some(intent.command));
+        let informed = attending.clone().filter(|(_, (_, it))| it.known == Some(seats.version));
+        let kept = informed.map(|(&machine, (_, it))| (machine, it.kept.clone())).collect();
         let attending = attending.map(|(&machine, _)| machine).collect();
-        Some(Prospects { seats, rooms: rooms.collect(), attending })
+        Some(Prospects { seats, rooms: rooms.collect(), attending, kept })
     }
 
     /// A leader that simply left would hold up every request until the others had missed it.
@@ -115,10 +118,11 @@ impl Healer {
         Seats { system: state.lineage.system(), ..Seats::clone(&state.seats) }
     }
 
-    pub async fn attend(&self, Attendance { host, known, room }: &Attendance) -> Instructions {
+    pub async fn attend(&self, attendance: &Attendance) -> Instructions {
+        let Attendance { host, known, kept, .. } = attendance;
         let MemberContext { fleet, machine, .. } = &*self.context;
         let place = fleet.borrow().machines.iter().find(|it| it.1.0 == *host).map(|it| *it.0);
-        self.attendance.lock().extend(place.map(|it| (it, (Instant::now(), room.clone()))));
+        self.attendance.lock().extend(place.map(|it| (it, (Instant::now(), attendance.clone()))));
         let is_known = || Some(machine.state().seats.version) == *known;
         let mut cursor = machine.watch_cursor();
         let arriving = || {
@@ -133,10 +137,13 @@ impl Healer {
         _ = timeout(hold, async { while is_known() && cursor.changed().await.is_ok() {} }).await;
         let is_rebuilding = machine.state().seats.rebuilding().next().is_some();
         let command = self.intent().map(|intent| intent.command);
-        let wants_room =
-            is_rebuilding || command.is_some() || !self.findings.lock().silent.is_empty();
+        let wants_room = is_rebuilding
+            || command.is_some()
+            || !self.findings.lock().silent.is_empty()
+            || kept.iter().any(|it| !it.records.is_empty());
         let seats = (!is_known()).then(|| self.seats());
-        Instructions { seats, wants_room, seed: arriving(), command }
+        let is_established = machine.state().has_most_workers();
+        Instructions { seats, wants_room, seed: arriving(), command, is_established }
     }
 
     /// Runs for as long as this member leads.
@@ -167,7 +174,7 @@ impl Healer {
             if self.context.host.planted(Bug::ReleaseFormerSeatEarly) {
                 whole.extend(seats.rebuilding().map(|(node, _)| node));
             }
-            self.publish(Findings { silent: survey.silent, alerts, moves: None });
+            self.publish(Findings { silent: survey.silent, alerts, ..Findings::default() });
             join_all(moves.into_iter().map(|it| self.reseat(&fleet, it))).await;
             join_all(whole.into_iter().map(|it| self.release(it, seats.generation(it)))).await;
         }
@@ -194,8 +201,19 @@ impl Healer {
         silent_since.retain(|machine, _| survey.silent.contains_key(machine));
 
         let troubled = survey.silent.keys().flat_map(|machine| nodes[machine].iter().copied());
+        let mut troubled = Vec::from_iter(troubled.chain(seats.rebuilding().map(|(node, _)| node)));
+        for (&machine, (_, attendance)) in &*self.attendance.lock() {
+            survey.kept.extend(attendance.kept.iter().map(|it| (machine, it.clone())));
+        }
+        for (_, kept) in survey.kept.iter().filter(|(_, it)| fleet.homes.contains_key(&it.node)) {
+            let state = self.context.machine.state();
+            let slices = state.slices.layout().slices();
+            for slice in kept.records.iter().filter_map(|it| slices.get(it.0 as usize)) {
+                troubled.extend([kept.node, slice.primary.into()]);
+            }
+        }
         let mut concerned = BTreeSet::new();
-        for node in troubled.chain(seats.rebuilding().map(|(node, _)| node)) {
+        for node in troubled {
             concerned.extend(policy::group_of(fleet, &self.context.machine.state(), node));
         }
         let if_ready = async |node| (self.ping(node).await == Answer::Ready).then_some(node);
@@ -204,7 +222,7 @@ impl Healer {
 
         let mut attendance = self.attendance.lock();
         attendance.retain(|_, (at, _)| at.elapsed() < ABSENT_AFTER);
-        survey.attending = attendance.iter().map(|(&it, (_, room))| (it, room.clone())).collect();
+        survey.attending = attendance.iter().map(|(&on, (_, it))| (on, it.room.clone())).collect();
         survey
     }
 

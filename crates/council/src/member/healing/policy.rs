@@ -8,17 +8,17 @@
 //!   joins one in a rack only if no machine that is up would avoid that. Among the machines that
 //!   are left and have room, the one with fewest workers is taken.
 //! - A worker goes back to a former directory if a slice that was last current there has lost its
-//!   other copy.
+//!   other copy, or if a slice of which that has a third worker's record cannot come back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use understudy_placement::{Member, NodeId, Roles, Site};
+use understudy_placement::{Member, NodeId, Roles, Site, SliceId};
 
 use super::ABSENT_AFTER;
 use crate::member::recovery::answers_needed;
 use crate::state::State;
-use crate::{Fleet, FormerSeat, Move, Room};
+use crate::{Fleet, FormerSeat, KeptDirectory, Move, Room};
 
 /// Healing stops if more machines than this are silent, or more than a quarter and more than one.
 const MAX_SILENT: usize = 3;
@@ -38,6 +38,8 @@ pub struct Survey {
     pub ready: BTreeSet<NodeId>,
     /// The machines whose supervisors attend.
     pub attending: BTreeMap<u32, Option<Room>>,
+    /// The directories that have been given up and not deleted, each with its machine.
+    pub kept: Vec<(u32, KeptDirectory)>,
 }
 
 #[derive(Debug, Default)]
@@ -53,6 +55,7 @@ pub struct Plan {
 pub fn plan(fleet: &Fleet, state: &State, survey: &Survey) -> Plan {
     let mut planner = Planner { fleet, state, survey, plan: Plan::default() };
     state.seats.rebuilding().for_each(|(node, _)| planner.review_rebuild(node));
+    survey.kept.iter().for_each(|(machine, kept)| planner.review_kept(*machine, kept));
     let is_due = |machine: u32| {
         let attends = survey.attending.contains_key(&machine);
         let limit = fleet.heal_after.max(if attends { TIME_TO_START } else { ABSENT_AFTER });
@@ -118,6 +121,33 @@ impl Planner<'_> {
                 host_of(fleet, former.machine)
             )),
             (None, None) => {}
+        }
+    }
+
+    fn review_kept(&mut self, machine: u32, kept: &KeptDirectory) {
+        let (Planner { fleet, state, survey, .. }, node) = (&*self, kept.node);
+        // The evicted copy would have taken over, if it had found every commit.
+        let is_stuck = |&slice: &SliceId| {
+            let (Some(roles), Some(slice)) =
+                (state.slices.roles(slice), state.slices.layout().slices().get(slice.0 as usize))
+            else {
+                return false;
+            };
+            roles.standby.is_none()
+                && !self.is_ready(roles.acting)
+                && survey.ready.contains(&slice.peer_of(roles.acting.worker).into())
+        };
+        let is_wanted = kept.records.iter().any(is_stuck)
+            && fleet.homes.contains_key(&node)
+            && state.seats.has_given_up(node, machine)
+            && !state.seats.is_rebuilding(node)
+            && self.move_of(node).is_none()
+            && !self.is_relied_on(node)
+            && group_of(fleet, state, node).into_iter().all(|it| self.machine_of(it) != machine);
+        let alert = kept.alert_on(host_of(fleet, machine));
+        match self.free_port(machine).filter(|_| is_wanted) {
+            Some(port) => self.add_move(node, machine, port),
+            None => self.plan.alerts.extend(alert),
         }
     }
 
@@ -221,16 +251,16 @@ impl Planner<'_> {
 
     /// Whether some slice could not go on without what the worker's present directory holds.
     fn is_relied_on(&self, node: NodeId) -> bool {
-        let State { slices, seats, nodes, .. } = self.state;
+        let State { slices, seats, .. } = self.state;
         let mut all =
             slices.layout().slices().iter().filter_map(|it| Some((it.id, slices.roles(it.id)?)));
         all.any(|(slice, roles)| {
             let is_here = seats.former(node).iter().all(|it| !it.slices.contains(&slice));
-            let third_worker = roles.third_worker.filter(|&it| nodes.is_newest(it));
+            // A third worker that has restarted still has its record.
             roles
                 .copies()
                 .filter(|_| is_here)
-                .chain(third_worker)
+                .chain(roles.third_worker)
                 .any(|it| node == it.worker.into())
                 && !self.can_spare(roles, node)
         })

@@ -3,8 +3,8 @@
 use understudy_placement::{CouncilId, Epoch, Incarnation, Layout, Member, Roles, Site, WorkerId};
 
 use super::*;
-use crate::Change;
 use crate::state::State;
+use crate::{Change, Room};
 
 const HEAL_AFTER: Duration = Duration::from_secs(60);
 
@@ -167,6 +167,41 @@ fn the_log_moves_a_worker_on_purpose_only_if_nothing_relies_on_it() {
     assert!(can_move(&state, 3));
     state.nodes.end_incarnation(WorkerId(4).into());
     assert!(!can_move(&state, 3), "a peer has restarted");
+}
+
+/// Worker 0 was left alone with the first slice, and has restarted since. Worker 5 is or was its
+/// third worker.
+fn scene_with_lost_survivor(third_worker: u32) -> Scene {
+    let mut scene = scene(&[0, 1, 2, 3]);
+    let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation::default() };
+    let (slice, from) = (scene.state.slices.layout().slices()[0], member(0));
+    let third_worker = Some(member(third_worker));
+    let roles = Roles { acting: from, standby: None, third_worker, ..Roles::initial(&slice) };
+    let changes = vec![Change { slice: slice.id, from_epoch: Epoch(0), roles, claim: None }];
+    scene.state.apply_all(vec![Command::Reconfigure { from, changes }]);
+    scene.state.nodes.end_incarnation(from.worker.into());
+    scene
+}
+
+#[test]
+fn a_third_worker_that_has_restarted_is_still_relied_on() {
+    let mut scene = scene_with_lost_survivor(5).without(2);
+    scene.state.nodes.end_incarnation(WorkerId(5).into());
+    assert!(scene.alerts().contains("worker-5 cannot be moved"), "{}", scene.moves());
+}
+
+#[test]
+fn a_worker_goes_back_to_a_record_without_which_a_slice_cannot_come_back() {
+    let (mut scene, node) = (scene_with_lost_survivor(2), WorkerId(5).into());
+    let moved = Command::Reseat(Move { node, generation: 0, from: 2, to: 3, port: 1 });
+    scene.state.apply_all(vec![moved, Command::ReleaseFormerSeats { node, generation: 1 }]);
+    let mut moves_for = |slice: usize| {
+        let records = [scene.state.slices.layout().slices()[slice].id].into();
+        let kept = crate::KeptDirectory { node, may_be_needed: true, alert: None, records };
+        scene.survey.kept = vec![(2, kept)];
+        scene.moves()
+    };
+    assert_eq!([moves_for(0), moves_for(1)], ["worker-5 m2:1", ""]);
 }
 
 #[test]

@@ -17,18 +17,19 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use understudy_council::{Client, Intent, Move, PlannedMove, Prospects, Roster, SeedProgress};
-use understudy_placement::{CouncilId, Layout, NodeId};
+use understudy_council::{
+    Client, Intent, KeptDirectory, Move, PlannedMove, Prospects, Roster, SeedProgress, Standing,
+};
+use understudy_placement::{Layout, NodeId};
 
 use self::moving::Scene;
 use self::plan::{Itinerary, Step};
-use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
+use crate::enrolment::as_running;
 use crate::error::{Error, Result};
 use crate::observer::Observer;
 use crate::polling::State;
 use crate::system::System;
 use crate::topology::Topology;
-use crate::topology::changes::Conflict;
 use crate::topology::racks::first_few;
 
 const PAUSE: Duration = Duration::from_millis(200);
@@ -53,27 +54,6 @@ pub async fn run(system: &System, file: &Path) -> Result<()> {
         Err(error) = repeating => Err(error),
         done = resize.run(&file) => done,
     }
-}
-
-/// The first roster says for good where each node's home is. So it is made from the machines that
-/// the council's members run with, and not from a file that somebody may have edited.
-async fn as_running(system: &System) -> Result<System> {
-    let host = system.operator()?;
-    let ask =
-        |number| admin::ask(&host, CouncilId(number).into(), Request::Whereabouts, SILENCE_LIMIT);
-    let replies = join_all((0..system.topology.council_size()).map(ask)).await.into_iter();
-    let answers = Vec::from_iter(replies.filter_map(|reply| match reply? {
-        Reply::Whereabouts(answer) => Some(answer),
-        _ => None,
-    }));
-    let members = system.topology.council_size();
-    let latest = answers.iter().max_by_key(|it| it.seats.version);
-    let latest = latest.ok_or(Error::NoMajority { running: 0, members })?;
-    if latest.seats.roster.is_none() && answers.iter().any(|it| it.machines != latest.machines) {
-        return Err(Error::NotAResize(Conflict::MembersDisagree));
-    }
-    let topology = Topology { machines: latest.machines.clone(), ..system.topology.clone() };
-    Ok(System { topology, ..system.clone() }.with_seats(latest.seats.clone()))
 }
 
 /// Repeats the intent, whatever else the command is waiting for, and passes on each answer.
@@ -127,24 +107,48 @@ impl Resize {
         self.move_nodes().await?;
         self.amend(|system| Ok(plan::without_old_gateways(system))).await?;
         self.wait_for_tidying().await?;
-        self.amend(|system| Ok(system.roster().finished())).await?;
+        self.amend(finished).await?;
         conclude(&before, &self.observer.system, &layout);
         Ok(())
     }
 
+    /// A machine that leaves may be switched off, so it must have nothing that may be needed.
     async fn wait_for_tidying(&mut self) -> Result<()> {
-        let began = Instant::now();
-        while began.elapsed() < TIDYING_LIMIT {
-            let Prospects { attending, rooms, .. } = self.look().await?;
-            let is_tidy = |place: &u32| {
-                let is_given_up = |&node: &NodeId| self.observer.system.has_given_up(node, *place);
-                rooms.get(place).is_some_and(|room| !room.directories.iter().any(is_given_up))
+        let (began, mut reported) = (Instant::now(), Instant::now());
+        loop {
+            let Prospects { attending, kept, .. } = self.look().await?;
+            let system = &self.observer.system;
+            let host_of = |place: u32| &system.topology.machines[place as usize].host;
+            let is_awaited = |place: &u32| {
+                kept.get(place).is_none_or(|all| all.iter().any(|it| it.may_be_needed))
+                    && (system.standing_of(*place) == Standing::Leaving
+                        || began.elapsed() < TIDYING_LIMIT)
             };
-            if attending.iter().all(is_tidy) {
-                break;
+            let alerts_of = |&place: &u32| {
+                kept.get(&place)
+                    .into_iter()
+                    .flatten()
+                    .filter_map(move |it| it.alert_on(host_of(place)))
+            };
+            let awaited = Vec::from_iter(attending.into_iter().filter(is_awaited));
+            if awaited.is_empty() {
+                kept.keys().flat_map(alerts_of).for_each(|alert| eprintln!("warning: {alert}"));
+                return Ok(());
+            }
+            let hosts = first_few(awaited.iter().map(|&place| host_of(place)));
+            let is_reading = |place| {
+                let all: &Vec<KeptDirectory> = kept.get(place)?;
+                all.iter().find(|it| it.may_be_needed && it.alert.is_none())
+            };
+            if began.elapsed() > STALL_LIMIT && awaited.iter().find_map(is_reading).is_none() {
+                let alert = awaited.iter().flat_map(alerts_of).next();
+                let silence = || format!("it gave up waiting for {hosts} to save the seats");
+                return Err(Error::ResizeStopped(alert.unwrap_or_else(silence)));
+            } else if reported.elapsed() > REPORT_PERIOD {
+                println!("Waiting for the files that were on {hosts} to be read back elsewhere");
+                reported = Instant::now();
             }
         }
-        Ok(())
     }
 
     /// The leader's next answer.
@@ -302,6 +306,14 @@ fn seed_for<'a>(scene: &Scene<'a>, step: Step) -> Result<Option<&'a SeedProgress
             Err(Error::ResizeStopped(format!("{host} cannot take {worker}: {failure}")))
         }
         seed => Ok(seed),
+    }
+}
+
+/// This command may have been suspended while another marked more machines as leaving.
+fn finished(system: &System) -> Result<Roster> {
+    match system.locations().iter().find(|it| system.standing_of(it.place) != Standing::Joined) {
+        Some(it) => Err(Error::ResizeStopped(format!("{} still has {}", it.machine.host, it.node))),
+        None => Ok(system.roster().finished()),
     }
 }
 

@@ -101,7 +101,7 @@ pub async fn make(host: &Host, council: &Client, wanted: Move, is_up: bool) -> R
     let node = wanted.node;
     match node {
         NodeId::Worker(_) if is_up => {
-            match admin::ask_while_alive(host, node, Request::Depart(Departure::Restart)).await {
+            match admin::ask_while_alive(host, node, Request::Depart(Departure::Move)).await {
                 Some(Reply::Done(Ok(()))) => {}
                 Some(Reply::Done(Err(reason))) => return Err(format!("{node}, since {reason}")),
                 _ => return Err(format!("{node} to answer")),

@@ -1,0 +1,18 @@
+# A join undid replacements, and a replaced machine joined again
+
+**Found by.** An independent review of healing, resizing and replacement, by a model.
+
+**How it showed.** A new machine was started while a replaced one ran and was in its file. The nodes
+were then listed on the old machines again, and every query got `58000`. In a system with a roster,
+a replaced machine that booted became a spare.
+
+**Cause.** The first roster was made from any one machine's list. And a host that the roster lacked
+was taken to be new.
+
+**Fix.** A replacement now makes the roster. A join that makes the first takes it from the council's
+members, which must agree. A machine that knows the layout and is not on the roster is refused.
+
+**Tests.** `neither_an_old_file_nor_a_join_brings_a_replaced_machine_back`. Joins and replacements
+had been tested apart.
+
+**Cost.** A replaced machine needs an empty directory to join again.
