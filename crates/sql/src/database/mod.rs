@@ -2,6 +2,7 @@
 
 mod image;
 mod leftovers;
+mod meanings;
 mod one_table;
 mod point_in_time;
 mod review;
