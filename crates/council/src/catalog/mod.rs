@@ -56,6 +56,7 @@ pub struct CatalogChange {
 
 impl CatalogChange {
     /// As a key to be checked, this stands for every change that [is listed](Self::is_listed).
+    /// Before a key, it stands for those changes to that key.
     pub const LISTING: &str = "?";
 
     /// An entry whose key begins with this is *dated*. Its commit replaces the first eight bytes of
@@ -75,7 +76,8 @@ impl CatalogChange {
     /// it does.
     pub fn affects(&self, key: &str) -> bool {
         key == self.key
-            || (key == Self::LISTING && self.is_listed)
+            || (key.strip_prefix(Self::LISTING))
+                .is_some_and(|rest| self.is_listed && (rest.is_empty() || rest == self.key))
             || key.strip_suffix('*').is_some_and(|prefix| self.key.starts_with(prefix))
     }
 }
@@ -239,6 +241,12 @@ impl Catalog {
             view.commits -= 1;
         }
         Ok(view)
+    }
+
+    /// The commits that were decided after `timestamp`, newest first.
+    pub fn commits_after(&self, timestamp: Timestamp) -> Vec<(Timestamp, Arc<[CatalogChange]>)> {
+        let later = self.recent.iter().rev().take_while(|commit| commit.timestamp > timestamp);
+        later.map(|commit| (commit.timestamp, commit.changes.clone())).collect()
     }
 
     /// The changes that `snapshot` sees although they were decided after it was issued.

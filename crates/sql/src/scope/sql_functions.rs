@@ -3,33 +3,21 @@
 //! As in PostgreSQL, the names in its body are looked up at each call, and with the caller's
 //! privileges even when the call is in somebody else's view. So whoever replaces a function gains
 //! no sight of what the views that call it may read. But within a view the caller's search path
-//! [is not used](BodyScope). And a body given by `RETURN` [keeps its tables](FunctionReads).
+//! [is not used](BodyScope). And a body given by `RETURN` [keeps its names](FunctionReads).
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use understudy_binder::{self as binder, BuiltInRival, KnownRelation, Returns, SqlFunction};
-use understudy_parser::SqlText;
+use understudy_parser::{SqlText, ast};
 use understudy_placement::Timestamp;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
-use super::{Needed, Scope};
+use super::call_names::qualify_calls;
+use super::{Needed, Reading, Scope};
 use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{self, Binding, Body, Entries, FunctionReads, Oid, Relation, ViewDefinition};
-use crate::syntax::{FunctionDefinition, Kind, Name, Privileges, build};
-
-/// How a view's binding records a call. No name of a table has an empty part.
-fn written_call(name: &[String], arguments: usize) -> Name {
-    [name, &[String::new(), arguments.to_string()]].concat()
-}
-
-/// The name, if a binding is that of a call.
-pub(super) fn called_name(binding: &Binding) -> Option<&[String]> {
-    match &binding.written[..] {
-        [name @ .., empty, _] if empty.is_empty() => Some(name),
-        _ => None,
-    }
-}
+use crate::syntax::{FunctionDefinition, Kind, Privileges, build};
 
 impl Scope {
     /// A schema has at most one function of a name for each number of arguments.
@@ -87,7 +75,7 @@ impl Scope {
     /// Notes that a call, with this name, means this function.
     pub(super) fn bind_call(&self, name: &[String], function: &SqlFunction) -> Result<()> {
         self.may_call_in(&function.schema)?;
-        let written = written_call(name, function.parameters.len());
+        let written = Binding::written_call(name, function.parameters.len());
         let binding = Binding { written, oid: Oid(function.oid), columns: Vec::new() };
         let mut notes = self.notes.lock();
         notes.called.push(binding.oid);
@@ -129,6 +117,10 @@ impl Scope {
     ) -> Result<SqlFunction<'_>> {
         let FunctionDefinition { name, parameters, returns, is_strict, body, .. } =
             function.clone();
+        let mut body = body.query()?;
+        if function.keeps_names && oid != Oid(0) {
+            self.restore_calls(oid, &mut body)?;
+        }
         Ok(SqlFunction {
             oid: oid.0,
             schema: schema.to_owned(),
@@ -137,23 +129,24 @@ impl Scope {
             parameters,
             returns,
             is_strict,
-            body: body.query()?,
+            body,
             catalog: self,
         })
     }
 
-    /// The lasting relations that have been named in this scope, in which a body was just bound.
-    pub fn take_reads(&self) -> Result<FunctionReads> {
-        let bindings = std::mem::take(&mut self.notes.lock().bindings);
-        let (mut reads, mut seen) = (Vec::new(), HashSet::default());
-        for binding in bindings.into_iter().filter(Binding::is_read) {
-            if seen.insert(binding.written.clone())
-                && !self.relation_of(binding.oid)?.is_temporary()
+    /// Gives each call in a body the schema and the present name of the function that it meant.
+    fn restore_calls(&self, function: Oid, body: &mut ast::Query) -> Result<()> {
+        let mut meant = HashMap::default();
+        for binding in FunctionReads::of(self, function)?.0 {
+            if binding.called_name().is_some()
+                && let Relation { schema, body: Body::Function(called), .. } =
+                    self.relation_of(binding.oid)?
             {
-                reads.push(binding);
+                meant.insert(binding.written, [schema, called.name]);
             }
         }
-        Ok(FunctionReads(reads))
+        qualify_calls(body, &meant);
+        Ok(())
     }
 
     /// What a name meant when the function was made, unless that has been dropped. It is read as of
@@ -180,21 +173,31 @@ impl Scope {
             false => vec![relation.schema.clone(), relation.name.clone()],
         };
         Ok(Some(KnownRelation {
-            relation: self.read_as(&relation, &present, &binding.columns, owners, as_of)?,
+            relation: self.read_as(
+                &relation,
+                &present,
+                &binding.columns,
+                owners,
+                Reading::at(as_of),
+            )?,
             new_names: binding.new_column_names(&relation),
             dropped: binding.dropped_columns(&relation),
         }))
     }
 
-    /// A body that reads the same tables and columns by their present names.
-    pub(super) fn body_text(&self, function: Oid, body: &SqlText) -> Result<SqlText> {
+    /// A body that means the same, by the present names.
+    pub(super) fn body_text(&self, oid: Oid, function: &FunctionDefinition) -> Result<SqlText> {
         let mut bindings = Vec::new();
-        for binding in FunctionReads::of(&self.catalog, function)?.0 {
+        for binding in FunctionReads::of(&self.catalog, oid)?.0 {
             let relation = self.peek_relation(binding.oid)?;
             bindings.extend(relation.map(|relation| binding.with_successors(&relation)));
         }
-        let as_view = ViewDefinition { query: body.clone(), columns: Vec::new(), bindings };
-        self.with_present_names(&as_view, Vec::new())
+        let as_view =
+            ViewDefinition { query: function.body.clone(), columns: Vec::new(), bindings };
+        match function.keeps_names {
+            true => self.present_text(&as_view),
+            false => self.with_present_names(&as_view, Vec::new()),
+        }
     }
 
     /// The function that a statement names, by its signature or, if it has no namesake, without.
@@ -204,7 +207,7 @@ impl Scope {
             return self.find(name);
         }
         let mut found = Vec::new();
-        for schema in schema.map_or_else(|| self.search_path().collect(), |schema| vec![schema]) {
+        for schema in schema.map_or_else(|| self.schemas_searched(false).collect(), |it| vec![it]) {
             catalog::rely_on_functions(&self.catalog, schema, own);
             let mut members = catalog::relations_in(&self.catalog, schema)?;
             members.retain(|it| it.function().is_some_and(|function| function.name == own));
@@ -250,7 +253,7 @@ impl BodyScope<'_> {
 
     /// The functions that calls with this name meant when the view was made.
     pub fn bound_functions(&self, name: &[String], count: usize) -> Result<Vec<SqlFunction<'_>>> {
-        let (written, mut functions) = (written_call(name, count), Vec::new());
+        let (written, mut functions) = (Binding::written_call(name, count), Vec::new());
         for binding in self.bindings.iter().filter(|binding| binding.written == written) {
             if let Some(relation) = self.scope.find_oid(binding.oid)? {
                 functions.extend(self.callable(&relation, true)?);
@@ -260,7 +263,7 @@ impl BodyScope<'_> {
     }
 
     fn calls(&self) -> impl Iterator<Item = &Binding> {
-        self.bindings.iter().filter(|binding| called_name(binding).is_some())
+        self.bindings.iter().filter(|binding| binding.called_name().is_some())
     }
 
     /// Whether the function's owner could already decide what the view's functions do.
@@ -283,6 +286,11 @@ impl BodyScope<'_> {
         find: impl Fn(&[String]) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         let [bare] = name else { return find(name) };
+        let mut places = ViewDefinition::places_of(self.bindings, bare).peekable();
+        if places.peek().is_some() {
+            let find_in = |schema: &String| find(&[schema.clone(), bare.clone()]).transpose();
+            return places.find_map(find_in).transpose();
+        }
         let known = self.bindings.iter().filter(|binding| binding.written == name);
         for binding in known.chain(self.calls()) {
             if let Some(Relation { schema, .. }) = self.scope.find_oid(binding.oid)?
@@ -304,6 +312,7 @@ impl BodyScope<'_> {
     ) -> Result<()> {
         if let [bare] = name
             && self.bindings.iter().any(Binding::is_skipped_body)
+            && ViewDefinition::places_of(self.bindings, bare).next().is_none()
             && !self.scope.is_outlining()
             && disagrees(&self.reader())?
         {
@@ -364,6 +373,13 @@ impl BodyScope<'_> {
             return found.map_or(Ok(None), |it| self.callable(&it, false)).map(Vec::from_iter);
         }
         let mut functions = self.bound_functions(name, arguments)?;
+        for schema in ViewDefinition::places_of(self.bindings, own) {
+            if let Some(successor) = self.scope.function_in(schema, own, arguments)?
+                && functions.iter().all(|known| known.oid != successor.oid.0)
+            {
+                functions.extend(self.callable(&successor, true)?);
+            }
+        }
         if rival == BuiltInRival::ExactMatch {
             return Ok(functions);
         }
@@ -384,7 +400,8 @@ impl BodyScope<'_> {
             (Some(_), Some(_)) => Err(SqlError::unsupported("AS OF for a system table")),
             (found, _) => Ok(found),
         };
-        let stored = |name: &[String]| self.scope.relation_to_read(name, self.owners, as_of);
+        let stored =
+            |name: &[String]| self.scope.relation_to_read(name, self.owners, Reading::at(as_of));
         let mut found = system_table(name)?;
         if found.is_none() {
             self.check_guess(name, SqlState::UNDEFINED_TABLE, |reader| {

@@ -85,13 +85,27 @@ pub(super) struct Backdating {
 
 impl Transaction {
     /// Keeps the transaction from locking, merely to read them, the tables that `policy` refuses.
+    /// It takes the place of any earlier policy.
     pub fn restrict_locks(&mut self, policy: &LockPolicy) {
-        self.backdating.policy.get_or_insert_with(|| policy.clone());
+        if self.backdating.policy.as_ref().is_none_or(|earlier| !Arc::ptr_eq(earlier, policy)) {
+            self.backdating.policy = Some(policy.clone());
+            self.backdating.may_lock.clear();
+        }
+    }
+
+    /// Exempts a table from the policy, for a lock that a statement may ask for, and has.
+    pub fn allow_locks_on(&mut self, table: TableId) {
+        self.backdating.may_lock.insert(table, true);
     }
 
     /// Declares the catalog entries that have been looked up since the last read of rows. Call it
-    /// before showing the client anything that depends on them, even an error.
+    /// before showing the client anything that depends on them, even an error, or that it has a
+    /// lock.
     pub async fn declare_catalog_reads(&mut self) -> Result<()> {
+        if !self.locks.unchecked.is_empty() {
+            let now = Box::pin(self.coordinator.timestamp()).await?;
+            self.check_locked_tables(now)?;
+        }
         self.declare_reads(&[]).await
     }
 
@@ -140,7 +154,7 @@ impl Transaction {
     pub(super) fn may_backdate(&mut self) -> bool {
         let tables = Vec::from_iter(self.reads.tables());
         let is_worthwhile = self.has_written_in_bulk() || self.only_creates();
-        !self.snapshot.is_shared()
+        self.snapshot.is_own()
             && tables.into_iter().any(|table| is_worthwhile || !self.may_lock(table))
     }
 
@@ -289,8 +303,8 @@ impl Transaction {
         // That relies on the move, which may yet fail or be cut short.
         self.backdating.is_ruled_out = is_sparable;
         coordinator.council().reserve(id, self.first_snapshot(), targets.clone()).await?;
-        let now = coordinator.timestamp().await?;
-        if self.can_move_freely(now).await {
+        let now = coordinator.moment().await?;
+        if self.can_move_freely(now.at).await {
             self.move_snapshot(now).await?;
             self.backdating.is_ruled_out = false;
         } else {

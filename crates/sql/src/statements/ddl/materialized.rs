@@ -6,7 +6,7 @@
 //!
 //! The view is a [copy](understudy_transaction::Transaction::begin_copy) of its query's rows at the
 //! transaction's snapshot, in new storage. So neither its sources' writers nor its own readers can
-//! conflict with a refresh.
+//! conflict with a refresh, unless such a reader writes too.
 
 use understudy_values::Result;
 
@@ -15,7 +15,6 @@ use understudy_rows::Filter;
 use understudy_transaction::LockMode;
 
 use super::create::fill;
-use crate::activity::now;
 use crate::catalog::{self, Relation, Table, relation_key};
 use crate::context::StatementContext;
 use crate::error::failed;
@@ -55,7 +54,7 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     let (view, own) =
         (relation.view().expect("the kind was checked").clone(), relation.name.clone());
     let rows_id = context.transaction.create_table().await.map_err(failed)?;
-    context.transaction.begin_copy(rows_id);
+    context.transaction.begin_copy(rows_id).await.map_err(failed)?;
     // If the snapshot has to move, it must do so before the query is bound.
     context.transaction.view(&[]).await.map_err(failed)?;
     context.transaction.check_copy_is_older(&relation_key(relation.oid)).map_err(failed)?;
@@ -63,10 +62,8 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     let (oid, scope) = (relation.oid, Scope { catalog, ..context.scope() }.as_owner_of(&relation)?);
     let binding = context.services.on_planning_thread(move || {
         let (plan, _) = scope.bind_view((oid, &own), &view, &[], None)?;
-        view.bindings
-            .iter()
-            .filter(|binding| binding.is_read())
-            .try_for_each(|binding| scope.may_read_through_view(&scope.relation_of(binding.oid)?))
+        (view.own_reads()?.into_iter())
+            .try_for_each(|read| scope.may_read_through_view(&scope.relation_of(read)?))
             .map(|()| plan)
     });
     let rows = binding.await?;
@@ -94,7 +91,7 @@ pub(super) async fn fill_view(
     rows: LogicalPlan,
 ) -> Result<u64> {
     let count = fill(context, Table::new(view.clone())?, rows).await?;
-    let time = now() - context.transaction.age_of_sources().as_micros() as i64;
+    let time = context.transaction.time_of_sources().await.map_err(failed)?;
     catalog::set_time_of_rows(context.transaction, view.oid, Some(time));
     Ok(count)
 }
