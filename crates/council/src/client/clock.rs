@@ -1,8 +1,8 @@
 //! The council's time of day, as a client knows it between two of its calls.
 //!
-//! Each timestamp comes with a reading of the council's clock, which bounds that clock's offset from
-//! the client's monotonic one. The offset moves only as far as such bounds demand, so it is soon as
-//! exact as the quickest call.
+//! Each timestamp comes with a reading of the council's clock, which bounds that clock's offset
+//! from the client's monotonic one. The offset moves only as far as such bounds demand, so it is
+//! soon as exact as the quickest call.
 
 use parking_lot::Mutex;
 use tokio::time::Instant;

@@ -304,7 +304,7 @@ impl Transaction {
         }
         let whole = Filter::default();
         let filter = if self.is_too_long(filter) { &whole } else { filter };
-        // Otherwise the range would wait for those who are queued for these rows, as they do for it.
+        // Otherwise the range would deadlock with each of those who are queued for these rows.
         if table.as_of.is_none() {
             Box::pin(self.lock_added_rows(table, filter)).await?;
         }
