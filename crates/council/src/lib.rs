@@ -64,5 +64,5 @@ pub use seats::{FormerSeat, Move, Seat, Seats};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,
     Past, PastTable, PastTimes, Positions, Proposal, Refusal, Resource, SerialPlace, Settled,
-    Stamp, Unreadable, When,
+    Stamp, Superseded, Unreadable, When,
 };
