@@ -30,7 +30,7 @@ use crate::statements::{
     BindPoint, Response, current_plan, execute, make_generic, plan_as_bound, run_candidate,
     shared_candidate,
 };
-use crate::syntax::{Command, Parsed};
+use crate::syntax::{Command, Discard, Parsed};
 
 /// Two workers share two slices, and the salvage of each ends the snapshots of those who wait.
 const MAX_SNAPSHOT_RESTARTS: usize = 2;
@@ -122,6 +122,10 @@ impl Session {
             let outcome = interrupt.guard(pin!(self.attempt(&execution, &mut retries))).await;
             match outcome {
                 Err(error) if self.may_retry(&statement.command, &error, &mut retries) => {}
+                // A later error in the pipeline must not bring the last user's state back.
+                Ok(done) if matches!(*statement.command, Command::Discard(Discard::All)) => {
+                    return Box::pin(self.sync()).await.map(|()| done);
+                }
                 outcome => return self.end_statement(outcome),
             }
         }
@@ -133,6 +137,7 @@ impl Session {
         retries: &mut Retries,
     ) -> Result<Response> {
         let command = &*execution.statement.command;
+        self.heed_revocations(command);
         if retries.failures == 0 && matches!(command, Command::Change(_)) {
             self.start_provisionally()?;
         }
