@@ -18,9 +18,14 @@ The next backup begins a new chain, and takes no layer that the old program left
 `restore` name those backups, and they still restore. A time that both kinds cover comes from the
 sound one, and `--prune` removes nothing until there is one.
 
-**Test.** `each_version_has_its_own_lifetime_whatever_is_wanted_of_the_other_blocks`,
-`random_times_are_restored_with_every_row_and_definition` and
-`it_is_in_doubt_and_is_still_restored_but_not_built_on`.
+**Test.** `each_version_has_its_own_lifetime_whatever_is_wanted_of_the_other_blocks` and
+`it_is_in_doubt_and_is_still_restored_but_not_built_on`. The seeded
+`random_times_are_restored_when_only_rows_change` gets `duplicate key` at `1edc6bb1`.
+
+Backups beside `bench day --profile small` at 6,000 changes a second had failed to restore in four
+runs of five, so they were run again in case of a second cause. One run had 2 workers and a backup
+every 8 s, and one had 4 and 25 s. In all ten restores, each table's count and digest were those of
+`AS OF`.
 
 **Cost.** Each series stores everything once more. Small blocks are no longer put together before
 they are written, which was not measured.

@@ -12,7 +12,8 @@ that a backup is older than that. The [later fixes](three-rare-results.md) had n
 backup.
 
 **Fix.** Each change is listed with its format in `database/meanings.rs`, which now has those of
-format 9. An old backup without tables is taken for the oldest.
+format 9. It also names the roles to which `SET ROLE` gives a superuser's powers. An old backup
+without tables is taken for the oldest.
 
 **Test.** `each_change_of_format_9_is_found_and_its_neighbours_are_not` and
 `an_unnumbered_backup_without_tables_is_taken_for_the_oldest`.

@@ -1,10 +1,12 @@
-//! Stored SQL that still binds, and may give other answers than in the release that wrote it.
+//! Definitions that still work, and may mean something else than in the release that made them.
 
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use understudy_formats::Format;
 use understudy_parser::SqlText;
+use understudy_transaction::Catalog;
 use understudy_values::{Result, SqlType, TimeZone};
 
+use crate::access::{Actor, all_roles};
 use crate::catalog::{ForeignKey, Index, IndexKey, Relation, TableDefinition, is_word};
 use crate::scope::Scope;
 
@@ -80,6 +82,17 @@ pub fn changed_meanings(scope: &Scope, relation: &Relation, rules: Format) -> Re
         reasons.push("a column that is written with its schema is that schema's".to_owned());
     }
     Ok(reasons.iter().map(|reason| format!("may have changed its meaning: now {reason}")).collect())
+}
+
+/// Before format 9 there was no `SET ROLE`, so a superuser's role gave its members less.
+pub fn new_superusers(catalog: &Catalog) -> Result<Vec<String>> {
+    let mut warnings = Vec::new();
+    for role in all_roles(catalog)? {
+        if !role.is_superuser && Actor::of(catalog, &role.id)?.reaches_superuser {
+            warnings.push(format!("role {} can now become a superuser by SET ROLE", role.id.name));
+        }
+    }
+    Ok(warnings)
 }
 
 /// The foreign keys between a `char(n)` and another type.

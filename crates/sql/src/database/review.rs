@@ -9,7 +9,7 @@ use understudy_formats::Format;
 use understudy_transaction::Transaction;
 use understudy_values::{Context, Result, SqlError, SqlState};
 
-use super::meanings::{changed_meanings, padded_keys};
+use super::meanings::{changed_meanings, new_superusers, padded_keys};
 use super::{DATABASE_NAME, Database, TableChoice};
 use crate::access::{RoleId, RowSecurity};
 use crate::activity::now;
@@ -69,6 +69,9 @@ impl Database {
         let (mut transaction, mut warnings) = (self.begin_reading().await?, Vec::new());
         let scope = self.context(&mut transaction, &mut administrator()?).scope();
         let mut relations = catalog::relations(transaction.catalog())?;
+        if rules < Format(9) && choice.is_none() {
+            warnings.extend(new_superusers(transaction.catalog())?);
+        }
         drop(transaction);
         let is_chosen = |it: &Relation| {
             choice.is_none_or(|choice| (&it.schema, &it.name) == (&choice.new.0, &choice.new.1))

@@ -30,7 +30,7 @@ const MAX_LOST_GATEWAYS: u32 = 5;
 
 pub async fn run(system: &System, job: Job) -> Result<()> {
     let (host, started) = (system.operator()?, Instant::now());
-    let mut gateway = a_gateway(system, &host).await?;
+    let mut gateway = a_gateway(system, &host, false).await.ok_or(Error::NoGateway)?;
     let mut id = JobId { command: host.random(), attempt: 0 };
     let (progress, warnings) = loop {
         if let Some(Reply::Finished(outcome)) = attempt(&host, gateway, id, &job).await {
@@ -41,16 +41,8 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
             return Err(Error::JobLost(gateway));
         }
         eprintln!("{gateway} stopped answering; the work goes on as soon as a gateway does");
-        let next = async {
-            loop {
-                tokio::time::sleep(REFRESH).await;
-                if let Ok(next) = a_gateway(system, &host).await {
-                    return next;
-                }
-            }
-        };
-        gateway =
-            tokio::time::timeout(GATEWAY_WAIT, next).await.map_err(|_| Error::JobLost(gateway))?;
+        tokio::time::sleep(REFRESH).await;
+        gateway = a_gateway(system, &host, true).await.ok_or(Error::JobLost(gateway))?;
     };
     let seconds = started.elapsed().as_secs_f64();
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -147,17 +139,25 @@ fn amount(progress: Progress) -> String {
     format!("{} {unit}, {}{stage}", HumanCount(progress.rows), ByteSize(progress.bytes))
 }
 
-/// One on this machine if possible, since the path was typed here.
-async fn a_gateway(system: &System, host: &Host) -> Result<NodeId> {
-    let mut locations = system.locations();
+/// One on this machine if possible, since the path was typed here. Those that are starting or slow
+/// are waited for, and perhaps those that are not running either.
+async fn a_gateway(system: &System, host: &Host, awaits_restart: bool) -> Option<NodeId> {
+    let (mut locations, began) = (system.locations(), Instant::now());
     locations.retain(|location| matches!(location.node, NodeId::Gateway(_)));
     locations.sort_by_key(|location| !system.is_local(location));
-    for location in locations {
-        if let Some(Reply::Gateway { .. }) =
-            admin::ask(host, location.node, Request::Status, SILENCE_LIMIT).await
-        {
-            return Ok(location.node);
+    loop {
+        let mut may_come = awaits_restart;
+        for location in &locations {
+            let asking = admin::ask(host, location.node, Request::Status, Duration::MAX);
+            match tokio::time::timeout(SILENCE_LIMIT, asking).await {
+                Ok(Some(Reply::Gateway { .. })) => return Some(location.node),
+                Ok(None) => {}
+                Ok(Some(_)) | Err(_) => may_come = true,
+            }
         }
+        if !may_come || began.elapsed() > GATEWAY_WAIT {
+            return None;
+        }
+        tokio::time::sleep(REFRESH).await;
     }
-    Err(Error::NoGateway)
 }

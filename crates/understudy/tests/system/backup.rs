@@ -436,6 +436,25 @@ async fn a_backup_outlasts_a_pause_of_its_gateway() {
     succeed(restore(&system, saved.path()).args(["--table", "t299", "--as", "again"]));
 }
 
+#[tokio::test]
+async fn a_command_waits_for_a_gateway_that_is_slow_to_give_its_first_answer() {
+    let (system, saved) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let gateway = Pid::from_raw(system.node("gateway-0")["pid"].as_i64().unwrap() as i32);
+    kill(gateway, Signal::SIGSTOP).unwrap();
+    let mut command = backup(&system, saved.path()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    kill(gateway, Signal::SIGCONT).unwrap();
+    assert!(command.wait().unwrap().success());
+}
+
+/// `c70c74a5` made the backup, after `CREATE USER etl IN ROLE understudy` and `CREATE USER ann`.
+#[tokio::test]
+async fn an_old_backup_names_the_roles_that_can_now_become_superusers() {
+    let system = System::start(&["--workers", "2"]);
+    let warnings = warnings_of(&mut restore(&system, &repository().join("tests/backups/members")));
+    assert_eq!(warnings, ["role etl can now become a superuser by SET ROLE"]);
+}
+
 /// Serves the files under `root` as the bucket `lake`, which may be read but not listed.
 fn store_that_refuses_listings(root: std::path::PathBuf) -> std::net::SocketAddr {
     use std::io::{BufRead, BufReader, Write};

@@ -39,7 +39,7 @@ fn creation(table: &str) -> String {
     )
 }
 
-fn random_change(random: &mut ChaCha8Rng, step: u32) -> String {
+fn random_change(random: &mut ChaCha8Rng, step: u32, share_of_rows: f64) -> String {
     let (t, other) = *[("a", "b"), ("b", "a")].choose(random).unwrap();
     let k = random.random_range(1..40_000);
     let of_rows = [
@@ -64,13 +64,24 @@ fn random_change(random: &mut ChaCha8Rng, step: u32) -> String {
         format!("TRUNCATE {t}; INSERT INTO {t} (k, n) SELECT k, n FROM {other} WHERE k > 0"),
         "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b".into(),
     ];
-    let changes = if random.random_bool(0.6) { &of_rows[..] } else { &of_definitions[..] };
+    let changes =
+        if random.random_bool(share_of_rows) { &of_rows[..] } else { &of_definitions[..] };
     changes.choose(random).unwrap().clone()
 }
 
-/// `SEED` chooses another run.
 #[tokio::test]
 async fn random_times_are_restored_with_every_row_and_definition() {
+    restore_random_times(0.6).await;
+}
+
+/// The tables then last, and their segments gather many changes.
+#[tokio::test]
+async fn random_times_are_restored_when_only_rows_change() {
+    restore_random_times(1.0).await;
+}
+
+/// `SEED` chooses another run.
+async fn restore_random_times(share_of_rows: f64) {
     let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "3"]));
@@ -82,7 +93,7 @@ async fn random_times_are_restored_with_every_row_and_definition() {
         let is_new_chain = round % 2 == 0;
         succeed(add(&old, &series).args(is_new_chain.then_some("--new-chain")));
         for step in 15 * round + 1..=15 * round + 15 {
-            rows(&client, &random_change(&mut random, step)).await;
+            rows(&client, &random_change(&mut random, step, share_of_rows)).await;
             if random.random_bool(0.25) {
                 moments.push((step, now(&client).await, everything(&client).await));
             }
