@@ -15,4 +15,5 @@ only subqueries that are lifted into a join.
 
 **Cost.** None.
 
-**What remains.** The plan still doubles with each such subquery, so enough of them reach the limit.
+**What remains.** The plan still doubles with each such subquery, so an upsert under two such
+policies reaches the limit.

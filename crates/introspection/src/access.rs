@@ -113,6 +113,7 @@ pub struct DefaultPrivileges {
 pub struct RowSecurity {
     pub is_enabled: bool,
     pub is_forced: bool,
+    pub binds_user: bool,
     pub policies: Vec<Policy>,
 }
 

@@ -162,6 +162,9 @@ const DEFINITIONS: &[Definition] = &[
         answer(all.schemas.get(&all.temporary_schema).map_or(0, |own| own.oid))
     }),
     // No other session's is shown.
+    Definition("row_security_active", &[RegClass], 0, Bool, |all, it| {
+        answer(all.class(it).is_some_and(|table| table.row_security.binds_user))
+    }),
     Definition("pg_is_other_temp_schema", &[OID], 0, Bool, |_, _| answer(false)),
     Definition(
         "has_table_privilege has_sequence_privilege",

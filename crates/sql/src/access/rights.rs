@@ -201,6 +201,16 @@ impl Rights {
         own.map(|grant| grant.grantable).fold(Privileges::NONE, Privileges::with)
     }
 
+    /// Whether a grant's options would go to a role without which its grantor would not have them.
+    pub fn closes_circle(&self, new: Grant) -> bool {
+        new.by.is_some_and(|grantor| {
+            let mut without = self.clone();
+            without.grants.retain(|grant| grant.to != new.to);
+            without.revoke_abandoned();
+            !without.options_of(grantor, new.column).include(new.grantable)
+        })
+    }
+
     /// Revokes what no chain of grant options leads to from the owner any longer, and returns
     /// whether there was any. It builds the chains up, so that a circle cannot support itself.
     pub fn revoke_abandoned(&mut self) -> bool {

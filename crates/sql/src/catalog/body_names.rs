@@ -75,7 +75,7 @@ impl ViewDefinition {
         self.add_places(places)
     }
 
-    /// Records the schema of each of these bare names.
+    /// Records the schema of each of these bare names, unless it has one already.
     pub fn add_places(&mut self, places: impl IntoIterator<Item = (String, String)>) -> Result<()> {
         // Every binding has an oid, which must be that of something that outlasts the view.
         let call = self.own_bindings()?.into_iter().find(|it| it.called_name().is_some());
@@ -85,7 +85,11 @@ impl ViewDefinition {
                 oid,
                 columns: Vec::new(),
             };
-            self.bindings.extend(places.into_iter().map(binding));
+            let has_no_place = |(_, bare): &(String, String)| {
+                ViewDefinition::places_of(&self.bindings, bare).next().is_none()
+            };
+            let new = Vec::from_iter(places.into_iter().filter(has_no_place).map(binding));
+            self.bindings.extend(new);
         }
         Ok(())
     }

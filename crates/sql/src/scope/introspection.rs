@@ -221,9 +221,12 @@ impl Scope {
         };
         if is_enabled || is_forced || !policies.is_empty() {
             let policies = policies.into_iter().map(policy).collect();
-            access
-                .row_security
-                .insert(table.oid.0, shown::RowSecurity { is_enabled, is_forced, policies });
+            let user = crate::access::Actor::of(&self.catalog, &self.identity.role)?;
+            let binds_user = !matches!(user.policies_on(&self.catalog, table.oid), Ok(None));
+            access.row_security.insert(
+                table.oid.0,
+                shown::RowSecurity { is_enabled, is_forced, binds_user, policies },
+            );
         }
         Ok(())
     }

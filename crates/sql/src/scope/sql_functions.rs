@@ -287,9 +287,12 @@ impl BodyScope<'_> {
     ) -> Result<Option<T>> {
         let [bare] = name else { return find(name) };
         let mut places = ViewDefinition::places_of(self.bindings, bare).peekable();
-        if places.peek().is_some() {
-            let find_in = |schema: &String| find(&[schema.clone(), bare.clone()]).transpose();
-            return places.find_map(find_in).transpose();
+        // No guess is checked for a name that has a place, so a view from a dump makes none.
+        let is_final =
+            places.peek().is_some() && self.bindings.iter().any(Binding::is_skipped_body);
+        let found = places.find_map(|schema| find(&[schema.clone(), bare.clone()]).transpose());
+        if found.is_some() || is_final {
+            return found.transpose();
         }
         let known = self.bindings.iter().filter(|binding| binding.written == name);
         for binding in known.chain(self.calls()) {

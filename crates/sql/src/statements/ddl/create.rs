@@ -214,7 +214,17 @@ async fn define_view(
         let call = bindings.iter().find(|it| !it.written.is_empty() && !it.is_read());
         bindings.extend(call.map(|call| Binding::skipped_body(call.oid)));
     }
-    Ok((planned, ViewDefinition { query, columns, bindings }))
+    let mut view = ViewDefinition { query, columns, bindings };
+    // A table that a function reads may be moved to another schema, and a new one take its place.
+    let (own, mut places) = (view.own_bindings()?, Vec::new());
+    let own = foldhash::HashSet::from_iter(own.into_iter().map(|binding| &binding.written));
+    for binding in view.bindings.iter().filter(|it| it.is_read() && !own.contains(&it.written)) {
+        if let [bare] = &binding.written[..] {
+            places.push((scope.relation_of(binding.oid)?.schema, bare.clone()));
+        }
+    }
+    view.add_places(places)?;
+    Ok((planned, view))
 }
 
 /// As [`define_view`], where the plan will not be run. Also says how much was needed.

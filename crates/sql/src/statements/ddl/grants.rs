@@ -46,6 +46,11 @@ pub(super) fn change_privileges(
                 for &to in &roles {
                     let whole = Grant { to, by, column, privileges, grantable: privileges };
                     match grant {
+                        true if option && rights.closes_circle(whole) => {
+                            let message =
+                                "grant options cannot be granted back to your own grantor";
+                            return Err(invalid_grant(message));
+                        }
                         true => rights.add(Grant { grantable: if_so(option), ..whole }),
                         false => rights.revoke(Grant { privileges: if_so(!option), ..whole }),
                     }
@@ -90,10 +95,15 @@ fn best_grantor(
     column: Option<ColumnId>,
     wanted: Privileges,
 ) -> Option<(Option<Oid>, Privileges)> {
-    if actor.acts_for(&rights.owner) {
+    if actor.is_superuser {
         return Some((None, wanted));
     }
-    let options = |&role: &Oid| (Some(role), rights.options_of(role, column).among(wanted));
+    // Its own role comes first, even if it is a member of the owner, so that it can revoke what it
+    // granted before it became one.
+    let options = |&role: &Oid| match role == rights.owner.oid {
+        true => (None, wanted),
+        false => (Some(role), rights.options_of(role, column).among(wanted)),
+    };
     let able = actor.roles().iter().map(options).filter(|(_, some)| *some != Privileges::NONE);
     able.min_by_key(|(_, some)| *some != wanted)
 }

@@ -144,6 +144,11 @@ fn alter_role(
             {
                 return Err(denied("to give a role SUPERUSER or BYPASSRLS"));
             }
+            RoleOption::BypassesPolicies(false)
+                if role.powers.bypasses_policies && !context.scope().actor()?.is_superuser =>
+            {
+                return Err(denied("to take BYPASSRLS from a role"));
+            }
             RoleOption::Superuser(is) => role.is_superuser = *is,
             RoleOption::BypassesPolicies(does) => role.powers.bypasses_policies = *does,
             RoleOption::CreatesRoles(does) => role.powers.creates_roles = *does,
