@@ -41,6 +41,7 @@ mod packaging;
 mod plan_reuse;
 mod privacy;
 mod protocol;
+mod random_roles;
 mod resizing;
 mod revocations;
 mod roles;
