@@ -56,17 +56,28 @@ pub struct CatalogChange {
 
 impl CatalogChange {
     /// As a key to be checked, this stands for every change that [is listed](Self::is_listed).
+    /// Before a key, it stands for those changes to that key.
     pub const LISTING: &str = "?";
 
     /// An entry whose key begins with this is *dated*. Its commit replaces the first eight bytes of
     /// its value with the timestamp of its decision, little-endian, which the writer cannot know.
     pub const DATED: &str = "dated/";
 
+    /// How the name of a session's temporary schema begins.
+    pub const TEMPORARY_SCHEMA: &str = "pg_temp_";
+
+    /// Whether it sets or removes the name of a relation or an index in such a schema.
+    pub(crate) fn is_in_temporary_schema(&self) -> bool {
+        let is_temporary = |name: &str| name.starts_with(Self::TEMPORARY_SCHEMA);
+        ["name/", "index/"].iter().any(|kind| self.key.strip_prefix(kind).is_some_and(is_temporary))
+    }
+
     /// Whether it concerns a reader of `key`. A key that ends in `*` stands for all that begin as
     /// it does.
     pub fn affects(&self, key: &str) -> bool {
         key == self.key
-            || (key == Self::LISTING && self.is_listed)
+            || (key.strip_prefix(Self::LISTING))
+                .is_some_and(|rest| self.is_listed && (rest.is_empty() || rest == self.key))
             || key.strip_suffix('*').is_some_and(|prefix| self.key.starts_with(prefix))
     }
 }

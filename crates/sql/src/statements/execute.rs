@@ -113,7 +113,9 @@ pub async fn run_candidate(
                 context.client.activity.set_query(&query);
                 explain_listing(context, command, (plan, &query), values);
                 let lock = lock_of(command).map(|mode| (mode, &plan.dependencies));
-                Some((0, Some(Box::pin(run_query(context, query, lock)).await?)))
+                let rows = Box::pin(run_query(context, query, lock)).await?;
+                let draws = plan.dependencies.draws_numbers;
+                Some((0, Some(if draws { context.with_draws_checked(rows) } else { rows })))
             }
             None => None,
         },
