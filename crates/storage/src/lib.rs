@@ -120,4 +120,4 @@ pub use write::{
     AddedColumn, Admission, Applicant, Applied, Attempt, BulkAction, Current, Edit, Lookup,
     Operation, Operations, Planned, Write,
 };
-pub use zone_map::{Extent, bounds_of};
+pub use zone_map::{Extent, Extremes, bounds_of};

@@ -36,12 +36,21 @@ enum Bounds {
     Unknown,
 }
 
-/// What a zone map says of a column's values.
+/// What a zone map says of any of the rows that it was made from.
 pub struct Extent<'z> {
-    /// The least and the greatest, unless all are null. Both are really among the values.
+    /// No value lies outside these, and there are none if all are null. They need not be among the
+    /// values, so no result may be taken from them. [`Extremes`] are for that.
     pub bounds: Option<(&'z Value, &'z Value)>,
     /// Whether any may be null.
     pub has_nulls: bool,
+}
+
+/// What a zone map says of exactly the rows that it was made from.
+pub struct Extremes<'z> {
+    /// The least value that one of them has.
+    pub least: &'z Value,
+    /// The greatest.
+    pub greatest: &'z Value,
 }
 
 /// A zone map for each column of a segment, in which a column without bounds takes four bytes. It

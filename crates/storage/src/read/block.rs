@@ -191,6 +191,14 @@ impl<'a> Block<'a> {
         self.columns().iter().position(|stored| stored.id == column.id && stored == column)
     }
 
+    /// How many versions its zone maps were made from. An excerpt has those of its whole segment.
+    pub fn mapped_rows(self) -> usize {
+        match self {
+            Block::Excerpted { segment, .. } => segment.rows as usize,
+            Block::Stored { .. } | Block::Chunk(_) | Block::Tail(_) => self.positions().len(),
+        }
+    }
+
     pub fn zone_map(self, index: usize) -> &'a ZoneMap {
         static UNKNOWN: ZoneMap = ZoneMap::UNKNOWN;
         match self {

@@ -6,7 +6,7 @@
 //! order of the index. There the rows of one value lie side by side.
 //!
 //! An excerpt keeps the rows in their stored order, so the segment's zone maps hold for it. Their
-//! bounds need not be among its values, but nobody relies on that where a test is undecided.
+//! bounds need not be among its values, so it has no [extremes](super::Zone::extremes).
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -4,7 +4,7 @@ use understudy_rows::{Column, Value};
 
 use super::block::Block;
 use super::{PartView, ScanPlan, Visible};
-use crate::zone_map::{Extent, Passing, ZoneMap};
+use crate::zone_map::{Extent, Extremes, Passing, ZoneMap};
 
 /// The stored versions of a part or of a block, hidden ones too, as one scan sees them.
 pub struct Zone<'z> {
@@ -19,16 +19,7 @@ pub(super) enum Of<'z> {
 }
 
 impl Zone<'_> {
-    /// How many versions it stores.
-    #[expect(clippy::len_without_is_empty, reason = "no zone is empty")]
-    pub fn len(&self) -> usize {
-        match self.of {
-            Of::Part(view) => view.stored_rows(),
-            Of::Block(block, _) => block.positions().len(),
-        }
-    }
-
-    /// The extent of one of the projected columns over all those versions, if it is known.
+    /// The extent of one of the projected columns over all its versions, if it is known.
     pub fn extent(&self, nth: usize) -> Option<Extent<'_>> {
         let column = &self.query.projection[nth];
         match (self.zone_map(column), &column.missing) {
@@ -36,6 +27,18 @@ impl Zone<'_> {
             (None, Value::Null) => Some(Extent { bounds: None, has_nulls: true }),
             (None, missing) => Some(Extent { bounds: Some((missing, missing)), has_nulls: false }),
         }
+    }
+
+    /// The least and greatest values of a column in so many `rows` of the zone. They are known only
+    /// if those are all the versions that the zone map was made from. Otherwise a bound may be the
+    /// value of a row that is deleted, uncommitted or filtered out.
+    pub fn extremes(&self, nth: usize, rows: usize) -> Option<Extremes<'_>> {
+        let mapped = match self.of {
+            Of::Part(view) => view.part().rows() as usize,
+            Of::Block(block, _) => block.mapped_rows(),
+        };
+        let (least, greatest) = self.extent(nth)?.bounds.filter(|_| rows == mapped)?;
+        Some(Extremes { least, greatest })
     }
 
     /// How many rows the scan would give, if zone maps show that all the visible ones pass.

@@ -268,6 +268,39 @@ async fn what_is_read_through_an_adaptive_index_is_what_a_filter_finds() {
     }
 }
 
+/// What the index finds has the zone maps of its whole segment, with the bounds of other rows.
+#[tokio::test]
+async fn extremes_of_a_repeated_search_are_of_the_rows_that_it_finds() {
+    let system = small_system();
+    let client = system.connect().await;
+    let fill = "CREATE TABLE sale (id int PRIMARY KEY, store int, amount int);
+        INSERT INTO sale SELECT n, n % 20, 100 + n % 20 FROM generate_series(0, 199999) n";
+    rows(&client, fill).await;
+    for (run, store) in (0..100).zip((0..20).cycle()) {
+        // The first result gives each query a new shape, so that no plan is compiled.
+        let sql = format!("SELECT {run}, min(amount), max(amount) FROM sale WHERE store = {store}");
+        assert_eq!(rows(&client, &sql).await, [format!("{run} {0} {0}", 100 + store)]);
+    }
+}
+
+#[tokio::test]
+async fn a_case_guards_the_conditions_of_a_case_within_it() {
+    let system = small_system();
+    let client = system.connect().await;
+    let fill = "CREATE TABLE line AS
+        SELECT n % 100 AS total, n % 7 AS quantity FROM generate_series(1, 60000) n";
+    rows(&client, fill).await;
+    let inner = "CASE WHEN total / quantity > 1 THEN 1 ELSE 0 END";
+    for outer in [
+        format!("CASE WHEN quantity <> 0 THEN {inner} ELSE 0 END"),
+        format!("CASE WHEN quantity = 0 THEN 0 ELSE abs({inner}) END"),
+    ] {
+        assert_eq!(rows(&client, &format!("SELECT sum({outer}) FROM line")).await, ["47828"]);
+        let grouped = format!("SELECT {outer}, count(*) FROM line GROUP BY 1 ORDER BY 1");
+        assert_eq!(rows(&client, &grouped).await, ["0 12172", "1 47828"]);
+    }
+}
+
 /// With so little memory segments are small, so that each slice has many.
 #[tokio::test]
 async fn segments_that_share_a_cached_aggregate_follow_each_change_to_any_of_them() {

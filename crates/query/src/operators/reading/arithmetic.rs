@@ -4,7 +4,8 @@
 //! bounds fit both 64 bits and the expression's type, no row can overflow. Otherwise the block is
 //! left to the functions themselves, which also raise any error.
 //!
-//! As nothing here can fail, every branch of a `CASE` is computed for every row.
+//! Every branch of a `CASE` is computed for every row. The arithmetic cannot fail, but a condition
+//! may, so a branch can have no `CASE` with such a condition.
 
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::datatypes::DataType;
@@ -85,13 +86,16 @@ fn constant_of(expression: &Expression) -> Option<Term> {
     Some(Term { column: None, factor: 0, offset: value, bounds: [value; 2], scale })
 }
 
-fn is_arithmetic(expression: &Expression) -> bool {
+/// `is_guarded` says that some rows may have no use for its value, so that it must not fail.
+fn is_arithmetic(expression: &Expression, is_guarded: bool) -> bool {
     match operation_of(expression) {
         Some((_, operands, data_type)) => {
-            scale_and_limit(data_type).is_some() && operands.iter().all(is_arithmetic)
+            scale_and_limit(data_type).is_some()
+                && operands.iter().all(|it| is_arithmetic(it, is_guarded))
         }
         None if let Some(choice) = Choice::of(expression) => {
-            choice.results().flatten().all(is_arithmetic)
+            !(is_guarded && choice.can_fail())
+                && choice.results().flatten().all(|it| is_arithmetic(it, true))
         }
         None => expression.is::<Column>() || constant_of(expression).is_some(),
     }
@@ -103,7 +107,7 @@ pub(super) fn evaluate(expression: &Expression, rows: &Rows) -> Result<Option<Na
         return rows.narrow(column.index());
     }
     let data_type = operation_of(expression).map(|(.., data_type)| data_type);
-    if !is_arithmetic(expression) {
+    if !is_arithmetic(expression, false) {
         return Ok(None);
     }
     Ok(term_of(expression, rows)?.and_then(|term| {

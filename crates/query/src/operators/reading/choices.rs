@@ -28,6 +28,11 @@ impl<'e> Choice<'e> {
         suits.then_some(Choice(case))
     }
 
+    /// Whether testing its conditions may raise an error.
+    pub fn can_fail(&self) -> bool {
+        !self.0.when_then_expr().iter().all(|(condition, _)| only_compares(condition))
+    }
+
     /// That of each branch, and last that of `ELSE`. `None` stands for null.
     pub fn results(&self) -> impl Iterator<Item = Option<&'e Expression>> {
         let written = self.0.when_then_expr().iter().map(|(_, result)| Some(result));

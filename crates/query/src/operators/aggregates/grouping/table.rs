@@ -121,7 +121,7 @@ impl Table {
         let counted = if self.rows.is_some() { rows().unwrap_or(0) } else { 0 };
         self.rows.iter_mut().for_each(|counts| sums::count_one_group(counts, counted));
         let each = self.totals.iter_mut().zip(functions);
-        each.for_each(|(total, function)| total.settle(function, zone, counted));
+        each.for_each(|(total, function)| total.settle(function, zone, rows));
         true
     }
 

@@ -19,7 +19,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use understudy_functions::OrderStatistic;
 use understudy_rows::{ColumnType, Value, array_of, value_at};
-use understudy_storage::{Chosen, Codes, Narrow, Zone};
+use understudy_storage::{Chosen, Codes, Extremes, Narrow, Zone};
 use understudy_values::decimal::within_38_digits;
 use understudy_values::{SqlError, SqlType, held_bytes, reserve};
 
@@ -132,12 +132,21 @@ impl Function {
         Some(Ranking { keys: vec![(column, options)], is_complete: true })
     }
 
-    /// For an extreme, the end of a zone's bounds if that is beyond `best`. The outer `None` means
-    /// that the bounds are not known.
-    fn beyond<'z>(&self, best: &Value, zone: &'z Zone<'_>) -> Option<Option<&'z Value>> {
+    /// For an extreme, that of some of a zone's `rows` if it is beyond `best`. The outer `None`
+    /// means that they must be read.
+    fn beyond<'z>(
+        &self,
+        best: &Value,
+        zone: &'z Zone<'_>,
+        rows: &dyn Fn() -> Option<usize>,
+    ) -> Option<Option<&'z Value>> {
         let Kind::Extreme { column, is_greatest, .. } = self.kind else { return None };
-        let end = zone.extent(column)?.bounds.map(|it| if is_greatest { it.1 } else { it.0 });
-        Some(end.filter(|end| self.prefers(end, best)))
+        let bound = zone.extent(column)?.bounds.map(|it| if is_greatest { it.1 } else { it.0 });
+        if !bound.is_some_and(|bound| self.prefers(bound, best)) {
+            return Some(None);
+        }
+        let Extremes { least, greatest } = zone.extremes(column, rows()?)?;
+        Some(Some(if is_greatest { greatest } else { least }))
     }
 
     fn prefers(&self, value: &Value, best: &Value) -> bool {
@@ -230,13 +239,11 @@ impl Total {
                 sums::add_counts(counts, &ids, arrays()?[0].as_primitive())?;
             }
             Total::Extreme(_, best) => {
-                let beyond = zone.as_ref().and_then(|zone| function.beyond(best, zone));
-                let value = match beyond {
+                let count = || Some(rows.len());
+                let value = match zone.as_ref().and_then(|it| function.beyond(best, it, &count)) {
                     Some(None) => return Ok(()),
-                    Some(Some(end)) if zone.as_ref().is_some_and(|it| it.len() == rows.len()) => {
-                        end.clone()
-                    }
-                    _ => {
+                    Some(Some(end)) => end.clone(),
+                    None => {
                         let mut extreme = function.call.create_accumulator()?;
                         extreme.update_batch(&arrays()?)?;
                         value_at(&extreme.evaluate()?.to_array()?, 0).map_err(Failure::internal)?
@@ -274,19 +281,21 @@ impl Total {
             Total::Count(_) => {
                 function.filter.is_none() && counts_all(function, Some(zone)) && rows().is_some()
             }
-            // A bound is the value of some stored version, which counts only if all of them do.
-            Total::Extreme(_, best) => function
-                .beyond(best, zone)
-                .is_some_and(|end| end.is_none() || rows() == Some(zone.len())),
+            Total::Extreme(_, best) => function.beyond(best, zone, rows).is_some(),
             _ => false,
         }
     }
 
-    pub fn settle(&mut self, function: &Function, zone: &Zone<'_>, rows: usize) {
+    pub fn settle(
+        &mut self,
+        function: &Function,
+        zone: &Zone<'_>,
+        rows: &dyn Fn() -> Option<usize>,
+    ) {
         match self {
-            Total::Count(Some(own)) => sums::count_one_group(own, rows),
+            Total::Count(Some(own)) => sums::count_one_group(own, rows().unwrap_or(0)),
             Total::Extreme(_, best) => {
-                if let Some(end) = function.beyond(best, zone).flatten() {
+                if let Some(end) = function.beyond(best, zone, rows).flatten() {
                     *best = end.clone();
                 }
             }
