@@ -2,7 +2,8 @@
 //! secondary indexes, and the groups of incremental views.
 //!
 //! They are no part of any slice's state. They are never synced, copied or repaired, since a reader
-//! that finds one missing or damaged makes it again, or does without.
+//! that finds one missing or damaged makes it again, or does without. Groups hold the results of
+//! functions, which any build may have fixed, so a file is named for the build that made it.
 //!
 //! An index costs far more than one scan of its segment, and a query pays for that. So there is
 //! an *allowance* of rows. A table within it is indexed by its first lookup. A larger one is
@@ -23,6 +24,8 @@ use crate::Settings;
 use crate::file::FileId;
 
 const FOLDER: &str = "derived";
+/// Begins the extension of a file of groups.
+const GROUPS: &str = "view-";
 /// Each time that a file is wanted, the allowance grows by one of this many of its segment's rows.
 const REQUESTS_PER_FILE: u64 = 16;
 /// Bulk writes are refused below two reserves of free space, which these files must not cause.
@@ -42,13 +45,14 @@ pub(crate) enum Derived {
 pub struct GroupsName {
     /// The files are deleted once this has been dropped.
     pub view: TableId,
-    /// Stands for all that decides the groups of given rows, and their encoding.
+    /// Stands for all that decides the groups of given rows, in one build of the program.
     pub fingerprint: u128,
 }
 
 pub(crate) struct DerivedFiles {
     disk: Arc<dyn Disk>,
     disk_reserve: u64,
+    build: u64,
     full_allowance: u64,
     /// It falls only under the lock.
     allowance: AtomicU64,
@@ -70,11 +74,12 @@ pub(crate) struct NewFile<'a> {
 
 impl DerivedFiles {
     pub fn new(disk: Arc<dyn Disk>, settings: &Settings) -> DerivedFiles {
-        let &Settings { disk_reserve, indexed_at_once: allowance, .. } = settings;
+        let &Settings { disk_reserve, build, indexed_at_once: allowance, .. } = settings;
         let state = Mutex::new(State { being_written: BTreeSet::new(), may_exist: true });
         DerivedFiles {
             disk,
             disk_reserve,
+            build,
             full_allowance: allowance,
             allowance: allowance.into(),
             state,
@@ -82,7 +87,7 @@ impl DerivedFiles {
     }
 
     pub fn open(&self, segment: FileId, which: Derived) -> io::Result<Arc<dyn File>> {
-        self.disk.open(&path_of(segment, which))
+        self.disk.open(&self.path_of(segment, which))
     }
 
     /// Notes that the file of a segment of so many `rows` is wanted, whether or not it exists.
@@ -97,7 +102,7 @@ impl DerivedFiles {
         if !self.has_room(RESERVES_TO_WRITE) {
             return None;
         }
-        let (path, mut state) = (path_of(segment, which), self.state.lock());
+        let (path, mut state) = (self.path_of(segment, which), self.state.lock());
         if self.allowance.load(Relaxed) < rows || !state.being_written.insert(path.clone()) {
             return None;
         }
@@ -112,7 +117,7 @@ impl DerivedFiles {
     }
 
     /// Deletes the files of all segments but those `in_use`, and those too if the disk is short of
-    /// room or they are of a view that `is_dropped`. It also renews the allowance.
+    /// room or they are of another build or a view that `is_dropped`. It also renews the allowance.
     pub fn sweep(
         &self,
         in_use: impl FnOnce() -> Vec<FileId>,
@@ -126,7 +131,8 @@ impl DerivedFiles {
         }
         let mut some_remain = listed.is_err();
         let is_needed = |(stem, extension): (&str, &str)| {
-            kept.contains(stem) && !view_of(extension).is_some_and(&is_dropped)
+            let is_current = |groups| self.view_of(groups).is_some_and(|it| !is_dropped(it));
+            kept.contains(stem) && extension.strip_prefix(GROUPS).is_none_or(is_current)
         };
         for name in listed.unwrap_or_default() {
             some_remain |= name.rsplit_once('.').is_some_and(is_needed)
@@ -140,19 +146,22 @@ impl DerivedFiles {
     fn has_room(&self, reserves: u64) -> bool {
         self.disk.free_bytes().is_ok_and(|free| free > reserves.saturating_mul(self.disk_reserve))
     }
-}
 
-fn path_of(segment: FileId, which: Derived) -> String {
-    let extension = match which {
-        Derived::Index(column) => column.to_string(),
-        Derived::Groups(name) => format!("view-{}-{:x}", name.view.0, name.fingerprint as u64),
-    };
-    format!("{FOLDER}/{}.{extension}", stem(segment))
-}
+    fn path_of(&self, segment: FileId, which: Derived) -> String {
+        let extension = match which {
+            Derived::Index(column) => column.to_string(),
+            Derived::Groups(GroupsName { view, fingerprint }) => {
+                format!("{GROUPS}{}-{:x}-{:x}", view.0, fingerprint as u64, self.build)
+            }
+        };
+        format!("{FOLDER}/{}.{extension}", stem(segment))
+    }
 
-/// The view whose groups are in a file with this extension.
-fn view_of(extension: &str) -> Option<TableId> {
-    extension.strip_prefix("view-")?.split_once('-')?.0.parse().ok().map(TableId)
+    /// The view that the rest of such an extension names, if this build wrote the file.
+    fn view_of(&self, rest: &str) -> Option<TableId> {
+        let [view, _, build] = Vec::from_iter(rest.split('-'))[..] else { return None };
+        view.parse().ok().map(TableId).filter(|_| u64::from_str_radix(build, 16) == Ok(self.build))
+    }
 }
 
 fn stem(segment: FileId) -> String {

@@ -38,6 +38,9 @@ pub struct Settings {
     pub indexed_at_once: u64,
     /// The free space that the worker keeps on its disk. Secondary indexes stay well clear of it.
     pub disk_reserve: u64,
+    /// Tells this program from every other, whose functions may give other results. It uses only
+    /// those groups of incremental views that it has computed itself.
+    pub build: u64,
 }
 
 impl Default for Settings {
@@ -55,6 +58,7 @@ impl Default for Settings {
             index_segments: 16,
             indexed_at_once: 128 << 20,
             disk_reserve: 0,
+            build: 0,
         }
     }
 }
@@ -89,6 +93,7 @@ impl Settings {
             index_segments: 2,
             indexed_at_once: 128 << 20,
             disk_reserve: 0,
+            build: 0,
         }
     }
 }

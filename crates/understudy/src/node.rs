@@ -118,6 +118,7 @@ async fn start_worker(
     };
     let bytes = memory_bytes as usize;
     settings.storage.fit_to(bytes, copies);
+    settings.storage.build = crate::program::build_number().unwrap_or_else(|| host.random());
     settings.lock_budget = LOCKS.of(bytes) as u64;
     settings.journal_memory = JOURNALS.of(bytes) as u64;
     settings.write_memory = WRITES.of(bytes) as u64;

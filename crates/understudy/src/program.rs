@@ -38,6 +38,11 @@ fn build_id() -> Option<String> {
     Some(hash.iter().map(|byte| format!("{byte:02x}")).collect())
 }
 
+/// The same hash, as a number.
+pub fn build_number() -> Option<u64> {
+    u64::from_str_radix(&build_id()?, 16).ok()
+}
+
 /// Runs the installed program if its nodes could join this one's, and otherwise this one again.
 pub fn command() -> Result<Command> {
     let path = installed()?;

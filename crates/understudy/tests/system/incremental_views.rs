@@ -95,6 +95,8 @@ async fn queries_use_a_view_only_where_it_covers_them_and_pays() {
         "SELECT sum(store) FROM sale",
         "SELECT sum(amount) FROM sale WHERE units > 0",
         "SELECT sum(amount) FROM sale WHERE random() < 2",
+        "SELECT store, count(*) FILTER (WHERE random() < 2) FROM sale GROUP BY 1",
+        "SELECT count(DISTINCT gen_random_uuid()) FROM sale",
         "SELECT sum(s.store) FROM sale JOIN store s USING (store)",
         "SELECT count(*) FROM sale RIGHT JOIN store s ON s.store = sale.store + 3",
         "SELECT sum(amount) FROM (SELECT * FROM sale OFFSET 0) fenced",
@@ -151,6 +153,32 @@ async fn a_view_may_have_a_filter_and_computed_groups() {
         let query = format!("EXECUTE days({units})");
         let expected = with_views(&client, "off", &query).await;
         assert_eq!(with_views(&client, "always", &query).await, expected);
+    }
+}
+
+/// The aggregate beneath the join groups by `quantity`, where a group's row has its least value.
+/// Each of thirty small stores has one refund, in a row that has another value there.
+#[tokio::test]
+async fn a_cached_report_over_a_computed_key_follows_updates() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    let schema = "CREATE TABLE sale (id bigint PRIMARY KEY, day date NOT NULL, store int NOT NULL,
+            quantity int, refund numeric(10, 2)) ORDER BY (day);
+        CREATE TABLE store (store int PRIMARY KEY, region text);
+        INSERT INTO store SELECT i, 'region ' || i % 3 FROM generate_series(0, 40) i;
+        INSERT INTO sale SELECT i, date '2024-01-01' + i / 100000,
+            CASE WHEN i % 5000 < 30 THEN 5 + i % 5000 ELSE i % 5 END, 1 + i / 5000 % 2,
+            CASE WHEN i BETWEEN 5000 AND 5029 THEN 100 END FROM generate_series(0, 199999) i";
+    rows(&client, schema).await;
+    let view = "CREATE MATERIALIZED VIEW refunds WITH (incremental) AS
+        SELECT day, store, quantity >= 10 AS is_large, sum(refund) FROM sale GROUP BY 1, 2, 3";
+    rows(&client, view).await;
+    let report = "SELECT day, region, quantity >= 10, sum(refund)
+        FROM sale JOIN store USING (store) GROUP BY 1, 2, 3";
+    compare(&client, report, true).await;
+    for id in 5000..5030 {
+        rows(&client, &format!("UPDATE sale SET refund = 1 WHERE id = {id}")).await;
+        compare(&client, report, true).await;
     }
 }
 

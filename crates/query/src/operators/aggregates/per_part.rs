@@ -102,7 +102,8 @@ pub(crate) fn only_if_repeated(plan: &Plan, running: &RunningTask) -> Result<Pla
     if let Some(per_part) = PerPart::of(plan) {
         let (partial, fingerprint) = (PerPart::partial_beneath(plan), per_part.fingerprint);
         let is_repeated = |it| running.cache.is_repeated(it, running.caller.query);
-        let ranges = nodes_of(partial).find_map(Scan::of).and_then(|it| Ranges::of(it).all());
+        let scan = nodes_of(partial).find_map(Scan::of);
+        let ranges = scan.and_then(|it| Ranges::of(it).all());
         let with_ranges = fingerprint.zip(ranges).map(|(it, all)| with_cuts(it, [Some(all)]));
         // The gateway knows better than the estimate, if it has chosen the quick pool.
         let is_costly = per_part.is_costly && running.task.pool > PriorityPool::Quick;
@@ -110,7 +111,11 @@ pub(crate) fn only_if_repeated(plan: &Plan, running: &RunningTask) -> Result<Pla
         if !fingerprint.is_some_and(|it| is_repeated(it) || is_costly) {
             return Ok(partial.clone());
         }
-        let retraction = Retraction::of(top_operator(partial));
+        // Deleted rows are read as they are stored. If their group was counted under another row's
+        // value, they might be taken out of a state that never had them.
+        let has_samples = |it: &Scan| it.groups.iter().any(|groups| groups.has_samples_for(it));
+        let retraction =
+            Retraction::of(top_operator(partial)).filter(|_| !scan.is_some_and(has_samples));
         let per_part = PerPart { retraction, repeats_ranges, ..per_part.clone() };
         return Ok(per_part.in_place_of(plan, vec![plan.children()[0].clone()]));
     }

@@ -90,6 +90,7 @@ impl Retraction {
 
     /// The states of the rows that are in `all` and not in `deleted`, if they can be told. Each
     /// must have a group only once, and the rows of the second must be among those of the first.
+    /// States which show that they are not get no answer.
     pub fn apply(&self, all: &[RecordBatch], deleted: &[RecordBatch]) -> Option<Vec<RecordBatch>> {
         let Some(schema) = deleted.first().map(RecordBatch::schema) else {
             return Some(all.to_vec());
@@ -100,6 +101,9 @@ impl Retraction {
         let mut evidence = vec![Evidence::default(); rows.len()];
         for (column, &kind) in (self.keys..).zip(&self.functions) {
             let (ours, theirs) = (all.column(column), deleted.column(column));
+            if (0..).zip(&rows).any(|(nth, &row)| theirs.is_valid(nth) && ours.is_null(row)) {
+                return None;
+            }
             let pairs = rows.iter().copied().zip(&mut evidence).enumerate();
             let pairs = pairs.filter(|(nth, _)| theirs.is_valid(*nth));
             columns[column] = match (kind, ours.data_type()) {
@@ -158,6 +162,9 @@ fn subtract<'e, T: ArrowPrimitiveType>(
         (ours.as_primitive::<T>().values().to_vec(), theirs.as_primitive::<T>());
     for (nth, (row, evidence)) in pairs {
         left[row] = left[row].sub_checked(theirs.value(nth)).ok()?;
+        if kind != Kind::Sum && left[row].is_lt(T::Native::ZERO) {
+            return None;
+        }
         evidence.has_rows |= !left[row].is_zero();
         evidence.is_empty |= left[row].is_zero() && kind == Kind::CountOfRows;
         evidence.is_in_doubt |= left[row].is_zero() && kind == Kind::Sum;

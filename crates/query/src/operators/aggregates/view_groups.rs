@@ -82,6 +82,12 @@ impl ViewGroups {
         self.position_of(column).filter(|&position| position < self.plain_keys)
     }
 
+    /// Whether `scan` gives a column in which a group's row has the value of only one of its rows.
+    pub(super) fn has_samples_for(&self, scan: &Scan) -> bool {
+        let mut columns = scan.projection.iter().map(|&position| scan.table.columns[position].id);
+        columns.any(|it| it < WEIGHT && self.position_of(it) >= Some(self.plain_keys))
+    }
+
     /// Whether the groups have every row that passes `filter`, and each passes it whole or not at
     /// all. `passes_all` says that of a condition which every row is known to meet.
     pub fn can_answer(&self, filter: &Filter, passes_all: impl Fn(&Condition) -> bool) -> bool {

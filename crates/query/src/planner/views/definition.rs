@@ -154,9 +154,7 @@ impl IncrementalView {
         let scan = Scan::plain(shape.clone(), read, filter.clone());
         let grouping = grouping(scan, &route.tests, &keys, &calls, state)?;
         // The table's other columns are left out, so that adding one keeps the files of use.
-        // Another release may compute or encode the groups differently.
-        let outline =
-            (Codec::Template.write(&grouping)?, sources, &filter, env!("CARGO_PKG_VERSION"));
+        let outline = (Codec::Template.write(&grouping)?, sources, &filter);
         let fingerprint = xxh3_128(&codec::encode(&(id, outline)));
 
         let schema = grouping.schema();

@@ -13,6 +13,7 @@
 //!   search. So no aggregate is matched with a scan across a security barrier.
 //! - The query drops every row that the view's filter does.
 //! - Each call is one of the view's, or looks only at keys and ignores repeated rows.
+//! - Nothing up to the aggregate, or in it, is volatile: it would be called once for a group.
 
 mod definition;
 mod route;
@@ -26,6 +27,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, lit, when,
 };
+use understudy_functions::Effects;
 use understudy_placement::Layout;
 use understudy_rows::{ColumnId, Condition};
 
@@ -130,6 +132,10 @@ impl<'p> Match<'p> {
         route: &'p Route<'p>,
         view: &'p Arc<IncrementalView>,
     ) -> Option<Match<'p>> {
+        let mut own = aggregate.group_expr.iter().chain(&aggregate.aggr_expr).map(Effects::of);
+        if !own.all(route::may_share_calls) {
+            return None;
+        }
         let is_of_keys = |expr: &Expr| route.traced(expr).is_some_and(|it| view.determines(&it));
         let treats_groups_alike = aggregate.group_expr.iter().all(is_of_keys)
             && route.join_terms.iter().all(|it| view.determines(it))

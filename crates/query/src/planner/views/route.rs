@@ -57,6 +57,11 @@ pub(super) fn carried(traced: Expr, schema: &DFSchema) -> Result<Expr> {
     traced.transform_up(qualify).data()
 }
 
+/// Whether one call with these effects may stand for those of all a group's rows.
+pub(super) fn may_share_calls(effects: Effects) -> bool {
+    !effects.is_volatile && !effects.acts
+}
+
 pub(super) struct Route<'p> {
     pub scan: &'p TableScan,
     pub table: &'p StoredTable,
@@ -94,7 +99,7 @@ impl<'p> Route<'p> {
             let below = Route::all_to(plan.inputs()[side]);
             below.into_iter().filter_map(move |route| route.through(plan, side))
         };
-        sides.iter().filter(|_| !effects.is_volatile && !effects.acts).flat_map(through).collect()
+        sides.iter().filter(|_| may_share_calls(effects)).flat_map(through).collect()
     }
 
     fn starting_at(scan: &'p TableScan) -> Option<Route<'p>> {
