@@ -16,15 +16,18 @@ use quick_cache::sync::Cache;
 use understudy_budget::plan::queries::{BROADCASTS, HASH_TABLES};
 use understudy_council::Client;
 use understudy_host::Host;
-use understudy_placement::NodeId;
+use understudy_placement::{NodeId, WorkerId};
 
 use crate::deposit::Deposits;
+use crate::failure::Failure;
 use crate::label_index::LabelIndex;
 use crate::memory::QueryMemory;
 use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::row_index::RowIndex;
 use crate::spill::Spills;
-use crate::transport::{BroadcastCache, BroadcastHash, HedgeBudget, Peers};
+use crate::transport::{
+    BroadcastCache, BroadcastHash, CachedBroadcast, HedgeBudget, Peers, Pinned, QueryId, TaskHandle,
+};
 
 /// A sort merges at most so many spilled runs at once, or it would take all the memory that it can.
 const MAX_MERGED_RUNS: usize = 16;
@@ -163,6 +166,17 @@ impl Node {
 
     pub fn state(&self) -> &SessionState {
         &self.session().0
+    }
+
+    /// Sends a worker those of a task's broadcasts that it lacks, and has it hold them all.
+    pub async fn pin_broadcasts(
+        &self,
+        query: QueryId,
+        worker: WorkerId,
+        broadcasts: &[Arc<CachedBroadcast>],
+    ) -> Result<Vec<Pinned>, Failure> {
+        let new_handle = || TaskHandle { query, number: self.host.random() };
+        self.broadcast_cache.pin(&self.peers, worker, broadcasts, new_handle).await
     }
 
     /// The hash tables of cached broadcasts.

@@ -171,11 +171,12 @@ impl Work for Job {
         // Each worker's message is a copy of the plan.
         understudy_values::reserve(2 * plan.len()).map_err(Failure::Sql)?;
         let (node, mut sent) = (&caller.node, plan_bytes::abridged(&plan));
+        let mut pins = Vec::new();
         let batches = loop {
             match caller.open(worker, |handle| run(handle, &sent)).await {
                 Err(Failure::TemplateMissing) if sent.len() < plan.len() => sent = plan.clone(),
                 Err(Failure::BroadcastMissing) => {
-                    node.broadcast_cache.send_missing(&node.peers, worker, broadcasts).await?
+                    pins.extend(node.pin_broadcasts(caller.query, worker, broadcasts).await?);
                 }
                 outcome => {
                     break outcome?
@@ -183,6 +184,7 @@ impl Work for Job {
                 }
             }
         };
+        drop(pins);
         match self.holds_rows {
             true => Ok(Spool::new(node.state().runtime_env()).fill(batches).await?),
             false => Ok(batches),

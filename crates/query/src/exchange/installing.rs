@@ -27,10 +27,11 @@ pub(crate) async fn install(
     understudy_values::reserve(2 * bytes).map_err(Failure::Sql)?;
     let (run, handle, tasks) = (whole.run.clone(), whole.handle, tasks.to_vec());
     let request = Request::Install(Installation { run, handle, stages, tasks });
+    let mut pins = Vec::new();
     loop {
         match node.peers.call(worker, &request).await {
             Err(Failure::BroadcastMissing) => {
-                node.broadcast_cache.send_missing(&node.peers, worker, &broadcasts).await?
+                pins.extend(node.pin_broadcasts(handle.query, worker, &broadcasts).await?);
             }
             outcome => return outcome.map(drop),
         }

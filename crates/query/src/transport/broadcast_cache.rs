@@ -4,10 +4,13 @@
 //! The cache is content-addressed: an entry is named by a hash of its bytes, so it can never be
 //! stale. A task lists the hashes that it needs, and a worker that lacks one refuses the task. Its
 //! sender, which is the gateway or an intermediate aggregator, then sends the rows and tries again.
+//!
+//! The cache never passes its budget, so it may drop a broadcast before its task has arrived. The
+//! sender therefore *pins* it under a handle of its query, until the task has begun.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use datafusion::arrow::array::RecordBatch;
@@ -20,12 +23,8 @@ use tokio::time::Instant;
 use understudy_placement::WorkerId;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Peers, Request};
+use super::{Peers, Request, TaskHandle};
 use crate::failure::Failure;
-
-/// A cached broadcast is kept for this long whatever the budget, so that the task for which it came
-/// finds it.
-const GRACE: Duration = Duration::from_secs(5);
 
 /// A probe waits behind a cached broadcast on its connection, so each must get enough of the
 /// network to pass quickly.
@@ -64,63 +63,104 @@ impl CachedBroadcast {
 /// The broadcasts that one node has received, and a limit on how many it sends at once.
 pub(crate) struct BroadcastCache {
     budget_bytes: usize,
-    cached: Mutex<HashMap<BroadcastHash, (Arc<CachedBroadcast>, Instant)>>,
+    known: Mutex<HashMap<BroadcastHash, Known>>,
     turns: Semaphore,
+}
+
+struct Known {
+    /// It can be found for as long as the cache, a pin or a task holds it.
+    broadcast: Weak<CachedBroadcast>,
+    kept: Option<Arc<CachedBroadcast>>,
+    used: Instant,
+}
+
+/// Has a worker hold a broadcast until this is dropped, or its query ends.
+pub(crate) struct Pinned {
+    peers: Arc<Peers>,
+    worker: WorkerId,
+    handle: TaskHandle,
+}
+
+impl Drop for Pinned {
+    fn drop(&mut self) {
+        self.peers.tell(self.worker, &Request::Close(self.handle));
+    }
 }
 
 impl BroadcastCache {
     pub fn new(budget_bytes: usize) -> BroadcastCache {
         BroadcastCache {
             budget_bytes,
-            cached: Mutex::default(),
+            known: Mutex::default(),
             turns: Semaphore::new(SENT_AT_ONCE),
         }
     }
 
     pub fn get(&self, name: BroadcastHash) -> Result<Arc<CachedBroadcast>, Failure> {
-        let mut cached = self.cached.lock();
-        let (broadcast, used) = cached.get_mut(&name).ok_or(Failure::BroadcastMissing)?;
-        *used = Instant::now();
-        Ok(broadcast.clone())
+        let mut all = self.known.lock();
+        let known = all.get_mut(&name).ok_or(Failure::BroadcastMissing)?;
+        known.used = Instant::now();
+        known.broadcast.upgrade().ok_or(Failure::BroadcastMissing)
     }
 
     pub fn get_all(&self, names: &[BroadcastHash]) -> Result<Vec<Arc<CachedBroadcast>>, Failure> {
         names.iter().map(|&name| self.get(name)).collect()
     }
 
-    pub fn insert(&self, broadcast: Arc<CachedBroadcast>) {
-        let mut cached = self.cached.lock();
-        cached.insert(broadcast.name, (broadcast, Instant::now()));
-        let mut by_use: Vec<_> = cached
-            .iter()
-            .map(|(name, (broadcast, used))| (*used, *name, broadcast.encoded.len()))
-            .collect();
-        by_use.sort_unstable();
-        let mut bytes: usize = by_use.iter().map(|(_, _, bytes)| bytes).sum();
-        for (used, name, size) in by_use {
-            if bytes > self.budget_bytes && used.elapsed() > GRACE {
-                cached.remove(&name);
-                bytes -= size;
-            }
+    /// Adds one, and then keeps those that were used last, as far as they fit.
+    pub fn insert(&self, new: &Arc<CachedBroadcast>) {
+        let mut all = self.known.lock();
+        let (broadcast, kept) = (Arc::downgrade(new), Some(new.clone()));
+        all.insert(new.name, Known { broadcast, kept, used: Instant::now() });
+        let (mut by_use, mut room) = (Vec::from_iter(all.values_mut()), self.budget_bytes);
+        by_use.sort_unstable_by_key(|known| Reverse(known.used));
+        for known in by_use {
+            known.kept.take_if(|it| it.encoded.len() > room);
+            room -= known.kept.as_ref().map_or(0, |it| it.encoded.len());
         }
+        all.retain(|_, known| known.broadcast.strong_count() > 0);
     }
 
-    pub async fn send_missing(
+    /// Pins each of `broadcasts` on a worker under a `new_handle`, and sends those that it lacks.
+    pub async fn pin(
         &self,
         peers: &Arc<Peers>,
         worker: WorkerId,
         broadcasts: &[Arc<CachedBroadcast>],
-    ) -> Result<(), Failure> {
+        new_handle: impl Fn() -> TaskHandle,
+    ) -> Result<Vec<Pinned>, Failure> {
+        let mut pins = Vec::new();
         for broadcast in broadcasts {
-            let _turn = self.turns.acquire().await;
+            let (_turn, handle) = (self.turns.acquire().await, new_handle());
+            pins.push(Pinned { peers: peers.clone(), worker, handle });
             // Another query may have sent it while this one waited.
-            match peers.call(worker, &Request::HasBroadcast(broadcast.name)).await {
+            match peers.call(worker, &Request::PinBroadcast(handle, broadcast.name)).await {
                 Err(Failure::BroadcastMissing) => {
-                    peers.call(worker, &Request::CacheBroadcast(broadcast.encoded.clone())).await?
+                    let rows = Request::CacheBroadcast(handle, broadcast.encoded.clone());
+                    peers.call(worker, &rows).await?
                 }
                 answer => answer?,
             };
         }
-        Ok(())
+        Ok(pins)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_leaves_no_more_than_the_budget_and_what_is_still_held() {
+        let (cache, numbered) =
+            (BroadcastCache::new(3500), |nth: u8| CachedBroadcast::new(vec![nth; 1000].into()));
+        let too_large = CachedBroadcast::new(vec![0; 4000].into());
+        let name = too_large.name;
+        cache.insert(&too_large);
+        (0..100).for_each(|nth| cache.insert(&numbered(nth)));
+        assert_eq!((0..100).filter(|&nth| cache.get(numbered(nth).name).is_ok()).count(), 3);
+        assert!(cache.get(name).is_ok());
+        drop(too_large);
+        assert!(cache.get(name).is_err());
     }
 }

@@ -15,7 +15,7 @@ mod protocol;
 mod scanned;
 mod stages;
 
-pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast};
+pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast, Pinned};
 pub(crate) use columns::{ColumnWriter, Run, read_runs};
 pub(crate) use hedge_budget::HedgeBudget;
 pub(crate) use machines::{Machines, WORKERS_PER_MACHINE};

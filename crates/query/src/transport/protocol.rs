@@ -120,8 +120,10 @@ pub(crate) enum Request {
         columns: Vec<usize>,
         pool: PriorityPool,
     },
-    HasBroadcast(BroadcastHash),
-    CacheBroadcast(Bytes),
+    /// Holds a cached broadcast until the handle is closed.
+    PinBroadcast(TaskHandle, BroadcastHash),
+    /// The same for one that the worker lacks.
+    CacheBroadcast(TaskHandle, Bytes),
     Next(TaskHandle),
     Close(TaskHandle),
     Sample {

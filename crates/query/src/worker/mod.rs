@@ -122,12 +122,13 @@ impl Server {
                     Err(missing) => futures::future::err(missing).boxed(),
                 }
             }
-            Request::HasBroadcast(name) => {
-                std::future::ready(self.node.broadcast_cache.get(name).map(|_| Reply::Done)).boxed()
+            Request::PinBroadcast(handle, name) => {
+                or_refusal(self.node.broadcast_cache.get(name).map(|it| self.pin(handle, it)))
             }
-            Request::CacheBroadcast(encoded) => {
-                self.node.broadcast_cache.insert(CachedBroadcast::new(encoded));
-                futures::future::ok(Reply::Done).boxed()
+            Request::CacheBroadcast(handle, encoded) => {
+                let broadcast = CachedBroadcast::new(encoded);
+                self.node.broadcast_cache.insert(&broadcast);
+                self.pin(handle, broadcast)
             }
             Request::Install(installation) => or_refusal(self.install(installation)),
             Request::Pull(pull) => or_refusal(self.pull(pull)),
@@ -164,6 +165,12 @@ impl Server {
             }
             Request::Ping => answer_probe(self.node.host.clone()).boxed(),
         }
+    }
+
+    fn pin(&self, handle: TaskHandle, rows: Arc<CachedBroadcast>) -> BoxFuture<'static, Answer> {
+        self.registry.hold(handle);
+        self.registry.keep(handle, rows);
+        futures::future::ok(Reply::Done).boxed()
     }
 
     fn run(
