@@ -6,20 +6,17 @@
 //! outlive, so a statement that keeps losing workers *deposits* them there.
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::execution::SpillFile;
-use datafusion::execution::runtime_env::RuntimeEnv;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use understudy_values::held_bytes;
 
 use crate::batches::{Batches, compact};
+use crate::spill::{Spill, Spills};
 use crate::transport::encode_batches;
 
 /// Pages are the unit in which rows are shared out between tasks, so they are small.
@@ -30,7 +27,7 @@ const MAX_PAGE_ROWS: usize = 8 << 10;
 pub(crate) struct Deposit {
     pub number: u64,
     pub rows: usize,
-    file: Arc<dyn SpillFile>,
+    file: Spill,
     /// Where each page begins, and where the last ends.
     offsets: Vec<u64>,
 }
@@ -44,11 +41,10 @@ impl Deposits {
     pub async fn keep(
         &self,
         number: u64,
-        runtime: &RuntimeEnv,
+        spills: &Spills,
         mut batches: Batches,
     ) -> Result<Arc<Deposit>> {
-        let file = runtime.disk_manager.create_tmp_file("depositing rows")?;
-        let (mut writer, mut offsets, mut rows) = (file.open_writer()?, vec![0], 0);
+        let (mut file, mut offsets, mut rows) = (spills.create(), vec![0], 0);
         let (mut page, mut page_rows, mut page_bytes) = (Vec::new(), 0, 0);
         loop {
             let batch = batches.try_next().await?;
@@ -60,15 +56,14 @@ impl Deposits {
             let is_full = page_bytes >= PAGE_BYTES || page_rows >= MAX_PAGE_ROWS;
             if is_full || (batch.is_none() && page_rows > 0) {
                 let encoded = encode_batches(&std::mem::take(&mut page))?;
-                writer.write_all(&encoded)?;
-                offsets.push(offsets[offsets.len() - 1] + encoded.len() as u64);
+                file.write_all(&encoded)?;
+                offsets.push(file.end());
                 (rows, page_rows, page_bytes) = (rows + page_rows, 0, 0);
             }
             if batch.is_none() {
                 break;
             }
         }
-        writer.finish()?;
         let deposit = Arc::new(Deposit { number, rows, file, offsets });
         let mut kept = self.0.lock();
         kept.retain(|_, other| other.strong_count() > 0);
@@ -89,10 +84,8 @@ impl Deposit {
     /// An Arrow stream.
     pub fn page(&self, page: usize) -> Result<Bytes> {
         let bounds = self.offsets.get(page..).and_then(<[u64]>::first_chunk);
-        let (&[start, end], path) = (bounds.zip(self.file.path()))
-            .ok_or_else(|| internal_datafusion_err!("a deposit has no page {page}"))?;
-        let mut bytes = vec![0; (end - start) as usize];
-        File::open(path)?.read_exact_at(&mut bytes, start)?;
-        Ok(bytes.into())
+        let missing = || internal_datafusion_err!("a deposit has no page {page}");
+        let &[start, end] = bounds.ok_or_else(missing)?;
+        self.file.read(start..end)
     }
 }

@@ -18,9 +18,12 @@ pub(crate) enum Failure {
     /// gateway.
     #[error("{1}")]
     Refused(WorkerId, TransactionError),
-    /// The worker's disk is too full for a temporary file, or fails under one.
+    /// The worker's disk is too full for a temporary file, or fails or damages one.
     #[error("{1}")]
     CannotSpill(WorkerId, SqlError),
+    /// A temporary file at the gateway is not as it was written. Another attempt writes another.
+    #[error("{0}")]
+    DamagedAtGateway(#[source] SqlError),
     /// The worker has not been sent a cached broadcast, or no longer keeps it.
     #[error("a worker lacks a cached broadcast")]
     BroadcastMissing,
@@ -44,7 +47,8 @@ impl Failure {
             Failure::Lost(worker)
             | Failure::Refused(worker, _)
             | Failure::CannotSpill(worker, _) => Some(*worker),
-            Failure::BroadcastMissing
+            Failure::DamagedAtGateway(_)
+            | Failure::BroadcastMissing
             | Failure::TemplateMissing
             | Failure::MaterializationLost(_)
             | Failure::Transaction(_)
@@ -107,7 +111,9 @@ impl From<Failure> for SqlError {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }
             Failure::BroadcastMissing | Failure::TemplateMissing => SqlError::internal(failure),
-            Failure::CannotSpill(_, error) | Failure::Sql(error) => error,
+            Failure::CannotSpill(_, error)
+            | Failure::DamagedAtGateway(error)
+            | Failure::Sql(error) => error,
         }
     }
 }

@@ -1,20 +1,21 @@
 //! Rows that are held back: in memory while they are few, and then in a file.
 
-use std::fs::File;
-use std::io::BufWriter;
+use std::io::{self, BufWriter, Read};
 use std::sync::Arc;
 
+use bytes::{Buf, Bytes};
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::arrow::ipc::writer::StreamWriter;
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SpillFile, SpillWriter};
-use futures::{StreamExt, TryStreamExt};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 
 use crate::batches::Batches;
+use crate::failure::Failure;
 
 const MAX_BYTES_IN_MEMORY: usize = 16 << 20;
 
@@ -118,10 +119,7 @@ impl Spool {
             self.rest.map(|overflow| open(overflow.finish()?)).transpose()?.into_iter().flatten();
         let reservation = self.reservation;
         let first = self.first.into_iter().map(Ok);
-        Ok(first.chain(rest.map(move |batch| {
-            reservation.free();
-            Ok(batch?)
-        })))
+        Ok(first.chain(rest.inspect(move |_| _ = reservation.free())))
     }
 }
 
@@ -142,15 +140,36 @@ impl Spooled {
     pub fn read_all(self: Arc<Self>) -> Result<Batches> {
         let rest = self.rest.clone().map(open).transpose()?.into_iter().flatten();
         let first = (0..self.first.len()).map(move |nth| Ok(self.first[nth].clone()));
-        Ok(futures::stream::iter(first.chain(rest)).err_into().boxed())
+        Ok(futures::stream::iter(first.chain(rest)).boxed())
     }
 }
 
-/// The reader keeps the file, so that it counts against its user for as long as it takes space.
-fn open(file: Arc<dyn SpillFile>) -> Result<impl Iterator<Item = Result<RecordBatch, ArrowError>>> {
-    let path = file.path().ok_or_else(|| internal_datafusion_err!("a spill file has no path"))?;
-    let batches = StreamReader::try_new_buffered(File::open(path)?, None)?;
-    Ok(batches.inspect(move |_| {
-        let _kept = &file;
+/// After a failure it gives that failure for ever, so that no reader takes it for the end.
+fn open(file: Arc<dyn SpillFile>) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
+    let contents = Contents { chunk: Bytes::new(), rest: file.read_stream()? };
+    let mut reader = Ok::<_, Failure>(StreamReader::try_new(contents, None)?);
+    Ok(std::iter::from_fn(move || {
+        let batch = match &mut reader {
+            Ok(reader) => reader.next()?.map_err(|it| Failure::from(DataFusionError::from(it))),
+            Err(failure) => Err(failure.clone()),
+        };
+        Some(batch.inspect_err(|failure| reader = Err(failure.clone())).map_err(Into::into))
     }))
+}
+
+/// What was written to a file. It keeps the file, which counts against its user until it is gone.
+struct Contents {
+    chunk: Bytes,
+    rest: BoxStream<'static, Result<Bytes>>,
+}
+
+impl Read for Contents {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.chunk.is_empty() {
+            let next = self.rest.try_next().now_or_never().expect("a spill is read in place");
+            let next = next.map_err(|error| io::Error::other(Failure::from(error)))?;
+            self.chunk = next.unwrap_or_default();
+        }
+        (&mut self.chunk).reader().read(into)
+    }
 }

@@ -40,6 +40,8 @@ pub(crate) struct RetryState {
     pub deposits_exchanges: bool,
     /// Set once the gateway's disk has refused such rows.
     pub cannot_deposit: bool,
+    /// Set once that disk has damaged a temporary file. A second time ends the statement.
+    pub has_met_damage: bool,
     pub memory_mode: MemoryMode,
 }
 

@@ -18,8 +18,8 @@ pub(super) struct Shelf {
     reservation: Arc<MemoryReservation>,
     max_bytes_in_memory: usize,
     spills: Spills,
-    /// The file that is being filled, and its length.
-    file: Option<(Spill, u64)>,
+    /// The file that is being filled.
+    file: Option<Spill>,
 }
 
 /// A page, whose space is given back when this is dropped.
@@ -45,11 +45,11 @@ impl Shelf {
         if fits && self.reservation.try_grow(page.len()).is_ok() {
             return Ok(Shelved::InMemory(page, Some(self.reservation.clone())));
         }
-        self.file.take_if(|(_, length)| *length >= FILE_BYTES);
-        let (file, length) = self.file.get_or_insert_with(|| (self.spills.create(), 0));
+        self.file.take_if(|file| file.end() >= FILE_BYTES);
+        let file = self.file.get_or_insert_with(|| self.spills.create());
+        let start = file.end();
         file.write_all(&page)?;
-        let start = std::mem::replace(length, *length + page.len() as u64);
-        Ok(Shelved::InFile(file.clone(), start..*length))
+        Ok(Shelved::InFile(file.clone(), start..file.end()))
     }
 }
 

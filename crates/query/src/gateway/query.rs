@@ -186,6 +186,11 @@ impl Query {
             // Without deposits it needs less of the gateway's disk, and may yet finish.
             return Ok(());
         }
+        if matches!(failure, Failure::DamagedAtGateway(_))
+            && !std::mem::replace(&mut retry_state.has_met_damage, true)
+        {
+            return Ok(());
+        }
         // A new attempt computes every materialization again.
         let failure = match failure {
             Failure::MaterializationLost(worker) => Failure::Lost(worker),

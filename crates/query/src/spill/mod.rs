@@ -8,13 +8,18 @@
 //! A query keeps its files for as long as its client likes. So a user's files may pass
 //! `temporary_quota` by no more than they leave free. Rows that outlive their query may not pass
 //! the quota at all.
+//!
+//! Everything is written in [frames] with checksums, and is read only through this module. Damage
+//! counts as a failure of the disk, and so costs another attempt.
+
+mod frames;
 
 use std::collections::HashMap;
 use std::fs::{File, OpenOptions};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -31,7 +36,8 @@ use understudy_values::{SqlError, SqlState, checkpoint};
 use crate::UserId;
 use crate::failure::Failure;
 
-const WRITE_BYTES: usize = 16 << 10;
+/// So much is framed at once, which takes a copy.
+const WRITE_BYTES: usize = 128 << 10;
 const READ_BYTES: u64 = 128 << 10;
 
 #[derive(Clone)]
@@ -119,7 +125,8 @@ impl Spills {
     pub fn create(&self) -> Spill {
         let path = self.0.path.join(self.0.files_named.fetch_add(1, Relaxed).to_string());
         let (directory, user) = (self.0.clone(), UserId::current());
-        Spill(Arc::new(Written { directory, path, user, bytes: AtomicU64::new(0) }))
+        let seed = self.0.host.random();
+        Spill(Arc::new(Written { directory, path, user, seed, bytes: AtomicU64::new(0) }))
     }
 }
 
@@ -147,6 +154,16 @@ impl Directory {
         self.refusal(SqlState::IO_ERROR.error(message))
     }
 
+    fn damaged(&self) -> io::Error {
+        let node = self.host.node;
+        tracing::warn!("a temporary file does not match its checksum, so the disk may be failing");
+        let error = SqlState::IO_ERROR.error(format!("a temporary file on {node} is damaged"));
+        match node {
+            NodeId::Worker(_) => self.refusal(error),
+            _ => io::Error::other(Failure::DamagedAtGateway(error)),
+        }
+    }
+
     fn refusal(&self, error: SqlError) -> io::Error {
         match self.host.node {
             NodeId::Worker(worker) => io::Error::other(Failure::CannotSpill(worker, error)),
@@ -160,15 +177,35 @@ impl Directory {
 pub(crate) struct Spill(Arc<Written>);
 
 impl Spill {
+    /// Where the next write will begin.
+    pub fn end(&self) -> u64 {
+        self.0.bytes.load(Relaxed)
+    }
+
+    /// What was written between two of its [ends](Self::end).
     pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        checkpoint()?;
-        let Written { directory, path, .. } = &*self.0;
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        if !bytes.is_empty() {
-            let mut read = || File::open(path)?.read_exact_at(&mut bytes, range.start);
-            directory.host.disk.timed(&mut read).map_err(|error| directory.failed(error))?;
+        match self.read_frames(range.clone())? {
+            (bytes, end) if end == range.end => Ok(bytes),
+            _ => Err(self.0.directory.damaged().into()),
         }
-        Ok(bytes.into())
+    }
+
+    /// The contents of the whole frames with which a range begins, and where they end. Unless it is
+    /// empty, the range must have room for the first.
+    fn read_frames(&self, range: Range<u64>) -> Result<(Bytes, u64)> {
+        checkpoint()?;
+        if range.is_empty() {
+            return Ok((Bytes::new(), range.end));
+        }
+        let Written { directory, path, seed, .. } = &*self.0;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let mut read = || File::open(path)?.read_exact_at(&mut bytes, range.start);
+        directory.host.disk.timed(&mut read).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => directory.damaged(),
+            _ => directory.failed(error),
+        })?;
+        let end = frames::unwrap(&mut bytes, *seed, range.start).filter(|&end| end > range.start);
+        Ok((bytes.into(), end.ok_or_else(|| directory.damaged())?))
     }
 }
 
@@ -176,6 +213,8 @@ struct Written {
     directory: Arc<Directory>,
     path: PathBuf,
     user: UserId,
+    /// Goes into its checksums, so that no other file's bytes pass for its own.
+    seed: u64,
     bytes: AtomicU64,
 }
 
@@ -190,21 +229,27 @@ impl Drop for Written {
 impl Write for Spill {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         checkpoint().map_err(io::Error::other)?;
-        let Written { directory, path, user, bytes: written } = &*self.0;
+        let Written { directory, path, user, seed, bytes: written } = &*self.0;
         let own = directory.written.add(*user, 0);
         let needed = directory.min_free_bytes.saturating_add(own.saturating_sub(directory.quota));
         if directory.host.disk.free_bytes().is_ok_and(|free| free < needed) {
             return Err(directory.full());
         }
+        let (bytes, end) = (&bytes[..bytes.len().min(WRITE_BYTES)], self.end());
+        let framed = frames::wrap(bytes, *seed, end);
         let mut append = || {
-            if written.load(Relaxed) == 0 {
+            if end == 0 {
                 std::fs::create_dir_all(&directory.path)?;
             }
-            OpenOptions::new().create(true).append(true).open(path)?.write_all(bytes)
+            let mut file =
+                OpenOptions::new().create(true).write(true).truncate(false).open(path)?;
+            // A write that failed may have left some bytes beyond the end.
+            file.seek(SeekFrom::Start(end))?;
+            file.write_all(&framed)
         };
         directory.host.disk.timed(&mut append).map_err(|error| directory.failed(error))?;
-        written.fetch_add(bytes.len() as u64, Relaxed);
-        directory.written.add(*user, bytes.len() as i64);
+        written.fetch_add(framed.len() as u64, Relaxed);
+        directory.written.add(*user, framed.len() as i64);
         Ok(bytes.len())
     }
 
@@ -214,10 +259,6 @@ impl Write for Spill {
 }
 
 impl SpillFile for Spill {
-    fn path(&self) -> Option<&Path> {
-        Some(&self.0.path)
-    }
-
     fn size(&self) -> Option<u64> {
         Some(self.0.bytes.load(Relaxed))
     }
@@ -225,15 +266,15 @@ impl SpillFile for Spill {
     fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
         let (file, mut offset) = (self.clone(), 0);
         let mut read = move || {
-            let bytes = file.read(offset..file.0.bytes.load(Relaxed).min(offset + READ_BYTES))?;
-            offset += bytes.len() as u64;
+            let (bytes, end) = file.read_frames(offset..file.end().min(offset + READ_BYTES))?;
+            offset = end;
             Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
         };
         Ok(stream::iter(std::iter::from_fn(move || read().transpose())).boxed())
     }
 
     fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        Ok(Box::new(Buffered(BufWriter::with_capacity(WRITE_BYTES, self.clone()))))
+        Ok(Box::new(Buffered(BufWriter::with_capacity(frames::MAX_CONTENT_BYTES, self.clone()))))
     }
 }
 

@@ -220,6 +220,62 @@ async fn a_query_that_cannot_spill_on_one_worker_runs_on_the_others() {
     assert_eq!(refusal(&client, SELF_JOIN).await.0, "58030");
 }
 
+/// Changes one bit in the next long read of a file whose path has the target of the link `FLIP` in
+/// it, and then removes the link.
+const FLIPPING: &str = r#"
+    #define _GNU_SOURCE
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <string.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    static ssize_t flipped(int file, char *bytes, ssize_t length) {
+        char link[64], part[64] = {0}, path[4096] = {0};
+        snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+        if (length > 4096 && readlink(getenv("FLIP"), part, 63) > 0
+            && readlink(link, path, 4095) > 0 && strstr(path, part) && !unlink(getenv("FLIP")))
+            bytes[length / 2] ^= 1;
+        return length;
+    }
+    ssize_t read(int file, void *bytes, size_t length) {
+        return flipped(file, bytes, syscall(SYS_read, file, bytes, length));
+    }
+    ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
+        return flipped(file, bytes, syscall(SYS_pread64, file, bytes, length, offset));
+    }"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_temporary_file_costs_only_another_attempt() {
+    const MANY: u64 = 10 * ROWS;
+    let folder = tempfile::tempdir().unwrap();
+    let [source, library, link] = ["flip.c", "flip.so", "link"].map(|it| folder.path().join(it));
+    std::fs::write(&source, FLIPPING).unwrap();
+    succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(&source));
+    let environment = [("LD_PRELOAD", &library), ("FLIP", &link)];
+    let system = System::start_in(
+        &environment.map(|(name, path)| (name, path.display().to_string())),
+        &["--workers", "2", "--set", "worker_memory=48MiB"],
+    );
+    load_notes(&system, MANY).await;
+    let client = system.connect().await;
+    let is_intact = "count(*) FILTER (WHERE note = md5(k::text))";
+    let joined = "SELECT k, greatest(a.note, b.note) AS note FROM t a JOIN t b USING (k)";
+    let drawn = "WITH d AS (SELECT *, random() AS r FROM t)
+        SELECT * FROM d WHERE r < 0.5 UNION ALL SELECT * FROM d WHERE r >= 0.5";
+    // A join's partitions, materialized rows, and those rows deposited at the gateway.
+    for (node, shape, query) in [
+        ("worker-0", "none", joined),
+        ("worker-1", "none", drawn),
+        ("gateway-0", "spooling", drawn),
+    ] {
+        rows(&client, &format!("SET force_plan_shape = {shape}")).await;
+        std::os::unix::fs::symlink(format!("/{node}/spill/"), &link).unwrap();
+        let intact = rows(&client, &format!("SELECT {is_intact} FROM ({query}) found")).await;
+        assert!(!link.is_symlink(), "{node} read no temporary file");
+        assert_eq!(intact, [MANY.to_string()], "on {node}");
+    }
+}
+
 /// Only one worker has a row of the join's first side. Half of the second side is for that row, and
 /// most of the rest, some 75 MB, is for workers that have no use for it.
 #[tokio::test(flavor = "multi_thread")]

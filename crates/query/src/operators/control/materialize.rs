@@ -56,21 +56,24 @@ impl Partition {
     }
 
     async fn read(self, running: Arc<RunningTask>, columns: Vec<usize>) -> Result<Batches> {
-        let lost = Failure::MaterializationLost(self.worker);
-        if self.worker == running.worker.id() {
-            return running.materialized(self.number).ok_or(lost)?.read(columns);
-        }
-        let (rows, pool) =
-            (TaskHandle { query: running.caller.query, number: self.number }, running.task.pool);
-        let fetching = async move {
+        let lost = move || Failure::MaterializationLost(self.worker);
+        let reading = async move {
+            if self.worker == running.worker.id() {
+                return running.materialized(self.number).ok_or_else(lost)?.read(columns);
+            }
+            let (rows, pool) = (
+                TaskHandle { query: running.caller.query, number: self.number },
+                running.task.pool,
+            );
             let request = |handle| Request::ReadMaterialized { handle, rows, columns, pool };
             Ok(running.caller.open(self.worker, request).await?.into_pages())
         };
+        // If their file cannot be read, the reader's replacement would only fail on it again.
         let attribute = move |error: DataFusionError| match Failure::from(error) {
-            Failure::Lost(_) => lost.clone().into(),
+            Failure::Lost(_) | Failure::CannotSpill(..) => lost().into(),
             other => other.into(),
         };
-        Ok(fetching.try_flatten_stream().map_err(attribute).boxed())
+        Ok(reading.try_flatten_stream().map_err(attribute).boxed())
     }
 }
 
@@ -167,7 +170,7 @@ impl Location {
     /// Deposits all the rows that `source` gives, and counts them. They are kept for as long as the
     /// result or a clone of it is.
     pub async fn deposit(node: &Node, rows: Batches, source: &Fragment) -> Result<(Self, usize)> {
-        let kept = node.deposits.keep(node.host.random(), node.state().runtime_env(), rows).await?;
+        let kept = node.deposits.keep(node.host.random(), &node.spills, rows).await?;
         let (number, pages, rows) = (kept.number, kept.pages(), kept.rows);
         if pages == 0 {
             return Ok((Location::Workers(Vec::new()), 0));
