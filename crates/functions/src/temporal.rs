@@ -67,10 +67,10 @@ pub(super) fn declare(library: &mut Library) {
             Unit::parse(last_field).filter(|&unit| unit > Unit::Second)
                 .map_or(span, |unit| span.truncate(unit)).round(precision as u32)?
         }
-        "key"(span: Interval) -> Interval { span.key()? }
+        "key"(span: Interval) -> Interval { span.key() }
         "justify_hours"(span: Interval) -> Interval { span.justify_hours()? }
         "justify_days"(span: Interval) -> Interval { span.justify_days()? }
-        "justify_interval"(span: Interval) -> Interval { span.key()?.justify_days()? }
+        "justify_interval"(span: Interval) -> Interval { span.key().justify_days()? }
 
         "age"(local: Timestamp, earlier: Timestamp) -> Interval { local.age(earlier)? }
         "age"(instant: Instant, earlier: Instant, zone: TimeZone) -> Interval {

@@ -92,9 +92,15 @@ impl Numeric {
     }
 
     pub fn log(&self, base: &Numeric) -> Result<Numeric> {
+        if matches!((self, base), (Numeric::NaN, _) | (_, Numeric::NaN)) {
+            return Ok(Numeric::NaN);
+        }
         let (weight, base_weight) = (self.ln_weight()?, base.ln_weight()?);
-        if !self.is_finite() || !base.is_finite() {
-            return Numeric::from_float(self.to_f64().log(base.to_f64()), 1);
+        match (self.is_finite(), base.is_finite()) {
+            (false, false) => return Ok(Numeric::NaN),
+            (false, true) => return Ok(self.clone()),
+            (true, false) => return Ok(0.into()),
+            (true, true) => {}
         }
         let scale = scale_for(weight - base_weight, &[self, base]);
         let working = scale + GUARD_DIGITS + 2 * base_weight.unsigned_abs();
@@ -142,7 +148,7 @@ impl Numeric {
                 );
             }
             _ if !self.is_finite() || !exponent.is_finite() => {
-                return Numeric::from_float(self.to_f64().powf(exponent.to_f64()), 1);
+                return self.power_beyond_finite(exponent);
             }
             0 => {
                 return Ok(Numeric::from(i64::from(exponent.signum() == 0)).round(scale_for(
@@ -171,6 +177,18 @@ impl Numeric {
         let magnitude = self.clone().abs().ln_to(working)?.times(exponent)?.exp_to(scale)?;
         let negative = self.signum() < 0 && exponent.remainder(&2.into())?.signum() != 0;
         Ok(if negative { magnitude.negate() } else { magnitude })
+    }
+
+    /// A power with an operand that is not finite. Of the other, all that counts is its sign, and
+    /// how a base compares with one or whether an exponent is odd. Rounding to a float loses those.
+    fn power_beyond_finite(&self, exponent: &Numeric) -> Result<Numeric> {
+        let stand_in = |value: &Numeric, size: f64| match value.is_finite() {
+            true => f64::from(value.signum()) * size,
+            false => value.to_f64(),
+        };
+        let base = stand_in(self, 2_f64.powi(self.clone().abs().compare(&1.into()) as i32));
+        let is_odd = exponent.is_finite() && exponent.remainder(&2.into())?.signum() != 0;
+        Numeric::from_float(base.powf(stand_in(exponent, if is_odd { 1.0 } else { 2.0 })), 1)
     }
 
     /// The variance of `count` values, or its root; null where there are too few.

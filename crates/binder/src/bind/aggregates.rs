@@ -16,6 +16,7 @@ use understudy_parser::ast::{
 };
 use understudy_rewrite::markers::has_subquery;
 use understudy_rewrite::nodes::{self, text};
+use understudy_rewrite::subplan::is_subplan;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::casts::{Coercion, decimal, digits};
@@ -382,7 +383,7 @@ impl Binder<'_> {
             [FunctionArgumentClause::OrderBy(order)]
                 if distinct
                     && let ([written, ..], [value, ..]) = (&list.args[..], arguments)
-                    && has_subquery(&value.expr)
+                    && (has_subquery(&value.expr) || nodes::contains(&value.expr, is_subplan))
                     && super::calls::unnamed(written).is_ok_and(|it| *it == order[0].expr) =>
             {
                 [vec![sort_by(value, &order[0])?], self.sort_keys(&order[1..])?].concat()
@@ -600,9 +601,10 @@ impl Binder<'_> {
                 let distinct =
                     gathering.without_nulls(&value.expr).of(GATHER.clone(), vec![key(&value)?]);
                 let total = Typed::new(call("array_total", [distinct]), SqlType::Numeric);
-                // Keys have lost their scale, which a sum takes from its widest term.
+                // Keys have lost their scale, which a sum takes from its widest finite term.
                 let scale = self.call("scale", &[value])?;
-                let widest = self.extreme_of(true, scale, gathering)?;
+                let mut widest = self.extreme_of(true, scale, gathering)?;
+                widest.expr = nodes::coalesce(widest.expr, lit(0));
                 self.call("round", &[total, widest])?
             }
             (sql_type, shape) => {

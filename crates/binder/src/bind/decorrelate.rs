@@ -34,6 +34,7 @@ use understudy_rewrite::shared::Shared;
 use understudy_rewrite::{Apply, Barrier, Runs, Subplan};
 use understudy_values::{Result, SqlError, SqlType};
 
+use super::comparison::sort_key;
 use super::dependent_join::matching;
 use super::query::sorted;
 use super::{Binder, Coercion, Typed};
@@ -422,6 +423,13 @@ impl Binder<'_> {
             )),
         };
         let (skip, fetch) = (count(&limit.skip)?.unwrap_or(0), count(&limit.fetch)?);
+        // A window tells a float's two zeros apart, and the join above it does not.
+        let with_one_zero = |key: Expr| match key.get_type(input.schema())? {
+            DataType::Float32 => sort_key(&Typed::new(key, SqlType::Float4)),
+            DataType::Float64 => sort_key(&Typed::new(key, SqlType::Float8)),
+            _ => Ok(key),
+        };
+        let keys = keys.into_iter().map(with_one_zero).collect::<Result<_>>()?;
         let (numbered, position) = self.numbered(input, keys, order_of(&limit.input))?;
         let last = fetch.map(|fetch| Expr::Column(position.clone()).lt_eq(lit(skip + fetch)));
         nodes::filter(

@@ -259,7 +259,7 @@ impl Binder<'_> {
     /// An offset of `RANGE`, as it is to be added to the measure of a key of this type.
     fn range_span(&self, span: Interval, key_type: SqlType) -> Result<Interval> {
         match key_type {
-            SqlType::Interval => span.key(),
+            SqlType::Interval => span.in_days(),
             SqlType::Time => Ok(Interval { microseconds: span.microseconds, ..Interval::ZERO }),
             SqlType::TimestampTz
                 if !self.context.time_zone.is_fixed() && (span.months, span.days) != (0, 0) =>

@@ -111,15 +111,27 @@ impl Interval {
             + i128::from(self.microseconds)
     }
 
-    /// The same length as days and a time of one sign, so that equal lengths are equal and sort as
-    /// such.
-    pub fn key(self) -> Result<Interval> {
+    /// The same length as days and a time of one sign.
+    pub fn in_days(self) -> Result<Interval> {
         let total = self.total_microseconds();
         Interval::new(0, (total / i128::from(DAY)) as i64, (total % i128::from(DAY)) as i64)
     }
 
+    /// The same length, so that equal lengths are equal and sort as such. It is
+    /// [in days](Self::in_days), but for the fewest months that make those fit.
+    pub fn key(self) -> Interval {
+        let (total, day) = (self.total_microseconds(), i128::from(DAY));
+        let fitted = |count: i128| count.clamp(i32::MIN.into(), i32::MAX.into());
+        let all_days = total / day;
+        let excess = (all_days - fitted(all_days)) as i64;
+        let months = fitted(((excess + 29 * excess.signum()) / 30).into());
+        let days = fitted(all_days - 30 * months);
+        let microseconds = (total - (30 * months + days) * day) as i64;
+        Interval { months: months as i32, days: days as i32, microseconds }
+    }
+
     pub fn justify_hours(self) -> Result<Interval> {
-        Ok(Interval { months: self.months, ..Interval { months: 0, ..self }.key()? })
+        Ok(Interval { months: self.months, ..Interval { months: 0, ..self }.in_days()? })
     }
 
     pub fn justify_days(self) -> Result<Interval> {
