@@ -169,8 +169,11 @@ impl Binder<'_> {
         let (mut value, low, high) = (self.fields(value)?, self.fields(low)?, self.fields(high)?);
         for_each_copy(&mut value);
         let value = self.each_repeated(value);
-        let above = self.compare_rows(value.clone(), Operator::GtEq, low)?;
-        Ok(negated_if(negated, above.and(self.compare_rows(value, Operator::LtEq, high)?)))
+        let mut test = |operator, end| self.compare_rows(value.clone(), operator, end);
+        Ok(Typed::boolean(match negated {
+            false => test(Operator::GtEq, low)?.and(test(Operator::LtEq, high)?),
+            true => test(Operator::Lt, low)?.or(test(Operator::Gt, high)?),
+        }))
     }
 
     /// Periods are open at their ends. One whose start alone is null is taken the other way round.

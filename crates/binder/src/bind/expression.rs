@@ -55,7 +55,9 @@ impl Binder<'_> {
     pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
         understudy_values::checkpoint()?;
         let pause = self.pause;
-        let bound = self.with_operands_once(expr, |binder| binder.bind_form(expr))?;
+        let bound = self.with_operands_once(expr, |binder| {
+            binder.matchable(expr, |binder| binder.bind_form(expr))
+        })?;
         if matches!(expr, ast::Expr::Case { .. })
             && nodes::contains(&bound.expr, |part| matches!(part, Expr::Unnest(_)))
         {
@@ -116,7 +118,15 @@ impl Binder<'_> {
                 self.literal(&value.value).map(|bound| self.label_literal(bound, value.span))
             }
             Form::TypedString(typed) => {
-                self.written_cast(&Form::Value(typed.value.clone()), &typed.data_type)
+                let literal = Form::Value(typed.value.clone());
+                match typed.data_type {
+                    // Only in a cast or a column does a bare `char` mean `char(1)`.
+                    ast::DataType::Char(None) | ast::DataType::Character(None) => {
+                        let text = self.bind(&literal)?;
+                        self.coerce(text, SqlType::Char(None))
+                    }
+                    _ => self.written_cast(&literal, &typed.data_type),
+                }
             }
             Form::Interval(interval) => self.interval(interval),
             Form::Array(array) if array.named => self.array(&array.elem),

@@ -22,6 +22,7 @@ use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed};
 
 const MAX_SETS: usize = 4096;
+pub const GROUP_BY: Clause = Clause::Plain("GROUP BY");
 
 #[derive(Default)]
 pub struct Grouping {
@@ -35,6 +36,10 @@ impl Grouping {
         let mut grouping = Grouping::default();
         keys.into_iter().for_each(|key| _ = grouping.position(key));
         grouping
+    }
+
+    pub fn has_sets(&self) -> bool {
+        self.sets.is_some()
     }
 
     fn position(&mut self, key: Typed) -> usize {
@@ -105,13 +110,30 @@ fn flattened(list: &[ast::Expr]) -> Vec<&ast::Expr> {
     list.iter().flat_map(members).collect()
 }
 
-fn is_aggregate(expr: &Expr) -> bool {
+pub fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::AggregateFunction(_))
 }
 
-fn has_sets(items: &[ast::Expr]) -> bool {
+pub fn has_sets(items: &[ast::Expr]) -> bool {
     use ast::Expr::{Cube, GroupingSets, Rollup};
     items.iter().any(|item| matches!(item, Cube(_) | GroupingSets(_) | Rollup(_)))
+}
+
+/// The keys among the `items` of a `GROUP BY`, however they are arranged in sets.
+pub fn written_keys(items: &[ast::Expr]) -> Result<Vec<ast::Expr>> {
+    use ast::Expr::{Cube, GroupingSets, Nested, Rollup, Tuple};
+    let (mut unvisited, mut keys) = (items.to_vec(), Vec::new());
+    while let Some(item) = unvisited.pop() {
+        match (nested_sets(std::slice::from_ref(&item))?, item) {
+            (Some((_, lists)), _) | (_, Cube(lists) | GroupingSets(lists) | Rollup(lists)) => {
+                unvisited.extend(lists.into_iter().flatten());
+            }
+            (_, Tuple(list)) => unvisited.extend(list),
+            (_, Nested(inner)) => unvisited.push(*inner),
+            (_, key) => keys.push(key),
+        }
+    }
+    Ok(keys)
 }
 
 /// The same value, as an expression that equals only one with the same number.
@@ -170,6 +192,9 @@ impl Binder<'_> {
                         let at = result_for(expr, &key, results, select);
                         key = marked(key, at.unwrap_or(results.len()));
                     }
+                    if has_sets(items) {
+                        key.expr = super::written_keys::as_key(&key.expr)?;
+                    }
                     Ok(grouping.position(key))
                 };
                 lists
@@ -223,7 +248,6 @@ impl Binder<'_> {
         select: &ast::Select,
         results: &mut [Output],
     ) -> Result<()> {
-        use ast::Expr::{Cube, GroupingSets, Nested, Rollup, Tuple};
         let ast::GroupByExpr::Expressions(items, _) = &select.group_by else { return Ok(()) };
         let first_with = |results: &[Output], value: &Typed| {
             results.iter().position(|output| output.value == *value)
@@ -235,34 +259,24 @@ impl Binder<'_> {
         if !has_sets(items) || results.iter().enumerate().all(is_plain) {
             return Ok(());
         }
-        let (mut unvisited, mut named) = (items.clone(), std::collections::BTreeSet::new());
-        while let Some(item) = unvisited.pop() {
-            match (nested_sets(std::slice::from_ref(&item))?, item) {
-                (Some((_, lists)), _) | (_, Cube(lists) | GroupingSets(lists) | Rollup(lists)) => {
-                    unvisited.extend(lists.into_iter().flatten());
+        let mut named = std::collections::BTreeSet::new();
+        for key in written_keys(items)? {
+            named.extend(match &key {
+                ast::Expr::Value(position) => {
+                    position.to_string().parse::<usize>().ok().and_then(|it| it.checked_sub(1))
                 }
-                (_, Tuple(list)) => unvisited.extend(list),
-                (_, Nested(inner)) => unvisited.push(*inner),
-                (_, key) => named.extend(match &key {
-                    ast::Expr::Value(position) => {
-                        position.to_string().parse::<usize>().ok().and_then(|it| it.checked_sub(1))
-                    }
-                    ast::Expr::Identifier(name)
-                        if self
-                            .scope()
-                            .find(None, &understudy_values::identifier(name))?
-                            .is_none() =>
-                    {
-                        results
-                            .iter()
-                            .position(|output| output.name == understudy_values::identifier(name))
-                    }
-                    _ => match self.group_key(&key, &[])? {
-                        value if is_constant(&value) => result_for(&key, &value, results, select),
-                        value => first_with(results, &value),
-                    },
-                }),
-            }
+                ast::Expr::Identifier(name)
+                    if self.scope().find(None, &understudy_values::identifier(name))?.is_none() =>
+                {
+                    results
+                        .iter()
+                        .position(|output| output.name == understudy_values::identifier(name))
+                }
+                _ => match self.group_key(&key, &[])? {
+                    value if is_constant(&value) => result_for(&key, &value, results, select),
+                    value => first_with(results, &value),
+                },
+            });
         }
         named.retain(|&at| at < results.len());
         for &at in named.iter().rev() {
@@ -283,9 +297,8 @@ impl Binder<'_> {
             _ => false,
         };
         let results = if is_input { &[] } else { results };
-        let key = self.in_clause(Clause::Plain("GROUP BY"), |binder| {
-            binder.result_or_input(expr, results, "GROUP BY")
-        })?;
+        let key =
+            self.in_clause(GROUP_BY, |binder| binder.result_or_input(expr, results, "GROUP BY"))?;
         if nodes::contains(&key.expr, |part| {
             is_aggregate(part) || matches!(part, Expr::WindowFunction(_))
         }) {
@@ -456,13 +469,14 @@ impl Binder<'_> {
         ))
     }
 
-    /// Each mention of a subquery has markers of its own. An expression that differs from a key
-    /// only in those becomes that key.
-    pub(super) fn match_questions_with_keys(
+    /// An expression that differs from a key only in its labels, or in the markers that each
+    /// mention of a subquery has, becomes that key.
+    pub(super) fn match_with_keys(
         &mut self,
         grouping: &mut Grouping,
         exprs: &mut [Expr],
     ) -> Result<()> {
+        self.match_labels(&grouping.keys, exprs)?;
         let (mut asked, mut pairs) = (std::mem::take(&mut self.scope().questions), Vec::new());
         for at in 0..asked.len() {
             understudy_values::checkpoint()?;

@@ -17,7 +17,7 @@ use super::from::kept_if_volatile;
 use super::query::{Output, refuse, sorted};
 use super::row_order::is_tie_breaker;
 use super::scope::{Clause, Scope};
-use super::volatility::with_effects_kept;
+use super::volatility::{fence, has_effects, with_effects_kept};
 
 /// More rows than any query has. The optimizer adds limits and offsets up, and would overflow.
 const MAX_ROWS: i64 = 1 << 55;
@@ -79,6 +79,9 @@ impl Binder<'_> {
         };
         let skip = self.row_count(offset.map(|offset| &offset.value), "OFFSET")?;
         let with_ties = query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
+        if (skip.is_some() || fetch.is_some()) && has_effects(results) {
+            results.iter_mut().for_each(fence);
+        }
         if with_ties && !has_order_by(query) {
             return Err(SqlError::syntax("WITH TIES cannot be specified without ORDER BY clause"));
         } else if with_ties || fetch.iter().chain(&skip).any(has_subquery) {
@@ -97,7 +100,7 @@ impl Binder<'_> {
             _ => None,
         };
         if let Some(skipped) = skip.as_ref().and_then(known).filter(|&it| it > 0)
-            && results.iter().any(|output| nodes::contains(&output.value.expr, has_effect))
+            && has_effects(results)
         {
             if let Some(kept) = fetch.as_ref().and_then(known) {
                 let needed = if kept == 0 { 0 } else { skipped.saturating_add(kept) };

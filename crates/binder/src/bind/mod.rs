@@ -56,6 +56,7 @@ mod table_functions;
 mod table_names;
 mod volatility;
 mod windows;
+mod written_keys;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};

@@ -46,6 +46,7 @@ pub struct Scope {
     pub questions: Vec<(super::subquery::Question, Expr)>,
     /// Its results and keys so far that have subqueries of any kind, as written and as bound.
     pub keys_with_subqueries: Vec<(ast::Expr, Typed)>,
+    pub written_keys: super::written_keys::WrittenKeys,
     /// The aggregates in its subqueries that belong to this query, each under a name. `None` where
     /// there can be none.
     pub aggregates_for_subqueries: Option<Vec<Expr>>,

@@ -15,7 +15,8 @@ use super::grouping::Grouping;
 use super::query::{Output, Rows, refuse, sorted};
 use super::row_order::takes_rows_as_given;
 use super::scope::{Clause, ScopeColumn, missing_table};
-use super::volatility::{keep_steps_apart, volatile_steps};
+use super::volatility::{fence, has_effects, keep_steps_apart, volatile_steps};
+use super::written_keys::WrittenKeys;
 use super::{Binder, Typed};
 
 /// Nulls sort as if greatest.
@@ -43,6 +44,18 @@ fn find_whole_conditions(condition: &ast::Expr, found: &mut Vec<usize>) {
 
 fn has_set(expr: &Expr) -> bool {
     nodes::contains(expr, |part| matches!(part, Expr::Unnest(_)))
+}
+
+/// Whether a reader's condition on this result could be tested before the query's sets, `windows`
+/// and `DISTINCT ON`.
+fn may_be_tested_first(result: &Typed, windows: &[Expr], distinct_on: &[Typed]) -> bool {
+    let partitions = |window: &Expr| {
+        matches!((window, sort_key(result)), (Expr::WindowFunction(call), Ok(key))
+            if call.params.partition_by.contains(&key))
+    };
+    !has_set(&result.expr)
+        && windows.iter().all(partitions)
+        && (distinct_on.is_empty() || distinct_on.contains(result))
 }
 
 /// The name that PostgreSQL gives a result column that has no alias.
@@ -180,6 +193,7 @@ impl Binder<'_> {
             .selection
             .iter()
             .for_each(|it| find_whole_conditions(it, &mut scope.whole_conditions));
+        scope.written_keys = WrittenKeys::of(select)?;
         scope.windows = select.named_window.clone();
         scope.subqueries = (has_group_by(select) || select.distinct.is_some()).then(Vec::new);
         Ok(self.within(scope, Clause::Results, |binder| binder.select_from(plan, select, order))?.0)
@@ -249,6 +263,15 @@ impl Binder<'_> {
                 .error("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
         }
 
+        let mut fenced = Vec::new();
+        if has_effects(&columns) {
+            let has_sets = grouping.as_ref().is_some_and(Grouping::has_sets);
+            let all = columns.iter().map(|it| &it.value).chain(&order_values).map(|it| &it.expr);
+            let windows = nodes::find_all(all, |it| matches!(it, Expr::WindowFunction(_)));
+            let is_open = |it| !has_sets && may_be_tested_first(it, &windows, &distinct_on);
+            fenced.extend((0..columns.len()).filter(|&at| !is_open(&columns[at].value)));
+        }
+
         // Every later step rewrites these, so they are kept in one list, with the `HAVING`
         // condition last.
         let values =
@@ -266,7 +289,7 @@ impl Binder<'_> {
             })
         {
             let mut grouping = grouping.unwrap_or_default();
-            self.match_questions_with_keys(&mut grouping, &mut exprs)?;
+            self.match_with_keys(&mut grouping, &mut exprs)?;
             plan = self.group(plan, grouping, &mut exprs)?;
             self.scope().is_grouped = true;
             tie_breakers.clear();
@@ -336,6 +359,7 @@ impl Binder<'_> {
             plan = self.join_subqueries(plan, &mut results)?;
             columns.iter_mut().zip(results).for_each(|(output, expr)| output.value.expr = expr);
         }
+        fenced.into_iter().for_each(|at| fence(&mut columns[at]));
         Ok(Rows { plan, columns })
     }
 
@@ -505,16 +529,28 @@ impl Binder<'_> {
             }
             _ => None,
         };
+        let value = match chosen {
+            Some(output) => output.value.clone(),
+            None => self.bound_once(expr, |binder| binder.bind_known(expr))?,
+        };
+        self.known(value)
+    }
+
+    /// What `bind` gives for an expression, unless a result or a key with a subquery is written so.
+    pub(super) fn bound_once(
+        &mut self,
+        expr: &ast::Expr,
+        bind: impl FnOnce(&mut Self) -> Result<Typed>,
+    ) -> Result<Typed> {
         let mut earlier = self.scope().keys_with_subqueries.iter();
         let earlier = earlier.find(|(written, _)| written == unparenthesized(expr));
-        let known = chosen.map(|output| &output.value).or(earlier.map(|(_, value)| value));
-        if let Some(value) = known.cloned() {
-            if chosen.is_none() && self.notes_places() {
-                self.bind_known(expr)?;
+        if let Some(value) = earlier.map(|(_, value)| value.clone()) {
+            if self.notes_places() {
+                bind(self)?;
             }
-            return self.known(value);
+            return Ok(value);
         }
-        let value = self.bind_known(expr)?;
+        let value = bind(self)?;
         self.note_key(expr, &value);
         Ok(value)
     }

@@ -82,7 +82,7 @@ pub fn for_each_copy(operands: &mut [Typed]) {
 }
 
 /// Whether a plan node of its own computes this part, once, however many copies of it there are.
-fn is_plan_step(part: &Expr) -> bool {
+pub fn is_plan_step(part: &Expr) -> bool {
     matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Unnest(_))
 }
 
@@ -181,6 +181,18 @@ pub fn with_effects_for_all_rows(plan: LogicalPlan) -> Result<LogicalPlan> {
     let all =
         LogicalPlanBuilder::new(with_all_effects_kept(plan)?).limit(0, Some(i64::MAX as usize))?;
     Ok(all.build()?)
+}
+
+pub fn has_effects(results: &[Output]) -> bool {
+    results.iter().any(|output| nodes::contains(&output.value.expr, has_effect))
+}
+
+/// Has a reader's condition on this result tested only after the other results are computed.
+/// PostgreSQL tests it either then or in the query's own `WHERE`, and never in between.
+pub fn fence(result: &mut Output) {
+    if result.value.expr.any_column_refs() {
+        result.value.expr = nodes::varying(std::mem::take(&mut result.value.expr));
+    }
 }
 
 /// Equal aggregates, windows and keys are computed once between them. So a volatile result that

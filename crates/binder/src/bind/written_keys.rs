@@ -1,0 +1,196 @@
+//! Matching results with the keys of `GROUP BY`, where their bound forms do not tell enough.
+//!
+//! Binding loses distinctions: `mod(i, 2)` becomes `i % 2`, a cast between text types vanishes, and
+//! `nullif(i, 1)` gains an `i = 1`. Under grouping sets that matters, since one key may be null
+//! where another is not. So if two keys share a column, each form is *labelled* with its spelling
+//! as it is bound. Once the results are matched, only the keys keep their labels.
+//!
+//! Binding also makes a distinction: each mention of a volatile subquery has a value of its own. So
+//! a key that has one is bound only once.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::Expr;
+use understudy_parser::ast;
+use understudy_rewrite::nodes::{self, text};
+use understudy_values::{Result, identifier};
+
+use super::expression::unparenthesized;
+use super::grouping::{GROUP_BY, has_sets, is_aggregate, written_keys};
+use super::scope::Clause;
+use super::{Binder, Typed};
+
+/// PostgreSQL keeps these forms whole, so no part that we spell them out with is one of its keys.
+/// An implicit cast or a half of `BETWEEN` is.
+const KEPT_WHOLE: &str = "case distinct nullif coalesce greatest least concat concat_ws format";
+
+/// What is known of a query's keys before anything is bound.
+#[derive(Clone, Default)]
+pub struct WrittenKeys {
+    with_subqueries: Vec<ast::Expr>,
+    need_labels: bool,
+}
+
+impl WrittenKeys {
+    pub fn of(select: &ast::Select) -> Result<WrittenKeys> {
+        let ast::GroupByExpr::Expressions(items, _) = &select.group_by else {
+            return Ok(WrittenKeys::default());
+        };
+        let (mut found, mut spellings) = (WrittenKeys::default(), HashMap::new());
+        // A name may be that of a column as well as of a result.
+        let keys = written_keys(items)?;
+        for key in keys.iter().flat_map(|key| [Some(key), named_result(key, select)]).flatten() {
+            let (own, mut has_subquery) = (spelling_of(key), false);
+            let _ = ast::visit_expressions(key, |part| {
+                use ast::Expr::{CompoundIdentifier, Exists, Identifier, InSubquery, Subquery};
+                has_subquery |= matches!(part, Subquery(_) | Exists { .. } | InSubquery { .. });
+                let column = match part {
+                    Identifier(name) => Some(name),
+                    CompoundIdentifier(parts) => parts.last(),
+                    _ => None,
+                };
+                found.need_labels |= column.is_some_and(|column| {
+                    *spellings.entry(identifier(column)).or_insert_with(|| own.clone()) != own
+                });
+                ControlFlow::<()>::Continue(())
+            });
+            found.with_subqueries.extend(has_subquery.then(|| key.clone()));
+        }
+        found.need_labels &= has_sets(items) && found.with_subqueries.is_empty();
+        Ok(found)
+    }
+}
+
+/// The result that a key may stand for, by its position or its alias.
+fn named_result<'s>(key: &ast::Expr, select: &'s ast::Select) -> Option<&'s ast::Expr> {
+    (1..).zip(&select.projection).find_map(|(position, item): (usize, _)| {
+        let (expr, alias) = match item {
+            ast::SelectItem::UnnamedExpr(expr) => (expr, None),
+            ast::SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias)),
+            _ => return None,
+        };
+        let is_named = match key {
+            ast::Expr::Value(number) => number.to_string().parse() == Ok(position),
+            ast::Expr::Identifier(name) => {
+                alias.is_some_and(|it| identifier(it) == identifier(name))
+            }
+            _ => false,
+        };
+        is_named.then(|| unparenthesized(expr))
+    })
+}
+
+/// The operator or function at the top of a form, unless it only names a value.
+fn spelling_of(form: &ast::Expr) -> Option<String> {
+    use ast::Expr as Form;
+    Some(match form {
+        Form::Identifier(_) | Form::CompoundIdentifier(_) => return None,
+        Form::Nested(_) | Form::Collate { .. } | Form::Named { .. } => return None,
+        Form::BinaryOp { op, .. } => op.to_string(),
+        Form::InList { negated, .. } => if *negated { "<>" } else { "=" }.to_owned(),
+        Form::Between { negated, .. } => if *negated { "OR" } else { "AND" }.to_owned(),
+        Form::Function(function) => super::calls::function_name(&function.name),
+        Form::Case { .. } => "case".to_owned(),
+        Form::IsDistinctFrom(..) | Form::IsNotDistinctFrom(..) => "distinct".to_owned(),
+        other => format!("{:?}", std::mem::discriminant(other)),
+    })
+}
+
+/// `label` is a spelling and a type.
+fn labelled(value: Expr, label: &[Expr]) -> Expr {
+    understudy_functions::named("unchanged").unfolded([&[value], label].concat())
+}
+
+fn split_label(part: &Expr) -> Option<(&Expr, &[Expr])> {
+    let Expr::ScalarFunction(call) = part else { return None };
+    call.args.split_first().filter(|(_, label)| call.name() == "unchanged" && label.len() == 2)
+}
+
+fn without_labels(expr: &Expr) -> Result<Expr> {
+    nodes::replace(expr.clone(), |part| {
+        split_label(part).map(|it| without_labels(it.0)).transpose()
+    })
+}
+
+/// The form in which an expression is a key: with no label but its own.
+pub fn as_key(expr: &Expr) -> Result<Expr> {
+    let bare = without_labels(expr)?;
+    Ok(match split_label(expr) {
+        Some((_, label)) => labelled(bare, label),
+        None => bare,
+    })
+}
+
+/// Puts the `keys`, which are also given without labels, in place of the parts that mean them.
+#[recursive::recursive]
+fn with_keys(part: Expr, keys: &[(&Expr, Expr)], is_spelled_out: bool) -> Result<Expr> {
+    understudy_values::checkpoint()?;
+    let (whole, bare) = (as_key(&part)?, without_labels(&part)?);
+    let is_key = |part: &Expr| keys.iter().any(|(key, _)| *key == part);
+    let alike = keys.iter().find(|(_, other)| *other == bare).map(|&(key, _)| key);
+    let (value, is_spelled_out) = match (split_label(&part), alike, &part) {
+        _ if is_key(&whole) => return Ok(whole),
+        (_, _, Expr::AggregateFunction(call)) if call.func.name() != "grouping" => return Ok(bare),
+        (None, Some(key), _) if !is_spelled_out => return Ok(key.clone()),
+        (None, ..) => (part.clone(), is_spelled_out),
+        (Some((value, label)), ..) => {
+            (value.clone(), KEPT_WHOLE.split(' ').any(|it| text(it) == label[0]))
+        }
+    };
+    let rewrite = |part| with_keys(part, keys, is_spelled_out);
+    let computed = match split_label(&value) {
+        Some(_) => rewrite(value)?,
+        None => value.map_children(|child| Ok(Transformed::yes(rewrite(child)?)))?.data,
+    };
+    // What cannot be computed from other keys may mean only the one that is bound alike.
+    let is_leaf = |it: &Expr| is_key(it) || is_aggregate(it) || matches!(it, Expr::Column(_));
+    let is_grouped =
+        || nodes::find_all([&computed], is_leaf).iter().all(|it| is_key(it) || is_aggregate(it));
+    Ok(alike.filter(|_| !is_grouped()).cloned().unwrap_or(computed))
+}
+
+impl Binder<'_> {
+    /// Binds a form by means of `bind`, so that it can be matched with the keys of its query.
+    pub(super) fn matchable(
+        &mut self,
+        form: &ast::Expr,
+        bind: impl FnOnce(&mut Self) -> Result<Typed>,
+    ) -> Result<Typed> {
+        let is_of_groups = |clause| matches!(clause, Clause::Results | Clause::Having | GROUP_BY);
+        let Some(scope) = self.scopes.last().filter(|it| is_of_groups(it.clause)) else {
+            return bind(self);
+        };
+        if scope.written_keys.with_subqueries.contains(form) {
+            let whole = |binder: &mut Self| binder.with_operands_once(form, bind);
+            return self.bound_once(form, |binder| binder.apart_from_form(whole));
+        }
+        let Some(spelling) = scope.written_keys.need_labels.then(|| spelling_of(form)).flatten()
+        else {
+            return bind(self);
+        };
+        let bound = bind(self)?;
+        let label = [text(spelling), text(bound.sql_type.to_string())];
+        let has_type = split_label(&bound.expr).is_some_and(|(_, inner)| inner[1] == label[1])
+            || self.scope().columns.iter().any(|column| column.value() == bound);
+        let is_idle_cast = has_type && matches!(form, ast::Expr::Cast { .. });
+        if is_idle_cast
+            || !bound.expr.any_column_refs()
+            || super::volatility::is_plan_step(&bound.expr)
+        {
+            return Ok(bound);
+        }
+        Ok(Typed::new(labelled(bound.expr, &label), bound.sql_type))
+    }
+
+    /// Leaves labels in `exprs` only on the parts that are `keys`.
+    pub(super) fn match_labels(&mut self, keys: &[Typed], exprs: &mut [Expr]) -> Result<()> {
+        if !self.scope().written_keys.need_labels {
+            return Ok(());
+        }
+        let keys = keys.iter().map(|key| Ok((&key.expr, without_labels(&key.expr)?)));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        nodes::rewrite_each(exprs, |expr| with_keys(expr, &keys, false))
+    }
+}
