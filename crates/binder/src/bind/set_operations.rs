@@ -12,6 +12,7 @@ use understudy_values::{Result, SqlError, SqlType};
 use super::grouping::Grouping;
 use super::listed_rows::{Part, is_list, slots_of, unordered};
 use super::query::{Output, Rows};
+use super::volatility::{fence, has_effects};
 use super::{Binder, Typed};
 
 impl Binder<'_> {
@@ -58,6 +59,9 @@ impl Binder<'_> {
             return if all { Ok(rows) } else { Ok(self.distinct_rows(rows, Vec::new())?.0) };
         }
         for (side, is_left) in sides.iter_mut().zip([true, false]) {
+            if *op == SetOperator::Except && has_effects(&side.columns) {
+                side.columns.iter_mut().for_each(fence);
+            }
             side.columns.push(Output {
                 name: "is_left".to_owned(),
                 value: Typed::boolean(lit(is_left)),

@@ -27,7 +27,7 @@ use super::postgres_signatures::has_signature;
 use super::query::{Output, Rows, refuse};
 use super::scope::{Clause, Scope};
 use super::subquery::is_one_aggregated_row;
-use super::volatility::with_all_effects_kept;
+use super::volatility::{with_all_effects_kept, with_effects_for_all_rows};
 use super::{Binder, Typed};
 
 /// This also stops a function that calls itself, which no substitution could finish.
@@ -95,14 +95,20 @@ impl<'a> Binder<'a> {
         Ok(Some(chosen))
     }
 
+    /// Whether one of the user's functions has this call's name and number of arguments.
+    pub(super) fn has_namesake(&self, call: &ast::Function) -> Result<bool> {
+        let Ok(written) = super::calls::plain_arguments(call) else { return Ok(false) };
+        let name = understudy_parser::name_parts(&call.name);
+        Ok(!functions_named(self.catalog, &name, written.len(), rival_by_name(&name))?.is_empty())
+    }
+
     /// For the name of a built-in function that binds its arguments in a way of its own, as an
     /// aggregate does. Gives `None` unless the call is of a user's function.
     pub(super) fn call_of_namesake(&mut self, call: &ast::Function) -> Result<Option<Typed>> {
-        let Ok(written) = super::calls::plain_arguments(call) else { return Ok(None) };
-        let name = understudy_parser::name_parts(&call.name);
-        if functions_named(self.catalog, &name, written.len(), rival_by_name(&name))?.is_empty() {
+        if !self.has_namesake(call)? {
             return Ok(None);
         }
+        let written = super::calls::plain_arguments(call)?;
         // The built-in function may still accept them, and otherwise will report the error.
         let Ok(arguments) = self.padding_scale(false, |binder| binder.bind_all(written)) else {
             return Ok(None);
@@ -218,6 +224,9 @@ impl<'a> Binder<'a> {
                 Subplan::call(with_all_effects_kept(rows.plan)?, Runs::EachCall, &references)?;
             let called = nodes::filter(nodes::one_row(), Vec::from_iter(if_strict.clone()))?;
             rows.plan = Apply::over(called, call, false)?;
+        } else if rows.is_volatile() {
+            rows = self.projected(rows)?;
+            rows.plan = with_effects_for_all_rows(rows.plan)?;
         }
         let Rows { plan, mut columns } = rows;
         for unnamed in columns.iter_mut().filter(|column| column.name.is_empty()) {

@@ -58,6 +58,12 @@ impl WrittenKeys {
             });
             found.with_subqueries.extend(has_subquery.then(|| key.clone()));
         }
+        // After a `*`, a position may stand for any result.
+        let is_star = |item: &ast::SelectItem| {
+            matches!(item, ast::SelectItem::Wildcard(_) | ast::SelectItem::QualifiedWildcard(..))
+        };
+        found.need_labels |= select.projection.iter().any(is_star)
+            && keys.iter().any(|key| matches!(key, ast::Expr::Value(_)));
         found.need_labels &= has_sets(items) && found.with_subqueries.is_empty();
         Ok(found)
     }
@@ -92,6 +98,14 @@ fn spelling_of(form: &ast::Expr) -> Option<String> {
         Form::InList { negated, .. } => if *negated { "<>" } else { "=" }.to_owned(),
         Form::Between { negated, .. } => if *negated { "OR" } else { "AND" }.to_owned(),
         Form::Function(function) => super::calls::function_name(&function.name),
+        Form::Like { negated, .. } => if *negated { "!~~" } else { "~~" }.to_owned(),
+        Form::ILike { negated, .. } => if *negated { "!~~*" } else { "~~*" }.to_owned(),
+        Form::Trim { .. }
+        | Form::Substring { .. }
+        | Form::Position { .. }
+        | Form::Overlay { .. }
+        | Form::Extract { .. }
+        | Form::AtTimeZone { .. } => super::column_name(form),
         Form::Case { .. } => "case".to_owned(),
         Form::IsDistinctFrom(..) | Form::IsNotDistinctFrom(..) => "distinct".to_owned(),
         other => format!("{:?}", std::mem::discriminant(other)),
@@ -134,6 +148,7 @@ fn with_keys(part: Expr, keys: &[(&Expr, Expr)], is_spelled_out: bool) -> Result
         _ if is_key(&whole) => return Ok(whole),
         (_, _, Expr::AggregateFunction(call)) if call.func.name() != "grouping" => return Ok(bare),
         (None, Some(key), _) if !is_spelled_out => return Ok(key.clone()),
+        (Some(_), Some(key), _) if *key == bare => return Ok(bare),
         (None, ..) => (part.clone(), is_spelled_out),
         (Some((value, label)), ..) => {
             (value.clone(), KEPT_WHOLE.split(' ').any(|it| text(it) == label[0]))
@@ -175,7 +190,10 @@ impl Binder<'_> {
         let has_type = split_label(&bound.expr).is_some_and(|(_, inner)| inner[1] == label[1])
             || self.scope().columns.iter().any(|column| column.value() == bound);
         let is_idle_cast = has_type && matches!(form, ast::Expr::Cast { .. });
+        // PostgreSQL, too, puts a function's body in place of its call before it matches keys.
+        let is_inlined = matches!(form, ast::Expr::Function(call) if self.has_namesake(call)?);
         if is_idle_cast
+            || is_inlined
             || !bound.expr.any_column_refs()
             || super::volatility::is_plan_step(&bound.expr)
         {
