@@ -139,8 +139,10 @@ fn declare_floats(library: &mut Library) {
         "power" | "pow"(base: f64, exponent: f64) -> f64 { power(base, exponent)? }
         "pi"() -> f64 { std::f64::consts::PI }
         "random"() -> f64 { rand::random::<f64>() }
-        "degrees"(angle: f64) -> f64 { angle / (std::f64::consts::PI / 180.0) }
-        "radians"(angle: f64) -> f64 { angle.to_radians() }
+        "degrees"(angle: f64) -> f64 {
+            check_float(angle / (std::f64::consts::PI / 180.0), angle.is_finite(), false)?
+        }
+        "radians"(angle: f64) -> f64 { check_float(angle.to_radians(), false, angle != 0.0)? }
         "sin"(angle: f64) -> f64 { in_domain(angle, f64::sin)? }
         "cos"(angle: f64) -> f64 { in_domain(angle, f64::cos)? }
         "tan"(angle: f64) -> f64 { in_domain(angle, f64::tan)? }

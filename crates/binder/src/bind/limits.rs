@@ -79,7 +79,7 @@ impl Binder<'_> {
         };
         let skip = self.row_count(offset.map(|offset| &offset.value), "OFFSET")?;
         let with_ties = query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
-        if (skip.is_some() || fetch.is_some()) && has_effects(results) {
+        if (query.limit_clause.is_some() || query.fetch.is_some()) && has_effects(results) {
             results.iter_mut().for_each(fence);
         }
         if with_ties && !has_order_by(query) {

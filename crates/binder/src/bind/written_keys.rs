@@ -15,7 +15,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::Expr;
 use understudy_parser::ast;
 use understudy_rewrite::nodes::{self, text};
-use understudy_values::{Result, identifier};
+use understudy_values::{Result, SqlType, identifier};
 
 use super::expression::unparenthesized;
 use super::grouping::{GROUP_BY, has_sets, is_aggregate, written_keys};
@@ -25,6 +25,7 @@ use super::{Binder, Typed};
 /// PostgreSQL keeps these forms whole, so no part that we spell them out with is one of its keys.
 /// An implicit cast or a half of `BETWEEN` is.
 const KEPT_WHOLE: &str = "case distinct nullif coalesce greatest least concat concat_ws format";
+const CAST: &str = "::";
 
 /// What is known of a query's keys before anything is bound.
 #[derive(Clone, Default)]
@@ -106,6 +107,7 @@ fn spelling_of(form: &ast::Expr) -> Option<String> {
         | Form::Overlay { .. }
         | Form::Extract { .. }
         | Form::AtTimeZone { .. } => super::column_name(form),
+        Form::Cast { .. } => CAST.to_owned(),
         Form::Case { .. } => "case".to_owned(),
         Form::IsDistinctFrom(..) | Form::IsNotDistinctFrom(..) => "distinct".to_owned(),
         other => format!("{:?}", std::mem::discriminant(other)),
@@ -167,22 +169,35 @@ fn with_keys(part: Expr, keys: &[(&Expr, Expr)], is_spelled_out: bool) -> Result
 }
 
 impl Binder<'_> {
+    /// The query's keys, if what is being bound is one of them or is computed from them.
+    fn keys_to_match(&self) -> Option<&WrittenKeys> {
+        let is_of_groups = |clause| matches!(clause, Clause::Results | Clause::Having | GROUP_BY);
+        self.scopes.last().filter(|it| is_of_groups(it.clause)).map(|it| &it.written_keys)
+    }
+
+    /// Labels a value whose implicit cast would otherwise leave no trace.
+    pub(super) fn before_coercion(&self, mut value: Typed, to: SqlType) -> Typed {
+        if matches!((value.sql_type, to), (SqlType::Varchar(_), SqlType::Text))
+            && self.keys_to_match().is_some_and(|keys| keys.need_labels)
+            && value.expr.try_as_col().is_some()
+        {
+            value.expr = labelled(value.expr, &[text(CAST), text(to.to_string())]);
+        }
+        value
+    }
+
     /// Binds a form by means of `bind`, so that it can be matched with the keys of its query.
     pub(super) fn matchable(
         &mut self,
         form: &ast::Expr,
         bind: impl FnOnce(&mut Self) -> Result<Typed>,
     ) -> Result<Typed> {
-        let is_of_groups = |clause| matches!(clause, Clause::Results | Clause::Having | GROUP_BY);
-        let Some(scope) = self.scopes.last().filter(|it| is_of_groups(it.clause)) else {
-            return bind(self);
-        };
-        if scope.written_keys.with_subqueries.contains(form) {
+        let Some(keys) = self.keys_to_match() else { return bind(self) };
+        if keys.with_subqueries.contains(form) {
             let whole = |binder: &mut Self| binder.with_operands_once(form, bind);
             return self.bound_once(form, |binder| binder.apart_from_form(whole));
         }
-        let Some(spelling) = scope.written_keys.need_labels.then(|| spelling_of(form)).flatten()
-        else {
+        let Some(spelling) = keys.need_labels.then(|| spelling_of(form)).flatten() else {
             return bind(self);
         };
         let bound = bind(self)?;
