@@ -27,3 +27,10 @@ can lag another gateway's DDL, so the error would come at `Bind` or at `Execute`
 
 **What is left.** A suspended `INSERT .. RETURNING` counts all its rows in its tag, where PostgreSQL
 counts those of the last `Execute`.
+
+**What a review of the fix found.** A lone prepared query got `40001` beside `ALTER POLICY`, 19
+times in 11,908. A conflict now showed at `Bind`, which did not begin the transaction again as
+`Execute` does. Both now use one rule. The test is
+`a_prepared_query_meets_no_conflict_beside_changes_of_its_policy`. A user other than the
+administrator also pays one more round trip for a prepared query that begins its transaction, since
+`Execute` asks for the newest privileges.

@@ -6,6 +6,7 @@
 
 mod depth;
 mod effort;
+mod escapes;
 mod expressions;
 mod grammar;
 mod left_out;

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use super::escapes::with_parts_marked;
+
 /// Whether the byte may be part of a name without quotes.
 #[inline]
 pub fn is_word_byte(byte: u8) -> bool {
@@ -61,9 +63,11 @@ fn dollar_quoted_end(text: &str, at: usize) -> Option<usize> {
     Some(at + body.find(quote)? + 2 * quote.len())
 }
 
-/// The text with spaces in place of each comment that touches an operator, whose start `sqlparser`
-/// would take for more of that operator. Every token keeps its line and its column.
-pub(crate) fn with_comments_set_apart(text: &str) -> Cow<'_, str> {
+/// The text as `sqlparser` can read it, in which every token keeps its line and its column.
+///
+/// It has spaces in place of each comment that touches an operator, whose start would be taken for
+/// more of that operator. Escapes of [parts of characters](super::escapes) are marked.
+pub(crate) fn for_tokenizer(text: &str) -> Cow<'_, str> {
     let (bytes, mut edited) = (text.as_bytes(), String::new());
     let (mut at, mut copied) = (0, 0);
     while at < bytes.len() {
@@ -72,6 +76,7 @@ pub(crate) fn with_comments_set_apart(text: &str) -> Cow<'_, str> {
             _ if is_comment => comment_end(bytes, at),
             [b'\'' | b'"', ..] => quoted_end(bytes, at),
             [b'e' | b'E', b'\'', ..] => escaped_end(bytes, at + 1),
+            [b'u' | b'U', b'&', b'\'', ..] => quoted_end(bytes, at + 2),
             [b'$', ..] => dollar_quoted_end(text, at),
             [first, ..] if is_word_byte(first) && !first.is_ascii_digit() => {
                 Some(at + bytes[at..].iter().take_while(|&&byte| is_word_byte(byte)).count())
@@ -80,9 +85,16 @@ pub(crate) fn with_comments_set_apart(text: &str) -> Cow<'_, str> {
         };
         // The tokenizer reports what is never closed.
         let Some(end) = end else { break };
-        if is_comment && at > 0 && is_operator_byte(bytes[at - 1]) {
-            edited.push_str(&text[copied..at]);
-            edited.extend(text[at..end].chars().map(|it| if it == '\n' { it } else { ' ' }));
+        let piece = || &text[at..end];
+        let replacement = match bytes[at..end] {
+            _ if is_comment => (at > 0 && is_operator_byte(bytes[at - 1]))
+                .then(|| piece().replace(|it| it != '\n', " ")),
+            [b'e' | b'E', b'\'', ..] => Some(with_parts_marked(piece(), false)),
+            [b'u' | b'U', b'&', b'\'', ..] => Some(with_parts_marked(piece(), true)),
+            _ => None,
+        };
+        if let Some(replacement) = replacement.filter(|it| it != piece()) {
+            edited.extend([&text[copied..at], &replacement]);
             copied = end;
         }
         at = end;
@@ -96,11 +108,11 @@ mod tests {
 
     #[test]
     fn only_real_comments_are_set_apart() {
-        assert_eq!(with_comments_set_apart("a||/*é\n'*/b#--c\nd"), "a||   \n   b#   \nd");
+        assert_eq!(for_tokenizer("a||/*é\n'*/b#--c\nd"), "a||   \n   b#   \nd");
         for text in ["'|--'", "\"|--\"", "E'\\'|--'", "$a$ $$|-- $a$", "/* |-- */ 1", "'|-- "] {
-            assert_eq!(with_comments_set_apart(text), text);
+            assert_eq!(for_tokenizer(text), text);
         }
-        assert_eq!(with_comments_set_apart("date'\\'||--'"), "date'\\'||   ");
-        assert_eq!(with_comments_set_apart("$1||a$$||--$$"), "$1||a$$||    ");
+        assert_eq!(for_tokenizer("date'\\'||--'"), "date'\\'||   ");
+        assert_eq!(for_tokenizer("$1||a$$||--$$"), "$1||a$$||    ");
     }
 }

@@ -13,7 +13,7 @@ use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
 use understudy_values::{Result, SqlError, SqlType, quote_identifier};
 
 use super::grammar::Grammar;
-use super::scanning::with_comments_set_apart;
+use super::scanning::for_tokenizer;
 use crate::ast;
 
 /// The text of an expression or a query, or of a few tokens that will become part of one.
@@ -163,10 +163,11 @@ impl fmt::Display for SqlText {
 }
 
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
-    let text = &*with_comments_set_apart(text);
+    let text = &*for_tokenizer(text);
     let mut tokens = Tokenizer::new(&Grammar { nests_joins: true, reads_history: false }, text)
         .tokenize_with_location()?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    super::escapes::join_parts(&mut tokens)?;
     Ok(tokens)
 }
 

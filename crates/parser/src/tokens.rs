@@ -9,7 +9,7 @@ use understudy_values::{Result, SqlError};
 use super::effort::Effort;
 use super::grammar::Grammar;
 use super::respelling::respelled;
-use super::scanning::with_comments_set_apart;
+use super::scanning::for_tokenizer;
 use super::{depth, precedence, references, reserved_words, with_position};
 use crate::ast;
 
@@ -98,7 +98,7 @@ impl<'t> Tokens<'t> {
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     // The texts of the tokens, which may double too.
     understudy_values::reserve(2 * text.len())?;
-    let text = &*with_comments_set_apart(text);
+    let text = &*for_tokenizer(text);
     let (mut tokens, mut count) = (Vec::new(), 0usize);
     let counted = |token| {
         let growth =
@@ -110,6 +110,7 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut tokenizer = Tokenizer::new(&Grammar { nests_joins: true, reads_history: false }, text);
     catch_stop(|| tokenizer.tokenize_with_location_into_buf_with_mapper(&mut tokens, counted))?
         .map_err(|error| with_position(error.into(), text))?;
+    super::escapes::join_parts(&mut tokens)?;
     Ok(tokens)
 }
 

@@ -40,6 +40,8 @@ struct Unread {
     fetches: u64,
     /// How many more rows belong to that one.
     owed: u64,
+    /// The number of the latest fetch whose last rows were passed over.
+    cut_short: u64,
 }
 
 impl Unread {
@@ -47,6 +49,7 @@ impl Unread {
     /// still moves past its rows.
     async fn begin_fetch(&mut self, count: u64) -> Result<u64> {
         while self.take().await?.is_some() {
+            self.cut_short = self.fetches;
             checkpoint()?;
         }
         (self.fetches, self.owed) = (self.fetches + 1, count);
@@ -137,6 +140,7 @@ impl Session {
             watch: rows.watch,
             fetches: 0,
             owed: 0,
+            cut_short: 0,
         }));
         let open = self.open()?;
         open.cursors.push(Cursor {
@@ -162,6 +166,7 @@ impl Session {
                 _ if wanted == 0 => return Ok(None),
                 None => unread.begin_fetch(wanted).await?,
                 Some(number) if number == unread.fetches => number,
+                Some(number) if number > unread.cut_short => return Ok(None),
                 Some(_) => return Err(SqlError::unsupported("resuming a FETCH after a later one")),
             };
             Ok(unread.take().await?.map(|batch| {

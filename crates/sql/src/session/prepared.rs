@@ -109,15 +109,16 @@ impl Session {
         parsed: &Parsed,
         declared: &[Option<SqlType>],
     ) -> Result<Prepared> {
+        let mut retries = Retries::default();
         loop {
             let refusal = match self.describe(parsed, declared).await {
                 Err(refusal) => refusal,
                 prepared => return prepared,
             };
             // The error may say that a table is missing, which is a read of the catalog.
-            let refused = self.confirm(Err(refusal), false).await;
-            if !self.can_repeat(&parsed.command) {
-                return refused;
+            match self.confirm(Err(refusal), false).await {
+                Err(error) if self.may_retry(&parsed.command, &error, &mut retries) => {}
+                refused => return refused,
             }
         }
     }

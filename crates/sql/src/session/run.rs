@@ -249,7 +249,12 @@ impl Session {
     }
 
     /// Whether a failed statement is to be run again. If so, its transaction is ready for that.
-    fn may_retry(&mut self, command: &Command, error: &SqlError, retries: &mut Retries) -> bool {
+    pub(super) fn may_retry(
+        &mut self,
+        command: &Command,
+        error: &SqlError,
+        retries: &mut Retries,
+    ) -> bool {
         retries.failures += 1;
         match error.state {
             _ if retries.failures > MAX_RESTARTS => false,

@@ -393,3 +393,19 @@ fn a_session_answers_after_a_copy_whose_messages_were_too_large() {
     let reply = String::from_utf8_lossy(&reply);
     assert!(reply.matches("C53200").count() == 1 && reply.contains("ROLLBACK"), "{reply}");
 }
+
+#[tokio::test]
+async fn a_prepared_query_meets_no_conflict_beside_changes_of_its_policy() {
+    let system = System::start(&["--workers", "2"]);
+    let owner = system.connect().await;
+    let setup = "CREATE TABLE t AS SELECT 1 AS k; CREATE USER ann; GRANT SELECT ON t TO ann;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (k < 1)";
+    rows(&owner, setup).await;
+    let ann = crate::support::connect(&system.url().replace("//understudy", "//ann")).await;
+    // This takes a snapshot, from which the client has seen nothing when the policy changes.
+    ann.batch_execute("BEGIN").await.unwrap();
+    let query = ann.prepare("SELECT k FROM t").await.unwrap();
+    rows(&owner, "ALTER POLICY p ON t USING (k < 2)").await;
+    rows(&owner, "TABLE t").await;
+    assert_eq!(ann.query(&query, &[]).await.unwrap().len(), 1);
+}
