@@ -12,7 +12,7 @@ use understudy_council::Seats;
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
 use understudy_jobs::backup::{JobId, Progress};
-use understudy_placement::{Layout, NodeId, SliceId};
+use understudy_placement::{Layout, NodeId, SliceId, Timestamp};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
@@ -50,6 +50,7 @@ pub enum Request {
     CurrentCopies,
     /// Only for a slice that has no current copy.
     Assess(SliceId),
+    Reach(SliceId),
     Salvage(Assessment),
     TableSizes,
 
@@ -102,6 +103,7 @@ pub enum Reply {
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
     CurrentCopies(Vec<SliceId>),
     Assessed(Result<SalvageOffer, String>),
+    Reach(Option<(Timestamp, Vec<TableId>)>),
     TableSizes(BTreeMap<TableId, TableSize>),
 
     Gateway {
@@ -267,6 +269,7 @@ pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
                 Request::Assess(slice) => {
                     Reply::Assessed(worker.assess(slice).await.map_err(words))
                 }
+                Request::Reach(slice) => Reply::Reach(worker.reach_of(slice)),
                 Request::Salvage(agreed) => {
                     Reply::Done(worker.salvage(agreed).await.map_err(words))
                 }

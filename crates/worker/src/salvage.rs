@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{Assessment, Loss, Role, SalvageError};
-use understudy_placement::SliceId;
+use understudy_placement::{SliceId, Timestamp};
+use understudy_rows::TableId;
 use understudy_storage::Change;
 use understudy_transaction::Entry;
 
@@ -31,6 +32,12 @@ impl Worker {
         let rows =
             state.rows().tables().into_iter().map(|table| state.rows().size(table).rows).sum();
         Ok(SalvageOffer { assessment, rows })
+    }
+
+    /// A timestamp up to which this worker's copy has every commit, and the tables that are in it.
+    pub fn reach_of(&self, slice: SliceId) -> Option<(Timestamp, Vec<TableId>)> {
+        let state = self.fallback.copy(slice)?.inspect();
+        Some((state.rows().horizon(), state.rows().tables()))
     }
 
     /// See [`understudy_fallback::salvage`]. Earlier snapshots may have shown what is lost, so the

@@ -16,6 +16,7 @@ use understudy_council::Client;
 use understudy_fallback::Assessment;
 use understudy_host::Host;
 use understudy_placement::{Map, NodeId, Slice, SliceId, WorkerId};
+use understudy_sql::table_in_entry;
 use understudy_worker::SalvageOffer;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
@@ -67,6 +68,9 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
     if plan.is_empty() {
         return Err(Error::NotSalvaged(stranded.len()));
     }
+    let lossy = plan.iter().filter(|(_, assessment, _)| assessment.missing_entries() > 0);
+    let lossy = Vec::from_iter(lossy.map(|(worker, assessment, _)| (*worker, assessment.slice)));
+    tables_at_risk(&host, &council, &lossy).await?.iter().for_each(|line| println!("{line}"));
     println!(
         "What is lost stays lost, even if a newer disk comes back: that disk is then overwritten.\n\
          A lost transaction keeps its changes to other slices, so totals, indexes and foreign \
@@ -113,6 +117,50 @@ async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
         }
         tokio::time::sleep(PAUSE).await;
     }
+}
+
+/// Names the tables that have been written since one of these copies was whole.
+async fn tables_at_risk(
+    host: &Host,
+    council: &Client,
+    copies: &[(WorkerId, SliceId)],
+) -> Result<Vec<String>> {
+    let reach = async |&(worker, slice): &(WorkerId, SliceId)| match admin::ask(
+        host,
+        worker.into(),
+        Request::Reach(slice),
+        SILENCE_LIMIT,
+    )
+    .await
+    {
+        Some(Reply::Reach(Some(reach))) => reach,
+        _ => Default::default(),
+    };
+    let reaches = join_all(copies.iter().map(reach)).await;
+    let Some(whole_until) = reaches.iter().map(|it| it.0).min() else { return Ok(Vec::new()) };
+    let (now, catalog) = (council.timestamp().await?.timestamp, council.latest_catalog());
+    let (mut changed, mut absent) = (Vec::new(), Vec::new());
+    for (_, entry) in catalog.scan("") {
+        if let Some(id) = entry.table
+            && let Ok(table) = table_in_entry(&entry.value)
+            && council.last_changed(id, now).await? > whole_until
+        {
+            let is_in_all = reaches.iter().all(|(_, tables)| tables.binary_search(&id).is_ok());
+            let list = if is_in_all { &mut changed } else { &mut absent };
+            list.push(format!("{}.{}", table.schema, table.name).escape_debug().to_string());
+        }
+    }
+    let changed = (!changed.is_empty())
+        .then(|| format!("These tables may lose changes: {}.", changed.join(", ")));
+    let absent = (!absent.is_empty()).then(|| {
+        format!(
+            "These tables may lose ALL their rows in such a slice: {}.\n  They have been filled \
+             or rewritten since, as by ALTER TABLE. While their history lasts, AS OF\n  a time \
+             before a rewrite still gives the earlier rows.",
+            absent.join(", ")
+        )
+    });
+    Ok(changed.into_iter().chain(absent).collect())
 }
 
 /// A sentence for each place, besides the slices' own workers, that may have what would be lost.

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::support::{System, fail, rows, succeed};
+use crate::support::{System, eventually, fail, rows, succeed};
 
 const MEMBERS: [&str; 3] = ["council-0", "council-1", "council-2"];
 
@@ -100,4 +100,28 @@ async fn nothing_starts_on_an_old_council_and_all_is_there_once_the_right_one_is
     copy(&MEMBERS, current.path(), live);
     succeed(&mut up(&system));
     assert_eq!(rows(&system.connect().await, "TABLE later").await, ["42"]);
+}
+
+#[tokio::test]
+async fn a_salvage_of_old_directories_names_the_tables_that_lose_rows() {
+    const WORKERS: [&str; 2] = ["worker-0", "worker-1"];
+    let (system, old) = (stopped_with("ours").await, TempDir::new().unwrap());
+    succeed(&mut up(&system));
+    rows(&system.connect().await, "CREATE TABLE stock AS TABLE t; CREATE TABLE idle (k int)").await;
+    succeed(&mut system.command("down"));
+    copy(&WORKERS, system.directory.path(), old.path());
+    succeed(&mut up(&system));
+    for change in ["UPDATE t SET v = ''", "ALTER TABLE stock ALTER k TYPE bigint"] {
+        rows(&system.connect().await, change).await;
+    }
+    WORKERS.iter().for_each(|worker| system.kill(worker));
+    copy(&WORKERS, old.path(), system.directory.path());
+    WORKERS.iter().for_each(|worker| system.launch(worker));
+    let mut said = String::new();
+    eventually("both slices are described", || {
+        said = fail(&mut system.command("salvage"));
+        said.matches("newest copy").count() == 2
+    });
+    assert!(said.contains("public.t") && !said.contains("public.idle"), "{said}");
+    assert!(said.lines().any(|it| it.contains("ALL") && it.contains("public.stock")), "{said}");
 }
