@@ -45,6 +45,7 @@ mod packaging;
 mod plan_reuse;
 mod privacy;
 mod protocol;
+mod random_roles;
 mod replacing;
 mod resizing;
 mod revocations;
