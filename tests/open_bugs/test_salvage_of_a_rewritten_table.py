@@ -2,9 +2,8 @@
 
 import shutil
 
-import pytest
-
 import lab
+import pytest
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
@@ -24,6 +23,9 @@ def test_the_rows_from_before_a_change_of_type_outlive_a_salvage():
             (system.dir / f"old-{name}").rename(system.dir / name)
         for name in workers:
             system.run("start", name)
-        salvage = lambda: system.run("salvage", "--yes", check=False).returncode == 0
+
+        def salvage():
+            return system.run("salvage", "--yes", check=False).returncode == 0
+
         lab.wait_until(salvage, 60, "both slices are salvaged")
         assert lab.outcome(system.connect(), "SELECT count(*) FROM stock") == [(1000,)]
