@@ -23,7 +23,9 @@ use tokio::runtime::Handle;
 use tokio::sync::OwnedMutexGuard;
 use understudy_council::Author;
 use understudy_formats::Encoded;
-use understudy_transaction::{Audience, CatalogEntry, CatalogVersion, Coordinator, Transaction};
+use understudy_transaction::{
+    Audience, Catalog, CatalogEntry, CatalogVersion, Coordinator, Transaction,
+};
 use understudy_values::{Result, SqlError, SqlState};
 
 use crate::catalog::{self, Oid, Relation, SequenceDefinition};
@@ -351,14 +353,19 @@ impl Counters {
     }
 
     /// `last_value` and `is_called`, as `setval` must be given them to go on without repeating any
-    /// value that has been leased so far.
-    pub async fn position(&self, sequence: &Sequence) -> Result<(i64, bool)> {
+    /// value that has been leased so far. `seen` is the catalog in which the sequence was found.
+    pub async fn position(&self, sequence: &Sequence, seen: &Catalog) -> Result<(i64, bool)> {
         let (definition, lease) = (&sequence.definition, self.lease(sequence.definition.counter));
         let lease = lease.lock().await;
         let next = match lease.is_private {
             true => lease.origin.after(definition, lease.left.start),
             false => {
-                catalog::decode(&self.saved(definition).await?.ok_or_else(|| sequence.gone())?.1)?
+                // The council knows nothing of an origin that was swept away before any lease.
+                let seen = seen.peek(&key(definition.counter)).map(|entry| entry.value.clone());
+                let counted = self.saved(definition).await?.map(|(_, origin)| origin);
+                let origins = seen.iter().chain(&counted).map(catalog::decode::<Origin>);
+                let origins = origins.collect::<Result<Vec<_>>>()?;
+                origins.into_iter().max_by_key(|it| it.settings).ok_or_else(|| sequence.gone())?
             }
         };
         let last = next.first - i128::from(definition.increment);

@@ -174,10 +174,12 @@ impl Scope {
         let definition = relation.sequence().expect("the caller found a sequence").clone();
         let sequence =
             Arc::new(Sequence { oid: relation.oid, name: relation.name.clone(), definition });
-        let services = self.services.clone();
+        // The plan holds this catalog.
+        self.notes.lock().dependencies.is_single_use = true;
+        let (services, seen) = (self.services.clone(), self.catalog.detached());
         let position = move |_| {
-            let (services, sequence) = (services.clone(), sequence.clone());
-            async move { Ok(vec![services.counters().position(&sequence).await?]) }
+            let (services, sequence, seen) = (services.clone(), sequence.clone(), seen.clone());
+            async move { Ok(vec![services.counters().position(&sequence, &seen).await?]) }
         };
         let table = Table::awaited("sequence", position)
             .column("last_value", Int8, |(last, _)| *last)

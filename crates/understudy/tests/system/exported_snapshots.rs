@@ -68,3 +68,22 @@ async fn a_snapshot_that_a_first_write_exports_has_every_earlier_commit() {
         rows(&exporter, "COMMIT").await;
     }
 }
+
+/// As `pg_dump` asks, while a reload restarts the sequence.
+#[tokio::test]
+async fn a_sequence_stays_past_the_rows_of_an_old_snapshot() {
+    let (_system, [dump, _, till]) = start().await;
+    for (name, earlier) in
+        [("set", "SELECT nextval('set'); SELECT setval('set', 500)"), ("fresh", "")]
+    {
+        rows(&till, &format!("CREATE SEQUENCE {name}; SELECT setval('{name}', 100)")).await;
+        rows(&till, earlier).await;
+        let position = format!("SELECT last_value FROM {name}");
+        rows(&dump, EXPORT).await;
+        rows(&till, &format!("ALTER SEQUENCE {name} RESTART")).await;
+        // The first draw from a counter has the dead ones swept away.
+        rows(&till, &format!("SELECT nextval('{name}'), pg_sleep(0.5)")).await;
+        let expected = if earlier.is_empty() { "100" } else { "500" };
+        assert_eq!(rows(&dump, &format!("{position}; COMMIT")).await, [expected]);
+    }
+}
