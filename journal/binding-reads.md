@@ -38,3 +38,27 @@ few more refreshes, but the next writer would overtake it.
 
 A plain reader can still see a later sale beside the old view, and then a new view without that
 sale. That is what a materialized view is: its query's rows at `rows_as_of`.
+
+## Checks
+
+The model in `isolation/past` has backdating, refreshes, sources and exported snapshots, and fails
+without any one of its ten rules. Two transactions of four and three statements have 3.4 million
+states. Three of two, two and one have 26.5 million, which passed once and took 49 s, so the test
+has fewer. The model's first run showed a rule that had been overlooked in writing it: a writer that
+has read the old view must not be backdated after the refresh has committed. The product keeps that,
+since the view's catalog entry has then changed.
+
+`interleaved_transactions_have_a_serial_order` runs random transactions through SQL, and searches
+the serial orders for one that explains every answer. Its first form failed on `1edc6bb1` in 98
+rounds of 6,000, and after the fixes in none of 2,000. But 96 of those had an export, and none
+showed write skew by default. So two in five transactions are now plain rivals, and the order of the
+steps no longer depends on the answers. Among the rounds whose statements could show them, it then
+found these on `1edc6bb1`. It runs those seeds, and the first 100.
+
+| bug | seed | how often |
+| --- | --- | --- |
+| [A truncated table is filled from a view.](bugs/truncated-report-is-not-validated.md) | 31,234 | over 20 of the first 100,000 seeds |
+| [A row is locked in replaced storage before a refresh.](bugs/refresh-drops-other-reads.md) | 328,578 | at least 10 of the first 1.5 million |
+| A refresh is rolled back after a bulk insert. | 11,344 | at least 2 of the first 30,000 |
+
+So a short run is unlikely to find a new bug of that depth. `ROUNDS` sets a longer one.

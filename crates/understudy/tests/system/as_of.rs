@@ -486,5 +486,9 @@ async fn the_present_lacks_no_commit_after_several_small_steps_back() {
         rows(&till, "SELECT pg_sleep(0.3); INSERT INTO other VALUES (1)").await;
     }
     let count = "SELECT count(*) FROM sales FOR SYSTEM_TIME AS OF now()";
-    assert_eq!(rows(&reader, count).await, ["1"]);
+    // A member that stalls between two readings of its clocks may take a step for a jump.
+    match reader.query_one(count, &[]).await {
+        Ok(row) => assert_eq!(row.get::<_, i64>(0), 1),
+        Err(error) => assert_eq!(error.code().unwrap().code(), "72000"),
+    }
 }

@@ -2,7 +2,8 @@
 //!
 //! They mix refreshes, `sources_as_of_start` and exported snapshots with `TRUNCATE`, fills,
 //! savepoints, locks and a foreign key. One that gets an error, or would wait, is rolled back. A
-//! seed fixes the statements and their order, whatever the product does.
+//! seed fixes the statements and their order, whatever the product does. `ROUNDS` says how many
+//! seeds to run.
 
 mod serial;
 mod statements;
@@ -17,10 +18,12 @@ use crate::support::{System, connect, rows};
 
 const RESET: &str = "TRUNCATE stock, report, notes; INSERT INTO stock VALUES (1, 1), (2, 2);
     INSERT INTO report VALUES (1, 3), (2, 4); REFRESH MATERIALIZED VIEW counted";
-const FAIR_ERRORS: [&str; 4] = ["40001", "55P03", "23503", "23505"];
+/// That of each client.
+const GATEWAYS: [usize; 3] = [0, 1, 1];
+const FAIR_ERRORS: [&str; 5] = ["40001", "40P01", "55P03", "23503", "23505"];
 
 /// Each of these has shown a bug that the first seeds miss.
-const TELLING_SEEDS: [u64; 0] = [];
+const TELLING_SEEDS: [u64; 3] = [11_344, 31_234, 328_578];
 
 /// A session, and another on its gateway that imports its snapshot.
 struct Pair {
@@ -28,7 +31,7 @@ struct Pair {
     importer: Client,
 }
 
-/// The first two columns of each row. `None` if the transaction has failed, and been rolled back.
+/// The first and last column of each row. `None` if it has failed, and been rolled back.
 async fn attempt(client: &Client, sql: &str) -> Option<Vec<(String, String)>> {
     match client.simple_query(sql).await {
         Ok(messages) => {
@@ -89,31 +92,45 @@ impl Running<'_> {
     }
 }
 
+/// Each transaction, with whether it reads as of its start, and whose turn each step is.
+fn draw_round(seed: u64) -> (Vec<(bool, Vec<Statement>)>, Vec<usize>) {
+    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let count = dice.random_range(2..=GATEWAYS.len());
+    let draw = |_| (dice.random_bool(0.25), draw_transaction(&mut dice));
+    let transactions = Vec::from_iter((0..count).map(draw));
+    let mut left = Vec::from_iter(transactions.iter().map(|(_, it)| it.len() + 1));
+    let (mut turns, mut turn) = (Vec::new(), 0);
+    while left.iter().any(|&steps| steps > 0) {
+        if left[turn] == 0 || dice.random_bool(0.35) {
+            turn = dice.random_range(0..count);
+        } else {
+            left[turn] -= 1;
+            turns.push(turn);
+        }
+    }
+    (transactions, turns)
+}
+
 /// Gives how many transactions committed.
 async fn run_round(seed: u64, keeper: &Client, pairs: &[Pair]) -> usize {
-    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let (transactions, turns) = draw_round(seed);
     rows(keeper, RESET).await;
-    let before = read(keeper, &TABLES).await;
-    let mut open = Vec::new();
-    for pair in &pairs[..dice.random_range(2..=pairs.len())] {
-        let is_as_of_start = dice.random_bool(0.25);
-        rows(&pair.client, &format!("BEGIN; SET LOCAL sources_as_of_start = {is_as_of_start}"))
-            .await;
+    let (before, mut open) = (read(keeper, &TABLES).await, Vec::new());
+    for (pair, (is_as_of_start, statements)) in pairs.iter().zip(transactions) {
+        let begin = format!("BEGIN; SET LOCAL sources_as_of_start = {is_as_of_start}");
+        rows(&pair.client, &begin).await;
         let record = Record { steps: 0..=0, is_as_of_start, answers: Vec::new() };
-        let statements = draw_transaction(&mut dice).into_iter();
-        open.push(Running { pair, statements, record, import: None });
+        open.push(Some(Running { pair, statements: statements.into_iter(), record, import: None }));
     }
-    let (mut records, mut imports, mut turn) = (Vec::new(), Vec::new(), 0);
-    for step in 0.. {
-        if open.is_empty() {
-            break;
-        } else if turn >= open.len() || dice.random_bool(0.35) {
-            turn = dice.random_range(0..open.len());
-        }
-        if let Some(has_committed) = open[turn].step(step).await {
-            let Running { pair, record, import, .. } = open.remove(turn);
-            records.extend(has_committed.then_some(record));
-            imports.extend(import.map(|import| (&pair.importer, import)));
+    let (mut records, mut imports) = (Vec::new(), Vec::new());
+    for (step, turn) in turns.into_iter().enumerate() {
+        let Some(mut running) = open[turn].take() else { continue };
+        match running.step(step).await {
+            Some(has_committed) => {
+                records.extend(has_committed.then_some(running.record));
+                imports.extend(running.import.map(|import| (&running.pair.importer, import)));
+            }
+            None => open[turn] = Some(running),
         }
     }
     let commits = records.len();
@@ -135,7 +152,7 @@ async fn interleaved_transactions_have_a_serial_order() {
     let system = System::start(&["--workers=2", "--gateways=2"]);
     let (keeper, status, mut pairs) = (system.connect().await, system.status(), Vec::new());
     rows(&keeper, SCHEMA).await;
-    for gateway in [0, 1, 1] {
+    for gateway in GATEWAYS {
         let url = status["sql"][gateway].as_str().unwrap();
         let (client, importer) = (connect(url).await, connect(url).await);
         rows(&client, "SET lock_timeout = 20").await;

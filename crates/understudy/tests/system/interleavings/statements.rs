@@ -76,7 +76,12 @@ pub fn draw_transaction(dice: &mut impl Rng) -> Vec<Statement> {
     use Statement::*;
     use Table::*;
     let (source, target) = *[(Stock, Report), (Report, Stock)].choose(dice).unwrap();
-    let mut statements = Vec::new();
+    if dice.random_bool(0.4) {
+        let upsert = Upsert(target, dice.random_range(1..=3), dice.random_range(10..100));
+        let rivals = [[Read(source), upsert], [Truncate(target), Fill(target, source)]];
+        return rivals.choose(dice).unwrap().to_vec();
+    }
+    let mut statements = Vec::from_iter(dice.random_bool(0.3).then_some(Read(Notes)));
     for _ in 0..dice.random_range(1..=3) {
         let (k, v) = (dice.random_range(1..=3), dice.random_range(100..1_000_000));
         let either = *[source, target].choose(dice).unwrap();
