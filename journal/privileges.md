@@ -50,7 +50,9 @@ the last of these options was built.
   less, the statement gets `40001`.
 - A gateway hears of commits a moment late. So a statement first asks the council for a timestamp.
   That would be a round trip for each row of a batch of inserts, so a change that returns no rows
-  does without. Its commit is checked in any case, unless it changed only temporary tables.
+  does without, and its commit is checked instead. By the code, a gateway that is behind could then
+  copy a revoked table into a temporary one, though 400 tries and one pause did not show it. So a
+  bulk change asks once it has been planned.
 
 ## A review as an attacker
 

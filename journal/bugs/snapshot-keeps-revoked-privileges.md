@@ -18,6 +18,6 @@ view has another owner, gets `40001`.
 only between transactions.
 
 **Cost.** Within a transaction, each later statement of any user but `understudy` asks the council
-for a timestamp, and fails without a majority. A change that returns no rows is spared that, and
-goes by what its gateway has heard. After a change to a rule that it uses, a statement is planned
-each time until its transaction ends. None of this was timed.
+for a timestamp, and fails without a majority. A keyed change that returns no rows is spared that,
+and goes by what its gateway has heard. After a change to a rule that it uses, a statement is
+planned each time until its transaction ends. None of this was timed.

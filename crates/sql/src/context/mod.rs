@@ -27,7 +27,7 @@ use crate::error::failed;
 use crate::plan::PlanCache;
 use crate::query::Query;
 use crate::results::Batches;
-use crate::scope::Scope;
+use crate::scope::{Dependencies, Scope};
 use crate::sequences::DrawnFor;
 use crate::services::Services;
 use crate::syntax::Parsed;
@@ -78,6 +78,23 @@ impl StatementContext<'_> {
         }
         self.client.lock_policy.iter().for_each(|policy| self.transaction.restrict_locks(policy));
         Ok(())
+    }
+
+    /// Fails if a rule of access that a plan relies on has changed, and the gateway had not heard
+    /// of that when the statement began. A transaction's first statement has just asked.
+    pub async fn confirm_access(&mut self, plan: &Dependencies) -> Result<()> {
+        if self.can_restart || self.client.identity.is_administrator() {
+            return Ok(());
+        }
+        let heard = self.transaction.catalog().clone();
+        self.services.council().timestamp().await.map_err(failed)?;
+        self.transaction.follow_catalog(changes_of_rules);
+        let newest = self.transaction.catalog();
+        match plan.keys().any(|key| heard.changed_later(key) != newest.changed_later(key)) {
+            true => Err(SqlState::SERIALIZATION_FAILURE
+                .error("a concurrent transaction changed the privileges that the statement uses")),
+            false => Ok(()),
+        }
     }
 
     /// A new scope for resolving names. It does not see later changes to the catalog, even the

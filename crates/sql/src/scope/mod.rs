@@ -220,6 +220,10 @@ impl Dependencies {
             && self.views.iter().all(has_same_views)
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &String> {
+        self.entries.keys()
+    }
+
     pub fn are_unchanged_in(&self, transaction: &Transaction) -> bool {
         let catalog = transaction.catalog();
         (self.entries.iter())

@@ -120,6 +120,10 @@ pub async fn run_candidate(
             None => None,
         },
         ExecutionPath::Bulk(write) => {
+            // Unlike a keyed change, it may copy rows to where its user can read them.
+            if write.returning().is_none() {
+                Box::pin(context.confirm_access(&plan.dependencies)).await?;
+            }
             context.scope().note_access_to(write.table().oid);
             let surprise = until_surprised(context);
             let changing = async {

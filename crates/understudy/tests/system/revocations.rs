@@ -1,5 +1,9 @@
 //! What one session's change of privileges, policies or role means for others that are under way.
 
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio_postgres::Client;
 
 use crate::roles::url_for;
@@ -150,4 +154,23 @@ async fn for_update_locks_only_the_tables_in_from() {
     assert_eq!(refusal(&root, &lock("shop.sale")).await.0, "55P03");
     rows(&ann, "SELECT FROM list FOR SHARE").await;
     assert_eq!(refusal(&root, &lock("managed")).await.0, "55P03");
+}
+
+#[tokio::test]
+async fn a_gateway_that_has_yet_to_hear_of_a_revocation_copies_no_rows() {
+    let (system, root, ann) = shop().await;
+    let copy = "INSERT INTO loot SELECT * FROM shop.sale";
+    rows(&root, "GRANT SELECT ON shop.sale TO ann").await;
+    rows(&ann, &format!("BEGIN; CREATE TEMP TABLE loot (id int, card text); {copy}")).await;
+    let gateway = Pid::from_raw(system.node("gateway-0")["pid"].as_i64().unwrap() as i32);
+    kill(gateway, Signal::SIGSTOP).unwrap();
+    // The first change answers the gateway's pending poll, so that it is not sent the second.
+    rows(&root, "CREATE ROLE other").await;
+    rows(&root, "REVOKE SELECT ON shop.sale FROM ann").await;
+    let waking = async {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        kill(gateway, Signal::SIGCONT).unwrap();
+    };
+    let ((state, _), ()) = tokio::join!(refusal(&ann, copy), waking);
+    assert!([DENIED, "40001"].contains(&&*state), "{state}");
 }
