@@ -1,8 +1,7 @@
 """Each call of a function with a subquery in a policy doubles the plan of a change."""
 
-import pytest
-
 import lab
+import pytest
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
