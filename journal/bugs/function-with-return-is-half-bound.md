@@ -21,3 +21,6 @@ its tables until it is made again.
 
 **What remains.** A temporary table in such a body is looked up at each call, and the type of a
 column that it reads can be changed.
+
+**What failed.** At first a function from format 9 was dumped as `RETURN` too. A tester found that
+its bare calls were then bound under the dump's empty path, so it is dumped as a string still.

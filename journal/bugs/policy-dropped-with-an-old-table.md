@@ -22,3 +22,9 @@ dropped what a policy reads through a function.
 **Cost.** The text of a view or a policy that calls a function is parsed once more for each plan. As
 in PostgreSQL, the table that a function reads now can be dropped, and the view's readers then get
 `42P01`.
+
+**What a tester found in the fix.** Dropping a column that only a body reads still took a view, and
+the policy that read it. A dump lost a policy whose function was broken for the moment. And a body
+followed its table through `SET SCHEMA`, although a new one had taken its place, so the schema is
+now noted when the view or the policy is made. One from an earlier release follows the table until
+it is made again.

@@ -21,3 +21,12 @@ only between transactions.
 for a timestamp, and fails without a majority. A keyed change that returns no rows is spared that,
 and goes by what its gateway has heard. After a change to a rule that it uses, a statement is
 planned each time until its transaction ends. None of this was timed.
+
+**What a tester found in the fix.** A replaced view or function still showed its old rows, and now
+gives `40001` to a reader from whom it hides anything. A lone prepared query got `40001` at `Bind`,
+which now starts the transaction again. And dropping a table that a policy's function reads passed
+for a change of the policy.
+
+**Still open.** A `REVOKE` in the very transaction that drops the relation leaves no trace in the
+commit. Ending all access at a drop would fail every report that runs beside dbt's swap of a table.
+The case is `test_revocation_with_a_drop.py`.

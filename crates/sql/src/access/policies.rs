@@ -41,9 +41,18 @@ impl Policy {
 
     /// Whether one of `others` decides alike, whatever its name and its roles.
     fn is_among(&self, others: &[Policy]) -> bool {
+        // The bindings of a function's body change when one of its tables is dropped.
+        let meaning = |condition: &Option<ViewDefinition>| {
+            let own = |it: &ViewDefinition| {
+                Some(Vec::from_iter(it.own_bindings().ok()?.into_iter().cloned()))
+            };
+            condition.as_ref().map(|it| (it.query.clone(), own(it)))
+        };
+        let is_alike = |ours: &_, theirs: &_| ours == theirs || meaning(ours) == meaning(theirs);
         others.iter().any(|other| {
             (self.is_permissive, self.commands) == (other.is_permissive, other.commands)
-                && (&self.using, &self.check) == (&other.using, &other.check)
+                && is_alike(&self.using, &other.using)
+                && is_alike(&self.check, &other.check)
         })
     }
 }

@@ -9,7 +9,7 @@ use understudy_council::CatalogChange;
 use understudy_formats::Encoded;
 
 use super::{Object, Role, RoleId, RowSecurity};
-use crate::catalog::{Entries, relation_key, schema_key};
+use crate::catalog::{Entries, ViewOptions, oid_in_key, relation_key, schema_key};
 
 /// A transaction's entries, with the rules of access that others have committed since.
 pub struct Present<'c, E>(&'c E);
@@ -27,15 +27,17 @@ impl<E: Entries> Entries for Present<'_, E> {
     }
 }
 
-/// The changes that a commit makes to roles, rights and policies. An object that it drops keeps the
-/// rules that it last had, since an older snapshot can still read it.
+/// The changes that a commit makes to roles, rights and policies, and to the views and functions
+/// that may hide rows. An object that it drops keeps the rules that it last had, since an older
+/// snapshot can still read it.
 pub fn changes_of_rules(commit: &[CatalogChange]) -> Vec<&CatalogChange> {
     let removals = commit.iter().filter(|change| change.entry.is_none());
     let removed = HashSet::from_iter(removals.map(|change| &change.key));
     let any_owner = RoleId::administrator();
     let counts = |key: &str| {
         let table = RowSecurity::table_in_key(key).map(Object::Relation);
-        match table.or_else(|| Object::with_key(key, &any_owner)) {
+        let view = ViewOptions::view_in_key(key).or(oid_in_key(key)).map(Object::Relation);
+        match table.or(view).or_else(|| Object::with_key(key, &any_owner)) {
             Some(Object::Relation(oid)) => !removed.contains(&relation_key(oid)),
             Some(Object::Schema(name)) => !removed.contains(&schema_key(name)),
             Some(Object::Database) => true,
@@ -43,5 +45,6 @@ pub fn changes_of_rules(commit: &[CatalogChange]) -> Vec<&CatalogChange> {
             None => key.starts_with(Role::PREFIX),
         }
     };
-    commit.iter().filter(|change| counts(&change.key)).collect()
+    let has_rows = |change: &CatalogChange| change.entry.iter().any(|it| it.table.is_some());
+    commit.iter().filter(|change| !has_rows(change) && counts(&change.key)).collect()
 }

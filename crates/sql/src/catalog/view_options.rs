@@ -21,6 +21,10 @@ impl ViewOptions {
         format!("options/{}", view.0)
     }
 
+    pub fn view_in_key(key: &str) -> Option<Oid> {
+        key.strip_prefix("options/")?.parse().ok().map(Oid)
+    }
+
     pub fn of(catalog: &impl Entries, view: Oid) -> Result<ViewOptions> {
         Ok(catalog.decoded(ViewOptions::key(view))?.unwrap_or_default())
     }

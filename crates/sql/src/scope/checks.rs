@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use understudy_parser::SqlText;
 use understudy_rows::ColumnId;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::Scope;
 use crate::access::{Actor, Object, Present, Role, RoleId, denied};
 use crate::catalog::{
-    BUILT_IN_SCHEMAS, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
+    BUILT_IN_SCHEMAS, Body, Entries, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
+    relation_key,
 };
 use crate::syntax::{Definition, Kind, Privileges};
 
@@ -52,6 +54,25 @@ impl Scope {
             }
             _ => Ok(owner),
         }
+    }
+
+    /// For a view or a policy that hides something from its reader. It fails if the view, or one of
+    /// the functions, has been replaced since the snapshot, and so may hide more by now.
+    pub(super) fn ensure_not_replaced(
+        &self,
+        oid: Option<Oid>,
+        view: &ViewDefinition,
+    ) -> Result<()> {
+        let Some(present) = Present::of(self) else { return Ok(()) };
+        let calls = view.bindings.iter().filter(|binding| binding.called_name().is_some());
+        for oid in calls.map(|binding| binding.oid).chain(oid) {
+            if meaning_of(self, oid)? != meaning_of(&present, oid)? {
+                let old = self.relation_of(oid)?;
+                let message = format!("{} {} has been replaced", old.kind(), old.name);
+                return Err(SqlState::SERIALIZATION_FAILURE.error(message));
+            }
+        }
+        Ok(())
     }
 
     /// A scope with exactly these privileges on tables and views, whatever its role may do.
@@ -274,6 +295,18 @@ impl Scope {
             Definition::Comment { kind, name, .. } => must_own(*kind, name),
         }
     }
+}
+
+/// The text of a view or a function, what a view reads, and whether it does so as its reader.
+fn meaning_of(catalog: &impl Entries, oid: Oid) -> Result<Option<(SqlText, Vec<Oid>, bool)>> {
+    Ok(match catalog.decoded::<Relation>(relation_key(oid))?.map(|relation| relation.body) {
+        Some(Body::Function(function)) => Some((function.body, Vec::new(), true)),
+        Some(Body::View(view)) => {
+            let is_invoker = ViewOptions::of(catalog, oid)?.security_invoker == Some(true);
+            Some((view.query.clone(), view.own_reads()?, is_invoker))
+        }
+        _ => None,
+    })
 }
 
 /// What a view itself reads, last first. Its functions read with their caller's privileges.

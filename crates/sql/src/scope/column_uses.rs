@@ -21,13 +21,15 @@ use crate::access::RowSecurity;
 use crate::catalog::{self, Body, Oid, Relation, Table, ViewDefinition, as_known};
 
 impl Scope {
-    /// The views, materialized or not, that use a column of a table, themselves or in a function,
-    /// and the functions made with `RETURN` that do.
+    /// The views, materialized or not, that themselves use a column of a table, and the functions
+    /// made with `RETURN` that do.
     pub fn users_of_column(&self, table: Oid, column: ColumnId) -> Result<Vec<Relation>> {
         let (field, mut found) = (field_name(table, column), Vec::new());
         for relation in catalog::dependents_of(&self.catalog, table)? {
             let uses_it = match relation.view() {
-                Some(view) => self.uses_field(view, &field)?,
+                Some(view) => {
+                    view.depends_on(table)? && self.is_used(view, &field, [false, true])?
+                }
                 None => self.body_uses_field(&relation, &field)?,
             };
             found.extend(uses_it.then_some(relation));

@@ -245,7 +245,7 @@ impl Scope {
             is_strict,
             volatility,
             body: self.body_text(relation.oid, function).unwrap_or(body).to_string(),
-            has_return: function.keeps_names || !reads.0.is_empty(),
+            has_return: function.keeps_names,
             uses: uses(&reads.0),
             comment: catalog::comment(&self.catalog, Subject::Object(relation.oid)),
         })

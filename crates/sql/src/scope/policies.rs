@@ -173,6 +173,7 @@ impl Policies {
                 return Ok(bound.clone());
             }
             let (own, condition) = parts_of(view)?;
+            scope.ensure_not_replaced(None, view)?;
             for other in view.own_reads()?.into_iter().filter(|&oid| oid != table.oid) {
                 scope.may_use_as(&self.actor, &scope.relation_of(other)?, Privileges::SELECT)?;
             }

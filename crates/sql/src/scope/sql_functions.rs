@@ -63,6 +63,12 @@ impl Scope {
         Ok(path)
     }
 
+    /// Whether a schema has a relation or a function of this name. The read is not recorded.
+    pub(super) fn has_name(&self, schema: &str, name: &str) -> bool {
+        self.catalog.peek(&catalog::name_key(schema, name)).is_some()
+            || catalog::has_functions(&self.catalog, schema, name)
+    }
+
     /// A dump turns this off, since it makes functions before the tables that they read.
     pub fn checks_function_bodies(&self) -> Result<bool> {
         Ok(self.variables.get("check_function_bodies")?.1 == "on")
@@ -286,13 +292,10 @@ impl BodyScope<'_> {
         find: impl Fn(&[String]) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         let [bare] = name else { return find(name) };
-        let mut places = ViewDefinition::places_of(self.bindings, bare).peekable();
-        // No guess is checked for a name that has a place, so a view from a dump makes none.
-        let is_final =
-            places.peek().is_some() && self.bindings.iter().any(Binding::is_skipped_body);
-        let found = places.find_map(|schema| find(&[schema.clone(), bare.clone()]).transpose());
-        if found.is_some() || is_final {
-            return found.transpose();
+        for schema in ViewDefinition::places_of(self.bindings, bare) {
+            if let Some(found) = find(&[schema.clone(), bare.clone()])? {
+                return Ok(Some(found));
+            }
         }
         let known = self.bindings.iter().filter(|binding| binding.written == name);
         for binding in known.chain(self.calls()) {
@@ -315,7 +318,8 @@ impl BodyScope<'_> {
     ) -> Result<()> {
         if let [bare] = name
             && self.bindings.iter().any(Binding::is_skipped_body)
-            && ViewDefinition::places_of(self.bindings, bare).next().is_none()
+            && !ViewDefinition::places_of(self.bindings, bare)
+                .any(|it| self.scope.has_name(it, bare))
             && !self.scope.is_outlining()
             && disagrees(&self.reader())?
         {

@@ -266,10 +266,10 @@ impl Scope {
         found.retain(|(_, bare)| words.contains(bare));
         for (schema, bare) in view.bindings.iter().filter_map(Binding::place) {
             // A table in that place comes before one that has been moved from there.
-            if self.catalog.peek(&crate::catalog::name_key(schema, bare)).is_some() {
+            if self.has_name(schema, bare) {
                 found.retain(|(_, other)| other != bare);
+                found.insert((schema.clone(), bare.clone()));
             }
-            found.insert((schema.clone(), bare.clone()));
         }
         found.retain(|(schema, _)| self.search_path().all(|searched| searched != schema));
         Ok(found)

@@ -174,3 +174,39 @@ async fn a_gateway_that_has_yet_to_hear_of_a_revocation_copies_no_rows() {
     let ((state, _), ()) = tokio::join!(refusal(&ann, copy), waking);
     assert!([DENIED, "40001"].contains(&&*state), "{state}");
 }
+
+#[tokio::test]
+async fn what_hid_rows_is_not_used_once_it_has_been_replaced() {
+    let (_system, root, ann) = shop().await;
+    let function = "CREATE OR REPLACE FUNCTION shown(n int) RETURNS bool LANGUAGE sql AS";
+    let setup = format!(
+        "CREATE TABLE list AS SELECT 1 AS k; {function} 'SELECT n IN (SELECT k FROM list)';
+        CREATE VIEW ids AS SELECT id FROM shop.sale; GRANT SELECT ON ids, list, shop.sale TO ann;
+        ALTER TABLE shop.sale ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY few ON shop.sale USING (shown(id))"
+    );
+    rows(&root, &setup).await;
+    rows(&ann, "BEGIN; TABLE shop.sale").await;
+    rows(&root, "DROP TABLE list; CREATE TABLE list (k int); GRANT SELECT ON list TO ann").await;
+    assert_eq!(rows(&ann, "TABLE shop.sale; COMMIT").await, ["1 a"]);
+    for (query, change) in [
+        ("TABLE shop.sale", &*format!("{function} 'SELECT false'")),
+        ("TABLE ids", "CREATE OR REPLACE VIEW ids AS SELECT id FROM shop.sale WHERE id > 1"),
+        ("TABLE ids", "ALTER VIEW ids SET (security_invoker = true)"),
+    ] {
+        rows(&ann, &format!("BEGIN; {query}")).await;
+        rows(&root, change).await;
+        assert_eq!(refusal(&ann, query).await.0, "40001", "{change}");
+        rows(&ann, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn preparing_starts_an_unseen_transaction_again_under_new_policies() {
+    let (system, root, ann) = shop().await;
+    rows(&root, "GRANT SELECT ON shop.sale TO ann").await;
+    rows(&ann, "BEGIN").await;
+    ann.prepare("SELECT id FROM shop.sale").await.unwrap();
+    rows(&system.connect().await, "ALTER TABLE shop.sale ENABLE ROW LEVEL SECURITY").await;
+    assert!(ann.query("SELECT card FROM shop.sale", &[]).await.unwrap().is_empty());
+}

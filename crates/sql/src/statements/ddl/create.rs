@@ -239,9 +239,12 @@ pub(super) async fn define_unread_view(
 ) -> Result<(BoundQuery, ViewDefinition, Needed)> {
     let may_skip = !context.scope().checks_function_bodies()?;
     let (written, places) = &without_places(written);
-    let unknown_names = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_FUNCTION];
+    // A body may also be broken for now, and a policy must not be lost for that.
+    let is_mistake = |state: SqlState| {
+        state.code().starts_with("42") && state != SqlState::INSUFFICIENT_PRIVILEGE
+    };
     match define_view(context, written, names, Needed::Definitions).await {
-        Err(error) if may_skip && unknown_names.contains(&error.state) => {
+        Err(error) if may_skip && is_mistake(error.state) => {
             let (planned, mut view) =
                 define_view(context, written, names, Needed::Signatures).await?;
             view.add_places(places.iter().cloned())?;
