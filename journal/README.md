@@ -37,6 +37,7 @@ the chosen option was built, so that no measurement decided it.
 | [Who may change which of a transaction's fields?](transaction-parts.md) | Five parts, each private to the file that states its invariants | 41 fields before, 16 after | Yes |
 | [How does DDL commit?](committing-ddl.md) | In the council's deciding entry, with forward validation of its reads | The old way made a snapshot wait in 216 of 400 seeds | Yes; it replaced prepared catalog changes |
 | [How can `INSERT .. SELECT` read a table that the feed is changing?](backdating.md) | Commit it at its snapshot, and reserve its target | An insert into the source: 2,560 ms before, 3.7 after | Yes |
+| [Which reads of sources must hold?](binding-reads.md) | Note every read, and decide once, at the commit | Reasoned; four of six bugs came from two features meeting | Yes |
 | [How is a summary rebuilt while it is read?](sources.md) | Read its sources as of the snapshot, with no validation, for `REFRESH` or by a setting | dbt beside a feed and dashboards: 15 to 19 of 21 models not built before, none in ten runs after | Yes |
 | [How is a summary never stale?](incremental-views.md) | Keep its groups with each segment, and let a scan give one row for a group | Long reports gain up to 50 times on deep workers, and little on wide ones | Yes |
 | [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |
@@ -58,6 +59,7 @@ the chosen option was built, so that no measurement decided it.
 | [When does work give up, and where do long jobs live?](retries-and-jobs.md) | One policy with no I/O, and one crate | Four rules for giving up became one; 52 more lines | Yes |
 | [How are copies kept in different racks?](racks.md) | Line the workers up by rack and deal them to the clusters; store the result | Rows with both copies in one of 20 racks: all before, none after, with the same 3 peer machines | Yes |
 | [How does a dead machine get its second copies back?](healing.md) | The council moves its nodes, and keeps their old directories until they are whole | Rows lost in 9 of 20 seeds without those, and in none of 160 with them | Yes |
+| [When may a directory go, or a system be founded?](deleting-and-founding.md) | Once two other disks have read back its files; once every machine says that it has no system | Reasoned | Yes |
 | [How are machines added and removed in service?](resizing.md) | Whole workers move, and their files are copied while they serve | One copy for seconds, where a worker of 375 GB would take 19 minutes to rebuild | Yes |
 
 ## Storage
@@ -155,6 +157,7 @@ the chosen option was built, so that no measurement decided it.
 | [How are past queries kept?](query-history.md) | In four bounded lists on each gateway, with plans that are written out once | 0.4% of the gateway's time for a read by key | Yes |
 | [How are files loaded and exported?](files.md) | A job of byte ranges for a load, and an operator for an export | 10 million rows with a key: 3 s, against DuckDB's 9 to 12; without one, 3.5 against 1 | Yes; the aim of twice is missed without a key |
 | [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
+| [Where does a restored time get its catalog?](catalog-history.md) | From the catalog's before-images, which each backup stores | Reasoned | Yes |
 | [What does an incremental backup store?](incremental-backup.md) | The versions of rows since the last backup, and not segments | 1.7% of the bytes after 1% more rows | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
 | [How does a new release open what an old one stored?](upgrades.md) | Bytes keep their format, and nothing is rewritten | One byte more for each entry of a log | Yes |

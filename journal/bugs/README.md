@@ -9,6 +9,30 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [An incremental backup gave rows each other's lifetimes](backup-swaps-lifetimes.md) |
+| [A backup read its files back from the page cache](backup-reads-back-from-memory.md) |
+| [A backup under a fast clock answered for later times](backup-under-a-fast-clock.md) |
+| [A binary `COPY` dropped all that followed a trailer](binary-copy-drops-what-follows-a-trailer.md) |
+| [A cancelled export later replaced one that had succeeded](cancelled-export-replaces-a-later-one.md) |
+| [A backup after a salvage restored what the salvage had given up](chain-goes-on-across-a-salvage.md) |
+| [A council that was founded again served an empty catalog](council-founded-again-is-heeded.md) |
+| [An empty manifest in a store was not seen](empty-manifest-is-not-seen.md) |
+| [A store's failure with a status of `200` was taken for a success](failure-with-status-200-is-believed.md) |
+| [Healing deleted the only intact copy of a file](healing-deletes-the-only-intact-file.md) |
+| [History expired before the next incremental backup](history-expires-before-the-backup.md) |
+| [An abandoned backup's cleanup removed its successor](late-cleanup-removes-a-backup.md) |
+| [A load passed over files that it should take, and took others](load-takes-the-wrong-files.md) |
+| [A move deleted the only record of acknowledged commits](move-deletes-a-third-workers-record.md) |
+| [A move deleted the files that a worker had set aside](move-deletes-files-set-aside.md) |
+| [`replace` and `drain` took away a third worker that a slice needed](needed-third-worker-is-taken-away.md) |
+| [New machines founded a second, empty system](new-machines-found-a-second-system.md) |
+| [A link that was left behind cost another worker its files](old-link-empties-another-workers-disk.md) |
+| [A prune removed the last chain that could be restored](prune-keeps-a-damaged-chain.md) |
+| [One command began two chains](one-command-begins-two-chains.md) |
+| [A member that had been replaced could vote again](replaced-member-votes-again.md) |
+| [A restored time had a later catalog, and lacked what was dropped since](restored-time-has-later-definitions.md) |
+| [`salvage` did not say which tables would lose rows](salvage-names-no-table.md) |
+| [With `sources_as_of_start`, an update was lost through a refreshed view](update-is-lost-through-a-view.md) |
 | [A backup of wide rows succeeded, and could not be restored](backup-of-wide-rows-cannot-be-restored.md) |
 | [A backup succeeded although an earlier attempt had removed its files](backup-succeeds-without-its-files.md) |
 | [A backup vouched for a file that the store had damaged](backup-vouches-for-damage.md) |
@@ -58,6 +82,22 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A dump beside a restart of a sequence saved it behind its rows](dump-reads-a-swept-sequence.md) |
+| [An exported snapshot moved, gained rows, or lacked earlier commits](exported-snapshot-changes.md) |
+| [After a dump, a `serial` that had become an identity repeated its numbers](identity-takes-the-wrong-sequence.md) |
+| [A lock that had waited for a `TRUNCATE` kept nobody out](lock-on-replaced-storage.md) |
+| [A time from `now()` named another moment if its gateway's clock was wrong](noted-time-is-of-a-wrong-clock.md) |
+| [With `sources_as_of_start`, a foreign key's parent showed later rows](parent-stops-being-a-source.md) |
+| [`AS OF` showed a sale without the fill that is ordered before it](past-shows-a-sale-without-its-fill.md) |
+| [`AS OF now()` lacked a commit after two small steps back](present-lacks-a-commit-after-two-steps.md) |
+| [With `sources_as_of_start`, a source that was rebuilt meanwhile was read as empty](rebuilt-source-is-read-as-empty.md) |
+| [A refresh and a writer each read what the other overwrote](refresh-and-writer-make-a-cycle.md) |
+| [A refresh stopped the validation of its transaction's other reads](refresh-drops-other-reads.md) |
+| [A running query drew numbers twice after `setval` had returned](running-query-draws-a-number-twice.md) |
+| [A second foreign key's action took the rows that the first had moved](second-action-meets-moved-rows.md) |
+| [`rows_as_of` was later than commits that the view lacked](time-of-a-views-rows-is-late.md) |
+| [Filling a truncated table from a refreshed view was not validated](truncated-report-is-not-validated.md) |
+| [An insert that had waited for its table stored a number that `setval` had passed](waiting-insert-keeps-a-used-number.md) |
 | [One time gave other rows when it was asked about again](as-of-moves-as-it-ages.md) |
 | [`AS OF` showed a fill that committed while the query waited](as-of-races-with-backdating.md) |
 | [`AS OF now()` lacked a commit after the clock had gone back](present-lacks-a-commit-after-a-step-back.md) |
@@ -109,6 +149,19 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A dump lost the views that group by a primary key](dump-loses-a-view-that-groups-by-a-key.md) |
+| [Stray quotes joined the elements of an array](array-text-joins-elements.md) |
+| [Other tools could not read a plain `numeric` in a full backup](backup-hides-plain-numerics.md) |
+| [Five kinds of CSV file were misread in silence](csv-is-misread-in-silence.md) |
+| [A view from a dump read a namesake of its function's table](dumped-view-reads-a-namesake.md) |
+| [Bytes that an encoding lacks were loaded as control characters](encodings-are-the-webs.md) |
+| [An export that began like a byte-order mark did not load back](export-begins-like-another-file.md) |
+| [A function made with `RETURN` went by its caller's path, and lost its names in a dump](function-with-return-is-half-bound.md) |
+| [What a Parquet file said of its values was ignored](parquet-notes-are-ignored.md) |
+| [A restore did not warn of some changed meanings](restore-misses-changed-meanings.md) |
+| [A restored table took an index's name, or none](restored-table-takes-an-index-name.md) |
+| [A change of type changed the meaning of checks and indexes](retyping-changes-literals.md) |
+| [A failed `Parse` left the last unnamed statement to be run again](unnamed-statement-outlives-a-failed-parse.md) |
 | [In one `ALTER TABLE`, a later `USING` saw what an earlier one had changed](alter-table-parts-see-each-other.md) |
 | [Some casts of arrays left their elements as they were](array-cast-leaves-its-elements.md) |
 | [A binary array's element type and lower bound were ignored](binary-array-of-another-type.md) |
@@ -150,6 +203,25 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [`min` and `max` of a repeated search were those of other rows](a-bound-is-taken-for-a-value.md) |
+| [`char 'abc'` was cut to one character](a-char-literal-is-cut.md) |
+| [An outer condition spared a derived table's calls of `nextval`](a-condition-spares-calls-of-nextval.md) |
+| [A correlated `LIMIT` was applied to `0` and again to `-0`](a-correlated-limit-counts-two-zeros.md) |
+| [`sum(DISTINCT n)` of only NaN or infinities was null](a-distinct-sum-of-infinities-is-null.md) |
+| [An interval of millions of years could be stored but not compared](a-long-interval-cannot-be-compared.md) |
+| [A `CASE` did not guard the first condition of a `CASE` within it](a-nested-case-is-tested-for-every-row.md) |
+| [A `numeric` near 1, raised to NaN, gave 1](a-power-that-is-not-finite-is-rounded.md) |
+| [`random()` in an aggregate was called once for each group of a view](a-volatile-call-is-made-once-for-a-group.md) |
+| [A result could not use a key that was a volatile subquery](a-volatile-subquery-does-not-match-its-key.md) |
+| [A comment that touched an operator was read as SQL](comment-is-read-as-an-operator.md) |
+| [A cursor skipped rows after a cancelled `FETCH`](cursor-skips-rows-after-a-cancel.md) |
+| [Valid escapes of bytes and surrogates were a syntax error](escapes-of-bytes-are-refused.md) |
+| [Grouping sets took two spellings of a value for one key](grouping-sets-merge-two-spellings.md) |
+| [A view's stored groups would have outlived the fix of a function](groups-outlive-a-fixed-function.md) |
+| [A cached report over a view's computed key missed updates](rows-are-retracted-from-another-group.md) |
+| [A sorted `WITH` query lost its order beside a change](staged-query-loses-its-order.md) |
+| [A flipped bit in a temporary file was served](temporary-files-have-no-checksums.md) |
+| [A prepared query gave its values under other columns' names](values-under-the-wrong-names.md) |
 | [Three rare results differed from PostgreSQL's](three-rare-results.md) |
 | [An aggregate whose ORDER BY repeated a key ignored its last key](aggregate-order-repeats-a-key.md) |
 | [ARRAY(SELECT .. unnest) took time in the square of its rows](arrays-of-many-groups-are-slow.md) |
@@ -236,6 +308,22 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [In a pipeline, a statement ran with the last tenant's settings](bind-ignores-set-config.md) |
+| [An upsert and a `MERGE` applied the wrong policies](changes-apply-the-wrong-policies.md) |
+| [A later error in its pipeline undid `DISCARD ALL`](discard-all-is-undone.md) |
+| [`FOR UPDATE` took every table that a query read for one that it locks](for-update-locks-all-that-is-read.md) |
+| [A form feed after a statement took all of the machine's memory](form-feed-takes-all-memory.md) |
+| [A former owner kept what it had been granted](former-owner-keeps-its-grants.md) |
+| [A policy was dropped with a table that its function had once read](policy-dropped-with-an-old-table.md) |
+| [`REVOKE ALL` left `USAGE` on a sequence](revoke-all-leaves-a-sequence.md) |
+| [A member of the owner could not revoke what it had granted](revoke-in-the-owners-name.md) |
+| [Calls of `set_config` applied in the order of their names](set-config-applies-by-name.md) |
+| [The history showed one user the constants of another's statement](shared-role-shows-constants.md) |
+| [An old snapshot kept privileges that had been revoked](snapshot-keeps-revoked-privileges.md) |
+| [A temporary table belonged to whichever role was set](temporary-tables-have-no-owner.md) |
+| [Whoever could update a table could set its sequence back](update-lets-a-user-set-a-sequence.md) |
+| [A policy's whole row kept its old columns, and was lost by a dump](whole-row-in-a-policy-is-frozen.md) |
+| [Locks, refreshes and resets took the wrong one of a session's three users](wrong-one-of-three-users.md) |
 | [A restored view showed a column that it had hidden, and broken definitions were restored in silence](restored-view-shows-a-hidden-column.md) |
 | [A new grant opened rows that had been masked or deleted before it](grant-opens-the-past.md) |
 | [One bad Parquet file killed every worker](bad-parquet-file-kills-every-worker.md) |
@@ -290,6 +378,36 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A client that stopped reading outlasted every timeout](client-that-stops-reading-keeps-its-locks.md) |
+| [Any command kept an abandoned restore alive](abandoned-restore-goes-on.md) |
+| [A gateway that was added got the port of a healed worker](added-gateway-takes-a-healed-port.md) |
+| [A batch lost a deadlock to a transaction of one row](batch-loses-a-deadlock.md) |
+| [A burst of joins filled the workers with cached broadcasts, for good](cached-broadcasts-fill-the-workers.md) |
+| [A cancel that found nothing running failed the next request](cancel-is-kept-for-a-later-request.md) |
+| [A damaged chain hid a sound one](damaged-chain-hides-a-sound-one.md) |
+| [One deadlock aborted everybody who waited for a row](deadlock-aborts-a-whole-queue.md) |
+| [A first start that was cut short left a wrong layout](first-start-saves-a-wrong-layout.md) |
+| [A move did not free a disk that was quite full](full-disk-is-not-freed-by-a-move.md) |
+| [A gateway never found a council that had moved while it was paused](gateway-loses-a-council-that-moved.md) |
+| [Backups and restores failed with their gateway](job-ends-with-its-gateway.md) |
+| [A join undid replacements, and a replaced machine joined again](join-undoes-replacements.md) |
+| [A machine that was upgraded during a resize saved a wrong layout](late-upgrade-saves-a-wrong-layout.md) |
+| [`resize` and `replace` sent the operator to each other](leaving-machine-cannot-be-replaced.md) |
+| [A `COPY` from a file failed a job that only inserted other rows](load-fails-a-job-that-inserts.md) |
+| [A lost file stopped every incremental backup, even after its table was emptied](lost-file-stops-every-backup.md) |
+| [A migration tested every other check again](migration-tests-every-check.md) |
+| [After a resize, a machine with a new disk could not start first](mistaken-directory-stops-a-worker.md) |
+| [The search path kept a schema that its user could not use](path-keeps-a-forbidden-schema.md) |
+| [A change of one row under a policy had too large a plan](policies-outgrow-a-plan.md) |
+| [A policy on one table failed a migration of another](policy-fails-other-migrations.md) |
+| [A chain could not be restored into fewer workers](removals-outgrow-the-undo-budget.md) |
+| [The temporary tables of a removed gateway were never dropped](removed-gateway-keeps-temporary-tables.md) |
+| [A restore said that no gateway was serving, although one was only slow](restore-finds-no-gateway.md) |
+| [Restoring one table left a gap in its series](restored-table-leaves-a-gap.md) |
+| [`status` printed a false warning after healing](status-warns-of-an-operator.md) |
+| [A file of which nothing could be read kept a worker from catching up](unreadable-file-stops-catch-up.md) |
+| [An unreadable message ended a session, or left it silent](unreadable-message-ends-a-session.md) |
+| [Nothing said that an upgraded system's clusters may share a rack](upgraded-clusters-share-racks-unsaid.md) |
 | [Above 128 workers, a silent machine stalled queries until it was evicted](aggregator-on-a-silent-machine.md) |
 | [A shuffle wrote to disk the rows that nobody would read](lanes-that-are-never-opened.md) |
 | [A backup was lost to a few seconds of a store's faults, or of its gateway's pause](backup-gives-up-too-soon.md) |
@@ -387,7 +505,6 @@ issues](../../docs/known-issues.md).
 | [A gateway whose connections all stall says that the council is down](stalled-gateway-blames-the-council.md) |
 | [A slow network is taken for the lack of a third worker](slow-network-hides-a-third-worker.md) |
 | [A fill gets `40001` while another gateway loses half its packets](lossy-gateway-fails-a-fill.md) (open) |
-| [A cut-off leader's machine does not learn that it has been healed](healed-leader-keeps-its-supervisor.md) (open) |
 | [After a large `DELETE`, a worker's return cost a long reader its snapshot](restored-worker-charges-deleted-segments.md) |
 | [A cut-off leader's machine does not learn that it has been healed](healed-leader-keeps-its-supervisor.md) |
 | [A fill whose snapshot was given up got `40001`, and not `72000`](given-up-snapshot-looks-like-a-conflict.md) |

@@ -1,8 +1,7 @@
 """An older snapshot can read a dropped relation by the rights that were last committed for it."""
 
-import pytest
-
 import lab
+import pytest
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -4,7 +4,7 @@ import pytest
 from lab import System, outcome
 
 
-@pytest.mark.xfail(strict=False, reason="it outlasts the timeout")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it outlasts the timeout")
 def test_seventy_windows_may_be_ordered_by_a_subquery():
     with System(workers=2) as system:
         client = system.connect()

@@ -18,7 +18,7 @@ use crate::jobs::Job;
 use crate::system::System;
 use crate::{joining, logging, node, program, releases, supervisor};
 
-/// A shared-nothing SQL warehouse that is serializable, never blocks readers, and outlives its
+/// A shared-nothing SQL warehouse that is serializable, reads without locks, and outlives its
 /// workers.
 #[derive(Parser)]
 #[command(name = "understudy", version = program::VERSION.as_str())]
@@ -49,7 +49,7 @@ enum Command {
         #[arg(required = true)]
         nodes: Vec<NodeId>,
     },
-    /// Hand a worker's slices to its peers and stop it, unless it has the only current copy of one
+    /// Hand a worker's slices to its peers and stop it, unless it is starting or a slice needs it
     Drain {
         #[command(flatten)]
         directory: Directory,

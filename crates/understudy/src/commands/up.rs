@@ -46,7 +46,7 @@ pub struct Options {
     /// Load a small grocery data set
     #[arg(long)]
     pub demo: bool,
-    /// Change a setting: undo_budget, missed_change_budget, disk_reserve or worker_memory
+    /// Change any setting of the topology, such as worker_memory or undo_budget
     #[arg(long, value_name = "KEY=VALUE")]
     pub set: Vec<String>,
     /// Demand TLS and passwords, with the directory that `understudy credentials` made
