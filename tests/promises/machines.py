@@ -26,6 +26,7 @@ NO_LOOPBACK_ROUTE = (
 # What a machine does with the packets of some others. The last two spare the replies to its own
 # calls.
 DROP, DROP_SOME, DROP_LARGE = "drop", "numgen random mod 100 lt {} drop", "meta length gt 1400 drop"
+RESET = "reject with tcp reset"
 DROP_CALLS, REFUSE_CALLS = "tcp dport 7400-7499 drop", "tcp dport 7400-7499 reject with tcp reset"
 
 EVERYDAY = "probe append bank batch small load rules sequence catalog"

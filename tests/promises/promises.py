@@ -19,6 +19,7 @@ WRONG = (
     | CYCLES
     | ROWS
     | {"realtime", "internal", "wrong-sum", "catalog-apart", "number-twice"}
+    | {"wrong-answer", "wrong-read"}
 )
 ERRORS = {"needless-error", "history-lost", "reader-conflict", "fill-failed", "rebuild-failed"}
 WAITS = {
@@ -95,7 +96,7 @@ PROMISES = [
         "P11", "`status` says whenever commits are on one disk", {"one-disk-unsaid"}, "two-workers"
     ),
     Promise("P12", "A statement outside BEGIN commits at Sync", WRONG, workloads="sync"),
-    Promise("P13", "Transactions are serializable", CYCLES),
+    Promise("P13", "Transactions are serializable", CYCLES | {"wrong-answer"}),
     Promise(
         "P14", "There is no write skew and no phantom", {"write-skew", "phantom"}, workloads="rules"
     ),
@@ -104,7 +105,7 @@ PROMISES = [
     Promise(
         "P18",
         "All of a transaction's reads are one snapshot",
-        {"internal", "wrong-sum", "partial-batch"},
+        {"internal", "wrong-sum", "partial-batch", "wrong-read"},
     ),
     Promise(
         "P19",
@@ -148,7 +149,9 @@ PROMISES = [
         "With one worker of each cluster down, every request succeeds",
         ERRORS,
         "calm workers disks machines partitions long-partitions pairs three detour wide budget "
-        "torment mixed redo requests foreign clocks secure past summaries",
+        "torment mixed redo requests foreign clocks secure past summaries storm storm-of-kills "
+        "storm-three storm-three-kills storm-pairs storm-tight storm-wide narrow bad-switch resets "
+        "stutter rot exhausted lossy-in-turn",
     ),
     Promise("P36", "So it does with a minority of the council down", ERRORS, "leader together"),
     Promise(

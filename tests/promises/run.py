@@ -11,7 +11,7 @@ from pathlib import Path
 import scenarios
 from machines import System, wait_until
 from record import Client, Writer, now
-from series import Director
+from storms import Director
 from suite import WORKLOADS
 
 RESTORED = """

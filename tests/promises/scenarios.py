@@ -4,7 +4,7 @@ import contextlib
 from dataclasses import replace
 
 from faults import Stuck
-from machines import DROP_CALLS, EVERYDAY, REFUSE_CALLS, Shape
+from machines import DROP_CALLS, EVERYDAY, REFUSE_CALLS, RESET, Shape
 
 
 def scenario(*faults, shape=Shape()):
@@ -21,6 +21,8 @@ WIDE = Shape(
 )  # Plans differ above 32 workers.
 HEALING = Shape(members=3, settings=(("heal_after", "5s"),))
 RESIZING, STEPS = Shape((2, 2, 2, 2, 0)), ("copy", "switch", "catch-up", "deletion")
+TWIN = Shape(workloads="probe twin")
+SMALL = replace(TWIN, workers=(1, 1, 1), cluster_size=3)
 SCENARIOS = {
     "calm": scenario(("rest", 20, 20)),
     "workers": scenario(
@@ -288,6 +290,58 @@ SCENARIOS = {
             (1, 1, 1, 1, 0), settings=(("worker_memory", "128MiB"),), workloads="probe bank hoard"
         ),
     ),
+    "storm": scenario(("storm", 50), shape=TWIN),
+    "storm-of-kills": scenario(("storm", 50, ("kill",)), shape=TWIN),
+    "storm-three": scenario(("storm", 50), shape=SMALL),
+    "storm-three-kills": scenario(("storm", 50, ("kill",)), shape=SMALL),
+    "storm-pairs": scenario(("storm", 50), shape=replace(TWIN, workers=(2, 2, 2), cluster_size=2)),
+    "storm-tight": scenario(
+        ("storm", 50),
+        shape=replace(
+            SMALL,
+            settings=(
+                ("worker_memory", "192MiB"),
+                ("missed_change_budget", "1MiB"),
+                ("history_retention", "5s"),
+            ),
+        ),
+    ),
+    "storm-wide": scenario(
+        ("storm", 50),
+        shape=replace(
+            TWIN, workers=(9, 9, 9, 9), members=3, settings=(("worker_memory", "256MiB"),), pace=0.5
+        ),
+    ),
+    "narrow": scenario(
+        ("narrow_links", "50mbit", "100ms", True, True),
+        ("narrow_links", "10mbit", "50ms"),
+        ("narrow_links", "10mbit", "200ms", True, True),
+        ("narrow_links", "2mbit", "300ms", False),
+        shape=TWIN,
+    ),
+    "bad-switch": scenario(
+        *[("bad_switch", it, "drop", kill) for it in (20, 80) for kill in (False, True)], shape=TWIN
+    ),
+    "resets": scenario(
+        ("reset_connections", 2),
+        ("reset_connections", 30),
+        ("bad_switch", 1, RESET),
+        ("bad_switch", 1, RESET, True),
+        ("bad_switch", 10, RESET),
+        shape=TWIN,
+    ),
+    "stutter": scenario(
+        ("stutter", 0.7, 0.05),
+        ("freeze_all", 12),
+        ("stutter", 2.2, 0.3),
+        ("freeze_all", 3, False),
+        ("stutter", 1.5, 0.02),
+        ("freeze_all", 5),
+        shape=TWIN,
+    ),
+    "rot": scenario(*[("rot", how) for how in ("flip", "delete", "shorten", "flip")], shape=TWIN),
+    "exhausted": scenario(*["exhaust_descriptors", "exhaust_inodes"] * 2, shape=TWIN),
+    "lossy-in-turn": scenario(*[("lose_packets", it) for it in (5, 15, 30, 15)], shape=TWIN),
 }
 MIXABLE = (
     "workers",

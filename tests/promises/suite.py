@@ -4,11 +4,12 @@ import crowd
 import hoard
 import snapshots
 import tallies
+import twin
 import workloads
 
 WORKLOADS = {
     workload.__name__.lower(): workload
-    for module in (workloads, snapshots, crowd, hoard, tallies)
+    for module in (workloads, snapshots, crowd, hoard, tallies, twin)
     for workload in workloads.Workload.__subclasses__()
     if workload.__module__ == module.__name__
 }
