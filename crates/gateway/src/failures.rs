@@ -4,21 +4,16 @@
 //! that nobody can fill the disk or crowd out the failures of others. The counts leave nothing out.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use tokio::time::Instant;
 use understudy_values::SqlError;
+
+use crate::allowances::Allowances;
 
 /// The most that is logged of a statement, or of an error's message.
 const MAX_TEXT_BYTES: usize = 256;
-/// A user may have this many failures logged at once, and then one in each [`LINE_INTERVAL`].
-const MAX_BURST: u32 = 100;
-const LINE_INTERVAL: Duration = Duration::from_secs(10);
-const MAX_USERS: usize = 16_384;
 
 /// A password can follow any of these words, even in a statement that is misspelled.
 const SENSITIVE_WORDS: [&str; 4] = ["user", "role", "password", "secret"];
@@ -27,8 +22,8 @@ const OPERATIONAL_CLASSES: [&str; 5] = ["25", "40", "53", "57", "58"];
 
 // The log and the metrics are the process's own, and so are these.
 static COUNTS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
-static ALLOWANCES: LazyLock<Cache<String, Arc<Mutex<Allowance>>>> =
-    LazyLock::new(|| Cache::new(MAX_USERS));
+static ALLOWANCES: LazyLock<Allowances<String>> =
+    LazyLock::new(|| Allowances::new(100, Duration::from_secs(10)));
 
 /// How many statements have failed in this process, by the first two characters of their SQLSTATE.
 pub fn errors_by_class() -> BTreeMap<String, u64> {
@@ -83,36 +78,11 @@ pub fn record(user: &str, statement: &Excerpt, error: &SqlError) {
     let class = sqlstate.get(..2).unwrap_or("XX");
     *COUNTS.lock().entry(class.to_owned()).or_default() += 1;
 
-    let new = || Ok::<_, Infallible>(Arc::new(Mutex::new(Allowance::new(Instant::now()))));
-    let Ok(allowance) = ALLOWANCES.get_or_insert_with(user, new);
-    let Some(omitted) = allowance.lock().spend(Instant::now()) else { return };
+    let Some(omitted) = ALLOWANCES.spend(&user.to_owned()) else { return };
     let (statement, reason) = statement.shown_with(error);
     tracing::warn!(user, sqlstate, statement, reason, omitted, "a statement failed");
 }
 
 fn truncated(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
-}
-
-/// A token bucket, kept as the time at which it will be full again.
-struct Allowance {
-    full_at: Instant,
-    omitted: u64,
-}
-
-impl Allowance {
-    fn new(now: Instant) -> Allowance {
-        Allowance { full_at: now, omitted: 0 }
-    }
-
-    /// If a line may be written, gives the number that were omitted since the last.
-    fn spend(&mut self, now: Instant) -> Option<u64> {
-        let full_at = self.full_at.max(now) + LINE_INTERVAL;
-        if full_at > now + LINE_INTERVAL * MAX_BURST {
-            self.omitted += 1;
-            return None;
-        }
-        self.full_at = full_at;
-        Some(std::mem::take(&mut self.omitted))
-    }
 }

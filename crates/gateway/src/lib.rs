@@ -5,6 +5,7 @@
 //! statement at once.
 
 mod access;
+mod allowances;
 mod cancel;
 mod connection;
 mod encoding;

@@ -121,10 +121,11 @@ impl Outbox {
         Ok(())
     }
 
-    pub async fn flush_if_full(&mut self) -> Result {
-        if self.buffer.len() >= FULL_BYTES { self.flush().await } else { Ok(()) }
+    pub fn is_full(&self) -> bool {
+        self.buffer.len() >= FULL_BYTES
     }
 
+    /// If this is given up, what has not been sent stays for the next call.
     pub async fn flush(&mut self) -> Result {
         self.tag = None;
         let is_oversized = self.buffer.capacity() > MAX_KEPT_BYTES;

@@ -15,6 +15,8 @@ use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use crate::allowances::Allowances;
+
 /// The delay after one failure. It doubles with each further one.
 const MIN_DELAY: Duration = Duration::from_millis(250);
 const MAX_DELAY: Duration = Duration::from_secs(1);
@@ -22,11 +24,14 @@ const MAX_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_DELAYS: usize = 16;
 const FAILURE_MEMORY: Duration = Duration::from_secs(300);
 const MAX_RECORDS: usize = 16_384;
+/// An address may have so many wrong passwords logged at once, and then one each second.
+const MAX_LOGGED_AT_ONCE: u32 = 1000;
 
 /// The recent failed logins at one gateway, by address and user.
 pub struct Throttle {
     /// The user's name is hashed, since the client chooses its length.
     records: Cache<(IpAddr, [u8; 32]), Arc<Record>>,
+    lines: Allowances<IpAddr>,
 }
 
 struct Record {
@@ -37,7 +42,8 @@ struct Record {
 
 impl Default for Throttle {
     fn default() -> Throttle {
-        Throttle { records: Cache::new(MAX_RECORDS) }
+        let lines = Allowances::new(MAX_LOGGED_AT_ONCE, Duration::from_secs(1));
+        Throttle { records: Cache::new(MAX_RECORDS), lines }
     }
 }
 
@@ -50,7 +56,10 @@ impl Throttle {
             record
         } else {
             let user = &user[..user.floor_char_boundary(64)];
-            tracing::warn!(%client, user, reason = "wrong password", "a login was refused");
+            if let Some(omitted) = self.lines.spend(&client) {
+                let reason = "wrong password";
+                tracing::warn!(%client, user, reason, omitted, "a login was refused");
+            }
             let new = || Record {
                 last_failure: Mutex::default(),
                 delays: Semaphore::new(MAX_CONCURRENT_DELAYS),
@@ -122,5 +131,14 @@ mod tests {
         let guesses =
             (0..10 * MAX_CONCURRENT_DELAYS).map(|_| wait(&throttle, GUESSER, "ann", false));
         assert_eq!(join_all(guesses).await.into_iter().max(), Some(10_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_guess_at_each_of_many_users_cannot_fill_the_log() {
+        let (throttle, users) =
+            (Throttle::default(), Vec::from_iter((0..1500).map(|n| format!("u{n}"))));
+        join_all(users.iter().map(|user| wait(&throttle, GUESSER, user, false))).await;
+        sleep(MAX_DELAY).await;
+        assert_eq!(throttle.lines.spend(&GUESSER.into()), Some(500));
     }
 }

@@ -111,6 +111,17 @@ pub async fn converse(
     ended
 }
 
+async fn unless_idle<T>(
+    limit: Option<Duration>,
+    wait: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let Some(limit) = limit else { return wait.await };
+    timeout(limit, wait).await.map_err(|_| {
+        let reason = "terminating connection due to idle-in-transaction timeout";
+        Interruption::Fatal(SqlState::new("25P03").error(reason))
+    })?
+}
+
 impl Connection<'_> {
     async fn run(mut self, inbox: &mut Inbox, descriptor: Option<RawFd>) -> Result {
         self.ready().await?;
@@ -126,14 +137,15 @@ impl Connection<'_> {
                 }
                 self.session.recount_memory();
             }
-            let length =
-                budget.awaiting_client(self.unless_idle(inbox.next_request_length())).await?;
+            let length = budget
+                .awaiting_client(unless_idle(self.idle_limit(), inbox.next_request_length()))
+                .await?;
             if length >= MessageTurn::MIN_BYTES {
                 self.turn = None;
                 self.turn = self.session.turn_for_message(length).await;
             }
             let request = inbox.request(length, self.session.encoding());
-            let message = budget.awaiting_client(self.unless_idle(request)).await?;
+            let message = budget.awaiting_client(unless_idle(self.idle_limit(), request)).await?;
             if matches!(message, Ok(Message::Terminate(_))) {
                 return Ok(());
             }
@@ -155,19 +167,9 @@ impl Connection<'_> {
         }
     }
 
-    /// Applies the limit on how long a transaction may wait for its client.
-    fn unless_idle<T, Reading: Future<Output = Result<T>>>(
-        &self,
-        reading: Reading,
-    ) -> impl Future<Output = Result<T>> + use<T, Reading> {
-        let limit = self.session.idle_timeout().filter(|_| self.expecting != Expecting::CopyData);
-        async move {
-            let Some(limit) = limit else { return reading.await };
-            timeout(limit, reading).await.map_err(|_| {
-                let reason = "terminating connection due to idle-in-transaction timeout";
-                Interruption::Fatal(SqlState::new("25P03").error(reason))
-            })?
-        }
+    /// How long the transaction may wait for its client.
+    fn idle_limit(&self) -> Option<Duration> {
+        self.session.idle_timeout().filter(|_| self.expecting != Expecting::CopyData)
     }
 
     async fn handle(&mut self, message: std::result::Result<Message, Unreadable>) -> Result {
@@ -202,10 +204,16 @@ impl Connection<'_> {
                     return self.ready().await;
                 }
                 self.expecting = Expecting::Sync;
-                self.outbox.flush().await
+                self.flush().await
             }
-            handled => handled.and(self.outbox.flush_if_full().await),
+            Ok(()) if self.outbox.is_full() => self.flush().await,
+            handled => handled,
         }
+    }
+
+    /// Between statements, a client that does not read is as idle as one that does not write.
+    async fn flush(&mut self) -> Result {
+        unless_idle(self.idle_limit(), self.outbox.flush()).await
     }
 
     async fn dispatch(&mut self, message: Message) -> Result {
@@ -235,7 +243,7 @@ impl Connection<'_> {
             (_, Message::Close(close)) => self.close(close),
             (_, Message::Flush(_)) => {
                 self.session.await_client();
-                self.outbox.flush().await
+                self.flush().await
             }
             // The rest of a copy that has already failed.
             (_, Message::CopyData(_) | Message::CopyDone(_) | Message::CopyFail(_)) => Ok(()),
@@ -278,7 +286,7 @@ impl Connection<'_> {
         };
         self.session.become_idle();
         self.outbox.put(ReadyForQuery::new(status))?;
-        self.outbox.flush().await
+        self.flush().await
     }
 
     fn put_notices(&mut self) -> Result {

@@ -105,7 +105,7 @@ impl Connection<'_> {
                     reserve(padding + MAX_ENCODED_GROWTH * bytes)?;
                 }
                 self.outbox.put_row(&encoders, row)?;
-                self.outbox.flush_if_full().await?;
+                self.send_rows_if_full().await?;
             }
             sent += count as u64;
             unsent.remainder =
@@ -116,12 +116,20 @@ impl Connection<'_> {
         Ok(Some(unsent))
     }
 
+    /// The statement keeps its locks and its memory while the client is slow, so it can be stopped.
+    async fn send_rows_if_full(&mut self) -> Result {
+        if self.outbox.is_full() {
+            self.session.unless_interrupted(self.outbox.flush()).await??;
+        }
+        Ok(())
+    }
+
     async fn send_copy(&mut self, mut copy: CopyOut) -> Result {
         let (code, columns) = (code_of(copy.format()), copy.columns());
         self.outbox.put(CopyOutResponse::new(code as i8, columns as i16, vec![code; columns]))?;
         while let Some(rows) = copy.next().await? {
             rows.into_iter().try_for_each(|row| self.outbox.put(CopyData::new(row)))?;
-            self.outbox.flush_if_full().await?;
+            self.send_rows_if_full().await?;
         }
         self.outbox.put(CopyDone::new())?;
         self.complete(copy.tag()).await

@@ -135,6 +135,15 @@ impl Session {
         self.client.interrupt.watch_connection(has_hung_up);
     }
 
+    /// Ends a wait for the client if the running statement is cancelled or times out.
+    pub fn unless_interrupted<Wait: Future>(
+        &self,
+        wait: Wait,
+    ) -> impl Future<Output = Result<Wait::Output>> + use<Wait> {
+        let interrupt = self.client.interrupt.clone();
+        async move { interrupt.guard(async { Ok(wait.await) }).await }
+    }
+
     /// Call this once a statement has given all its rows. What it has asked of `set_config` then
     /// holds for the client's next message.
     pub fn complete_statement(&mut self) -> Result<()> {

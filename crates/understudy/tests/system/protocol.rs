@@ -7,9 +7,13 @@ use rand::{Rng, SeedableRng};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
-use crate::support::{System, rows, until};
+use crate::support::{System, refusal, rows, until};
 
 const STARTUP: &[u8] = b"\0\0\0\x19\0\x03\0\0user\0understudy\0\0";
+
+fn message(kind: u8, body: &[u8]) -> Vec<u8> {
+    [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+}
 
 fn send(address: &str, bytes: &[u8]) -> Vec<u8> {
     let mut socket = TcpStream::connect(address).unwrap();
@@ -378,9 +382,6 @@ async fn a_char_is_one_byte_in_the_binary_format() {
 #[test]
 fn a_session_answers_after_a_copy_whose_messages_were_too_large() {
     let system = System::start(&["--workers", "2", "--set", "gateway_memory=256MiB"]);
-    let message = |kind: u8, body: &[u8]| {
-        [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
-    };
     let (start, data) = (b"CREATE TABLE t (v text); COPY t FROM STDIN\0", vec![b'\n'; 130 << 20]);
     let (start, data) = (message(b'Q', start), message(b'd', &data));
     let rest = [message(b'c', b""), message(b'Q', b"ROLLBACK\0"), message(b'X', b"")].concat();
@@ -408,4 +409,32 @@ async fn a_prepared_query_meets_no_conflict_beside_changes_of_its_policy() {
     rows(&owner, "ALTER POLICY p ON t USING (k < 2)").await;
     rows(&owner, "TABLE t").await;
     assert_eq!(ann.query(&query, &[]).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_client_that_reads_nothing_loses_its_locks() {
+    let system = System::start(&["--workers", "2"]);
+    let other = system.connect().await;
+    rows(&other, "CREATE TABLE t AS SELECT generate_series(1, 3000) AS n").await;
+    let idle = "SET idle_in_transaction_session_timeout = 100";
+    for beginning in ["SELECT 1", "BEGIN", &format!("{idle}; BEGIN; LOCK t; SAVEPOINT s")] {
+        let query = format!("{beginning}; UPDATE t SET n = -n RETURNING repeat('~', 20000)\0");
+        let mut socket = TcpStream::connect(("127.0.0.1", system.port)).unwrap();
+        socket.write_all(&[STARTUP, &message(b'Q', query.as_bytes())].concat()).unwrap();
+        socket.read_exact(&mut [0; 4096]).unwrap();
+        // Meanwhile the rows fill the socket.
+        let waiting = "SET LOCAL lock_timeout = 500; LOCK t";
+        assert_eq!(refusal(&other, waiting).await.0, "55P03");
+        let cancel =
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid()";
+        rows(&other, cancel).await;
+        let least = "SET LOCAL lock_timeout = '60s'; LOCK t; SELECT min(n) FROM t";
+        assert_eq!(rows(&other, least).await, ["1"], "{beginning}");
+        if !beginning.starts_with(idle) {
+            let mut rest = Vec::new();
+            socket.write_all(&message(b'X', b"")).unwrap();
+            socket.read_to_end(&mut rest).unwrap();
+            assert!(String::from_utf8_lossy(&rest).contains("C57014"));
+        }
+    }
 }
