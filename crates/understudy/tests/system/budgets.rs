@@ -299,11 +299,12 @@ async fn rows_are_not_spilled_for_tasks_that_have_ended_without_reading_them() {
         tokio::time::sleep(std::time::Duration::from_secs(2)).await;
         let nodes = Nodes::of(&system);
         let settled = async { while !nodes.are_idle().await {} };
-        _ = tokio::time::timeout(std::time::Duration::from_secs(60), settled).await;
+        tokio::time::timeout(std::time::Duration::from_secs(60), settled).await.unwrap();
         let before = spilled();
         rows(&client, "MOVE 75000 IN c").await;
         let after = spilled();
         assert!(after < before + (20 << 20), "{shape}: {before} bytes grew to {after}");
+        assert!(after < 40 << 20, "{shape}: {after} bytes in all");
         assert_eq!(rows(&client, "FETCH ALL FROM c; COMMIT").await.len(), 25_000);
     }
 }

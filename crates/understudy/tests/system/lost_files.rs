@@ -3,7 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use tokio_postgres::Client;
 
 use crate::backup::{backup, warnings_of};
 use crate::faults::{SUMMARY, all, load};
@@ -20,6 +23,28 @@ fn flip_bit(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 1;
     fs::write(path, bytes).unwrap();
+}
+
+/// Asks from the start of a recovery until every node serves. Each answer must be right, and may be
+/// a refusal only for the first `seconds`.
+async fn read_through_recovery(system: &System, client: &Client, test: &str, seconds: u64) {
+    let (start, sql) = (Instant::now(), format!("SELECT count(*), sum(k) FROM t WHERE {test}"));
+    loop {
+        let has_recovered = system.nodes().iter().all(|node| node["state"] == "serving");
+        let waited = start.elapsed().as_secs();
+        match client.query_one(&sql, &[]).await {
+            Ok(row) => assert_eq!((row.get(0), row.get(1)), (200_000i64, 20_000_100_000i64)),
+            Err(error) => {
+                let code = error.code().map_or("", |state| state.code());
+                assert!(["58000", "XX001"].contains(&code), "{error:?}");
+                assert!(waited < seconds && !has_recovered, "after {waited} s: {error:?}");
+            }
+        }
+        if has_recovered {
+            return;
+        }
+        assert!(waited < 180, "some nodes still do not serve");
+    }
 }
 
 impl System {
@@ -65,16 +90,16 @@ async fn a_copy_that_lacks_files_does_not_replace_the_good_one() {
 
     // Everything stops. The worker whose log is damaged is the first to be back.
     let workers = ["worker-0", "worker-1", "worker-2", "worker-3"];
-    workers.iter().for_each(|name| system.signal(name, nix::sys::signal::Signal::SIGKILL));
+    workers.iter().for_each(|name| system.signal(name, Signal::SIGKILL));
     eventually("they have gone", || workers.iter().all(|name| system.node(name)["pid"].is_null()));
     let (log, offset) = system.last_log_batch("worker-0");
     flip_bit(&log, offset + 33);
     system.launch("worker-0");
     sleep(Duration::from_secs(8));
+    assert_ne!(system.node("worker-0")["state"], "serving");
     workers[1..].iter().for_each(|name| system.launch(name));
-    system.wait_until_serving();
+    read_through_recovery(&system, &client, "v = 1", 20).await;
     assert_eq!(rows(&client, SUMMARY).await, all(1));
-    assert_eq!(rows(&client, "SELECT sum(k) FROM t WHERE v = 1").await, ["20000100000"]);
 }
 
 #[tokio::test]
@@ -88,7 +113,7 @@ async fn a_file_that_is_damaged_on_the_survivor_is_taken_from_the_third_worker()
     assert!(kept.concat().iter().any(|path| path.to_str().unwrap().contains("/slice-0.")));
     system.first_segments().iter().for_each(|path| flip_bit(path, 100));
     system.launch("worker-1");
-    system.wait_until_serving();
+    read_through_recovery(&system, &client, "note = md5(k::text)", 16).await;
     let every_value = format!("{SUMMARY} WHERE note = md5(k::text)");
     assert_eq!(rows(&client, &every_value).await, all(0));
     system.kill("worker-0");
@@ -101,10 +126,15 @@ async fn truncating_a_table_that_lacks_a_file_lets_the_peer_catch_up() {
     let client = system.connect().await;
     load(&client).await;
     system.destroy("worker-1");
-    system.first_segments().iter().for_each(|path| _ = fs::remove_file(path));
+    // No merge may replace a file between the listing and its deletion.
+    system.signal("worker-0", Signal::SIGSTOP);
+    system.first_segments().iter().for_each(|path| fs::remove_file(path).unwrap());
+    system.signal("worker-0", Signal::SIGCONT);
     system.launch("worker-1");
     rows(&client, "TRUNCATE t").await;
+    let truncated = Instant::now();
     system.wait_until_serving();
+    assert!(truncated.elapsed() < Duration::from_secs(30));
 }
 
 #[tokio::test]

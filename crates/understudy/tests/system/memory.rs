@@ -990,11 +990,25 @@ async fn hundreds_of_large_plans_keep_to_the_memory() {
     let system = System::start(&["--workers=2", "--set=gateway_memory=512MiB"]);
     let table = "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a')";
     rows(&system.connect().await, table).await;
+    let answered = tokio::sync::Notify::new();
     let query = async |nth| {
         let sums = list(60, |n| format!("sum(k + {n}) OVER (PARTITION BY k % {})", nth + n + 2));
-        system.connect().await.simple_query(&format!("SELECT {sums} FROM t")).await.map(drop)
+        match system.connect().await.simple_query(&format!("SELECT {sums} FROM t")).await {
+            Ok(_) => answered.notify_one(),
+            Err(error) => {
+                assert!(error.code().is_some_and(|it| it.code().starts_with("53")), "{error:?}")
+            }
+        }
     };
-    let all = join_all((0..260).map(query));
-    _ = tokio::time::timeout(std::time::Duration::from_secs(40), all).await;
+    let long_enough = async {
+        tokio::time::sleep(std::time::Duration::from_secs(40)).await;
+        answered.notified().await
+    };
+    tokio::select! {
+        _ = join_all((0..260).map(query)) => {
+            futures::FutureExt::now_or_never(answered.notified()).expect("some were answered")
+        }
+        () = long_enough => {}
+    }
     system.assert_each_within(512, &["gateway-0"], "hundreds of large plans");
 }

@@ -162,6 +162,8 @@ async fn calls_for_long_keys_wait_without_them() {
         rows(&system.connect().await, &sql).await;
     };
     let release = async {
+        let waiting = "SELECT count(*) > 0 FROM understudy.lock_waits";
+        crate::support::until(&system.connect().await, waiting, &["t"]).await;
         tokio::time::sleep(Duration::from_secs(4)).await;
         rows(&client, "COMMIT").await;
     };
