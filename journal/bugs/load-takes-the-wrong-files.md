@@ -24,3 +24,8 @@ unless it lies in another partition. Logs are sought up to the root.
 CSV files, whose partitions give no column.
 
 **What is left.** A log in a folder that the nodes may not list is still not seen.
+
+**What an independent review of the fix, by a model, found.** An empty marker or a link beside
+`_day=1/` hid every partition. Those no longer count, and several such folders beside real files are
+refused. And `in/*` had begun to load `in/done/`, which would double a job's rows. A folder that is
+not named like a file or a partition is now refused instead.

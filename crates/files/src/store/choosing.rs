@@ -40,11 +40,24 @@ impl Location {
         let mut listing = Listing::default();
         let files = parts::of_whole_exports(|| {
             listing = folder.list(&wanted)?;
-            Ok(without_false_partitions(std::mem::take(&mut listing.files), depth, is_column))
+            let files = std::mem::take(&mut listing.files);
+            let distinct = |files| match listing.has_links {
+                true => local::without_aliases(&folder, files),
+                false => Ok(files),
+            };
+            let mut with_rows = distinct(files.clone())?;
+            with_rows.retain(|file| file.bytes > 0);
+            distinct(without_false_partitions(files, &with_rows, depth, is_column)?)
         })?;
-        listing.files =
-            if listing.has_links { local::without_aliases(&folder, files)? } else { files };
+        listing.files = files;
         lakes::refuse_tables(&folder, &listing)?;
+        let doubtful = listing.files.iter().find_map(|it| wanted.doubtful_folder(&it.location));
+        if let Some(within) = doubtful {
+            let message = format!("the pattern \"{self}\" matches the folder \"{within}\"");
+            let hint = "End the pattern with a slash to load folders, or with the files' extension to \
+                load only those.";
+            return Err(SqlError::invalid_parameter(message).with_hint(hint));
+        }
         Ok(listing.files)
     }
 
@@ -73,27 +86,47 @@ fn partition_key(folder_name: &str) -> Option<&str> {
 }
 
 /// A folder such as `_day=1` may be a partition, or hidden work such as `_attempt=1`. It is a
-/// partition if the table has that column, or if all the files beside it are in such folders too.
+/// partition if the table has that column, or if all the files `with_rows` beside it are in such
+/// folders too. Otherwise a single one is hidden, and several are refused.
 fn without_false_partitions(
     files: Vec<StoredFile>,
+    with_rows: &[StoredFile],
     depth: usize,
     is_column: &dyn Fn(&str) -> bool,
-) -> Vec<StoredFile> {
+) -> Result<Vec<StoredFile>> {
     /// Each folder on the way to a file, with the key of the next if that looks like a partition.
     fn steps(file: &StoredFile, depth: usize) -> impl Iterator<Item = (&[String], Option<&str>)> {
         let names = &file.location.components;
         let key = |at: usize| partition_key(&names[at]).filter(|_| at + 1 < names.len());
         (depth..names.len()).map(move |at| (&names[..at], key(at)))
     }
-    let mut keys_in = BTreeMap::<_, BTreeSet<_>>::new();
-    for (folder, key) in files.iter().flat_map(|file| steps(file, depth)) {
-        keys_in.entry(folder).or_default().insert(key);
+    // The names in each folder, by their keys.
+    let mut names_in = BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new();
+    for file in with_rows {
+        for (folder, key) in steps(file, depth) {
+            let name = &file.location.components[folder.len()];
+            names_in.entry(folder).or_default().entry(key).or_default().insert(name);
+        }
     }
-    let hides = |(folder, key): (&[String], Option<&str>)| {
-        key.is_some_and(|key| key.starts_with('_') && !is_column(key) && keys_in[folder].len() > 1)
+    let is_suspect = |(folder, key): &(&[String], Option<&str>)| {
+        key.is_some_and(|key| key.starts_with('_') && !is_column(key))
+            && names_in.get(folder).is_some_and(|names| names.keys().any(|other| other != key))
     };
-    let are_hidden = Vec::from_iter(files.iter().map(|file| steps(file, depth).any(hides)));
-    files.into_iter().zip(are_hidden).filter(|(_, is_hidden)| !is_hidden).map(|it| it.0).collect()
+    let mut kept = Vec::new();
+    for file in &files {
+        let Some((folder, key)) = steps(file, depth).find(is_suspect) else {
+            kept.push(file.clone());
+            continue;
+        };
+        if names_in[folder].get(&key).is_some_and(|names| names.len() > 1) {
+            let suspect = file.location.prefix(folder.len() + 1);
+            let message =
+                format!("\"{suspect}\" looks like a partition, but lies beside other files");
+            let hint = "Load such folders by the pattern \"_*=*/\", and the rest by \"[!_]*\".";
+            return Err(SqlError::invalid_parameter(message).with_hint(hint));
+        }
+    }
+    Ok(kept)
 }
 
 /// What was found under a folder.
@@ -145,6 +178,15 @@ impl Wanted {
         !self.hides(names) && self.pattern.as_deref().is_none_or(reaches)
     }
 
+    /// The folder through which the pattern takes the file, unless it is named like a file or a
+    /// partition. A pattern such as `in/*` may or may not be meant to take `in/done/`.
+    fn doubtful_folder(&self, file: &Location) -> Option<Location> {
+        let names = &file.components[self.depth..];
+        let count = matched_prefixes(self.pattern.as_ref()?, names).iter().rposition(|&it| it)?;
+        (count < names.len() && !names[count - 1].contains(['.', '=']))
+            .then(|| file.prefix(self.depth + count))
+    }
+
     /// Whether one of the names would hide a folder. What may be a partition is decided later.
     fn hides(&self, names: &[String]) -> bool {
         let is_hidden = |name: &String| {
@@ -159,11 +201,15 @@ fn is_any_depth(part: &Pattern) -> bool {
 }
 
 /// Whether the pattern matches the path, or one of the folders on it.
+fn matches(pattern: &[Pattern], names: &[String]) -> bool {
+    matched_prefixes(pattern, names).contains(&true)
+}
+
+/// For each count, whether the pattern matches the first so many names.
 ///
 /// The library is given one name at a time. On a whole path it tries every way to place the stars
 /// within a folder's name, which can take years.
-fn matches(pattern: &[Pattern], names: &[String]) -> bool {
-    // Whether the parts so far match the first so many names.
+fn matched_prefixes(pattern: &[Pattern], names: &[String]) -> Vec<bool> {
     let mut matched = Vec::from_iter((0..=names.len()).map(|count| count == 0));
     for (nth, part) in pattern.iter().enumerate() {
         let before = std::mem::replace(&mut matched, vec![false; names.len() + 1]);
@@ -180,5 +226,5 @@ fn matches(pattern: &[Pattern], names: &[String]) -> bool {
             break;
         }
     }
-    matched.contains(&true)
+    matched
 }

@@ -247,6 +247,28 @@ fn a_name_with_an_underscore_is_taken_only_for_a_partitions_folder() {
 }
 
 #[test]
+fn partitions_are_never_skipped_in_silence_for_what_lies_beside_them() {
+    let folders = Folders::with(&["in/_day=1/a", "in/_day=2/b", "in/DONE"]);
+    let refusal = folders.at("").files(|_| false).map(drop).unwrap_err();
+    assert!(refusal.message.contains("_day=1\" looks like a partition"), "{refusal}");
+    assert_eq!(folders.names("_*=*/"), ["a", "b"]);
+    assert_eq!(folders.names("[!_]*"), ["DONE"]);
+    fs::write(folders.at("DONE").to_string(), "").unwrap();
+    folders.link("in/latest", "in/_day=2");
+    assert_eq!(folders.names(""), ["DONE", "a", "b"]);
+}
+
+#[test]
+fn a_pattern_neither_takes_nor_skips_a_folder_that_may_be_an_archive() {
+    let folders = Folders::with(&["in/a.csv", "in/done/b.csv"]);
+    let refusal = folders.at("*").files(|_| false).map(drop).unwrap_err();
+    assert!(refusal.message.ends_with("in/done\""), "{refusal}");
+    assert_eq!(folders.names("*.csv"), ["a.csv"]);
+    assert_eq!(folders.names("*/"), ["b.csv"]);
+    assert_eq!(folders.names("**"), ["a.csv", "b.csv"]);
+}
+
+#[test]
 fn a_link_beside_its_folder_adds_no_file_unless_it_is_another_partition() {
     let folders = Folders::with(&["in/all/day=1/a", "in/other/b"]);
     folders.link("in/all/current", "in/all/day=1");
