@@ -308,6 +308,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [Wrong passwords could fill the disk that has the data](wrong-passwords-fill-the-disk.md) |
 | [In a pipeline, a statement ran with the last tenant's settings](bind-ignores-set-config.md) |
 | [An upsert and a `MERGE` applied the wrong policies](changes-apply-the-wrong-policies.md) |
 | [A later error in its pipeline undid `DISCARD ALL`](discard-all-is-undone.md) |

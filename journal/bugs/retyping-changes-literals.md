@@ -17,3 +17,7 @@ always get a cast.
 
 **Rejected.** Casting every literal when it is stored would not mend the definitions that exist, and
 they would no longer be shown as written.
+
+**What an independent review of the fix, by a model, found.** A list of `IN` is converted to the
+column's new type whatever its casts, so it now becomes an array, as in PostgreSQL. A cast before
+`COLLATE` did not parse. And `text` that became a number had been left out.

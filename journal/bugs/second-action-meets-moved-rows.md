@@ -19,3 +19,8 @@ one of them has moved in a shared column. The check at the end still finds any t
 **What is left.** If one statement changes both the shared column and the second key's own, the
 second does not follow. The row then gets `23503`, or refers to whichever row has that key.
 PostgreSQL also matches children by their present values.
+
+**What failed.** At first a moved child was passed over by every later action. An independent review
+of the fix, by a model, showed a parent that two cascades change in turn. The second change's old
+keys already have the moved value, so the child stayed behind, under another parent. A column now
+counts as shared only until the parent's own has been assigned.

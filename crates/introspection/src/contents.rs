@@ -85,6 +85,8 @@ pub enum Kind {
         options: Vec<String>,
         query: Deferred,
         uses: Vec<Oid>,
+        /// The tables by whose primary keys it groups, in place of their other columns.
+        uses_keys_of: Deferred<Vec<Oid>>,
     },
     /// A system table outside `pg_catalog`, so that tools do not take it for one of the user's
     /// tables.
@@ -92,6 +94,7 @@ pub enum Kind {
     MaterializedView {
         query: Deferred,
         uses: Vec<Oid>,
+        uses_keys_of: Deferred<Vec<Oid>>,
         is_populated: bool,
         is_incremental: bool,
         /// When its rows were those of its query, in microseconds since 1970.

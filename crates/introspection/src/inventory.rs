@@ -31,6 +31,7 @@ const BUILT_IN_SCHEMAS: [(Oid, &str); 4] = [
 pub(crate) const PG_PROC: Oid = 1255;
 pub(crate) const PG_CLASS: Oid = 1259;
 pub(crate) const PG_ATTRDEF: Oid = 2604;
+pub(crate) const PG_CONSTRAINT: Oid = 2606;
 pub(crate) const PG_NAMESPACE: Oid = 2615;
 pub(crate) const PG_REWRITE: Oid = 2618;
 pub(crate) const PG_EXTENSION: Oid = 3079;
@@ -42,7 +43,7 @@ const WELL_KNOWN_TABLES: [(Oid, &str); 9] = [
     (PG_PROC, "pg_proc"),
     (PG_CLASS, "pg_class"),
     (PG_ATTRDEF, "pg_attrdef"),
-    (2606, "pg_constraint"),
+    (PG_CONSTRAINT, "pg_constraint"),
     (PG_NAMESPACE, "pg_namespace"),
     (PG_REWRITE, "pg_rewrite"),
     (PG_EXTENSION, "pg_extension"),

@@ -9,9 +9,9 @@ use super::server::{EXTENSION, INDEX_METHOD, TABLE_METHOD};
 use super::types::{alignment, collation, storage};
 use super::{Attribute, Tables};
 use crate::inventory::{
-    Class, PG_ATTRDEF, PG_CLASS, PG_EXTENSION, PG_NAMESPACE, PG_PROC, PG_REWRITE,
+    Class, PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_EXTENSION, PG_NAMESPACE, PG_PROC, PG_REWRITE,
 };
-use crate::{Inventory, Kind, SYSTEM_SCHEMAS, SystemTable, Table};
+use crate::{Inventory, Kind, Rule, SYSTEM_SCHEMAS, SystemTable, Table};
 
 pub fn tables() -> Tables {
     vec![namespaces(), classes(), attributes(), defaults(), rules(), dependencies(), comments()]
@@ -196,7 +196,11 @@ fn dependencies() -> Arc<dyn SystemTable> {
             .filter(|class| matches!(class.kind, Kind::MaterializedView { .. }))
             .map(|view| ((PG_CLASS, view.oid, (view.namespace, 0), "n"), PG_NAMESPACE));
         let rows = rows.into_iter().map(|row| (row, catalog_of(row.2.0)));
-        rows.chain(in_schemas).chain(members).collect()
+        // A dump adds the primary keys last, and these make it define such views after that.
+        let on_keys = all.classes.values().flat_map(|view| {
+            keys_used(all, view).map(|key| ((PG_REWRITE, view.oid, (key, 0), "n"), PG_CONSTRAINT))
+        });
+        rows.chain(in_schemas).chain(on_keys).chain(members).collect()
     };
     Table::new("pg_depend", list)
         .column("classid", Oid, |((catalog, ..), _)| *catalog)
@@ -207,6 +211,21 @@ fn dependencies() -> Arc<dyn SystemTable> {
         .column("refobjsubid", Int4, |((.., (_, column), _), _)| *column)
         .column("deptype", Letter, |((.., kind), _)| *kind)
         .finish()
+}
+
+/// The oids of the primary keys that a view needs.
+fn keys_used(all: &Inventory, view: &Class) -> impl Iterator<Item = crate::Oid> {
+    let tables = match &view.kind {
+        Kind::View { uses_keys_of, .. } | Kind::MaterializedView { uses_keys_of, .. } => {
+            &uses_keys_of[..]
+        }
+        _ => &[],
+    };
+    tables.iter().filter_map(|table| {
+        let table = all.classes.get(table)?;
+        let key = table.constraints.iter().position(|it| matches!(it.rule, Rule::PrimaryKey))?;
+        Some(table.constraint_oids[key])
+    })
 }
 
 fn comments() -> Arc<dyn SystemTable> {

@@ -112,6 +112,7 @@ impl StatementContext<'_> {
             notes: Default::default(),
             hidden_rows: self.client.activity.hidden_rows.clone(),
             view_path: None,
+            keyless_table: None,
         }
     }
 

@@ -1,4 +1,4 @@
-//! Which views and functions use a column, so that it cannot be dropped or given another type.
+//! Which views, policies and functions use a column or a primary key, which must then stay as it is.
 //!
 //! That a view still binds without the column proves nothing, since the name may then find another
 //! column. So the view is bound as it stands, and the binder says what each name meant. Nothing is
@@ -8,6 +8,7 @@
 //! [in outline](Purpose::Outlining), which evaluates nothing of the session's and needs no
 //! privilege.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Fields, Schema};
@@ -18,39 +19,65 @@ use understudy_values::{Result, SqlState, SqlType, checkpoint};
 
 use super::{Purpose, Scope};
 use crate::access::RowSecurity;
-use crate::catalog::{self, Body, Oid, Relation, Table, ViewDefinition, as_known};
+use crate::catalog::{self, Body, Oid, Relation, Table, ViewDefinition, as_known, is_word};
+
+/// A part of a table that a definition may need.
+#[derive(Clone, Copy)]
+pub enum TablePart {
+    Column(ColumnId),
+    /// A query that groups by it may select the table's other columns.
+    PrimaryKey,
+}
+
+/// What a definition is bound for.
+enum Sought {
+    Field(String),
+    KeyOf(Oid),
+}
+
+impl TablePart {
+    fn of(self, table: Oid) -> Sought {
+        match self {
+            TablePart::Column(column) => Sought::Field(field_name(table, column)),
+            TablePart::PrimaryKey => Sought::KeyOf(table),
+        }
+    }
+}
+
+/// The fields that a definition uses, and whether all of it could be bound.
+type Outlined = (BTreeSet<String>, Result<()>);
+
+/// Whether functions' bodies are bound, at first and then if that fails. For what a definition
+/// itself uses, they matter only if one must give a constant.
+const BODIES_IF_NEEDED: [bool; 2] = [false, true];
 
 impl Scope {
-    /// The views, materialized or not, that themselves use a column of a table, and the functions
+    /// The views, materialized or not, that themselves use a part of a table, and the functions
     /// made with `RETURN` that do.
-    pub fn users_of_column(&self, table: Oid, column: ColumnId) -> Result<Vec<Relation>> {
-        let (field, mut found) = (field_name(table, column), Vec::new());
+    pub fn users_of(&self, table: Oid, part: TablePart) -> Result<Vec<Relation>> {
+        let (sought, mut found) = (part.of(table), Vec::new());
         for relation in catalog::dependents_of(&self.catalog, table)? {
             let uses_it = match relation.view() {
                 Some(view) => {
-                    view.depends_on(table)? && self.is_used(view, &field, [false, true])?
+                    view.depends_on(table)? && self.view_uses(view, &sought, BODIES_IF_NEEDED)?
                 }
-                None => self.body_uses_field(&relation, &field)?,
+                None => self.body_uses(&relation, &sought)?,
             };
             found.extend(uses_it.then_some(relation));
         }
         Ok(found)
     }
 
-    /// The table and the name of each policy that itself uses a relation, or this column of it.
-    pub fn policies_using(
-        &self,
-        used: Oid,
-        column: Option<ColumnId>,
-    ) -> Result<Vec<(Oid, String)>> {
+    /// The table and the name of each policy that itself uses a relation, or this part of it.
+    pub fn policies_using(&self, used: Oid, part: Option<TablePart>) -> Result<Vec<(Oid, String)>> {
         let mut found = Vec::new();
         for (table, security) in RowSecurity::naming(&self.catalog, used)? {
             for policy in &security.policies {
                 for condition in policy.conditions() {
-                    // Its functions' bodies matter only if one must give a constant.
-                    let uses =
-                        |column| self.is_used(condition, &field_name(used, column), [false, true]);
-                    if condition.depends_on(used)? && column.map_or(Ok(true), uses)? {
+                    let uses = |part: TablePart| {
+                        self.view_uses(condition, &part.of(used), BODIES_IF_NEEDED)
+                    };
+                    if condition.depends_on(used)? && part.map_or(Ok(true), uses)? {
                         found.push((table, policy.name.clone()));
                         break;
                     }
@@ -60,47 +87,66 @@ impl Scope {
         Ok(found)
     }
 
-    fn body_uses_field(&self, relation: &Relation, field: &str) -> Result<bool> {
-        let Some(function) = relation.function() else { return Ok(false) };
-        // The functions that it calls need not be in the path of whoever alters the table.
-        let near = [&*relation.schema, "public"].into_iter().chain(self.search_path());
-        let path: Arc<[String]> = near.map(str::to_owned).collect();
-        // Their bodies matter only if one must give a constant.
-        for binds_bodies in [false, true] {
-            let scope = (self.fork().with_purpose(Purpose::Outlining { binds_bodies }))
-                .with_view_path(Some(path.clone()));
-            let function = scope.for_binder(relation.oid, &relation.schema, function)?;
-            let (used, outcome) = Binder::new(&scope, scope.context, &[]).fields_in_body(&function);
-            checkpoint()?;
-            match outcome {
-                _ if used.contains(field) => return Ok(true),
-                Ok(()) => break,
-                Err(error) if error.state == SqlState::OUT_OF_MEMORY => return Err(error),
-                Err(_) => {}
+    /// The tables whose primary keys a view needs.
+    pub(super) fn keys_used(&self, view: &ViewDefinition) -> Result<Vec<Oid>> {
+        let mut found = Vec::new();
+        if view.query.tokens()?.iter().any(|token| is_word(token, &["group"])) {
+            for oid in foldhash::HashSet::from_iter(view.own_reads()?) {
+                let has_key =
+                    self.relation_of(oid)?.table().is_some_and(|it| it.key_name.is_some());
+                if has_key && self.view_uses(view, &Sought::KeyOf(oid), BODIES_IF_NEEDED)? {
+                    found.push(oid);
+                }
             }
         }
-        Ok(false)
+        Ok(found)
     }
 
     pub(super) fn uses_field(&self, view: &ViewDefinition, field: &str) -> Result<bool> {
         // A function may have been replaced by one that does not bind. That must hide none of the
         // view's own uses, and is no reason to drop the view.
-        self.is_used(view, field, [true, false])
+        self.view_uses(view, &Sought::Field(field.to_owned()), [true, false])
     }
 
-    /// `tries` says whether functions' bodies are bound: at first, and then if that fails.
-    fn is_used(&self, view: &ViewDefinition, field: &str, tries: [bool; 2]) -> Result<bool> {
-        for binds_bodies in tries {
-            let scope = self.fork().with_purpose(Purpose::Outlining { binds_bodies });
-            let (used, outcome) = scope.in_view(None, view, &[], None, |binder| {
+    fn view_uses(&self, view: &ViewDefinition, sought: &Sought, tries: [bool; 2]) -> Result<bool> {
+        self.finds(sought, tries, |scope| {
+            scope.in_view(None, view, &[], None, |binder| {
                 Ok(binder.fields_used(&*view.query.query()?))
-            })?;
+            })
+        })
+    }
+
+    fn body_uses(&self, relation: &Relation, sought: &Sought) -> Result<bool> {
+        let Some(function) = relation.function() else { return Ok(false) };
+        // The functions that it calls need not be in the path of whoever alters the table.
+        let near = [&*relation.schema, "public"].into_iter().chain(self.search_path());
+        let path: Arc<[String]> = near.map(str::to_owned).collect();
+        self.finds(sought, BODIES_IF_NEEDED, |scope| {
+            let scope = scope.with_view_path(Some(path.clone()));
+            let function = scope.for_binder(relation.oid, &relation.schema, function)?;
+            Ok(Binder::new(&scope, scope.context, &[]).fields_in_body(&function))
+        })
+    }
+
+    fn finds(
+        &self,
+        sought: &Sought,
+        tries: [bool; 2],
+        bind: impl Fn(Scope) -> Result<Outlined>,
+    ) -> Result<bool> {
+        let keyless_table = if let Sought::KeyOf(table) = sought { Some(*table) } else { None };
+        for binds_bodies in tries {
+            let scope = Scope { keyless_table, ..self.fork() };
+            let (used, outcome) = bind(scope.with_purpose(Purpose::Outlining { binds_bodies }))?;
             checkpoint()?;
-            match outcome {
-                _ if used.contains(field) => return Ok(true),
-                Ok(()) => break,
-                Err(error) if error.state == SqlState::OUT_OF_MEMORY => return Err(error),
-                Err(_) => {}
+            match (sought, outcome) {
+                (Sought::Field(field), _) if used.contains(field) => return Ok(true),
+                (Sought::KeyOf(_), Err(error)) if error.state == SqlState::GROUPING_ERROR => {
+                    return Ok(true);
+                }
+                (_, Ok(())) => break,
+                (_, Err(error)) if error.state == SqlState::OUT_OF_MEMORY => return Err(error),
+                (_, Err(_)) => {}
             }
         }
         Ok(false)
@@ -115,6 +161,7 @@ fn field_name(relation: Oid, column: ColumnId) -> String {
 pub(super) fn outline(
     relation: Relation,
     known: &[(ColumnId, String)],
+    has_key: bool,
 ) -> Result<binder::Relation> {
     let oid = relation.oid;
     let ids = Vec::from_iter(relation.column_names().into_iter().map(|(id, _)| id));
@@ -128,7 +175,8 @@ pub(super) fn outline(
         (view.columns.into_iter().map(column).collect(), Vec::new())
     } else {
         let table = Table::new(relation)?;
-        (table.columns.clone(), table.row_id().map_or(table.shape.key.clone(), |_| Vec::new()))
+        let has_key = has_key && table.row_id().is_none();
+        (table.columns.clone(), if has_key { table.shape.key.clone() } else { Vec::new() })
     };
     let field = |(column, &id): (&RelationColumn, &ColumnId)| {
         Field::new(field_name(oid, id), column.sql_type.arrow(), true)

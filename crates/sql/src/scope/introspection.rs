@@ -300,6 +300,7 @@ impl Scope {
                     shown::Kind::MaterializedView {
                         query: self.shown_query(view.clone()),
                         uses: uses(&view.bindings),
+                        uses_keys_of: self.shown_keys(view.clone()),
                         is_populated: table.is_populated,
                         is_incremental: table.is_incremental,
                         rows_as_of: catalog::time_of_rows(&self.catalog, oid).ok().flatten(),
@@ -314,6 +315,7 @@ impl Scope {
                     shown::Kind::View {
                         query: self.shown_query(view.clone()),
                         uses: uses(&view.bindings),
+                        uses_keys_of: self.shown_keys(view.clone()),
                         options: ViewOptions::of(&self.catalog, oid).unwrap_or_default().shown(),
                     },
                     columns.collect(),
@@ -359,6 +361,11 @@ impl Scope {
             catalog::oid_literals(&copy).into_iter().flatten().map(|(_, oid)| oid.0).collect()
         };
         Some((Deferred::new(move || scope.shown(&text)), Deferred::new(uses)))
+    }
+
+    fn shown_keys(self: &Arc<Self>, view: ViewDefinition) -> Deferred<Vec<shown::Oid>> {
+        let scope = self.clone();
+        Deferred::new(move || scope.keys_used(&view).iter().flatten().map(|oid| oid.0).collect())
     }
 
     fn shown_query(self: &Arc<Self>, view: ViewDefinition) -> Deferred {

@@ -46,6 +46,7 @@ use understudy_transaction::{Catalog, Transaction};
 use understudy_values::{Context, Result, SqlError, SqlState, TimeZone};
 
 pub use checks::OWN_NAMES;
+pub use column_uses::TablePart;
 pub use history::PastTimes;
 pub use identity::Identity;
 pub use incremental::ViewUse;
@@ -258,6 +259,8 @@ pub struct Scope {
     /// [Within a view](Scope::within_view), the schemas that are searched in place of the session's
     /// path and its temporary schema.
     pub view_path: Option<Arc<[String]>>,
+    /// A table that is outlined without its primary key, to find what needs that.
+    pub keyless_table: Option<Oid>,
 }
 
 /// What a scope has learned, or been told, while its statement is bound.
@@ -323,6 +326,7 @@ impl Scope {
             notes: Arc::default(),
             hidden_rows: self.hidden_rows.clone(),
             view_path: self.view_path.clone(),
+            keyless_table: self.keyless_table,
         }
     }
 

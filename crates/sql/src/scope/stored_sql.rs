@@ -14,7 +14,7 @@
 //! For people and dumps, oids and old names are turned into present names, so that the text shown
 //! defines the same object again.
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use understudy_binder::{Binder, RowTable, SessionLiteral};
 use understudy_parser::SqlText;
 use understudy_values::{ColumnEncoder, Format, Result, SqlType};
@@ -88,12 +88,19 @@ impl Scope {
         literals.retain(|it| types.iter().any(|old| kind(old) == kind(&it.sql_type)));
         literals.sort_by_key(|literal| literal.span.start);
         literals.dedup_by_key(|literal| literal.span);
-        let edit = |SessionLiteral { span, text, sql_type }| {
+        let mut edits = Vec::new();
+        for SessionLiteral { span, text, sql_type } in literals {
             let after = tokens.partition_point(|token| token.span.start < span.end);
-            let typed = SqlText::default().literal(&text).cast(sql_type.unconstrained());
-            (!has_written_type(&tokens, after)).then_some((span, typed))
-        };
-        text.replace(literals.into_iter().filter_map(edit).collect())
+            let mut typed = SqlText::default().literal(&text).cast(sql_type.unconstrained());
+            if tokens.get(after).is_some_and(|next| is_word(next, &["collate"])) {
+                typed = SqlText::of("(").text(&typed).syntax(")");
+            }
+            edits.extend((!has_written_type(&tokens, after)).then_some((span, typed)));
+            if matches!(sql_type, SqlType::Char(_)) {
+                edits.extend(list_as_array(&tokens, after - 1).into_iter().flatten());
+            }
+        }
+        text.replace(edits)
     }
 
     /// What the names in a text have meant, once that has been bound in this scope.
@@ -193,4 +200,23 @@ fn has_written_type(tokens: &[TokenWithSpan], after: usize) -> bool {
             before.token == Token::RParen
                 || is_word(before, &["date", "time", "timestamp", "timestamptz", "zone"])
         })
+}
+
+/// If the token at `first` begins the list of an `IN`, the edits that make an array of the list.
+/// An array keeps its type, where a list would be converted to that of the other side.
+fn list_as_array(tokens: &[TokenWithSpan], first: usize) -> Option<[(Span, SqlText); 2]> {
+    let [.., before, word, opening] = &tokens[..first] else { return None };
+    if !is_word(word, &["in"]) || opening.token != Token::LParen {
+        return None;
+    }
+    let mut depth = 1;
+    let closing = tokens[first..].iter().find(|it| {
+        depth += i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen);
+        depth == 0
+    })?;
+    let (start, comparison) = match is_word(before, &["not"]) {
+        true => (before, SqlText::of("<> ALL (ARRAY[")),
+        false => (word, SqlText::of("= ANY (ARRAY[")),
+    };
+    Some([(start.span.union(&opening.span), comparison), (closing.span, SqlText::of("])"))])
 }

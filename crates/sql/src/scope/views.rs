@@ -82,7 +82,10 @@ impl Scope {
     ) -> Result<binder::Relation> {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
         match &relation.body {
-            Body::View(_) | Body::Table(_) if self.is_outlining() => outline(relation, known),
+            Body::View(_) | Body::Table(_) if self.is_outlining() => {
+                let has_key = self.keyless_table != Some(relation.oid);
+                outline(relation, known, has_key)
+            }
             Body::View(view)
             | Body::Table(TableDefinition { query: Some(view), is_incremental: true, .. }) => {
                 let within = [owners, &[self.owner_of(&relation)?]].concat();

@@ -152,6 +152,26 @@ fn a_dump_restores_the_views_whose_functions_have_bare_names() {
     assert!(refusal.contains("42P01"), "{refusal}");
 }
 
+/// A dump adds the primary keys after the rows.
+#[test]
+fn a_dump_restores_the_views_that_group_by_a_primary_key() {
+    const SETUP: &str = "CREATE TABLE store (id int PRIMARY KEY, town varchar(9));
+        INSERT INTO store VALUES (1, 'Ayr');
+        CREATE VIEW busy AS SELECT id, town, count(*) FROM store GROUP BY id;
+        CREATE VIEW busiest AS SELECT max(town) FROM busy;
+        CREATE MATERIALIZED VIEW kept AS SELECT town FROM store GROUP BY id";
+    let systems = [(); 2].map(|()| System::start(&["--workers", "2"]));
+    let [from, to] = systems.each_ref().map(System::url);
+    succeed(&mut psql(&from, &[SETUP]));
+    let file = systems[0].directory.path().join("dump.sql");
+    for options in [&[][..], &["--clean"]] {
+        succeed(Command::new("pg_dump").args(options).args([&from, "-f"]).arg(&file));
+        succeed(psql(&to, &[]).arg("--file").arg(&file));
+        let rows = succeed(&mut psql(&to, &["SELECT * FROM busy, busiest, kept"]));
+        assert_eq!(rows.trim(), "1|Ayr|1|Ayr|Ayr");
+    }
+}
+
 #[test]
 fn dbt() {
     python("with_dbt.py");

@@ -32,7 +32,7 @@ use crate::bulk::checked;
 use crate::catalog::{self, Body, Check, Oid, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler, Inputs};
-use crate::scope::SequenceUses;
+use crate::scope::{SequenceUses, TablePart};
 use crate::syntax::{Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name};
 
 /// For all of a table's `missing` values together. They travel with every request for the table,
@@ -246,8 +246,8 @@ async fn alter_table(
             Ok(&mut catalog::ColumnDefinition { id, .. }) => {
                 drop_column(table, id, name)?;
                 // The catalog still has the table with the column.
-                let mut users = users_of_column(context, oid, id).await?;
-                let policies = policies_using(context, oid, id).await?;
+                let mut users = users_of(context, oid, TablePart::Column(id)).await?;
+                let policies = policies_using(context, oid, TablePart::Column(id)).await?;
                 drop_policies(context, policies, &format!("column {name}"), *cascade)?;
                 super::grants::forget_column(context, oid, id)?;
                 drop_broken_references(
@@ -522,23 +522,23 @@ async fn validate_row_constraints(
     context.stream(&query).await?.try_for_each(|_| async { Ok(()) }).await
 }
 
-/// The views and functions that use a column of the table, as the catalog now has it.
-pub(super) async fn users_of_column(
+/// The views and functions that use a part of the table, as the catalog now has it.
+pub(super) async fn users_of(
     context: &mut StatementContext<'_>,
     table: Oid,
-    column: ColumnId,
+    part: TablePart,
 ) -> Result<Vec<Relation>> {
     let scope = context.scope();
-    context.services.on_planning_thread(move || scope.users_of_column(table, column)).await
+    context.services.on_planning_thread(move || scope.users_of(table, part)).await
 }
 
 pub(super) async fn policies_using(
     context: &mut StatementContext<'_>,
     table: Oid,
-    column: ColumnId,
+    part: TablePart,
 ) -> Result<Vec<(Oid, String)>> {
     let scope = context.scope();
-    context.services.on_planning_thread(move || scope.policies_using(table, Some(column))).await
+    context.services.on_planning_thread(move || scope.policies_using(table, Some(part))).await
 }
 
 fn no_constraint(name: &str, table: &str) -> SqlError {

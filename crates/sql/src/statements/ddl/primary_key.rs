@@ -1,13 +1,14 @@
 //! Dropping a primary key, as the output of `pg_dump --clean` does before it drops the table.
 
-use understudy_values::{Result, SqlState};
+use understudy_values::Result;
 
-use super::alter::rewrite;
+use super::alter::{policies_using, rewrite, users_of};
 use super::drop::{drop_relations, still_needed};
 use super::indexes::drop_broken_references;
-use crate::catalog::{self, Relation, Table};
+use super::policies::drop_policies;
+use crate::catalog::{Relation, Table};
 use crate::context::StatementContext;
-use crate::scope::Purpose;
+use crate::scope::TablePart;
 use crate::syntax::Distribution;
 
 /// Rows are stored by their keys, so the table is copied with a hidden one.
@@ -16,6 +17,8 @@ pub(super) async fn drop_primary_key(
     relation: &mut Relation,
     cascade: bool,
 ) -> Result<()> {
+    let users = users_of(context, relation.oid, TablePart::PrimaryKey).await?;
+    let policies = policies_using(context, relation.oid, TablePart::PrimaryKey).await?;
     let (old, table) = (Table::new(relation.clone())?, relation.table_mut()?);
     let what =
         format!("constraint {} on table {}", table.key_name.take().unwrap_or_default(), old.name);
@@ -26,20 +29,7 @@ pub(super) async fn drop_primary_key(
     table.arrange(None, &distribution, &order)?;
     rewrite(context, relation, &old).await?;
     drop_broken_references(context, relation, &what, cascade)?;
-
-    // A view that groups by the key may select the table's other columns.
-    let scope = context.scope().with_purpose(Purpose::Outlining { binds_bodies: false });
-    let mut users = catalog::dependents_of(&scope.catalog, old.oid)?;
-    let finding = context.services.on_planning_thread(move || {
-        users.retain(|user| {
-            let bound =
-                user.view().map(|view| scope.bind_view((user.oid, &user.name), view, &[], None));
-            matches!(bound, Some(Err(error)) if error.state == SqlState::GROUPING_ERROR)
-        });
-        understudy_values::checkpoint()?;
-        Ok(users)
-    });
-    let users = finding.await?;
+    drop_policies(context, policies, &what, cascade)?;
     match users.first() {
         Some(user) if !cascade => Err(still_needed(&what, user)),
         _ => drop_relations(context, users, true).await,

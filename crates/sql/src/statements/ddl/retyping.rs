@@ -9,7 +9,7 @@ use understudy_parser::{SqlText, ast};
 use understudy_rows::Value;
 use understudy_values::{Result, ResultColumn, SqlError, SqlType};
 
-use super::alter::{expect_plain_table, policies_using, users_of_column, with_checks};
+use super::alter::{expect_plain_table, policies_using, users_of, with_checks};
 use super::columns::compile_default;
 use super::create::fill;
 use super::indexes::{bind_index, index_spec, validate_cross_row_constraints};
@@ -19,6 +19,7 @@ use crate::bulk::{by_position, project};
 use crate::catalog::{Body, Check, Conversion, Relation, Table};
 use crate::context::StatementContext;
 use crate::expression::Compiler;
+use crate::scope::TablePart;
 use crate::syntax::{Alteration, build};
 
 /// Carries out all the statement's changes of type in one copy of the table. Each `USING` sees the
@@ -56,7 +57,12 @@ pub(super) async fn set_types(
         if let Some(mut sequence) = identity_sequence(&scope, column)? {
             retype_sequence(context, &mut sequence, sql_type)?;
         }
-        former_types.extend(reads_otherwise(column.sql_type, sql_type).then_some(column.sql_type));
+        let stops_being_text = column.sql_type.is_text() && !sql_type.is_text();
+        if stops_being_text || reads_otherwise(column.sql_type, sql_type) {
+            former_types.push(column.sql_type);
+            // A literal beside a `varchar` is read as text.
+            former_types.extend(stops_being_text.then_some(SqlType::Text));
+        }
         if let Some(default) = column.default.take() {
             let default = scope.with_calls_qualified(&default)?;
             let default = with_type_of_literal(default, column.sql_type, sql_type)?;
@@ -64,10 +70,11 @@ pub(super) async fn set_types(
         }
         (column.sql_type, column.precision, column.missing) = (sql_type, *precision, Value::Null);
         // A function's result is cast to the type that it declares, whatever the column's is.
-        let users = users_of_column(context, relation.oid, column.id).await?;
+        let part = TablePart::Column(column.id);
+        let users = users_of(context, relation.oid, part).await?;
         if users.iter().any(|user| user.view().is_some()) {
             return Err(SqlError::unsupported("altering the type of a column that a view uses"));
-        } else if !policies_using(context, relation.oid, column.id).await?.is_empty() {
+        } else if !policies_using(context, relation.oid, part).await?.is_empty() {
             return Err(SqlError::unsupported("altering the type of a column that a policy uses"));
         }
 

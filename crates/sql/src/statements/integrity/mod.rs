@@ -23,7 +23,7 @@ use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState};
 
 pub use referred::{note_referred, write_for_checks};
-use search::{Cascade, References, all_values, first_text, run_action};
+use search::{Cascade, Progress, References, all_values, first_text, run_action};
 pub use table_change::TableChange;
 use table_change::{Event, Turn, can_be_bounded, useful_bound};
 
@@ -97,7 +97,7 @@ pub async fn enforce_constraints(
     for table_change in &table_changes {
         enforce_unique(context, table_change).await?;
     }
-    let (mut moved, mut cascades) = (Vec::new(), Vec::new());
+    let (mut moved, mut progress) = (Vec::new(), Progress::default());
     while let Some(table_change) = table_changes.pop_front() {
         let (table, mut immediate) = (&table_change.table, Vec::new());
         table_change.tell(&context.client.open_rows);
@@ -134,7 +134,7 @@ pub async fn enforce_constraints(
                     let search = references.affected(
                         &transition,
                         None,
-                        &cascades,
+                        &progress,
                         event,
                         ReferentialAction::Restrict,
                     )?;
@@ -146,14 +146,19 @@ pub async fn enforce_constraints(
                     let action = references.affected(
                         &transition,
                         written()?.as_ref(),
-                        &cascades,
+                        &progress,
                         event,
                         reaction,
                     )?;
                     let mut action = run_action(context, action).await?;
                     if (event, reaction) == (Event::Update, ReferentialAction::Cascade) {
                         let (key, parent) = (key.clone(), table.clone());
-                        cascades.push(Cascade { child: child.oid, key, parent, transition });
+                        progress.cascades.push(Cascade {
+                            child: child.oid,
+                            key,
+                            parent,
+                            transition,
+                        });
                     }
                     locate(context, &mut action).await?;
                     enforce_unique(context, &action).await?;
@@ -174,7 +179,7 @@ pub async fn enforce_constraints(
                         let search = references.affected(
                             &transition,
                             written()?.as_ref(),
-                            &cascades,
+                            &progress,
                             event,
                             ReferentialAction::Restrict,
                         )?;
@@ -191,6 +196,7 @@ pub async fn enforce_constraints(
         if !immediate.is_empty() && any_calls_for_action(context, &table_changes)? {
             check_written(context, &table_change, &immediate, Turn::AfterActions).await?;
         }
+        progress.assigned.extend(table_change.assigned.iter().map(|&column| (table.oid, column)));
     }
     for (mut check, may_wait) in foreign_key_checks {
         if moved.contains(&check.child) {

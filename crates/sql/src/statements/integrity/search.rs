@@ -145,6 +145,14 @@ pub(super) struct Cascade {
     pub transition: Transition,
 }
 
+/// What a statement has done before the change whose actions are now due.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub cascades: Vec<Cascade>,
+    /// The columns that the changes before that one have assigned, with their tables.
+    pub assigned: Vec<(Oid, ColumnId)>,
+}
+
 /// The rows of `child` that refer to `parent` by `key`, as far as they are within `bounds`.
 pub(super) struct References<'r> {
     pub child: &'r Arc<Table>,
@@ -261,12 +269,20 @@ impl References<'_> {
 
     /// Whether a child still refers to what it did before the cascade of another key, which may
     /// have changed a column that the two share. `None` if that holds for every child.
-    fn was_not_moved_by(&self, cascade: &Cascade, name: TransitionName) -> Option<Expr> {
+    fn was_not_moved_by(
+        &self,
+        cascade: &Cascade,
+        progress: &Progress,
+        name: TransitionName,
+    ) -> Option<Expr> {
         if cascade.child != self.child.oid || cascade.key.name == self.key.name {
             return None;
         }
         let other = References { key: &cascade.key, parent: &cascade.parent, ..*self };
-        let shared = other.pairs().filter(|pair| self.key.columns.contains(&pair.0));
+        // Where the parent's own column has moved already, its old keys match the moved children.
+        let lags = |(_, theirs): &(_, _)| !progress.assigned.contains(&(self.parent.oid, *theirs));
+        let shared =
+            other.pairs().filter(|pair| self.pairs().filter(lags).any(|it| it.0 == pair.0));
         let differs = any_differs(name, &Vec::from_iter(shared.map(|pair| pair.1)))?;
         let same =
             |pair| build::binary(other.referring(pair), BinaryOperator::Eq, name.new_value(pair.1));
@@ -305,12 +321,12 @@ impl References<'_> {
 
     /// Finds the references to keys that `event` took away. With `RESTRICT` the statement gives the
     /// text of one, and otherwise it carries out the action. It passes over those of `written` that
-    /// are not [within reach](Self::is_within_reach), and those that `cascades` have moved.
+    /// are not [within reach](Self::is_within_reach), and those that other keys have moved.
     pub fn affected(
         &self,
         transition: &Transition,
         written: Option<&NewReferences>,
-        cascades: &[Cascade],
+        progress: &Progress,
         event: Event,
         reaction: ReferentialAction,
     ) -> Result<Statement> {
@@ -332,9 +348,9 @@ impl References<'_> {
             tests.push(self.is_within_reach(written, event, &mut parameters)?);
             transitions.push((WRITTEN, written.rows.clone(), self.child.clone()));
         }
-        for (nth, cascade) in cascades.iter().enumerate() {
+        for (nth, cascade) in progress.cascades.iter().enumerate() {
             let name = TransitionName::followed(nth);
-            if let Some(test) = self.was_not_moved_by(cascade, name) {
+            if let Some(test) = self.was_not_moved_by(cascade, progress, name) {
                 tests.push(test);
                 transitions.push((name, cascade.transition.clone(), cascade.parent.clone()));
             }

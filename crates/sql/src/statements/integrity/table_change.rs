@@ -25,7 +25,7 @@ pub struct TableChange {
     is_search: bool,
     inserts: bool,
     deletes: bool,
-    assigned: Vec<ColumnId>,
+    pub(super) assigned: Vec<ColumnId>,
     /// The changed rows, which are known only for a keyed statement.
     rows: Option<ChangedRows>,
     /// What all the rows passed that a bulk statement has updated or deleted.
