@@ -54,8 +54,7 @@ impl Location {
         let doubtful = listing.files.iter().find_map(|it| wanted.doubtful_folder(&it.location));
         if let Some(within) = doubtful {
             let message = format!("the pattern \"{self}\" matches the folder \"{within}\"");
-            let hint = "End the pattern with a slash to load folders, or with the files' extension to \
-                load only those.";
+            let hint = "End the pattern with a slash for folders, or an extension for files.";
             return Err(SqlError::invalid_parameter(message).with_hint(hint));
         }
         Ok(listing.files)

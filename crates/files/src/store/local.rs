@@ -149,8 +149,8 @@ pub fn list(folder: &Location, wanted: &Wanted, found: &mut Listing) -> Result<(
     Ok(())
 }
 
-/// Leaves out each file that is only a link's name for another of them, as under `latest` beside the
-/// folder that it leads to. One stays if its own folders put its rows in another partition.
+/// Leaves out each file that is only a link's name for another of them, as under `latest` beside
+/// the folder that it leads to. One stays if its own folders put its rows in another partition.
 pub fn without_aliases(folder: &Location, files: Vec<StoredFile>) -> Result<Vec<StoredFile>> {
     let real_path = |location: &Location| fs::canonicalize(location.to_string()).at(location);
     let (root, depth) = (real_path(folder)?, folder.components.len());

@@ -129,7 +129,8 @@ fn ensure_match(names: &[String], count: usize, columns: &[&str]) -> Result<()> 
 }
 
 /// Fails if two or more of the columns' names stand in other columns' places. One alone may be a
-/// namesake, as a category's `name` is when it is loaded into `(category, name)`, and gets a warning.
+/// namesake, as a category's `name` is when it is loaded into `(category, name)`, and gets a
+/// warning.
 fn check_order(names: &[String], columns: &[&str], folded: &[String]) -> Result<Option<SqlError>> {
     let given = Vec::from_iter(names.iter().map(|name| fold_case(name.trim())));
     // The export of a join may have a name twice, once in its right place.

@@ -266,8 +266,8 @@ fn formats(codes: &[i16], count: usize) -> std::result::Result<Vec<Format>, SqlE
     }
 }
 
-/// A table can change even between a statement's `Bind` and its `Execute`, and the client would then
-/// misread the rows.
+/// A table can change even between a statement's `Bind` and its `Execute`, and the client would
+/// then misread the rows.
 fn check_columns(response: &Response, statement: &Prepared) -> Result {
     fn label(column: &ResultColumn) -> (&str, u32) {
         (&column.name, column.sql_type.oid())

@@ -1,4 +1,4 @@
-//! Which views, policies and functions use a column or a primary key, which must then stay as it is.
+//! Which views, policies and functions use a column or a primary key, which must then stay.
 //!
 //! That a view still binds without the column proves nothing, since the name may then find another
 //! column. So the view is bound as it stands, and the binder says what each name meant. Nothing is

@@ -39,8 +39,8 @@ const PRIVILEGES: &str = "SELECT who, what, relname, relowner::regrole::text,
     WHERE relnamespace = 's'::regnamespace AND relkind <> 'i' ORDER BY 1, 2, 3";
 
 /// Each word in angle brackets is replaced by one of its choices. Every change reads a column,
-/// since only then does PostgreSQL too ask for `SELECT`. The group is granted no options, since only
-/// in PostgreSQL would those uphold what its members have granted.
+/// since only then does PostgreSQL too ask for `SELECT`. The group is granted no options, since
+/// only in PostgreSQL would those uphold what its members have granted.
 const GRAMMAR: &[(&str, &[&str])] = &[
     ("<step>", &["<use>", "<use>", "<use>", "<become>", "<rule>", "<order>", "<order>"]),
     ("<order>", &["/* by the administrator */ <rule>"]),
