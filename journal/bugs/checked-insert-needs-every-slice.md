@@ -62,6 +62,17 @@ key back to the old one, from `timestamp` to `timestamp(0)` or from `numeric` to
 then looked unchanged, and was committed without a parent. All the rows of an action count again,
 which `with_two_workers_down_a_cascade_that_changes_nothing_is_checked` tests.
 
+## Upserts with two unique keys, or a deferred reference
+
+An upsert with two keys to try scans its table twice, and so locked all of it. Each scan is now
+restricted by its own join. In a table with a deferred key, an upsert needed the parents of all the
+rows that it met. That is now so only if a check of that table is still waiting for the commit,
+since the upsert could move a row out of its reach. The test is
+`with_two_workers_down_an_upsert_may_have_two_unique_keys_or_a_deferred_reference`.
+
+A change that scans its table twice now makes the passes over its source for each scan, unless it
+has locked the whole table. One that sets a deferred reference also reads its old value.
+
 ## What is left
 
 A change is still refused in these ways. Each has a case in `tests/open_bugs`.
@@ -71,6 +82,3 @@ A change is still refused in these ways. Each has a case in `tests/open_bugs`.
 - It is the first to meet the outage and cannot be run again, because it is a `COPY` or a later
   statement of its transaction. A transaction that has asked a slice for a lock cannot commit
   without that slice.
-- It is an upsert with two unique keys to try. It scans its table twice, and so locks all of it.
-- It is an upsert or a `MERGE` that meets rows whose parents are down, in a table with a deferred
-  key. Their references may not have been checked yet, so none is left out.

@@ -59,33 +59,6 @@ def test_a_copy_needs_only_the_parents_that_it_names():
             copy.write(f"{id}\t{id}\n" * 50000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_an_upsert_with_two_unique_keys_to_try_locks_only_the_slices_of_its_rows():
-    with stores() as (system, connection, [id, *_]):
-        connection.execute(
-            "CREATE TABLE line (id int, n int, u int, PRIMARY KEY (id, n), UNIQUE (id, u))"
-            " DISTRIBUTED BY (id)"
-        )
-        lose_two(system, connection, id)
-        upsert = f"""INSERT INTO line SELECT {id}, n, n FROM generate_series(1, 5) n
-            ON CONFLICT DO NOTHING"""
-        assert lab.outcome(connection, upsert) == "INSERT 0 5"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_an_upsert_needs_no_parent_of_a_deferred_reference_that_it_leaves_alone():
-    with stores() as (system, connection, [id, *_]):
-        connection.execute(
-            "CREATE TABLE stock (id int, n int, seller int REFERENCES store INITIALLY DEFERRED,"
-            " v int, PRIMARY KEY (id, n)) DISTRIBUTED BY (id)"
-        )
-        connection.execute(f"INSERT INTO stock SELECT {id}, id, id FROM store")
-        lose_two(system, connection, id)
-        upsert = f"""INSERT INTO stock SELECT {id}, generate_series(1, 40)
-            ON CONFLICT (id, n) DO UPDATE SET v = 1"""
-        assert lab.outcome(connection, upsert) == "INSERT 0 40"
-
-
 # Not strict, since the statement has to come before the evictions.
 @pytest.mark.xfail(strict=False, raises=AssertionError)
 def test_a_later_statement_of_a_transaction_is_the_first_to_meet_the_outage():

@@ -221,8 +221,6 @@ impl BulkWriter {
                 None => bounds.collect(),
                 Some(earlier) => bounds.zip(earlier).map(widest).collect(),
             });
-        }
-        if lists_values {
             for (&position, array) in table.distribution.iter().zip(&distribution) {
                 let listed = self.listed.entry(position).or_insert(Some(BTreeSet::new()));
                 *listed = listed.take().and_then(|values| with_values_of(values, array));

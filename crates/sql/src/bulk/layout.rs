@@ -332,12 +332,10 @@ impl Lowered {
     }
 }
 
-/// The columns of the foreign keys that have a column among `assigned`, and either are checked at
-/// once or refer to their own table.
+/// The columns of the foreign keys that have a column among `assigned`.
 fn referring(table: &Table, assigned: &[usize]) -> BTreeSet<ColumnId> {
     let is_assigned = |&id: &ColumnId| assigned.contains(&table.definition.position_of(id));
     let keys = table.definition.foreign_keys.iter();
-    let keys = keys.filter(|key| !key.is_deferred || key.parent == table.oid);
     let keys = keys.filter(|key| key.columns.iter().any(is_assigned));
     keys.flat_map(|key| key.columns.iter().copied()).collect()
 }

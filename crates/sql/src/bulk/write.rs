@@ -67,12 +67,9 @@ impl BulkWrite {
         Ok(Some(NewReferences { rows, are_ordered: place.is_some() }))
     }
 
-    /// False for a staged row whose references are all as they were, and have been checked.
+    /// False for a staged row whose references are all as they were.
     pub fn may_refer_anew(&self) -> Expr {
         let Lowered { table, references, .. } = &self.lowered;
-        if table.definition.foreign_keys.iter().any(|key| key.is_deferred) {
-            return lit(true);
-        }
         let differs = |&(id, old): &(_, Option<usize>)| {
             let new = column_at(table.definition.position_of(id));
             old.map_or(lit(true), |old| binary_expr(column_at(old), Operator::IsDistinctFrom, new))

@@ -36,7 +36,7 @@ const RIVALS: [[&str; 2]; 9] = [
     ["INSERT INTO late VALUES (1)", "UPDATE parent SET code = 2 WHERE id = 1"],
 ];
 
-async fn on_two_gateways(system: &System) -> [Client; 2] {
+pub async fn on_two_gateways(system: &System) -> [Client; 2] {
     let urls = system.status()["sql"].clone();
     [connect(urls[0].as_str().unwrap()).await, connect(urls[1].as_str().unwrap()).await]
 }
@@ -363,4 +363,57 @@ async fn a_checked_bulk_insert_finds_out_for_itself_that_two_workers_are_down() 
         let count = format!("SELECT count(*) FROM visit WHERE id IN ({one}, {absent})");
         assert_eq!(rows(&client, &count).await, ["5000"]);
     }
+}
+
+#[tokio::test]
+async fn with_two_workers_down_a_bulk_insert_that_is_undone_needs_only_the_slices_of_its_rows() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    let tables = "CREATE TABLE store (id int PRIMARY KEY);
+        INSERT INTO store SELECT generate_series(1, 40);
+        CREATE TABLE sale (id int, n int, PRIMARY KEY (id, n)) DISTRIBUTED BY (id)";
+    rows(&client, tables).await;
+    let (one, ..) = stores_on_worker_3(&client).await;
+    system.kill("worker-0");
+    system.kill("worker-1");
+    let insert = format!("INSERT INTO sale SELECT {one}, generate_series(1, 5000)");
+    rows(&client, &format!("BEGIN; SAVEPOINT s; {insert}; ROLLBACK TO s")).await;
+    rows(&client, &format!("INSERT INTO sale VALUES ({one}, 0); COMMIT")).await;
+}
+
+#[tokio::test]
+async fn with_two_workers_down_an_upsert_may_have_two_unique_keys_or_a_deferred_reference() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    let tables = "CREATE TABLE store (id int PRIMARY KEY);
+        INSERT INTO store SELECT generate_series(1, 40);
+        CREATE TABLE line (id int, n int, u int, PRIMARY KEY (id, n), UNIQUE (id, u))
+            DISTRIBUTED BY (id);
+        CREATE TABLE stock (id int, n int, seller int REFERENCES store INITIALLY DEFERRED, v int,
+            PRIMARY KEY (id, n)) DISTRIBUTED BY (id)";
+    rows(&client, tables).await;
+    let (one, _, absent) = stores_on_worker_3(&client).await;
+    rows(&client, &format!("INSERT INTO line VALUES ({one}, 1, 0), ({one}, 0, 102)")).await;
+    rows(&client, &format!("INSERT INTO stock SELECT {one}, id, id FROM store")).await;
+    system.kill("worker-0");
+    system.kill("worker-1");
+
+    let lines = format!("SELECT {one}, n, n + 100 FROM generate_series(1, 5) n");
+    let insert = format!("INSERT INTO line {lines} ON CONFLICT DO NOTHING");
+    assert_eq!(client.execute(&insert, &[]).await.unwrap(), 3);
+    let upsert = |set: &str| {
+        format!(
+            "INSERT INTO stock SELECT {one}, generate_series(1, 40)
+            ON CONFLICT (id, n) DO UPDATE SET {set}"
+        )
+    };
+    assert_eq!(client.execute(&upsert("v = 1"), &[]).await.unwrap(), 40);
+    assert_eq!(refusal(&client, &upsert(&format!("seller = {absent}"))).await.0, "23503");
+    // The first statement's check would no longer find this row.
+    let hidden = format!(
+        "INSERT INTO stock VALUES ({one}, 41, {absent});
+        INSERT INTO stock SELECT {one}, generate_series(41, 42)
+        ON CONFLICT (id, n) DO UPDATE SET n = 50"
+    );
+    assert_eq!(refusal(&client, &hidden).await.0, "23503");
 }

@@ -15,8 +15,9 @@ use understudy_query::{StoredTable, required_value};
 use understudy_rewrite::{is_repeatable, is_repeatable_expression};
 use understudy_rows::TableId;
 
-/// A row of the table matters only if its `column` equals `value` for some row of `source`.
+/// A row of `scan` matters only if its `column` equals `value` for some row of `source`.
 pub struct Match<'p> {
+    scan: &'p TableScan,
     pub column: Column,
     pub source: &'p LogicalPlan,
     pub value: Expr,
@@ -28,53 +29,76 @@ pub fn is_scan_of(scan: &TableScan, table: TableId) -> bool {
         .is_some_and(|stored| stored.shape().id == table && stored.shape().as_of.is_none())
 }
 
-/// None if the table is scanned twice, since what bounds one scan need not bound the other.
-pub fn matches(plan: &LogicalPlan, table: TableId) -> Result<Vec<Match<'_>>> {
+/// Those of each scan of the table, from left to right. There are none unless every scan has some,
+/// since the locks must cover them all.
+pub fn matches(plan: &LogicalPlan, table: TableId) -> Result<Vec<Vec<Match<'_>>>> {
+    let (mut scans, mut found) = (Vec::new(), Vec::new());
+    plan.apply(|node| {
+        match node {
+            LogicalPlan::TableScan(scan) if is_scan_of(scan, table) => scans.push(scan),
+            LogicalPlan::Join(join) => {
+                for it in matches_of(join, table) {
+                    if count_scans(it.source, table)? == 0 {
+                        found.push(it);
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    // A node that the plan has twice finds none the second time.
+    let own =
+        |scan: &TableScan| Vec::from_iter(found.extract_if(.., |it| std::ptr::eq(it.scan, scan)));
+    let by_scan = Vec::from_iter(scans.into_iter().map(own).filter(|own| !own.is_empty()));
+    Ok(if by_scan.len() == count_scans(plan, table)? { by_scan } else { Vec::new() })
+}
+
+fn count_scans(plan: &LogicalPlan, table: TableId) -> Result<usize> {
     let mut scans = 0;
     plan.apply_with_subqueries(|node| {
         scans +=
             usize::from(matches!(node, LogicalPlan::TableScan(scan) if is_scan_of(scan, table)));
         Ok(TreeNodeRecursion::Continue)
     })?;
-    let mut found = Vec::new();
-    if scans == 1 {
-        plan.apply(|node| {
-            if let LogicalPlan::Join(join) = node {
-                found.extend(matches_of(join, table));
-            }
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-    }
-    Ok(found)
+    Ok(scans)
 }
 
 fn matches_of(join: &Join, table: TableId) -> impl Iterator<Item = Match<'_>> {
-    use JoinType::{Inner, Left, LeftSemi, Right, RightSemi};
+    use JoinType::{Inner, Left, LeftAnti, LeftSemi, Right, RightAnti, RightSemi};
     let may_restrict = match join.join_type {
-        _ if join.null_equality == NullEquality::NullEqualsNull => [false, false],
+        _ if join.null_aware || join.null_equality == NullEquality::NullEqualsNull => {
+            [false, false]
+        }
         Inner | LeftSemi | RightSemi => [true, true],
-        Left => [false, true],
-        Right => [true, false],
+        Left | LeftAnti => [false, true],
+        Right | RightAnti => [true, false],
         _ => [false, false],
     };
     join.on.iter().flat_map(move |(left, right)| {
         let sides = [(&*join.left, left), (&*join.right, right)];
         [0, 1].into_iter().filter(move |&side| may_restrict[side]).filter_map(move |side| {
             let ((ours, key), (theirs, value)) = (sides[side], sides[1 - side]);
-            let (column, (source, value)) =
+            let ((scan, column), (source, value)) =
                 (stored_column(ours, key, table)?, repeatable_origin(theirs, value)?);
             let value_type = value.get_type(source.schema()).ok().filter(is_equal_by_order)?;
-            Some(Match { column, source, value, value_type })
+            Some(Match { scan, column, source, value, value_type })
         })
     })
 }
 
 /// The table's column that `expr` is, if leaving out rows of the table only leaves out the rows
 /// made from them.
-fn stored_column(plan: &LogicalPlan, expr: &Expr, table: TableId) -> Option<Column> {
+fn stored_column<'p>(
+    plan: &'p LogicalPlan,
+    expr: &Expr,
+    table: TableId,
+) -> Option<(&'p TableScan, Column)> {
     let column = bare(plan, expr).try_as_col()?;
     match plan {
-        LogicalPlan::TableScan(scan) => return is_scan_of(scan, table).then(|| column.clone()),
+        LogicalPlan::TableScan(scan) => {
+            return is_scan_of(scan, table).then(|| (scan, column.clone()));
+        }
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) => {}
         LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {}
         _ => return None,

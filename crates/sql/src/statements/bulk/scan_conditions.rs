@@ -6,6 +6,8 @@
 //! That becomes a condition on the scan of the target. The lock is derived from the scan as usual,
 //! so the statement still reads nothing that it has not locked.
 
+use std::collections::VecDeque;
+
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit};
@@ -39,16 +41,20 @@ pub async fn add_scan_conditions(
         return Ok(query.clone());
     }
     context.transaction.claim(table).await.map_err(failed)?;
-    let mut conditions = Vec::new();
-    for found in matches(&query.plan, table)? {
-        conditions.extend(condition_from_keys(context, found).await?);
+    let mut by_scan = VecDeque::new();
+    for own in matches(&query.plan, table)? {
+        let mut conditions = Vec::new();
+        for found in own {
+            conditions.extend(condition_from_keys(context, found).await?);
+        }
+        by_scan.push_back(conditions);
     }
-    if conditions.is_empty() {
+    if by_scan.iter().all(Vec::is_empty) {
         return Ok(query.clone());
     }
     let restrict = |node| match node {
         LogicalPlan::TableScan(mut scan) if is_scan_of(&scan, table) => {
-            scan.filters.append(&mut conditions);
+            scan.filters.extend(by_scan.pop_front().expect("every scan has its matches"));
             Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
         }
         other => Ok(Transformed::no(other)),

@@ -32,15 +32,19 @@ pub async fn write_for_checks(
 }
 
 /// Adds to `change` the values of each referring column that has few in the staged rows. A
-/// row that keeps its references needs no check, and is left out, unless an action wrote it.
+/// row that keeps its references needs no check, and is left out, unless an action wrote it or
+/// its deferred check may be still to come.
 pub async fn note_referred(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
     staged: &Staged,
     change: &mut TableChange,
 ) -> Result<()> {
+    let is_deferred =
+        context.client.at_commit.foreign_key_checks.iter().any(|it| it.child == change.table.oid);
     for position in positions_to_list(context, change) {
-        let needs_check = if change.is_action { lit(true) } else { write.may_refer_anew() };
+        let needs_check =
+            if change.is_action || is_deferred { lit(true) } else { write.may_refer_anew() };
         let outputs = write.lowered.outputs.iter().filter(|it| it.action != BulkAction::Delete);
         let sources = BTreeSet::from_iter(outputs.map(|output| output.columns[position]));
         let [source] = Vec::from_iter(sources)[..] else { continue };
