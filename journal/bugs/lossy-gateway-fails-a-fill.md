@@ -14,6 +14,10 @@ under two seconds later, when the loss ended.
 
 **Test.** `a_fill_succeeds_although_another_gateway_loses_half_its_packets` is expected to fail.
 
-**What to try.** No fix has been tried. Without the answer the fill cannot safely commit, so it can
-only wait longer, say while the gateway's machine is in quarantine. It would hold its locks
-meanwhile, and some limit must remain, since such a gateway cannot be told from one that has died.
+**What failed.** The fill was made to wait its whole minute for a gateway that had taken any
+timestamp in the first 10 s. The test still failed, at its fifth seed.
+
+**What to try.** Without the answer the fill cannot safely commit, so it can only wait longer, say
+while the gateway's machine is in quarantine. It would hold its locks meanwhile. A gateway of which
+nothing is heard cannot be told from one that is paused, for which
+`a_fill_does_not_wait_for_a_gateway_for_ever` allows only 11 s.

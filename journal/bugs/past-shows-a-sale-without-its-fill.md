@@ -21,3 +21,18 @@ changed only after that time.
 **What was not chosen.** To refuse every such read of the target would lose the rows from just
 before a bad job, which are what `AS OF` is most often asked for. Each table by itself is exact. So
 two transactions can still put the two answers together, as can a restore to that time.
+
+## Two transactions
+
+This part is open, and `tests/open_bugs/test_two_reads_of_a_time_within_a_fill.py` shows it. The
+source must show the sale, which was acknowledged before that time. The target must not show the
+fill, which was committed after it. So a fix must refuse one of the two reads, or the fill.
+
+| what is refused | result |
+| --- | --- |
+| The target, for any time within the fill. | This was built, and the open case passed. But a regression case failed, which reads the target alone for a time before the fill's `INSERT`. `a_backdated_fill_is_not_seen_before_it_committed` asks for the same. |
+| The source. | It may have been answered before the fill commits. Every table that changes would also lose its history for as long as any fill runs. |
+| Whichever is asked second. | Each read of the past would need an entry in the council's log, and a dashboard's read would take away the rows from before a bad job. Not built. |
+| The fill. | No fill could commit beside a feed without locking it. |
+
+The first is two lines in `table_as_of`, if reading a target within its fill is ever given up.
