@@ -19,6 +19,9 @@ source that is read through a view, and is renamed or altered, now gives `40001`
 Mending each place by itself would have been shorter. But four of the six came from two features
 meeting, and each new pair would have needed the same care again.
 
+One rule has a check of its own, since it ends before the commit: a copy [must not lack a commit
+whose rows its transaction overwrites](bugs/purge-after-a-refresh-loses-a-row.md).
+
 ## A writer that reads the old view
 
 A refresh reads its sources at its snapshot, and its rows appear at its commit. A writer in between

@@ -17,13 +17,14 @@ Its before-images counted against `undo_budget`, which two months overflowed.
 
 The step may pass over any segment, so it has no hard cases: it leaves alone those that another
 transaction has touched, or that have a row in escrow. Its entry is an ordinary write.
-It is skipped for a table that is known to be small, and for a condition
-that lists keys. Any other `DELETE` by a condition pays one more logged round.
+It is skipped for a condition that lists keys, and [no longer](bugs/old-sample-fails-a-purge.md) for
+a table that seems small. Any other `DELETE` by a condition pays one more logged round.
 
 **The budget.** `undo_budget` bounds the disk that old versions take beside new ones. A segment that
 is deleted whole takes no more than it did, as with `TRUNCATE`, so it no longer counts. Its journal
 entry does: about 330 bytes, or a bit a row if some rows had been deleted before. Once no snapshot
-needs the segment it is history, which the budget limits as before.
+needs the segment it is history, which the budget limits as before. Segments that are newer than the
+oldest snapshot [count again](bugs/reloads-outgrow-the-undo-budget.md).
 
 **Measured** on 30 million rows, two workers of 128 MiB and four cores of a busy machine. Deleting 6
 million rows took 1,525 ms and 2,153 ms of the workers' processor time. It takes 66 ms and 40 ms.

@@ -14,5 +14,5 @@ drawn when its request arrived.
 
 **Test.** `a_statement_fails_if_its_sequence_is_set_back_while_it_draws`.
 
-**Cost.** One round trip for such a statement. A query's error comes after its rows, so a client
-that stops fetching early is not told.
+**Cost.** One round trip for such a statement. The check was later [made for each
+batch](draws-escape-their-check.md).

@@ -3,7 +3,7 @@
 //! A client may send a request to several members at once, and again after a failure, and any of
 //! those copies may arrive late. So every request is harmless when repeated, at any time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -96,6 +96,8 @@ pub(crate) enum Question {
     TimestampAt(i64),
     /// Gives an `Option<i64>`, which is a time of day.
     TimeOf(Timestamp),
+    /// Gives a `bool`.
+    HidesCommitsAt(BTreeSet<TableId>, Timestamp),
     /// Gives a `Result<PastTable, CouncilError>`.
     TableEntryAt(String, Timestamp, Timestamp),
     /// Goes into the log as it is, and gives what the command gives.
@@ -106,6 +108,8 @@ pub(crate) enum Question {
     Join,
     /// A worker is short of room, and the horizon stands still. Gives `()`.
     MakeRoom,
+    /// Gives `()`.
+    LimitReplacedTables { sizes: BTreeMap<TableId, u64>, room: u64 },
     /// Gives a `BTreeMap<TableId, HistoryAccount>`.
     HistoryAccounts(BTreeSet<TableId>),
     /// Gives the `Past`, with the changes to the catalog after this timestamp.

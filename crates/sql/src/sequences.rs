@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -84,6 +84,8 @@ pub struct Draws {
     /// For each counter and origin, the last value and the increment.
     last: HashMap<(Oid, u64), (i64, i64)>,
     count: u64,
+    /// Those of the queries that are still open, and that may draw during later statements.
+    followers: Vec<Weak<Mutex<Draws>>>,
 }
 
 impl Draws {
@@ -94,6 +96,25 @@ impl Draws {
     pub fn clear(&mut self) {
         self.last.clear();
         self.count = 0;
+    }
+
+    /// A copy that is told of all later draws, and that later statements do not clear.
+    pub fn follow(&mut self) -> Arc<Mutex<Draws>> {
+        let copy = Draws { last: self.last.clone(), count: self.count, followers: Vec::new() };
+        let copy = Arc::new(Mutex::new(copy));
+        self.followers.retain(|follower| follower.strong_count() > 0);
+        self.followers.push(Arc::downgrade(&copy));
+        copy
+    }
+
+    /// For a session that sets the counter itself, and must not fail for that.
+    fn forget(&mut self, counter: Oid) {
+        self.change(|draws| draws.last.retain(|(drawn_from, _), _| *drawn_from != counter));
+    }
+
+    fn change(&mut self, change: impl Fn(&mut Draws)) {
+        change(self);
+        self.followers.iter().filter_map(Weak::upgrade).for_each(|it| change(&mut it.lock()));
     }
 }
 
@@ -250,33 +271,41 @@ impl Counters {
         lease.left.start += 1;
         if !lease.is_private {
             let drawn = (value, sequence.definition.increment);
-            let mut draws = draws.lock();
-            draws.last.insert((counter, lease.origin.settings), drawn);
-            draws.count += 1;
+            draws.lock().change(|draws| {
+                draws.last.insert((counter, lease.origin.settings), drawn);
+                draws.count += 1;
+            });
         }
         Ok(value)
     }
 
-    /// Fails if a `setval` since the draws may lead to a second use of their numbers. Call it when
-    /// the statement has ended, since only a new timestamp shows that its leases were in force.
+    /// Fails if a `setval` since the draws may lead to a second use of their numbers, and otherwise
+    /// forgets them. Call it before the client learns of them, since only a new timestamp shows
+    /// that their leases were in force.
     pub async fn check(&self, draws: &Mutex<Draws>, purpose: DrawnFor) -> Result<()> {
+        let drawn = draws.lock().last.clone();
         // A single number is as good as drawn when its request arrived.
-        if draws.lock().count <= u64::from(purpose == DrawnFor::Result) {
+        if drawn.is_empty() || draws.lock().count <= u64::from(purpose == DrawnFor::Result) {
             return Ok(());
         }
         self.coordinator.timestamp().await.map_err(failed)?;
         let latest = self.coordinator.council().latest_catalog();
-        for (&(counter, settings), &(last, increment)) in &draws.lock().last {
+        for (&(counter, settings), &(last, increment)) in &drawn {
             let Some(entry) = latest.get(&key(counter)) else { continue };
             let origin = catalog::decode::<Origin>(&entry.value)?;
             let ahead = (origin.first - i128::from(last)) * i128::from(increment.signum());
             if origin.settings > settings && (ahead <= 0 || purpose == DrawnFor::Table) {
-                return Err(SqlState::SERIALIZATION_FAILURE.error(
-                    "could not serialize access: a sequence was set while this statement drew \
-                     numbers from it",
-                ));
+                // The query may still be running, and be in the middle of a `setval` of its own.
+                drop(self.lease(counter).lock_owned().await);
+                if draws.lock().last.contains_key(&(counter, settings)) {
+                    return Err(SqlState::SERIALIZATION_FAILURE.error(
+                        "could not serialize access: a sequence was set while this statement drew \
+                         numbers from it",
+                    ));
+                }
             }
         }
+        draws.lock().last.retain(|origin, last| drawn.get(origin) != Some(last));
         Ok(())
     }
 
@@ -317,7 +346,13 @@ impl Counters {
     }
 
     /// Each call leaves a version in the catalog, which is charged to `author`.
-    pub async fn set(&self, sequence: &Arc<Sequence>, first: i128, author: Author) -> Result<()> {
+    pub async fn set(
+        &self,
+        sequence: &Arc<Sequence>,
+        first: i128,
+        author: Author,
+        draws: &Mutex<Draws>,
+    ) -> Result<()> {
         let (counter, mut lease) = self.current(sequence, Instant::now()).await?;
         if lease.is_private {
             *lease = Lease::private(first);
@@ -339,7 +374,7 @@ impl Counters {
                 conflicts += 1;
             }
         });
-        setting.await.map_err(SqlError::internal)?
+        setting.await.map_err(SqlError::internal)?.map(|()| draws.lock().forget(counter))
     }
 
     /// For a backup: an origin from which the sequence would go on without repeating any value that

@@ -225,6 +225,12 @@ impl Part {
         self.segment().is_some_and(|segment| segment.newest_stamp > snapshot)
     }
 
+    /// False if all its versions were created by `horizon`.
+    pub fn may_have_rows_after(&self, horizon: Timestamp) -> bool {
+        self.has_stamps_after(horizon)
+            || self.history.commits.iter().any(|commit| !commit.effect.created.is_empty())
+    }
+
     /// Whether finding what `snapshot` sees of it may take much longer than opening it does.
     pub fn is_far_ahead_of(&self, snapshot: Timestamp) -> bool {
         const FEW_COMMITS: usize = 256;

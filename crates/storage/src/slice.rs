@@ -414,6 +414,12 @@ impl SliceRows {
         self.state.tablets.keys().copied().collect()
     }
 
+    /// Those of them that have a commit after `timestamp`.
+    pub fn tables_changed_after(&self, timestamp: Timestamp) -> impl Iterator<Item = TableId> {
+        let changed = self.state.tablets.iter().filter(move |(_, it)| it.latest_commit > timestamp);
+        changed.map(|(&table, _)| table)
+    }
+
     /// The transactions with unresolved changes to a table.
     pub fn writers(&self, table: TableId) -> Vec<TransactionId> {
         self.tablet(table)
@@ -486,10 +492,12 @@ impl SliceRows {
     }
 
     /// The part of [`undo_bytes`](Self::undo_bytes) that is in segments which were deleted whole.
-    /// They took that space before, so it is no reason to give up a snapshot.
+    /// Those that are older than the horizon took that space before, so it is no reason to give up
+    /// a snapshot. Only they are included, since later ones could pile up without end.
     pub fn emptied_bytes(&self) -> u64 {
         let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.active());
-        let emptied = parts.filter(|(_, part)| part.was_emptied);
+        let emptied =
+            parts.filter(|(_, part)| part.was_emptied && !part.may_have_rows_after(self.horizon()));
         emptied.map(|(_, part)| part.bytes_of(part.retained_before_images(self.horizon()))).sum()
     }
 

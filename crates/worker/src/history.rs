@@ -6,6 +6,9 @@
 //! fails with "snapshot too old". Snapshots of the last few seconds are never passed, so that short
 //! queries do not pay for a long one.
 //!
+//! Tables that are truncated, rewritten or dropped stay until the council's horizon passes that. If
+//! those that were also made since the horizon fill the budget, the council is asked to move it.
+//!
 //! A silent gateway may never return, so its snapshots must fail nobody else. A worker asks the
 //! council to release them well before the budget, the disk or a quota is used up.
 //!
@@ -35,6 +38,7 @@ const DERIVED_SWEEP_INTERVAL: Duration = Duration::from_secs(20);
 const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 /// A horizon that nobody holds moves several times in this time.
 const HORIZON_IS_HELD_AFTER: Duration = Duration::from_secs(10);
+const REPLACED_TABLES_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SAMPLES: usize = 64;
 /// Each file of history takes memory too, so it is charged at least this fraction of the budget.
 const MAX_HISTORY_FILES: u64 = 16_384;
@@ -81,6 +85,7 @@ impl Worker {
         let Budgets { undo_bytes: undo_budget, journal_memory, .. } = budgets;
         let (mut samples, mut horizon) = (TimestampSamples::default(), Timestamp::default());
         let (mut short_since, mut last_move, mut swept_at) = (None, None, Instant::now());
+        let mut last_limited = (Instant::now(), self.council.horizon());
         let memory_per_copy = store.settings().summary_bytes as u64 / SHARE_OF_SUMMARIES;
         loop {
             self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
@@ -106,6 +111,12 @@ impl Worker {
             let is_short = used > undo_budget / 2 || in_memory > journal_memory / 2;
             self.ask_for_room(is_short, disk_reserve, &mut last_move).await;
             self.limit_history(undo_budget, memory_per_copy, disk_reserve, &mut short_since).await;
+            if last_limited.0.elapsed() >= REPLACED_TABLES_INTERVAL {
+                if last_limited.1 == self.council.horizon() {
+                    self.limit_replaced_tables(undo_budget.saturating_sub(used)).await;
+                }
+                last_limited = (Instant::now(), self.council.horizon());
+            }
             let is_full = used > undo_budget && self.participant.enforce_undo_budget().is_none();
             if (is_full || in_memory > journal_memory)
                 && let Some(forced) = samples.take_after(horizon)
@@ -140,6 +151,20 @@ impl Worker {
                 || self.participant.is_much_of_a_temporary_quota_used())
         {
             _ = self.council.make_room().await;
+        }
+    }
+
+    /// Only the council knows which tables have been replaced since its horizon.
+    async fn limit_replaced_tables(&self, room: u64) {
+        let (horizon, mut sizes) = (self.council.horizon(), BTreeMap::<TableId, u64>::new());
+        for copy in self.copies_in_service() {
+            let state = copy.inspect();
+            for table in state.rows().tables_changed_after(horizon) {
+                *sizes.entry(table).or_default() += state.rows().size(table).bytes;
+            }
+        }
+        if sizes.values().sum::<u64>() > room {
+            _ = self.council.limit_replaced_tables(sizes, room).await;
         }
     }
 

@@ -12,7 +12,7 @@
 
 mod quota;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -312,6 +312,21 @@ impl Catalog {
             (left, horizon) = (left - commit.uncharged_bytes(), commit.timestamp);
         }
         horizon
+    }
+
+    /// The least horizon after which the tables that are both made and replaced fit in `room`.
+    /// Those that the horizon already sees took their space before, and are not counted.
+    pub fn horizon_to_fit(&self, sizes: &BTreeMap<TableId, u64>, room: u64) -> Timestamp {
+        let is_new =
+            |it: &Replacement| self.base.get(&it.key).and_then(|old| old.table) != Some(it.table);
+        let sized = |it: Replacement| Some((it.decided, *sizes.get(&it.table)?));
+        let replaced = Vec::from_iter(self.replacements().filter(is_new).filter_map(sized));
+        let mut total = 0;
+        let excess = replaced.into_iter().rfind(|(_, bytes)| {
+            total += bytes;
+            total > room
+        });
+        excess.map(|(decided, _)| decided).unwrap_or_default()
     }
 
     /// Installs the changes of a transaction that is decided at `timestamp`.

@@ -34,6 +34,16 @@ impl Client {
         self.ask(Question::TimeOf(timestamp)).await
     }
 
+    /// Whether the snapshot shows a commit to one of these tables that was decided later, and that
+    /// `AS OF` therefore leaves out at the snapshot's time.
+    pub async fn hides_commits_at(
+        &self,
+        tables: BTreeSet<TableId>,
+        snapshot: Timestamp,
+    ) -> Result<bool, CouncilError> {
+        self.ask(Question::HidesCommitsAt(tables, snapshot)).await
+    }
+
     /// An entry for `key` that owns the rows which the key had at `timestamp`. If the key had none
     /// then, it is the first that it had later. It comes with how to read those rows without
     /// the commits that have since been backdated past `timestamp`. No further commit can be, once
@@ -102,6 +112,16 @@ impl Client {
         self.propose::<()>(Command::CutHistory(cuts.clone())).await?;
         self.cache.rest.write().learn_cuts(cuts);
         Ok(())
+    }
+
+    /// Gives up the oldest snapshots, if the tables that have been both made and replaced since
+    /// take more than `room`. `sizes` are one worker's bytes of each table that may be among them.
+    pub async fn limit_replaced_tables(
+        &self,
+        sizes: BTreeMap<TableId, u64>,
+        room: u64,
+    ) -> Result<(), CouncilError> {
+        self.ask(Question::LimitReplacedTables { sizes, room }).await
     }
 
     /// For a worker: when this table was replaced, if it is kept only as history.

@@ -22,7 +22,7 @@ const SNAPSHOTS_YIELD_AFTER: u32 = 60;
 /// An hour. A silent gateway may only be paused. But its machine may be gone for good, and until
 /// the horizon moves no dropped table is deleted.
 const SNAPSHOTS_RELEASED_AFTER: u32 = 7_200;
-/// A snapshot that is younger than this is never given up for the old versions of the catalog.
+/// A snapshot that is younger than this is never given up for old catalog entries or their tables.
 const SAFE_SNAPSHOT_AGE: usize = 10;
 
 #[derive(Default)]
@@ -36,6 +36,8 @@ pub(super) struct Gateways {
     watches: BTreeMap<(GatewayId, Incarnation), Watch>,
     /// The last timestamp at each of the latest reviews, oldest first.
     issued: VecDeque<Timestamp>,
+    /// Some worker has no room for the tables that earlier snapshots would keep.
+    least_horizon: Timestamp,
 }
 
 #[derive(Default)]
@@ -62,6 +64,10 @@ impl Gateways {
         for watch in self.watches.values_mut().filter(|it| it.silent_for >= SNAPSHOTS_YIELD_AFTER) {
             watch.silent_for = watch.silent_for.max(SNAPSHOTS_RELEASED_AFTER);
         }
+    }
+
+    pub fn give_up_snapshots_before(&mut self, horizon: Timestamp) {
+        self.least_horizon = self.least_horizon.max(horizon);
     }
 
     /// `last_issued` must be read while `state` is held, so that a gateway which is not in it has
@@ -95,7 +101,8 @@ impl Gateways {
         if self.issued.len() > SAFE_SNAPSHOT_AGE
             && let Some(old_enough) = self.issued.pop_front()
         {
-            horizon = horizon.max(state.catalog.least_horizon().min(old_enough));
+            let least = state.catalog.least_horizon().max(self.least_horizon);
+            horizon = horizon.max(least.min(old_enough));
         }
         if horizon > state.horizon {
             review.commands.push(Command::AdvanceHorizon(horizon));

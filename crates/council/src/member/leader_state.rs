@@ -294,6 +294,11 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().history.time_of(timestamp)))
             }
+            Question::HidesCommitsAt(ref tables, at) => {
+                self.confirmations.call(()).await?;
+                let history = &machine.state().history;
+                Some(encode(&tables.iter().any(|&it| history.before_backdated(it, at).is_some())))
+            }
             Question::TableEntryAt(ref key, timestamp, seen_at) => {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().table_entry_at(key, timestamp, seen_at)))
@@ -326,6 +331,11 @@ impl LeaderState {
             Question::Healing => {
                 self.confirmations.call(()).await?;
                 Some(encode(&self.healer.report()))
+            }
+            Question::LimitReplacedTables { ref sizes, room } => {
+                let horizon = machine.state().catalog.horizon_to_fit(sizes, room);
+                self.gateways.lock().give_up_snapshots_before(horizon);
+                Some(encode(&()))
             }
             Question::MakeRoom => {
                 self.gateways.lock().make_room();
@@ -394,7 +404,7 @@ impl LeaderState {
         let last_commit = state.history.time_of(first).unwrap_or(i64::MIN);
         let issued = TimestampReply {
             first,
-            now: now.max(last_commit),
+            now: state.history.time_to_tell(now),
             time: before_next_commit.max(last_commit),
             update: state.update(Subscription::MapAndCatalog, wanted.known),
             last_changed,

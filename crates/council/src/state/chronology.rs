@@ -111,6 +111,12 @@ impl Chronology {
         (time.now + ROUNDING < until + time.elapsed).then_some(until)
     }
 
+    /// The time that gateways are told. Like the next commit, it waits out a small step back.
+    pub fn time_to_tell(&self, now: i64) -> i64 {
+        let until = self.periods.back().map(|period| period.until);
+        until.filter(|until| (now..=now + MAX_STEP_BACK).contains(until)).unwrap_or(now)
+    }
+
     /// Notes an entry, which could issue timestamps from `first` on, and left `last` as the last.
     pub fn note(&mut self, time: EntryTime, first: Timestamp, last: Timestamp) {
         match self.periods.back_mut().filter(|period| period.includes(time)) {

@@ -383,6 +383,11 @@ impl History {
         self.chronology.time_of(timestamp)
     }
 
+    /// See [`Chronology::time_to_tell`].
+    pub fn time_to_tell(&self, now: i64) -> i64 {
+        self.chronology.time_to_tell(now)
+    }
+
     /// See [`Chronology::stepped_back_from`].
     pub fn stepped_back_from(&self, time: EntryTime) -> Option<i64> {
         self.chronology.stepped_back_from(time)

@@ -171,12 +171,17 @@ impl StatementContext<'_> {
         rows.boxed()
     }
 
-    /// Ends a query's rows with an error if they have numbers that a sequence will give again.
+    /// Fails a query in place of any batch with numbers that a sequence will give again. A cursor
+    /// may never be read to its end, so one check there would not do.
     pub fn with_draws_checked(&self, rows: Batches) -> Batches {
-        let (counters, moments) = (self.services.counters().clone(), self.client.moments.clone());
-        let checking = async move { counters.check(&moments.draws, DrawnFor::Result).await };
-        let failure = futures::stream::once(checking).filter_map(async |it| it.err().map(Err));
-        rows.chain(failure).boxed()
+        let draws = self.client.moments.draws.lock().follow();
+        let query = (rows, self.services.counters().clone(), draws);
+        futures::stream::try_unfold(query, |(mut rows, counters, draws)| async move {
+            let batch = rows.next().await.transpose()?;
+            counters.check(&draws, DrawnFor::Result).await?;
+            Ok(batch.map(|batch| (batch, (rows, counters, draws))))
+        })
+        .boxed()
     }
 
     /// Locks all of a table's rows. A temporary table needs no lock, since no other session can use
@@ -185,6 +190,9 @@ impl StatementContext<'_> {
         if table.is_temporary {
             self.transaction.mark_private(table.shape.id);
             return Ok(());
+        }
+        if table.definition.query.is_some() {
+            self.transaction.note_old_copy(table.shape.id);
         }
         self.transaction.lock_where(&table.shape, &Filter::default(), mode).await.map_err(failed)
     }

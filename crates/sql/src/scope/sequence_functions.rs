@@ -287,9 +287,8 @@ impl Caller {
         }
         let next = i128::from(value) + if is_used { definition.increment.into() } else { 0 };
         let author = self.scope.identity.catalog_author();
-        wait_for(self.scope.services.counters().set(&sequence, next, author))?;
-        // A statement that sets a sequence itself must not fail for that.
-        self.scope.moments.draws.lock().clear();
+        let draws = &self.scope.moments.draws;
+        wait_for(self.scope.services.counters().set(&sequence, next, author, draws))?;
         if is_used {
             self.scope.identity.last_values.lock().set(sequence.oid, value);
         }

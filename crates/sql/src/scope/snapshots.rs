@@ -19,10 +19,15 @@ impl ExportedSnapshots {
     }
 
     /// Call this when a statement has ended. It calls `export` if the snapshot has just been named.
-    pub fn complete(&self, export: impl FnOnce() -> Option<Timestamp>) {
-        if let Some((_, snapshot @ None)) = &mut *self.0.lock() {
-            *snapshot = export();
+    pub fn complete<E>(
+        &self,
+        export: impl FnOnce() -> Result<Option<Timestamp>, E>,
+    ) -> Result<(), E> {
+        let mut exported = self.0.lock();
+        if let Some((name, _)) = exported.take_if(|(_, snapshot)| snapshot.is_none()) {
+            *exported = Some((name, export()?));
         }
+        Ok(())
     }
 
     /// The process id of the session that would have given this name.

@@ -241,9 +241,11 @@ impl Session {
         let is_duplicate = |error: &SqlError| error.state == SqlState::UNIQUE_VIOLATION;
         if may_store_draws
             && !draws.lock().is_empty()
-            && outcome.as_ref().map_or_else(is_duplicate, |_| transaction.has_written())
+            && outcome.as_ref().err().is_none_or(is_duplicate)
         {
-            Box::pin(self.services.counters().check(draws, DrawnFor::Table)).await?;
+            let is_stored = outcome.is_err() || transaction.has_written();
+            let purpose = if is_stored { DrawnFor::Table } else { DrawnFor::Result };
+            Box::pin(self.services.counters().check(draws, purpose)).await?;
         }
         outcome
     }

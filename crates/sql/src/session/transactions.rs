@@ -326,7 +326,9 @@ impl Session {
     pub(super) fn end_statement<T>(&mut self, outcome: Result<T>) -> Result<T> {
         let Some(open) = &mut self.open else { return outcome };
         open.has_answered = open.has_snapshot;
-        self.client.identity.exported.complete(|| open.transaction.export_snapshot());
+        let exported =
+            self.client.identity.exported.complete(|| open.transaction.export_snapshot());
+        let outcome = outcome.and_then(|answer| exported.map(|()| answer).map_err(failed));
         if open.transaction.has_written() {
             let layout = self.services.council().map().layout.clone();
             for warning in crate::statements::skew_warnings(&mut open.transaction, &layout)? {

@@ -113,9 +113,7 @@ pub async fn run_candidate(
                 context.client.activity.set_query(&query);
                 explain_listing(context, command, (plan, &query), values);
                 let lock = lock_of(command).map(|mode| (mode, &plan.dependencies));
-                let rows = Box::pin(run_query(context, query, lock)).await?;
-                let draws = plan.dependencies.draws_numbers;
-                Some((0, Some(if draws { context.with_draws_checked(rows) } else { rows })))
+                Some((0, Some(Box::pin(run_query(context, query, lock)).await?)))
             }
             None => None,
         },
@@ -151,6 +149,13 @@ pub async fn run_candidate(
         }
     };
     let Some((count, batches)) = done else { return Ok(None) };
+    let may_yet_draw = match path {
+        ExecutionPath::Keyed(_) => false,
+        ExecutionPath::Query(_) | ExecutionPath::Bulk(_) => plan.dependencies.draws_numbers,
+        // Its parts have plans of their own.
+        ExecutionPath::ModifyingWith(_) => true,
+    };
+    let batches = batches.map(|it| if may_yet_draw { context.with_draws_checked(it) } else { it });
     // The zero is where PostgreSQL once gave the new row's oid.
     let tag =
         verb.map(|verb| format!("{verb} {}{count}", if verb == "INSERT" { "0 " } else { "" }));

@@ -8,6 +8,7 @@ fn a_checkpoint_keeps_which_segments_are_outside_the_undo_budget() {
     let mut sales = Sales::new();
     sales.bulk(BulkAction::Insert, (0..256).map(|n| [n, n / 128, 1])).unwrap();
     sales.commit();
+    sales.forget_the_past();
     let before = sales.all(1).unwrap();
 
     sales.bulk(BulkAction::Replace, (128..256).map(|n| [n, 1, 2])).unwrap();

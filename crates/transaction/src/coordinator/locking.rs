@@ -36,8 +36,8 @@ use understudy_host::{Bug, probe};
 use understudy_placement::{MapVersion, SliceId, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
-use super::Transaction;
 use super::reading::{KeysBySlice, Reads, small_share};
+use super::{ReadPoint, Transaction};
 use crate::protocol::{
     Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow,
 };
@@ -138,14 +138,22 @@ impl Transaction {
         self.claim(table.id).await?;
         match inserts {
             true => self.declare_inserts(table.id).await?,
-            false => self.declare_reads(&[table.id]).await?,
+            false => {
+                self.declare_reads(&[table.id]).await?;
+                self.sources.note_lock(table, keys.iter().map(|key| Filter::for_key(table, key)));
+            }
         }
         let (revisited, unfinished) =
             (self.writes.sent.among(table.id, keys), &mut self.writes.sent.unfinished_locks);
         let earlier = unfinished.len();
         unfinished.extend((!revisited.is_empty()).then(|| (table.clone(), revisited)));
         let mut rows = self.take_locks(table, keys).await?;
-        if !self.definitions.is_private(table.id) && !self.writes.touch(table.id) {
+        if !inserts {
+            self.sources.locked_upto = self.snapshot();
+        }
+        if !self.definitions.is_private(table.id)
+            && !self.has_written_since(&ReadPoint::default(), table.id)
+        {
             self.locks.note_granted(table.id);
         }
         self.writes.sent.unfinished_locks.truncate(earlier);
@@ -361,6 +369,9 @@ impl Transaction {
         }
         self.locks.open_call = None;
         self.locks.ranges.push((table.clone(), filter.clone(), mode));
+        if mode == LockMode::Exclusive {
+            self.sources.note_lock(table, std::iter::once(filter).cloned());
+        }
         self.locks.note_granted(table.id);
         self.snapshot.is_behind = true;
         Ok(())
@@ -369,10 +380,16 @@ impl Transaction {
     /// A lock is on a table's storage, and keeps nobody out if that had been replaced when it was
     /// granted. `now` must have been asked for since then.
     pub(super) fn check_locked_tables(&mut self, now: Timestamp) -> Result<()> {
-        match std::mem::take(&mut self.locks.unchecked).is_empty() {
-            true => Ok(()),
-            false => self.check_catalog(now),
+        let mut outcome = Ok(());
+        for table in std::mem::take(&mut self.locks.unchecked) {
+            let key = self.catalog.key_of_table(table);
+            if let Err(changed) = self.council().check_catalog(&key, self.snapshot(), now) {
+                // A statement that asks again, after a rollback to a savepoint, must fail again.
+                self.locks.ranges.retain(|(locked, ..)| locked.id != table);
+                outcome = Err(changed.into());
+            }
         }
+        outcome
     }
 
     fn range_requests(

@@ -97,11 +97,17 @@ impl Transaction {
 
     /// Fixes the snapshot, and gives the timestamp at which others see what this transaction does.
     /// `None` if it has no snapshot of its own yet.
-    pub fn export_snapshot(&mut self) -> Option<Timestamp> {
-        (self.snapshot.is_taken() && self.provisional.is_none()).then(|| {
-            (self.snapshot.is_fixed, self.backdating.is_ruled_out) = (true, true);
-            self.moment_of_sources().at
-        })
+    pub fn export_snapshot(&mut self) -> Result<Option<Timestamp>> {
+        if !self.snapshot.is_taken() || self.provisional.is_some() {
+            return Ok(None);
+        }
+        let at = self.moment_of_sources().at;
+        // No one timestamp shows both its sources as of the start, and its newer targets.
+        if at < self.snapshot.at && self.sources.has_targets() {
+            return Err(TransactionError::FixedSnapshot);
+        }
+        (self.snapshot.is_fixed, self.backdating.is_ruled_out) = (true, true);
+        Ok(Some(at))
     }
 
     /// Starts at a snapshot that was exported on this gateway, by a transaction that is still open.
@@ -146,7 +152,7 @@ impl Transaction {
         if must_move {
             self.move_snapshot_or_pin(moment).await?;
         }
-        self.snapshot.is_behind = false;
+        (self.snapshot.is_behind, self.sources.locked_upto) = (false, self.snapshot.at);
         Ok(())
     }
 

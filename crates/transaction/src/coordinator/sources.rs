@@ -18,6 +18,7 @@
 //! 4. The check of a constraint has no sources, and its locks leave a source a source.
 //! 5. A copy replaces another unvalidated only if no writer has used the old one meanwhile. Such a
 //!    writer comes before the new copy in the serial order, which must then not lack its changes.
+//! 6. Nor may a copy lack a commit that is older than rows which its transaction overwrites.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,10 +28,10 @@ use understudy_host::{Bug, probe};
 use understudy_placement::Timestamp;
 use understudy_rows::{Filter, TableId, TableShape};
 
-use super::Transaction;
 use super::reading::Reads;
 use super::snapshot::Moment;
-use crate::Result;
+use super::{ReadPoint, Transaction};
+use crate::{Result, TransactionError};
 
 /// What a transaction's reads are for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,6 +61,12 @@ pub(super) struct Sources {
     copies: Vec<CopiedRows>,
     /// The tables that constraints have read.
     checked: BTreeSet<TableId>,
+    /// The committed copies that it has locked, as it does before it replaces or renames one.
+    old_copies: BTreeSet<TableId>,
+    /// The rows that it has locked for a change since it began its first copy.
+    locked: Reads,
+    /// Its snapshot after the latest lock, and so the newest that those rows can be.
+    pub locked_upto: Timestamp,
     /// The council has found that a writer used a copy which this transaction replaces.
     old_copy_was_used: bool,
     /// The snapshot could not move, because of a table that might have been a source.
@@ -91,6 +98,10 @@ impl Sources {
         self.start.is_some() || !self.copies.is_empty()
     }
 
+    pub fn has_targets(&self) -> bool {
+        !self.targets.is_empty()
+    }
+
     pub fn are_copied(&self) -> bool {
         matches!(self.reads_for, ReadsFor::Copy(_))
     }
@@ -103,6 +114,13 @@ impl Sources {
     pub fn note_write(&mut self, table: TableId) {
         if !self.are_copied() {
             self.copies.iter_mut().for_each(|copy| _ = copy.written_since.insert(table));
+        }
+    }
+
+    /// For rows that are locked in order to be overwritten.
+    pub fn note_lock(&mut self, table: &Arc<TableShape>, filters: impl Iterator<Item = Filter>) {
+        if !self.copies.is_empty() {
+            filters.for_each(|filter| self.locked.add(table, filter));
         }
     }
 
@@ -145,12 +163,29 @@ impl Transaction {
         start.unwrap_or(self.snapshot.moment())
     }
 
-    /// A time for which `AS OF` shows the sources as they are now read, in microseconds since 1970.
-    pub async fn time_of_sources(&mut self) -> Result<i64> {
+    /// A time for which `AS OF` shows what has just been read for this copy, in microseconds since
+    /// 1970. There may be none, because `AS OF` hides a backdated commit until its decision.
+    pub async fn time_of_sources(&self, copy: TableId) -> Result<Option<i64>> {
         let (Moment { at, time }, council) = (self.moment_of_sources(), self.council());
-        match time {
-            Some(time) => Ok(time),
-            None => Ok(council.time_of(at).await?.unwrap_or_else(|| council.time_of_day())),
+        let mut reads = Reads::default();
+        for (occasion, table) in self.unadopted_reads().filter(|(it, _)| it.copy == Some(copy)) {
+            reads.merge(self.sources.reads[&occasion].of(table));
+        }
+        if !council.hides_commits_at(reads.tables().collect(), at).await? {
+            return Ok(Some(match time {
+                Some(time) => time,
+                None => council.time_of(at).await?.unwrap_or_else(|| council.time_of_day()),
+            }));
+        }
+        let now = self.coordinator.moment().await?;
+        let keys = Vec::from_iter(reads.tables().filter_map(|it| self.sources.keys.get(&it)));
+        let latest = council.catalog_at(now.at)?;
+        if keys.iter().any(|key| latest.get(key) != self.catalog.committed.get(key)) {
+            return Ok(None);
+        }
+        match self.check_unchanged(&reads, at, now.at).await {
+            Err(TransactionError::Conflict { .. }) => Ok(None),
+            checked => checked.map(|()| now.time),
         }
     }
 
@@ -175,6 +210,11 @@ impl Transaction {
         });
         self.sources.reads_for = ReadsFor::Copy(table);
         Ok(())
+    }
+
+    /// Says that this table is a copy, whose place one of the transaction's own may take.
+    pub fn note_old_copy(&mut self, table: TableId) {
+        self.sources.old_copies.insert(table);
     }
 
     /// Fails if a copy's catalog entry has changed since the sources were as they are now read. To
@@ -210,6 +250,10 @@ impl Transaction {
         self.sources.targets.contains(&table) || self.writes.touch(table)
     }
 
+    fn has_become_target(&self, source: TableId) -> bool {
+        self.with_successor(source).any(|it| self.is_target(it))
+    }
+
     /// The source, and the storage that its catalog entry owns at the snapshot.
     fn with_successor(&self, source: TableId) -> impl Iterator<Item = TableId> {
         let entry = self.sources.keys.get(&source).and_then(|key| self.catalog.committed.get(key));
@@ -230,15 +274,19 @@ impl Transaction {
         self.adopt(binding).await
     }
 
-    /// Adopts the reads that must hold at the commit.
+    /// Adopts the reads that must hold at the commit, and checks those that must hold before it.
     pub(super) async fn adopt_binding_reads(&mut self) -> Result<()> {
-        self.adopt(self.binding_reads()).await
+        if self.sources.reads.is_empty() {
+            return Ok(());
+        }
+        self.adopt(self.binding_reads()).await?;
+        Box::pin(self.check_copies_against_overwrites()).await
     }
 
-    /// The same, once the council has found that [a replaced copy](Self::replaced_copies) was used.
+    /// Adopts more, once the council has found that [an old copy](Self::replaced_copies) was used.
     pub(super) async fn adopt_copied_reads(&mut self) -> Result<()> {
         self.sources.old_copy_was_used = true;
-        self.adopt_binding_reads().await
+        self.adopt(self.binding_reads()).await
     }
 
     /// The reads of sources that must hold, given all that the transaction has done.
@@ -252,12 +300,12 @@ impl Transaction {
         };
         let seen = sources.copies_behind(|copy| copy.is_read);
         let current = sources.copies_behind(|copy| {
-            is_acted_on(copy) || sources.old_copy_was_used && self.replaced_by(copy).is_some()
+            is_acted_on(copy) || sources.old_copy_was_used && self.is_kept(copy)
         });
         let is_binding = |&(occasion, table): &(Occasion, TableId)| match occasion {
             Occasion { is_as_of_start: true, copy, .. } => {
                 copy.is_none_or(|copy| seen.contains(&copy))
-                    && self.with_successor(table).any(|it| self.is_target(it))
+                    && self.has_become_target(table)
                     && !self.planted(Bug::WriteUnvalidatedSource)
             }
             Occasion { copy, .. } => copy.is_some_and(|copy| current.contains(&copy)),
@@ -280,41 +328,86 @@ impl Transaction {
                 probe!("transaction: a copy's sources are validated");
                 self.catalog.tighten();
             }
-            if let Some(key) = self.sources.keys.get(&table) {
-                self.check_entry_was_the_same(key, occasion.at)?;
-                self.catalog.rely_on(key);
-            }
+            self.sources.keys.get(&table).into_iter().for_each(|key| self.catalog.rely_on(key));
             self.check_catalog(self.snapshot())?;
-            Box::pin(self.declare_reads(&[table])).await?;
-            let reads = self.sources.reads[&occasion].of(table);
-            if occasion.at < self.snapshot() {
-                Box::pin(self.check_unchanged(&reads, occasion.at, self.snapshot())).await?;
-            }
-            self.reads.merge(reads);
+            Box::pin(self.check_read(occasion, table, self.snapshot())).await?;
+            self.reads.merge(self.sources.reads[&occasion].of(table));
             self.sources.reads.entry(occasion).and_modify(|reads| reads.remove(table));
         }
         Ok(())
     }
 
-    /// The committed storage whose place the copy takes.
-    fn replaced_by(&self, copy: &CopiedRows) -> Option<TableId> {
-        let mut entries = self.catalog.own.iter();
-        let (key, _) = entries.find(|(_, it)| it.iter().any(|it| it.table == Some(copy.table)))?;
-        self.catalog.committed.get(key)?.table
+    /// Fails unless what was read of a source is the same at `upto`.
+    async fn check_read(
+        &mut self,
+        occasion: Occasion,
+        table: TableId,
+        upto: Timestamp,
+    ) -> Result<()> {
+        if let Some(key) = self.sources.keys.get(&table) {
+            self.check_entry_was_the_same(key, occasion.at)?;
+        }
+        self.declare_reads(&[table]).await?;
+        if occasion.at < upto {
+            let reads = self.sources.reads[&occasion].of(table);
+            self.check_unchanged(&reads, occasion.at, upto).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the copy has been neither rolled back nor replaced.
+    fn is_kept(&self, copy: &CopiedRows) -> bool {
+        self.catalog.own.values().flatten().any(|entry| entry.table == Some(copy.table))
+    }
+
+    /// The unadopted reads behind the copies that it keeps.
+    fn copied_reads(&self) -> impl Iterator<Item = (Occasion, TableId)> {
+        let behind = self.sources.copies_behind(|copy| self.is_kept(copy));
+        self.unadopted_reads().filter(move |(it, _)| it.copy.is_some_and(|it| behind.contains(&it)))
+    }
+
+    /// Whether the transaction changes or removes the committed entry that owns the table.
+    fn redefines(&self, table: TableId) -> bool {
+        let mut entries =
+            self.catalog.changed_keys().filter_map(|it| self.catalog.committed.get(it));
+        entries.any(|entry| entry.table == Some(table))
     }
 
     /// For invariant 5: each old copy, with the timestamp after which no writer may have used it.
     pub(super) fn replaced_copies(&self) -> Vec<(Resource, Timestamp)> {
-        let replacement = |copy: &CopiedRows| {
-            let (old, behind) =
-                (self.replaced_by(copy)?, self.sources.copies_behind(|it| it.table == copy.table));
-            let is_behind = |(occasion, _): &(Occasion, _)| {
-                !occasion.is_as_of_start && occasion.copy.is_some_and(|it| behind.contains(&it))
-            };
-            let read_at = self.unadopted_reads().filter(is_behind).map(|(it, _)| it.at).min()?;
-            Some((Resource::table(old), read_at))
+        let reads = self.copied_reads().filter(|(it, _)| !it.is_as_of_start);
+        let Some(read_at) = reads.map(|(it, _)| it.at).min() else { return Vec::new() };
+        let replaced = self.sources.old_copies.iter().filter(|&&old| self.redefines(old));
+        replaced.map(|&old| (Resource::table(old), read_at)).collect()
+    }
+
+    /// For invariant 6. The sources may go on changing after those rows, as beside any copy.
+    async fn check_copies_against_overwrites(&mut self) -> Result<()> {
+        let mut overwritten = Reads::default();
+        for table in self.sources.locked.tables() {
+            if self.has_overwritten_since(&ReadPoint::default(), table) || self.redefines(table) {
+                overwritten.merge(self.sources.locked.of(table));
+            }
+        }
+        if overwritten.is_empty() {
+            return Ok(());
+        }
+        let upto = match self.snapshot.is_behind {
+            true => self.coordinator.timestamp().await?,
+            false => self.sources.locked_upto,
         };
-        self.sources.copies.iter().filter_map(replacement).collect()
+        for (occasion, table) in Vec::from_iter(self.copied_reads()) {
+            if occasion.at >= upto || occasion.is_as_of_start && !self.has_become_target(table) {
+                continue;
+            }
+            match self.check_unchanged(&overwritten, occasion.at, upto).await {
+                Err(TransactionError::Conflict { .. }) => {
+                    self.check_read(occasion, table, upto).await?
+                }
+                checked => checked?,
+            }
+        }
+        Ok(())
     }
 
     /// The catalog entries that may be given new storage meanwhile, since the transaction has used

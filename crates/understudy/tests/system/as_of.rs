@@ -492,3 +492,14 @@ async fn the_present_lacks_no_commit_after_several_small_steps_back() {
         Err(error) => assert_eq!(error.code().unwrap().code(), "72000"),
     }
 }
+
+#[tokio::test]
+async fn the_time_follows_a_council_whose_clocks_are_set_back() {
+    let (system, folder) = start_with_wrong_clock("council-", 7_200_000);
+    let client = system.connect().await;
+    let soon = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3_600;
+    let is_ahead = format!("SELECT now() > to_timestamp({soon})");
+    assert_eq!(rows(&client, &is_ahead).await, ["t"]);
+    set_clock_error(&folder, 0);
+    crate::support::until(&client, &is_ahead, &["f"]).await;
+}

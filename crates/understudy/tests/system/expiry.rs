@@ -1,6 +1,7 @@
 //! Deleting a table's oldest rows, which fill whole segments.
 
-use crate::support::{System, refusal, rows};
+use crate::constraints::on_two_gateways;
+use crate::support::{System, refusal, rows, until};
 
 const LOAD: &str = "CREATE TABLE sale (id int PRIMARY KEY, day int, note text) ORDER BY (day)";
 
@@ -34,4 +35,42 @@ async fn old_days_are_deleted_whatever_the_undo_budget() {
     assert_eq!(rows(&client, by_day).await, ["2 20000", "3 1"]);
     system.check();
     assert_eq!(rows(&reader, by_day).await, before);
+}
+
+#[tokio::test]
+async fn a_gateway_that_saw_the_table_empty_deletes_its_segments_whole() {
+    let system = System::start(&["--workers", "2", "--gateways", "2", "--set", "undo_budget=1MiB"]);
+    let [loader, other] = on_two_gateways(&system).await;
+    rows(&loader, LOAD).await;
+    assert_eq!(rows(&other, "SELECT count(*) FROM sale").await, ["0"]);
+    rows(&loader, &format!("INSERT INTO sale {}", wide_rows(40_000))).await;
+    assert_eq!(other.execute("DELETE FROM sale WHERE day < 2", &[]).await.unwrap(), 40_000);
+}
+
+/// They take about 50 bytes each on disk, and are so wide that they go straight into segments.
+fn wide_rows(count: u32) -> String {
+    let note = "repeat('-', 3000) || md5(n::text) || md5((-n)::text) || md5((n + 0.5)::text)";
+    format!("SELECT n, 0, {note} FROM generate_series(1, {count}) n")
+}
+
+#[tokio::test]
+async fn an_idle_reader_is_given_up_for_rows_that_were_both_loaded_and_removed_since() {
+    let reload_beside_a_reader = async |removal| {
+        let settings = ["--workers=2", "--set=undo_budget=1MiB", "--set=history_retention=0"];
+        let system = System::start(&settings);
+        let (client, reader) = (system.connect().await, system.connect().await);
+        rows(&client, &format!("{LOAD}; INSERT INTO sale VALUES (0, 0, 'first')")).await;
+        rows(&reader, "BEGIN; SELECT count(*) FROM sale").await;
+        for _ in 0..8 {
+            rows(&client, &format!("INSERT INTO sale {}", wide_rows(8_000))).await;
+            rows(&client, removal).await;
+        }
+        let is_small = "SELECT max(stored_bytes) < 2 << 20 FROM understudy.workers";
+        until(&client, is_small, &["t"]).await;
+        assert_eq!(refusal(&reader, "SELECT note FROM sale WHERE id = 0").await.0, "72000");
+    };
+    tokio::join!(
+        reload_beside_a_reader("DELETE FROM sale"),
+        reload_beside_a_reader("TRUNCATE sale")
+    );
 }

@@ -87,3 +87,12 @@ async fn a_sequence_stays_past_the_rows_of_an_old_snapshot() {
         assert_eq!(rows(&dump, &format!("{position}; COMMIT")).await, [expected]);
     }
 }
+
+#[tokio::test]
+async fn a_transaction_that_reads_at_two_timestamps_exports_neither() {
+    let (_system, [exporter, _, till]) = start().await;
+    rows(&exporter, "SET sources_as_of_start = on; BEGIN; SELECT 1").await;
+    rows(&till, SALE).await;
+    assert_eq!(rows(&exporter, &format!("LOCK TABLE sales; {COUNT}")).await, ["101"]);
+    assert_eq!(refusal(&exporter, "SELECT pg_export_snapshot()").await.0, "40001");
+}

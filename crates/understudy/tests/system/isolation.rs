@@ -639,9 +639,16 @@ async fn an_insert_that_waits_for_its_table_keeps_no_number_that_setval_has_pass
 async fn a_statement_fails_if_its_sequence_is_set_back_while_it_draws() {
     let (system, drawer, _) = start().await;
     let setter = system.connect().await;
+    rows(&setter, &format!("{TABLES}; CREATE SEQUENCE other")).await;
     // It runs until the sequence is set to a negative number.
     let query = "SELECT 1 FROM generate_series(1, 1000000000000) WHERE nextval('gate') < 0 LIMIT 1";
-    for statement in [query, &format!("CREATE TABLE kept AS {query}")] {
+    for statement in [
+        query,
+        &format!("CREATE TABLE kept AS {query}"),
+        &format!("WITH none AS (DELETE FROM a WHERE k = 9) {query}"),
+        &format!("SELECT setval('other', n) FROM ({query}) drawn (n)"),
+        &format!("DECLARE c CURSOR FOR {query}; FETCH 1 c"),
+    ] {
         rows(&setter, "CREATE SEQUENCE gate MINVALUE -1000000000 START 1").await;
         rows(&drawer, "BEGIN; SELECT 1").await;
         let setting = async {
@@ -666,4 +673,18 @@ async fn a_batch_wins_a_deadlock_against_an_older_writer_of_a_few_rows_in_bulk()
     };
     let told = tokio::join!(answer(&batch, "UPDATE b SET v = 2 WHERE k = 1"), closing);
     assert_eq!([told.0, told.1], ["1 rows", "40P01"]);
+}
+
+#[tokio::test]
+async fn a_lock_fails_whenever_its_own_table_has_been_replaced_and_for_no_other() {
+    let (_system, changer, locker) = start().await;
+    rows(&changer, TABLES).await;
+    rows(&locker, "BEGIN; SELECT * FROM a; SAVEPOINT s").await;
+    rows(&changer, "TRUNCATE a").await;
+    assert_eq!(answer(&locker, "SELECT v FROM b WHERE k = 1 FOR UPDATE").await, "0");
+    answer(&locker, "INSERT INTO a VALUES (5, 5)").await;
+    for lock in [LOCKS[0], "LOCK TABLE a", "LOCK TABLE a"] {
+        rows(&locker, "ROLLBACK TO s").await;
+        assert_eq!(answer(&locker, lock).await, "40001", "{lock}");
+    }
 }

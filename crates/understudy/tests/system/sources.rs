@@ -340,3 +340,65 @@ async fn a_view_equals_its_query_as_of_the_time_of_its_rows() {
     assert!(!selling.is_finished(), "a sale has failed");
     selling.abort();
 }
+
+#[tokio::test]
+async fn a_view_that_is_made_anew_makes_no_cycle_either() {
+    let (_system, job, feed) = start().await;
+    for rebuild in [
+        format!("DROP MATERIALIZED VIEW summary; CREATE MATERIALIZED VIEW summary AS {TOTAL}"),
+        format!(
+            "CREATE MATERIALIZED VIEW next AS {TOTAL};
+             ALTER MATERIALIZED VIEW summary RENAME TO old;
+             ALTER MATERIALIZED VIEW next RENAME TO summary"
+        ),
+    ] {
+        rows(&job, &format!("BEGIN; {rebuild}")).await;
+        rows(&feed, &format!("{SUMMARY}; {SALE}")).await;
+        conflict(&job, "COMMIT").await;
+    }
+}
+
+#[tokio::test]
+async fn a_refresh_lacks_no_commit_whose_rows_its_transaction_overwrites() {
+    let (_system, job, feed) = start().await;
+    let mark = |amount| format!("UPDATE totals SET amount = {amount} WHERE id = 1");
+    for (setting, overwrite) in [
+        ("off", "DELETE FROM sales"),
+        ("on", "DELETE FROM sales"),
+        ("off", "TRUNCATE sales"),
+        ("off", &mark(0)),
+        ("off", "UPDATE totals SET amount = 0"),
+    ] {
+        rows(&job, &format!("SET sources_as_of_start = {setting}; BEGIN; {REFRESH}")).await;
+        rows(&feed, &format!("{SALE}; {}", mark(1))).await;
+        conflict(&job, &format!("{overwrite}; COMMIT")).await;
+    }
+    // Nobody else has changed these rows, although the job goes on to see a later sale.
+    rows(&job, &format!("BEGIN; {REFRESH}")).await;
+    rows(&feed, SALE).await;
+    rows(&job, "DELETE FROM sales WHERE id > 90; INSERT INTO totals SELECT 2, count(*) FROM sales")
+        .await;
+    rows(&job, &format!("{}; COMMIT", mark(0))).await;
+}
+
+#[tokio::test]
+async fn a_view_of_a_backdated_fill_is_not_dated_before_that_committed() {
+    let (system, job, feed) = start().await;
+    let setup = "CREATE USER ann; GRANT SELECT ON sales TO ann; GRANT ALL ON totals TO ann;
+        CREATE MATERIALIZED VIEW fills AS SELECT count(*) FROM totals;
+        CREATE MATERIALIZED VIEW mixed AS SELECT sum(sales.amount) FROM totals, sales";
+    rows(&job, setup).await;
+    let ann = connect(&url_for(&system, "ann")).await;
+    rows(&ann, "BEGIN; INSERT INTO totals SELECT 2, sum(amount) FROM sales").await;
+    rows(&job, "BEGIN; SELECT count(*) FROM summary").await;
+    rows(&feed, SALE).await;
+    rows(&ann, "COMMIT").await;
+    rows(&job, &format!("{AS_OF_START}; REFRESH MATERIALIZED VIEW fills")).await;
+    rows(&job, "REFRESH MATERIALIZED VIEW mixed; COMMIT").await;
+    let dated = |view| format!("FROM understudy.materialized_views WHERE view_name = '{view}'");
+    let time = rows(&job, &format!("SELECT rows_as_of {}", dated("fills"))).await.remove(0);
+    let then = format!("SELECT count(*) FROM totals FOR SYSTEM_TIME AS OF '{time}'");
+    assert_eq!(rows(&job, &format!("SELECT count, ({then}) FROM fills")).await, ["2 2"]);
+    // No time has the fill without the sale.
+    assert_eq!(rows(&job, &format!("SELECT rows_as_of IS NULL {}", dated("mixed"))).await, ["t"]);
+}

@@ -13,9 +13,6 @@ use crate::bulk::{BulkWrite, RepeatedKey};
 use crate::context::StatementContext;
 use crate::query::Query;
 
-/// The step costs a round of logged requests, which is more than it can save in a smaller table.
-const MIN_TABLE_ROWS: f64 = 4096.0;
-
 /// `query` is that of `write`, and its rows must have been locked. Gives the count of deleted rows.
 pub(super) async fn delete_whole_segments(
     context: &mut StatementContext<'_>,
@@ -26,11 +23,7 @@ pub(super) async fn delete_whole_segments(
     let only_deletes = write.lowered.repeated_key == RepeatedKey::Impossible
         && matches!(outputs, [only] if only.action == BulkAction::Delete && only.when.is_none());
     let filter = only_deletes.then(|| exact_filter(&query.plan, &table.shape)).flatten();
-    let rows = || context.engine().estimated_rows(table.shape.id);
-    let may_gain = |it: &Filter| {
-        !lists_keys(it, &table.shape) && rows().is_none_or(|rows| rows >= MIN_TABLE_ROWS)
-    };
-    let Some(filter) = filter.filter(may_gain) else { return Ok(0) };
+    let Some(filter) = filter.filter(|it| !lists_keys(it, &table.shape)) else { return Ok(0) };
     context.next_statement().await?;
     let (grant, services) = (context.bulk_grant(table).await?, context.services);
     let writer = BulkWriter::new(services.host().clone(), services.council().clone(), grant, 0);

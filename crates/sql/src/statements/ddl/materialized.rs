@@ -90,8 +90,10 @@ pub(super) async fn fill_view(
     view: &Relation,
     rows: LogicalPlan,
 ) -> Result<u64> {
-    let count = fill(context, Table::new(view.clone())?, rows).await?;
-    let time = context.transaction.time_of_sources().await.map_err(failed)?;
-    catalog::set_time_of_rows(context.transaction, view.oid, Some(time));
+    let table = Table::new(view.clone())?;
+    let copy = table.shape.id;
+    let count = fill(context, table, rows).await?;
+    let time = context.transaction.time_of_sources(copy).await.map_err(failed)?;
+    catalog::set_time_of_rows(context.transaction, view.oid, time);
     Ok(count)
 }

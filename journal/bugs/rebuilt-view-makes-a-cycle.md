@@ -1,0 +1,17 @@
+# A view that was made anew still made a cycle with a writer
+
+**Who found it.** An independent review of the fixes to transactions, by a model.
+
+**How it showed.** [The cycle](refresh-and-writer-make-a-cycle.md) still committed if the job
+dropped the view and created it again, or swapped its name with a new one's.
+
+**Cause.** The old copy was sought under the new copy's catalog key, which only `REFRESH` keeps. The
+test had only that.
+
+**Fix.** Every materialized view that the transaction locks and then redefines counts as replaced by
+the copies that it keeps.
+
+**Test.** `a_view_that_is_made_anew_makes_no_cycle_either`.
+
+**Cost.** A transaction that makes one view, and drops or alters an unrelated one that a writer is
+using, has its sources validated too.

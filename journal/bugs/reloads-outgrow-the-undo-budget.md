@@ -1,0 +1,23 @@
+# Beside an idle transaction, reloads filled the disk
+
+**Who found it.** An independent review of bulk writes, by a model.
+
+**How it showed.** With `undo_budget` at 8 MiB and one idle transaction, 24 reloads of a table of
+3.5 MiB left 87 MiB on each worker. It made no difference whether they used `DELETE`, `TRUNCATE` or
+an `UPDATE` of the key.
+
+**Cause.** Segments that were deleted whole, and tables that were replaced, counted for nothing,
+since they took no more disk than before. That is untrue of rows that were loaded after the
+snapshot. The tests removed only older rows.
+
+**Fix.** Such a segment is exempt only if all its rows are older than the horizon. Replaced tables
+are known only to the council. So a worker that finds the horizon unmoved for 5 s sends it the sizes
+of the tables that have changed since, if they exceed what is left of the budget. The leader moves
+the horizon just far enough for those that were both made and replaced since to fit. That covers
+`REFRESH`, a rewrite by `ALTER TABLE`, and a table that is created and dropped.
+
+**Test.** `an_idle_reader_is_given_up_for_rows_that_were_both_loaded_and_removed_since`. The test of
+checkpoints now moves its horizon past the load, so that its segments are exempt.
+
+**Cost.** An old snapshot, a backup's too, now gets `72000` in these cases. A worker can be over its
+budget for about 15 s. `undo_bytes` does not include replaced tables.
