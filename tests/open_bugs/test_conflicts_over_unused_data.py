@@ -18,11 +18,12 @@ def test_a_fill_commits_beside_a_read_of_another_row_of_its_target():
             assert outcome(job, "COMMIT") == "COMMIT"
 
 
-# Validation compares whole rows.
+# Validation compares whole rows, unless the reference is to the primary key.
 def test_a_new_reference_commits_beside_a_change_to_another_column_of_its_parent():
     with System(workers=2) as system, system.connect() as till, system.connect() as office:
-        till.execute("CREATE TABLE store (id int PRIMARY KEY, name text)")
-        till.execute("CREATE TABLE sale (store int REFERENCES store); INSERT INTO store VALUES (1)")
+        till.execute("CREATE TABLE store (id int UNIQUE, name text)")
+        till.execute("CREATE TABLE sale (store int REFERENCES store (id))")
+        till.execute("INSERT INTO store VALUES (1)")
         till.execute("BEGIN; INSERT INTO sale VALUES (1)")
         office.execute("UPDATE store SET name = 'North' WHERE id = 1")
         assert outcome(till, "COMMIT") == "COMMIT"

@@ -9,11 +9,14 @@
 //! phantoms: rows that did not exist when the read was made.
 //!
 //! Validation is conservative. It fails on any change to a row that passes a filter, even if the
-//! columns that were read are unchanged, and it does not search for another serial order.
+//! columns that were read are unchanged, and it does not search for another serial order. The one
+//! exception is a table in which the transaction has only tested keys, for a foreign key.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
+use futures::future::try_join;
 use indexmap::IndexSet;
 use understudy_host::Bug;
 use understudy_placement::{Layout, SliceId, Statement, Timestamp};
@@ -26,9 +29,18 @@ use crate::{Result, TransactionError, sizes};
 
 /// Past this many distinct reads of one table, it counts as read whole.
 const MAX_FILTERS: usize = 10_000;
+/// Validation looks up no more keys of a table than this, to see whether they are still present.
+const MAX_TESTED_KEYS: usize = 2_000;
 
 #[derive(Default)]
-pub struct Reads(BTreeMap<TableId, (Arc<TableShape>, IndexSet<Filter>)>);
+pub struct Reads(BTreeMap<TableId, (Arc<TableShape>, IndexSet<Filter>, Learned)>);
+
+/// How much some reads have shown of the rows that they found.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Learned {
+    Keys,
+    Rows,
+}
 
 impl Reads {
     pub fn of_keys<'k>(table: &Arc<TableShape>, keys: impl IntoIterator<Item = &'k Key>) -> Reads {
@@ -63,14 +75,29 @@ impl Reads {
     }
 
     pub fn merge(&mut self, other: Reads) {
-        for (table, filters) in other.0.into_values() {
+        for (table, filters, _) in other.0.into_values() {
             filters.into_iter().for_each(|filter| self.add(&table, filter));
         }
     }
 
     pub fn add(&mut self, table: &Arc<TableShape>, filter: Filter) {
-        let (shape, filters) =
-            self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new()));
+        self.add_showing(Learned::Rows, table, filter);
+    }
+
+    /// The keys of the table, if they are few, and all that was learned of it is which are present.
+    fn tested_keys(&self, table: TableId) -> Option<(Arc<TableShape>, Vec<Key>)> {
+        let (shape, filters, Learned::Keys) = self.0.get(&table)? else { return None };
+        let mut keys = Vec::new();
+        for filter in filters {
+            keys.extend(filter.combinations(shape, &shape.key, MAX_TESTED_KEYS - keys.len())?);
+        }
+        Some((shape.clone(), keys))
+    }
+
+    fn add_showing(&mut self, shown: Learned, table: &Arc<TableShape>, filter: Filter) {
+        let (shape, filters, learned) =
+            self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new(), shown));
+        *learned = shown.max(*learned);
         // After a change of columns, no one shape need have all those that the filters name.
         let whole = filter.passes_all() || filters.len() >= MAX_FILTERS || shape != table;
         if whole {
@@ -87,7 +114,7 @@ impl Reads {
         mut max_bytes: usize,
     ) -> BTreeMap<SliceId, Vec<TableReads>> {
         let mut slices = BTreeMap::<SliceId, Vec<TableReads>>::new();
-        for (shape, filters) in self.0.values() {
+        for (shape, filters, _) in self.0.values() {
             let (bytes, whole) = (filters.iter().map(sizes::of_filter).sum(), Filter::default());
             let fits = max_bytes.checked_sub(bytes).inspect(|left| max_bytes = *left).is_some();
             for filter in filters.iter().filter(|_| fits).chain((!fits).then_some(&whole)) {
@@ -233,9 +260,18 @@ impl Transaction {
     ) -> Result<Vec<Option<Row>>> {
         self.ready_snapshot_for(&[table.id]).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
+        self.fetch(table, keys, |slice| self.view_of(slice, table.id)).await
+    }
+
+    async fn fetch(
+        &self,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+        view_of: impl Fn(SliceId) -> ReadView,
+    ) -> Result<Vec<Option<Row>>> {
         let keys_by_slice = KeysBySlice::new(&self.council().map().layout, table, keys);
         let get = |(slice, keys)| {
-            let view = self.view_of(slice, table.id);
+            let view = view_of(slice);
             (slice, Request::Get { view, table: table.clone(), keys, max_bytes: None })
         };
         let requests = keys_by_slice.parts().map(get).collect();
@@ -378,18 +414,24 @@ impl Transaction {
 
     fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
         if table.as_of.is_none() && !self.note_source(table, filter) {
-            self.note_plain_read(table, filter);
+            let shown =
+                if self.sources.tests_keys_of(table.id) { Learned::Keys } else { Learned::Rows };
+            self.note_unless_locked(shown, table, filter);
         }
     }
 
     pub(super) fn note_plain_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
+        self.note_unless_locked(Learned::Rows, table, filter);
+    }
+
+    fn note_unless_locked(&mut self, shown: Learned, table: &Arc<TableShape>, filter: &Filter) {
         // A lock keeps rows as they were when it was taken, which may be after a pinned snapshot.
         let is_safe = match self.snapshot.is_pinned() {
             true => self.definitions.is_private(table.id),
             false => self.is_guarded(table.id, filter, LockMode::Shared),
         };
         if !is_safe {
-            self.reads.add(table, filter.clone());
+            self.reads.add_showing(shown, table, filter.clone());
         }
     }
 
@@ -398,11 +440,41 @@ impl Transaction {
     }
 
     pub(super) async fn check_reads(&mut self, upto: Timestamp) -> Result<()> {
-        let checked = self.check_unchanged(&self.reads, self.snapshot(), upto).await;
+        let mut checked = self.check_unchanged(&self.reads, self.snapshot(), upto).await;
+        let mut rest = None;
+        while let Err(TransactionError::Conflict { table }) = checked
+            && Box::pin(self.has_same_keys(table, upto)).await?
+        {
+            let rest = rest.get_or_insert_with(|| Reads(self.reads.0.clone()));
+            rest.remove(table);
+            checked = Box::pin(self.check_unchanged(rest, self.snapshot(), upto)).await;
+        }
         if let Err(TransactionError::Conflict { table }) = &checked {
             self.sources.were_overwritten |= self.avoidable_reads().contains(table);
         }
         checked
+    }
+
+    /// Whether it has only tested keys of the table, and would find the same at `upto`.
+    async fn has_same_keys(&self, table: TableId, upto: Timestamp) -> Result<bool> {
+        let Some((table, keys)) = self.reads.tested_keys(table) else { return Ok(false) };
+        // At its early stamp, a read of its own rows would wait for its own decision.
+        if self.writes.touch(table.id) || !matches!(self.halves_of(&keys), Ok(None)) {
+            return Ok(false);
+        }
+        let present_at = |snapshot| {
+            let view = move |slice| {
+                let outcomes = self.council().outcomes(Some(slice), snapshot);
+                let holds_locks = self.may_hold_locks();
+                ReadView { holds_locks, snapshot, own: None, outcomes, earlier: None }
+            };
+            self.fetch(&table, &keys, view)
+                .map_ok(|rows| Vec::from_iter(rows.iter().map(Option::is_some)))
+        };
+        match try_join(present_at(self.snapshot()), present_at(upto)).await {
+            Err(TransactionError::FetchTooLarge) => Ok(false),
+            found => found.map(|(before, after)| before == after),
+        }
     }
 
     pub(super) async fn check_unchanged(

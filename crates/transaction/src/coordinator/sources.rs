@@ -41,6 +41,8 @@ pub enum ReadsFor {
     Statement,
     /// The check of a constraint, or a foreign key's action.
     Constraint,
+    /// Such a check that learns nothing of this table but which primary keys it has.
+    KeysOf(TableId),
     /// The rows of this table, which is being made a [copy](Transaction::begin_copy).
     Copy(TableId),
 }
@@ -107,7 +109,11 @@ impl Sources {
     }
 
     pub fn are_checked(&self) -> bool {
-        self.reads_for == ReadsFor::Constraint
+        matches!(self.reads_for, ReadsFor::Constraint | ReadsFor::KeysOf(_))
+    }
+
+    pub fn tests_keys_of(&self, table: TableId) -> bool {
+        self.reads_for == ReadsFor::KeysOf(table)
     }
 
     /// For any table. Whether others can notice the write is known only at the commit.
@@ -459,7 +465,7 @@ impl Transaction {
         let Sources { reads_for, copies, checked, .. } = &mut self.sources;
         let mut copy = None;
         match *reads_for {
-            ReadsFor::Constraint => _ = checked.insert(table.id),
+            ReadsFor::Constraint | ReadsFor::KeysOf(_) => _ = checked.insert(table.id),
             ReadsFor::Statement => {
                 copies.iter_mut().for_each(|it| it.is_read |= it.table == table.id)
             }

@@ -417,3 +417,31 @@ async fn with_two_workers_down_an_upsert_may_have_two_unique_keys_or_a_deferred_
     );
     assert_eq!(refusal(&client, &hidden).await.0, "23503");
 }
+
+#[tokio::test]
+async fn a_new_reference_conflicts_only_over_what_its_transaction_has_learned_of_the_parent() {
+    let system = System::start(&["--workers", "2"]);
+    let (till, office) = (system.connect().await, system.connect().await);
+    let tables = "DROP TABLE IF EXISTS sale, store, item;
+        CREATE TABLE store (id int PRIMARY KEY, rate numeric, UNIQUE (id, rate));
+        CREATE TABLE item (id int PRIMARY KEY, price int);
+        CREATE TABLE sale (store int REFERENCES store, item int REFERENCES item, rate numeric,
+            FOREIGN KEY (store, rate) REFERENCES store (id, rate));
+        INSERT INTO store VALUES (1, 1); INSERT INTO item VALUES (1, 1)";
+    let (rate, price) = ("UPDATE store SET rate = 2", "UPDATE item SET price = 2");
+    for (also, change, commits) in [
+        ("", format!("{rate}; {price}"), true),
+        ("", format!("{rate}; DELETE FROM item"), false),
+        ("", format!("UPDATE store SET id = 2; {price}"), false),
+        ("SELECT price FROM item WHERE id = 1", price.to_owned(), false),
+        ("INSERT INTO sale VALUES (1, 1, 1)", rate.to_owned(), false),
+    ] {
+        rows(&office, tables).await;
+        rows(&till, &format!("BEGIN; {also}; INSERT INTO sale VALUES (1, 1)")).await;
+        rows(&office, &change).await;
+        match commits {
+            true => drop(rows(&till, "COMMIT").await),
+            false => assert_eq!(refusal(&till, "COMMIT").await.0, "40001", "{also}: {change}"),
+        }
+    }
+}

@@ -38,6 +38,7 @@ pub(super) struct Statement {
     privileges: Vec<(Oid, Privileges)>,
     /// Those that it reads, each with the table that was changed.
     transitions: Vec<(TransitionName, Transition, Arc<Table>)>,
+    purpose: ReadsFor,
 }
 
 #[derive(Default)]
@@ -112,6 +113,7 @@ pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Resul
         table: table.oid,
         privileges: vec![(table.oid, Privileges::SELECT)],
         transitions: Vec::new(),
+        purpose: ReadsFor::Constraint,
     })
 }
 
@@ -134,6 +136,7 @@ pub(super) fn distinct(table: &Table, column: ColumnId, bounds: &Bounds) -> Resu
         table: table.oid,
         privileges: vec![(table.oid, Privileges::SELECT)],
         transitions: Vec::new(),
+        purpose: ReadsFor::Constraint,
     })
 }
 
@@ -289,7 +292,14 @@ impl References<'_> {
         if written.is_some() {
             tests.extend(self.is_newly_written());
         }
+        let is_by_key = self.child.oid != self.parent.oid
+            && self.key.referenced.iter().all(|id| self.parent.definition.key.contains(id));
         Ok(Statement {
+            purpose: if is_by_key {
+                ReadsFor::KeysOf(self.parent.shape.id)
+            } else {
+                ReadsFor::Constraint
+            },
             command: self.first(written.map(|_| WRITTEN.reference()), tests),
             parameters,
             table: self.child.oid,
@@ -377,6 +387,7 @@ impl References<'_> {
             parameters,
             table: self.child.oid,
             transitions,
+            purpose: ReadsFor::Constraint,
         })
     }
 }
@@ -398,6 +409,7 @@ async fn plan_internal(
         table,
         privileges,
         transitions,
+        ..
     } = statement;
     context.next_statement().await?;
     let scope = context.scope();
@@ -418,10 +430,11 @@ pub(super) async fn all_values(
     context: &mut StatementContext<'_>,
     statement: Statement,
 ) -> Result<Vec<Value>> {
+    let purpose = statement.purpose;
     let (_, Some(ExecutionPath::Query(query))) = plan_internal(context, statement).await? else {
         return Err(SqlError::internal("a search for violations is not a query"));
     };
-    let purpose = context.transaction.read_for(ReadsFor::Constraint);
+    let purpose = context.transaction.read_for(purpose);
     let batches: Vec<_> = run_query(context, query.as_custom(), None).await?.try_collect().await?;
     context.transaction.read_for(purpose);
     let values = batches.iter().map(|batch| values_of(batch.column(0)));
