@@ -179,6 +179,20 @@ async fn a_node_that_has_been_replaced_is_no_longer_heard() {
 }
 
 #[tokio::test]
+async fn the_first_call_after_a_move_goes_to_the_new_address() {
+    let (directory, [old, new]) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| free_address()));
+    let _silent = TcpListener::bind(&old).await.unwrap();
+    let worker = real::open(WORKER, directory.path(), &new, peers(1, &new)).await.unwrap();
+    worker.serve(Service::Admin, |_, ()| async {});
+    let book = AddressBook::from(peers(1, &old));
+    let caller = real::operator(directory.path(), book.clone()).unwrap();
+    let call = || caller.call::<_, ()>(WORKER, Service::Admin, &());
+    assert!(timeout(Duration::from_millis(50), call()).await.is_err());
+    book.replace(peers(1, &new));
+    assert_eq!(call().await, Ok(()));
+}
+
+#[tokio::test]
 async fn a_node_of_another_system_of_the_same_name_is_no_longer_heard() {
     let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
     let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();

@@ -35,6 +35,8 @@ pub struct Tidying {
     examiners: BTreeMap<NodeId, Examiner>,
     /// Why each directory stayed when it was last looked at, unless that is not known yet.
     reasons: BTreeMap<NodeId, String>,
+    /// Those that could not be deleted at the last attempt.
+    has_failed: BTreeSet<NodeId>,
     pub kept: Vec<KeptDirectory>,
 }
 
@@ -61,6 +63,7 @@ impl Tidying {
         nodes.retain(|&node| system.has_given_up(node, system.place() as u32));
         let (mut examiners, mut deleted) = (std::mem::take(&mut self.examiners), Vec::new());
         let reasons = std::mem::take(&mut self.reasons);
+        let has_failed = std::mem::take(&mut self.has_failed);
         self.kept.clear();
         for node in nodes {
             let (path, generation) = (path_of(system, node), system.seats.generation(node));
@@ -99,7 +102,15 @@ impl Tidying {
                         self.keep_for_now(node);
                     }
                 }
-                Err(error) => self.keep_for_operator(node, error.to_string()),
+                // The node's own process may still have been dying.
+                Err(_) if !has_failed.contains(&node) => {
+                    self.has_failed.insert(node);
+                    self.keep_for_now(node);
+                }
+                Err(error) => {
+                    self.has_failed.insert(node);
+                    self.keep_for_operator(node, error.to_string());
+                }
             }
         }
         for (node, reason) in self.reasons.iter().filter(|it| reasons.get(it.0) != Some(it.1)) {

@@ -16,7 +16,7 @@ use understudy_placement::NodeId;
 
 use super::AddressBook;
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, call_number};
-use super::network::TcpNetwork;
+use super::network::{Destination, TcpNetwork};
 use super::outbox::Outbox;
 use super::proxy::{self, Opened, Source, Stream, Way};
 use crate::network::Channel;
@@ -35,7 +35,7 @@ const PROXY_WAITS_PER_PING: usize = 3;
 type Reply = Result<Bytes, NetworkError>;
 
 /// Dropping it closes the connection, once what is queued has been sent.
-pub struct Connection(Arc<Shared>);
+pub struct Connection(Arc<Shared>, Destination);
 
 struct Shared {
     from: NodeId,
@@ -87,7 +87,7 @@ impl Connection {
         let (to, calls, called) = (greeting.to, Mutex::default(), Notify::new());
         let from = greeting.from;
         let shared = Arc::new(Shared { from, to, outbox: Outbox::new(), calls, called });
-        let connection = Connection(shared.clone());
+        let connection = Connection(shared.clone(), network.book.destination(to));
         // The network owns its connections, and dropping it must close them.
         let (book, owner) = (network.book.clone(), network.itself.clone());
         let running = async move {
@@ -107,8 +107,9 @@ impl Connection {
         (Arc::new(connection), running)
     }
 
+    /// Also true if it is about to end, because its node has another address now.
     pub fn has_failed(&self) -> bool {
-        self.0.calls.lock().failure.is_some()
+        self.1.has_moved() || self.0.calls.lock().failure.is_some()
     }
 
     /// When it was last called, if no call is waiting.

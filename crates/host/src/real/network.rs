@@ -74,9 +74,29 @@ impl AddressBook {
         self.0.borrow().clone()
     }
 
+    pub(super) fn destination(&self, node: NodeId) -> Destination {
+        let book = self.0.subscribe();
+        let seat = book.borrow().seat_of(node);
+        Destination { book, node, seat }
+    }
+
     /// Resolves once `node` is no longer where `known` has it.
     pub(super) async fn moved(&self, node: NodeId, known: &Peers) {
         _ = self.0.subscribe().wait_for(|peers| peers.seat_of(node) != known.seat_of(node)).await;
+    }
+}
+
+/// Where a node was when a connection to it was opened.
+pub(super) struct Destination {
+    book: watch::Receiver<Peers>,
+    node: NodeId,
+    seat: u32,
+}
+
+impl Destination {
+    pub fn has_moved(&self) -> bool {
+        self.book.has_changed().unwrap_or(false)
+            && self.book.borrow().seat_of(self.node) != self.seat
     }
 }
 
