@@ -19,7 +19,7 @@ use understudy_transaction::TableSize;
 use understudy_values::SqlError;
 use understudy_worker::{SalvageOffer, Worker};
 
-use crate::jobs::{Job, Jobs};
+use crate::jobs::{Job, Jobs, Remarks};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::settings::{Changes, Settings};
 use crate::system::System;
@@ -109,7 +109,7 @@ pub enum Reply {
     Gateway {
         backup_age_seconds: Option<u64>,
     },
-    Finished(Result<(Progress, Vec<String>), SqlError>),
+    Finished(Result<(Progress, Remarks), SqlError>),
     Progress(Progress),
     Report(Box<Report>),
     Plan(Result<Vec<String>, SqlError>),

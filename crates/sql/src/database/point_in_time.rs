@@ -30,6 +30,23 @@ impl Database {
         self.0.services.coordinator()
     }
 
+    /// For the operator: the backup's relations that were made after the plan's time, if any were.
+    pub fn note_on_later_relations(plan: &RestorePlan) -> Result<Option<String>> {
+        const MAX_NAMES: usize = 20;
+        let mut later = plan.later_entries.iter().filter(|it| catalog::oid_in_key(it.0).is_some());
+        let mut names = Vec::new();
+        for (_, entry) in later.by_ref().take(MAX_NAMES) {
+            let Relation { schema, name, .. } = catalog::decode(entry)?;
+            names.push(format!("{schema}.{name}"));
+        }
+        names.extend(
+            Some(later.count()).filter(|more| *more > 0).map(|it| format!("and {it} more")),
+        );
+        let note =
+            format!("these were made after that time, so are not restored: {}", names.join(", "));
+        Ok((!names.is_empty()).then_some(note))
+    }
+
     /// A transaction that has made the plan's objects, with no rows yet.
     pub async fn begin_planned_restore(
         &self,

@@ -24,6 +24,8 @@ pub struct RestorePlan {
     pub image: Image,
     /// By their keys, how much had been leased from the image's counters, by that time or since.
     pub leased: BTreeMap<String, u64>,
+    /// By their keys, the entries that the backup's own catalog has, and that of the time lacks.
+    pub later_entries: BTreeMap<String, Encoded>,
     /// A backup of format 9 has only its own catalog. These are then, by their keys, the entries of
     /// the tables that had other rows at the time, and perhaps other columns.
     pub former_entries: Vec<(String, Encoded)>,
@@ -165,7 +167,9 @@ impl Series {
             warnings.extend(old.warnings(backup.covers.1, only));
         }
         let (image, leased) = backup.catalog_at(asked, &root)?;
-        Ok(RestorePlan { root, image, leased, former_entries, tables, warnings })
+        let mut later_entries = BTreeMap::from_iter(backup.image.decode(&root)?.entries);
+        image.entries.iter().for_each(|(key, _)| _ = later_entries.remove(key));
+        Ok(RestorePlan { root, image, leased, later_entries, former_entries, tables, warnings })
     }
 }
 

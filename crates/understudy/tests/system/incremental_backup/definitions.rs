@@ -43,7 +43,10 @@ async fn a_time_has_its_own_tables_columns_sequences_and_grants() {
     assert_eq!(refusal(&connect(&url_for(&new, "ann")).await, "TABLE staff").await.0, "42501");
     // It is empty again only if nothing of the temporary objects came with it.
     rows(&restored, "DROP TABLE staff, sale, passing; DROP SEQUENCE ticket; DROP USER ann").await;
-    succeed(&mut restore(&new, series.path()));
+    let again = restore(&new, series.path()).args(["--at", &time]).output().unwrap();
+    let note = "note: these were made after that time, so are not restored: \
+        public.old_sale, public.old_sale_id_seq\n";
+    assert_eq!(String::from_utf8_lossy(&again.stderr), note);
 
     // Neither of these leaves a gap in the series.
     for (name, copy) in [("staff", "a"), ("crew", "b")] {
