@@ -22,13 +22,14 @@ entry means.
   `AS OF` hides its rows until then.
 - **A dropped column** is still in the segments. A layer has every column that its table had in the
   times covered.
-- **A dropped table** becomes a former table if a hold is earlier than the drop. It is then charged
-  and cut like any other history. Its key is changed, since a restore can give the old one to
+- **A dropped table** becomes a former table if a hold is earlier than the drop. It [gives way to
+  all other history](bugs/dropped-tables-take-the-room.md). Its key is changed, since
+  a restore can give the old one to
   another table. If it has not changed since the last backup, the next does not need its rows at
   all.
 - **A sequence's position** at a time is recorded nowhere. So a before-image of a counter has how
   much was leased from it in the end, which is past every row of that time.
-- **Temporary tables** are left out, or a tool that makes many would push out the rest.
+- **Temporary relations** are left out, or a tool that makes many would push out the rest.
 - **The bounds** are 4 MiB, or 32 MiB of what a hold needs, because the council writes its whole
   state every thousand entries. Past them the oldest times are no longer covered.
 - **A hold lapses** after the retention and a week, so that a series which was tried once does not
@@ -38,4 +39,5 @@ entry means.
 
 **What is given up.** The bounds are shared, so one user's DDL can use them up for everybody. If a
 dropped table's history is cut for want of room, the whole system cannot be restored to the times in
-its life since the last backup, though other tables can.
+its life since the last backup, though other tables can. One that was also made since then [is left
+out](bugs/scratch-table-blocks-a-restore.md).

@@ -3,6 +3,8 @@
 //! The user who has most loses first, from the table of theirs that has most, and that table loses
 //! its oldest. So nobody's writes can take another user's history below an equal share, however
 //! many tables they are spread over, and a busy table cannot do so to a quiet one of its own user.
+//!
+//! Dropped tables, which only a backup can read, have what the others leave.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -19,10 +21,25 @@ pub struct HistoryAccount {
     pub key: String,
 }
 
+impl HistoryAccount {
+    /// How the key of a dropped table's account begins.
+    pub(crate) const DROPPED: &str = "dropped/";
+}
+
 /// The pieces to give up so that the rest weigh at most `allowed`. Each comes with its account and
 /// its weight, and the pieces of one account are given up in their own order.
 pub fn fair_cuts<'a, Piece: Ord>(
     pieces: impl IntoIterator<Item = (&'a HistoryAccount, Piece, u64)>,
+    allowed: u64,
+) -> Vec<Piece> {
+    let (dropped, live): (Vec<_>, Vec<_>) =
+        pieces.into_iter().partition(|(it, ..)| it.key.starts_with(HistoryAccount::DROPPED));
+    let left = allowed.saturating_sub(live.iter().map(|(.., weight)| weight).sum());
+    heaviest_first(dropped, left).into_iter().chain(heaviest_first(live, allowed)).collect()
+}
+
+fn heaviest_first<Piece: Ord>(
+    pieces: Vec<(&HistoryAccount, Piece, u64)>,
     allowed: u64,
 ) -> Vec<Piece> {
     let mut by_account = BTreeMap::<_, Vec<_>>::new();

@@ -228,6 +228,7 @@ impl Restore<'_> {
             }
         })?;
         let (made, staged) = database.finish_planned_restore(plan, choice.as_ref()).await?;
+        plan.warnings.extend(made.warnings);
         if made.transaction.catalog().scan(RESTORING).next().is_some() {
             let warning = "another restore is unfinished; finish it, or run restore --discard";
             plan.warnings.push(warning.to_owned());

@@ -13,6 +13,7 @@
 //! that has too much asks the council to cut the history of [those who have most](fair_cuts), and
 //! each cut holds on every worker. That history is never counted against a transaction. Since the
 //! step cannot be undone, only current copies ask for it, and never for one disk's passing trouble.
+//! A dropped table is the exception, since it may have been dropped to make that room.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -76,6 +77,12 @@ struct LastMove {
     room: u64,
 }
 
+/// How much history a disk may keep, if it has `bytes` of that now. Files are deleted a little
+/// later, so a writer that is filling the disk needs a head start.
+fn share_of_disk(free: u64, bytes: u64, reserve: u64) -> u64 {
+    free.saturating_add(bytes).saturating_sub(4 * reserve) / 2
+}
+
 impl Worker {
     pub(crate) async fn trim_history(self, store: Arc<Store>, budgets: Budgets, disk_reserve: u64) {
         let Budgets { undo_bytes: undo_budget, journal_memory, .. } = budgets;
@@ -105,6 +112,7 @@ impl Worker {
                 self.fallback.copies().map(|copy| copy.inspect().rows().history_memory()).sum();
             let is_short = used > undo_budget / 2 || in_memory > journal_memory / 2;
             self.ask_for_room(is_short, disk_reserve, &mut last_move).await;
+            self.free_dropped_tables(disk_reserve).await;
             self.limit_history(undo_budget, memory_per_copy, disk_reserve, &mut short_since).await;
             let is_full = used > undo_budget && self.participant.enforce_undo_budget().is_none();
             if (is_full || in_memory > journal_memory)
@@ -156,6 +164,21 @@ impl Worker {
         self.fallback.copies().filter(|copy| *copy.role().borrow() != Role::Stale)
     }
 
+    /// Gives up the dropped tables that are kept for a backup, if this disk is short of room.
+    async fn free_dropped_tables(&self, reserve: u64) {
+        let dropped = self.council.kept_after_drop();
+        if dropped.is_empty() {
+            return;
+        }
+        let history = self.fallback.copies().flat_map(|copy| self.history(copy));
+        let bytes = history.map(|piece| piece.bytes).sum();
+        let free = self.host.disk.free_bytes().unwrap_or(u64::MAX);
+        // With no history here, it may be a copy that has no room to catch up with those tables.
+        if share_of_disk(free, bytes, reserve) <= bytes {
+            _ = self.council.cut_history(dropped).await;
+        }
+    }
+
     /// How many of its `bytes` of history the worker may keep for the sake of its disk.
     async fn disk_allowance(
         &self,
@@ -163,9 +186,7 @@ impl Worker {
         reserve: u64,
         short_since: &mut Option<Instant>,
     ) -> u64 {
-        // Files are deleted a little later, so a writer that is filling the disk needs a head
-        // start.
-        let allowance = |free: u64| free.saturating_add(bytes).saturating_sub(4 * reserve) / 2;
+        let allowance = |free| share_of_disk(free, bytes, reserve);
         let free = self.host.disk.free_bytes().unwrap_or(u64::MAX);
         let would_make_room = allowance(free) > 0
             || [reserve, 2 * reserve].iter().any(|level| (free..free + bytes).contains(level));

@@ -52,6 +52,9 @@ pub struct CatalogChange {
     pub entry: Option<CatalogEntry>,
     /// Whether a listing of the catalog would show the change.
     pub is_listed: bool,
+    /// The entry belongs to a temporary relation, and so is in no backup.
+    #[serde(deserialize_with = "crate::old_formats::absent_before_holds")]
+    pub is_temporary: bool,
 }
 
 impl CatalogChange {
@@ -62,15 +65,6 @@ impl CatalogChange {
     /// An entry whose key begins with this is *dated*. Its commit replaces the first eight bytes of
     /// its value with the timestamp of its decision, little-endian, which the writer cannot know.
     pub const DATED: &str = "dated/";
-
-    /// How the name of a session's temporary schema begins.
-    pub const TEMPORARY_SCHEMA: &str = "pg_temp_";
-
-    /// Whether it sets or removes the name of a relation or an index in such a schema.
-    pub(crate) fn is_in_temporary_schema(&self) -> bool {
-        let is_temporary = |name: &str| name.starts_with(Self::TEMPORARY_SCHEMA);
-        ["name/", "index/"].iter().any(|kind| self.key.strip_prefix(kind).is_some_and(is_temporary))
-    }
 
     /// Whether it concerns a reader of `key`. A key that ends in `*` stands for all that begin as
     /// it does.

@@ -35,7 +35,7 @@ pub(super) struct StateCache {
 pub(super) struct OtherState {
     pub horizon: Timestamp,
     pub history_horizon: Timestamp,
-    pub former: BTreeMap<understudy_rows::TableId, Timestamp>,
+    pub former: BTreeMap<understudy_rows::TableId, (Timestamp, bool)>,
     pub cuts: BTreeMap<understudy_rows::TableId, Timestamp>,
     pub gateways: BTreeMap<GatewayId, GatewayStatus>,
     /// By [`TableId::number`](understudy_rows::TableId::number).

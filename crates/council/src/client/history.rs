@@ -106,6 +106,13 @@ impl Client {
 
     /// For a worker: when this table was replaced, if it is kept only as history.
     pub fn replaced_at(&self, table: TableId) -> Option<Timestamp> {
-        self.cache.rest.read().former.get(&table).copied()
+        self.cache.rest.read().former.get(&table).map(|(until, _)| *until)
+    }
+
+    /// For a worker: the dropped tables that are kept for a backup, and when each was dropped.
+    pub fn kept_after_drop(&self) -> Vec<(TableId, Timestamp)> {
+        let former = &self.cache.rest.read().former;
+        let dropped = former.iter().filter(|(_, (_, was_dropped))| *was_dropped);
+        dropped.map(|(table, (until, _))| (*table, *until)).collect()
     }
 }

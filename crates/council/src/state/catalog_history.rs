@@ -2,8 +2,8 @@
 //! the catalog of any time that it covers.
 //!
 //! These are before-images, in the order of their decisions. The catalog at a timestamp is any
-//! later catalog with the changes since then undone. Temporary tables are in no backup, and would
-//! crowd out the rest, so their entries and names are left out.
+//! later catalog with the changes since then undone. Temporary relations are in no backup, and
+//! would crowd out the rest, so their entries are left out.
 
 use std::collections::VecDeque;
 
@@ -78,11 +78,8 @@ impl State {
     pub(super) fn note_superseded(&mut self, changes: &[CatalogChange], until: Timestamp) {
         let is_wanted = !changes.is_empty() && !self.history.retention.is_zero();
         let Some(kept) = self.history.catalog.as_mut().filter(|_| is_wanted) else { return };
-        for change @ CatalogChange { key, entry, .. } in changes {
+        for CatalogChange { key, entry, is_temporary, .. } in changes {
             let before = self.catalog.latest().get(key);
-            let mut tables = before.into_iter().chain(entry).filter_map(|entry| entry.table);
-            let is_temporary = change.is_in_temporary_schema()
-                || tables.any(|table| table.temporary_owner().is_some());
             if before != entry.as_ref() && !is_temporary && !key.starts_with(CatalogChange::DATED) {
                 let leased = before.map_or(0, |entry| self.counters.leased(key, &entry.value));
                 kept.push(Superseded { key: key.clone(), entry: before.cloned(), leased, until });

@@ -322,7 +322,8 @@ impl History {
             return [self.forget_key(&last.account.key, last.table), vec![last.table]].concat();
         }
         // A restore can give the key to another table, whose past these are not.
-        let (old_key, new_key) = (last.account.key.clone(), format!("dropped/{}", last.table.0));
+        let old_key = last.account.key.clone();
+        let new_key = format!("{}{}", HistoryAccount::DROPPED, last.table.0);
         self.cuts.remove(&old_key);
         last.until = at;
         let all = self.former.iter_mut().map(|(_, former)| former).chain([&mut last]);
@@ -399,10 +400,10 @@ impl History {
         self.former().find(is_wanted).map(|it| &it.entry)
     }
 
-    /// The former tables from this number on, and when each was replaced.
-    pub fn replaced_since(&self, known: u64) -> Vec<(TableId, Timestamp)> {
+    /// The former tables from this number on, each with when it ended and whether it was dropped.
+    pub fn replaced_since(&self, known: u64) -> Vec<(TableId, (Timestamp, bool))> {
         let unknown = self.former.iter().rev().take_while(|(number, _)| *number >= known);
-        unknown.map(|(_, former)| (former.table, former.until)).collect()
+        unknown.map(|(_, it)| (it.table, (it.until, it.dropped_at.is_some()))).collect()
     }
 }
 

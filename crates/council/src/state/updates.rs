@@ -74,8 +74,9 @@ pub(crate) struct Update {
     pub cursor: Cursor,
     pub horizon: Timestamp,
     pub history_horizon: Timestamp,
-    /// For a worker: the tables that are now kept only as history, and when each was replaced.
-    pub former: Vec<(TableId, Timestamp)>,
+    /// For a worker: the tables that are now kept only as history, each with when it ended and
+    /// whether it was dropped.
+    pub former: Vec<(TableId, (Timestamp, bool))>,
     pub roles: Vec<(SliceId, Roles)>,
     pub catalog: Option<CatalogDelta>,
     /// Those that have changed. One that has ended has no resources.

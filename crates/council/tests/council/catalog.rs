@@ -17,13 +17,14 @@ use crate::{seconds, simulate};
 fn put(key: &str, table: u64) -> CatalogChange {
     CatalogChange {
         is_listed: true,
+        is_temporary: false,
         key: key.into(),
         entry: Some(CatalogEntry { value: "".into(), table: Some(TableId(table)) }),
     }
 }
 
 fn remove(key: &str) -> CatalogChange {
-    CatalogChange { key: key.into(), entry: None, is_listed: true }
+    CatalogChange { key: key.into(), entry: None, is_listed: true, is_temporary: false }
 }
 
 async fn now(client: &Client) -> Timestamp {

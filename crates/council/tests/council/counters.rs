@@ -17,7 +17,7 @@ async fn set_origin(client: &Client, transaction: TransactionId, origin: Option<
     crate::catalog::commit(
         client,
         transaction,
-        vec![CatalogChange { key: KEY.into(), entry, is_listed: false }],
+        vec![CatalogChange { key: KEY.into(), entry, is_listed: false, is_temporary: false }],
     )
     .await;
 }

@@ -116,7 +116,10 @@ impl Object<'_> {
         let entry = (*rights != self.default_rights())
             .then(|| CatalogEntry { value: Encoded::of(rights), table: None });
         let audience = match self {
-            Object::Temporary { .. } => Audience::OwnSession,
+            Object::Temporary { .. } => {
+                transaction.note_temporary(&self.key());
+                Audience::OwnSession
+            }
             _ => Audience::Everybody,
         };
         if entry.is_some() || transaction.catalog().get(&self.key()).is_some() {

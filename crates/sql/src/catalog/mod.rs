@@ -44,7 +44,7 @@ mod view_options;
 
 use std::collections::BTreeSet;
 
-use understudy_council::{CatalogChange, CatalogView};
+use understudy_council::CatalogView;
 use understudy_formats::Encoded;
 use understudy_parser::parse_name;
 use understudy_rows::{ColumnId, TableId};
@@ -65,7 +65,7 @@ pub use packing::stored_value;
 pub use table::{Table, as_known};
 pub use view_options::ViewOptions;
 
-pub const TEMPORARY_PREFIX: &str = CatalogChange::TEMPORARY_SCHEMA;
+pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 
 /// A restore keeps its objects' oids, which may be among those that open transactions have been
 /// given. So whoever takes a new oid relies on this entry, and a restore changes it.
@@ -293,7 +293,8 @@ pub fn comment(catalog: &Catalog, subject: Subject) -> Option<String> {
 
 pub fn set_comment(transaction: &mut Transaction, subject: Subject, text: Option<&str>) {
     let entry = text.map(|text| CatalogEntry { value: text.to_owned().into(), table: None });
-    transaction.change_catalog(comment_key(subject), entry);
+    let (Subject::Object(oid) | Subject::Column(oid, _)) = subject;
+    describe(transaction, oid, comment_key(subject), entry);
 }
 
 /// Removes the comments on an object and on its columns.
@@ -302,7 +303,7 @@ pub fn remove_comments(transaction: &mut Transaction, oid: Oid) {
     transaction.catalog().rely_on_all(&prefix);
     let keys: Vec<_> =
         transaction.catalog().scan(&prefix).map(|(key, _)| key.to_string()).collect();
-    keys.into_iter().for_each(|key| transaction.change_catalog(key, None));
+    keys.into_iter().for_each(|key| describe(transaction, oid, key, None));
 }
 
 pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
@@ -316,28 +317,34 @@ pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
 pub fn store(transaction: &mut Transaction, relation: &Relation) {
     let name = CatalogEntry { value: Encoded::of(&relation.oid), table: None };
     set_function_name(transaction, relation, Some(name.clone()));
-    transaction.change_catalog_for(
-        audience(relation),
+    change(
+        transaction,
+        relation,
+        Audience::Everybody,
         name_key(&relation.schema, &relation.name),
         Some(name),
     );
     set_pointers(transaction, relation, pointers(relation));
     let table = relation.table().map(|table| table.id);
-    transaction.change_catalog_for(
-        audience(relation),
+    change(
+        transaction,
+        relation,
+        Audience::Everybody,
         relation_key(relation.oid),
         Some(CatalogEntry { value: Encoded::of(relation), table }),
     );
 }
 
 pub fn remove(transaction: &mut Transaction, relation: &Relation) {
-    transaction.change_catalog_for(
-        audience(relation),
+    change(
+        transaction,
+        relation,
+        Audience::Everybody,
         name_key(&relation.schema, &relation.name),
         None,
     );
     set_pointers(transaction, relation, BTreeSet::new());
-    transaction.change_catalog_for(audience(relation), relation_key(relation.oid), None);
+    change(transaction, relation, Audience::Everybody, relation_key(relation.oid), None);
     set_function_name(transaction, relation, None);
 }
 
@@ -366,28 +373,46 @@ pub fn pointers(relation: &Relation) -> BTreeSet<String> {
 fn set_pointers(transaction: &mut Transaction, relation: &Relation, new: BTreeSet<String>) {
     let old = self::relation(transaction.catalog(), relation.oid);
     for key in old.iter().flat_map(pointers).filter(|key| !new.contains(key)) {
-        transaction.change_catalog_for(audience(relation), key, None);
+        change(transaction, relation, Audience::Everybody, key, None);
     }
     for key in new {
         if transaction.catalog().peek(&key).is_none() {
             let pointer = CatalogEntry { value: Encoded::default(), table: None };
-            transaction.change_catalog_for(audience(relation), key, Some(pointer));
+            change(transaction, relation, Audience::Everybody, key, Some(pointer));
         }
     }
 }
 
-fn audience(relation: &Relation) -> Audience {
-    if relation.is_temporary() { Audience::OwnSession } else { Audience::Everybody }
+/// Sets or removes one of a relation's entries. The `audience` is that of a lasting relation.
+fn change(
+    transaction: &mut Transaction,
+    relation: &Relation,
+    mut audience: Audience,
+    key: String,
+    entry: Option<CatalogEntry>,
+) {
+    if relation.is_temporary() {
+        transaction.note_temporary(&key);
+        audience = Audience::OwnSession;
+    }
+    transaction.change_catalog_for(audience, key, entry);
+}
+
+/// Sets or removes an entry that describes an object, which must still be in the catalog.
+fn describe(transaction: &mut Transaction, object: Oid, key: String, entry: Option<CatalogEntry>) {
+    if relation(transaction.catalog(), object).is_ok_and(|it| it.is_temporary()) {
+        transaction.note_temporary(&key);
+    }
+    transaction.change_catalog(key, entry);
 }
 
 /// Gives a table other rows, and changes nothing else about it.
 pub fn store_new_rows(transaction: &mut Transaction, relation: &Relation) {
-    let audience = if relation.is_temporary() { Audience::OwnSession } else { Audience::Users };
     let entry = CatalogEntry {
         value: Encoded::of(relation),
         table: relation.table().map(|table| table.id),
     };
-    transaction.change_catalog_for(audience, relation_key(relation.oid), Some(entry));
+    change(transaction, relation, Audience::Users, relation_key(relation.oid), Some(entry));
 }
 
 /// When a materialized view's rows were its query's, in microseconds since 1970.

@@ -5,8 +5,8 @@ use understudy_formats::Encoded;
 use understudy_transaction::{CatalogEntry, Transaction};
 use understudy_values::Result;
 
-use super::Entries;
 use super::objects::Oid;
+use super::{Entries, describe};
 
 /// What `CREATE VIEW .. WITH` sets. `None` is false, and is not listed in `pg_class`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,10 +29,10 @@ impl ViewOptions {
     pub fn store(self, transaction: &mut Transaction, view: Oid) {
         let key = ViewOptions::key(view);
         if self != ViewOptions::default() {
-            transaction
-                .change_catalog(key, Some(CatalogEntry { value: Encoded::of(&self), table: None }));
+            let entry = CatalogEntry { value: Encoded::of(&self), table: None };
+            describe(transaction, view, key, Some(entry));
         } else if transaction.catalog().get(&key).is_some() {
-            transaction.change_catalog(key, None);
+            describe(transaction, view, key, None);
         }
     }
 

@@ -137,7 +137,7 @@ pub(super) fn named_table(relation: catalog::Relation) -> Result<NamedTable> {
     })
 }
 
-fn tables_of(transaction: Transaction) -> Result<Tables> {
+pub(super) fn tables_of(transaction: Transaction) -> Result<Tables> {
     let mut tables = Vec::new();
     for relation in catalog::relations(transaction.catalog())? {
         if let Body::Table(_) = relation.body {

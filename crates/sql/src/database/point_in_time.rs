@@ -1,6 +1,6 @@
 //! The catalog's part in incremental backups, and in restoring a time that lies between two.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
 use understudy_formats::{Encoded, Format};
@@ -8,14 +8,16 @@ use understudy_jobs::backup::{Image, NamedTable, RestorePlan, Tables};
 use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, CatalogEntry, Coordinator, Transaction};
-use understudy_values::{Result, SqlError};
+use understudy_values::{Result, SqlError, SqlState};
 
-use super::image::{RESTORED_BY, is_bookkeeping, named_table};
+use super::image::{RESTORED_BY, is_bookkeeping, named_table, tables_of};
+use super::review::{administrator, title};
 use super::{Database, TableChoice};
-use crate::access::{Object, Rights};
-use crate::catalog::{self, Body, LAST_BACKUP, Oid, Relation, TableDefinition, ViewOptions};
+use crate::access::{Object, Rights, RowSecurity};
+use crate::catalog::{self, Body, Entries, LAST_BACKUP, Relation, TableDefinition};
 use crate::error::failed;
 use crate::sequences;
+use crate::statements::drop_relations;
 
 /// For so many seconds a command can learn that its restore has committed.
 const RESTORES_REMEMBERED_FOR: u64 = 7 * 24 * 3600;
@@ -62,15 +64,47 @@ impl Database {
         let relations = entries.iter().filter(|(key, _)| catalog::oid_in_key(key).is_some());
         let relations: Vec<Relation> =
             relations.map(|(_, value)| catalog::decode(value)).collect::<Result<_>>()?;
-        remove_temporary(&mut entries, &relations)?;
         for sequence in relations.iter().filter_map(Relation::sequence) {
             sequences::skip_leased(&mut entries, &plan.leased, sequence)?;
         }
         let image = Image { entries: Vec::from_iter(entries), next_id };
         match choice {
             Some(choice) => self.begin_restore_of_table(image, choice).await,
-            None => self.begin_restore(image, Format::CURRENT).await,
+            None => {
+                let made = self.begin_restore(image, Format::CURRENT).await?;
+                self.leave_out(made.transaction, &plan.left_out).await
+            }
         }
+    }
+
+    /// Drops the tables that have these keys, with what depends on them, and warns of each.
+    async fn leave_out(&self, mut transaction: Transaction, keys: &[String]) -> Result<Tables> {
+        let mut warnings = Vec::new();
+        for key in keys {
+            // It may have gone with an earlier one.
+            let Some(table) = transaction.catalog().decoded::<Relation>(key.clone())? else {
+                continue;
+            };
+            let lack = format!("the backup lacks the rows of {}", title(&table));
+            let (mut client, policies) =
+                (administrator()?, RowSecurity::all(transaction.catalog())?);
+            let context = &mut self.context(&mut transaction, &mut client);
+            drop_relations(context, vec![table], true).await?;
+            for (oid, before) in policies {
+                let catalog = transaction.catalog();
+                if catalog.peek(&catalog::relation_key(oid)).is_some()
+                    && RowSecurity::of(catalog, oid)?.policies.len() < before.policies.len()
+                {
+                    return Err(SqlState::SNAPSHOT_TOO_OLD
+                        .error(format!("{lack}, which a policy of another table needs"))
+                        .with_hint("Restore another time, or single tables with --table."));
+                }
+            }
+            let cascades = client.notices.iter().map(|it| format!("; {}", it.report.message));
+            let cascades = String::from_iter(cascades);
+            warnings.push(format!("{lack}, which was dropped later, and is left out{cascades}"));
+        }
+        Ok(Tables { warnings, ..tables_of(transaction)? })
     }
 
     /// The same, but its tables have the rows that have been staged for them, whose ids come too.
@@ -157,27 +191,6 @@ fn restored_by(command: u64) -> String {
 fn seconds_since(entry: &CatalogEntry) -> Option<u64> {
     let then = str::from_utf8(entry.value.bytes()).ok()?.parse().ok()?;
     Some(UNIX_EPOCH.elapsed().ok()?.as_secs().saturating_sub(then))
-}
-
-/// The catalog's history lacks temporary tables and all temporary names. This takes out the other
-/// temporary `relations`, and the entries that belong to either kind.
-fn remove_temporary(entries: &mut BTreeMap<String, Encoded>, relations: &[Relation]) -> Result<()> {
-    for relation in relations.iter().filter(|it| it.is_temporary()) {
-        let own = [catalog::relation_key(relation.oid), ViewOptions::key(relation.oid)];
-        catalog::pointers(relation).iter().chain(&own).for_each(|key| _ = entries.remove(key));
-    }
-    let mut lasting =
-        BTreeSet::from_iter(relations.iter().filter(|it| !it.is_temporary()).map(|it| it.oid.0));
-    for (_, schema) in entries.iter().filter(|(key, _)| key.starts_with("schema/")) {
-        lasting.insert(catalog::decode::<Oid>(schema)?.0);
-    }
-    let is_gone = |oid| oid > Oid::numbered(0).0 && !lasting.contains(&oid);
-    entries.retain(|key, _| match Vec::from_iter(key.split('/'))[..] {
-        ["comment", owner, _] | ["drawn", _, owner] => !owner.parse().is_ok_and(is_gone),
-        ["temporary-rights", _] => false,
-        _ => true,
-    });
-    Ok(())
 }
 
 /// For a backup of format 9: gives a table the definition with which its rows were stored before

@@ -1,4 +1,4 @@
-//! Finding out what a restored definition means to this release.
+//! Finding out what a restored or upgraded definition means to this release.
 //!
 //! Stored SQL is text, so it takes the rules of whichever release reads it. A change that would
 //! show something hidden is undone before the restore commits. The rest is only reported, and only
@@ -66,6 +66,20 @@ impl Database {
         choice: Option<&TableChoice>,
         rules: Format,
     ) -> Result<Vec<String>> {
+        self.review(choice, rules, true).await
+    }
+
+    /// The same after an upgrade in place. Rows are read only where a definition is in doubt.
+    pub async fn review_upgrade(&self, rules: Format) -> Result<Vec<String>> {
+        self.review(None, rules, false).await
+    }
+
+    async fn review(
+        &self,
+        choice: Option<&TableChoice>,
+        rules: Format,
+        tests_every_key: bool,
+    ) -> Result<Vec<String>> {
         let (mut transaction, mut warnings) = (self.begin_reading().await?, Vec::new());
         let scope = self.context(&mut transaction, &mut administrator()?).scope();
         let mut relations = catalog::relations(transaction.catalog())?;
@@ -87,7 +101,8 @@ impl Database {
             let unchecked = |error| format!("could not be checked: {}", words(&error));
             let (mut found, keys) =
                 binding.await.unwrap_or_else(|error| (vec![unchecked(error)], Vec::new()));
-            for key in keys {
+            let is_tested = tests_every_key || !found.is_empty();
+            for key in keys.into_iter().filter(|_| is_tested) {
                 match self.test_key(&relation, key).await {
                     Ok(()) => {}
                     Err(error) if error.state.code().starts_with("23") => {
@@ -118,7 +133,7 @@ impl Database {
         Ok(transaction)
     }
 
-    fn context<'s>(
+    pub(super) fn context<'s>(
         &'s self,
         transaction: &'s mut Transaction,
         client: &'s mut ClientState,
@@ -131,13 +146,13 @@ impl Database {
 }
 
 /// Stands for a session of the first superuser.
-fn administrator() -> Result<ClientState> {
+pub(super) fn administrator() -> Result<ClientState> {
     let identity =
         Identity { is_superuser: true, ..Identity::of(RoleId::administrator(), DATABASE_NAME) };
     ClientState::new(identity, &[], Default::default())
 }
 
-fn title(relation: &Relation) -> String {
+pub(super) fn title(relation: &Relation) -> String {
     format!("{} {}.{}", relation.kind(), relation.schema, relation.name)
 }
 

@@ -27,7 +27,9 @@ mod skew;
 pub use before_commit::before_commit;
 pub use bound_query::{BindPoint, plan_as_bound};
 pub use copy::{CopyIn, CopyOut, export, load, serve_loads};
-pub use ddl::{define, drop_temporary_relations, invented_name, remove_within, sweep_schemas};
+pub use ddl::{
+    define, drop_relations, drop_temporary_relations, invented_name, remove_within, sweep_schemas,
+};
 pub use execute::{Candidate, execute, run_candidate};
 pub use explain::{explain, explain_columns};
 pub use generic::{make_generic, shared_candidate};

@@ -353,11 +353,16 @@ impl Catalog {
     }
 
     /// `listed` has the keys whose entries a listing shows.
-    pub(super) fn changes(&self, listed: &BTreeSet<String>) -> Vec<CatalogChange> {
+    pub(super) fn changes(
+        &self,
+        listed: &BTreeSet<String>,
+        temporary: &BTreeSet<String>,
+    ) -> Vec<CatalogChange> {
         let change = |(key, entry): (&String, &Option<CatalogEntry>)| CatalogChange {
             key: key.clone(),
             entry: entry.clone(),
             is_listed: listed.contains(key) && self.committed.get(key) != entry.as_ref(),
+            is_temporary: temporary.contains(key),
         };
         self.own.iter().map(change).collect()
     }

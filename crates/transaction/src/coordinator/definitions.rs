@@ -30,6 +30,8 @@ pub(super) struct Definitions {
     new_entries: BTreeSet<String>,
     /// The keys whose changes a listing of the catalog would show.
     listed: BTreeSet<String>,
+    /// The keys that belong to temporary relations.
+    temporary: BTreeSet<String>,
     private: BTreeSet<TableId>,
     /// The tables that it has given to entries which others can notice.
     published: BTreeSet<TableId>,
@@ -88,9 +90,14 @@ impl Transaction {
         self.definitions.are_fresh = true;
     }
 
+    /// Declares that a key belongs to a temporary relation, so that no history is kept of it.
+    pub fn note_temporary(&mut self, key: &str) {
+        self.definitions.temporary.insert(key.to_owned());
+    }
+
     /// Its changes, as the council is told them.
     pub(super) fn catalog_changes(&self) -> Vec<CatalogChange> {
-        self.catalog.changes(&self.definitions.listed)
+        self.catalog.changes(&self.definitions.listed, &self.definitions.temporary)
     }
 
     pub(super) fn changes_listings(&self) -> bool {

@@ -12,7 +12,7 @@ use crate::stopping::Nodes;
 use crate::support::{System, eventually, refusal, rows, succeed};
 
 /// A setting by which more than the reserve is free, and less than twice it.
-fn two_thirds_reserved() -> String {
+pub fn two_thirds_reserved() -> String {
     let disk = statvfs(&std::env::temp_dir()).unwrap();
     format!("disk_reserve={}", disk.blocks_available() * disk.fragment_size() / 3 * 2)
 }

@@ -4,6 +4,7 @@ mod definitions;
 mod earlier_release;
 mod interruptions;
 mod random;
+mod room;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -286,8 +287,11 @@ async fn nothing_from_before_a_salvage_is_built_on() {
     succeed(system.command("drain").arg("worker-1"));
     eventually("it has stopped", || system.node("worker-1")["pid"].is_null());
     rows(&client, "UPDATE t SET n = 1").await;
+    let saved = now(&client).await;
     [&whole, &unfinished].iter().for_each(|series| drop(succeed(&mut add(&system, series))));
     fs::remove_file(unfinished.path().join("backups/000001.json")).unwrap();
+    rows(&client, "UPDATE t SET n = 2").await;
+    let unsaved = now(&client).await;
     system.destroy("worker-0");
     system.launch("worker-1");
     eventually("it is salvaged", || {
@@ -296,15 +300,29 @@ async fn nothing_from_before_a_salvage_is_built_on() {
     });
     system.launch("worker-0");
     system.wait_until_serving();
-    assert_eq!(rows(&client, "SELECT count(*) FROM t WHERE n = 1").await, ["0"]);
+    assert_eq!(rows(&client, "SELECT count(*) FROM t WHERE n > 0").await, ["0"]);
 
     assert!(warnings_of(&mut add(&system, &whole)).concat().contains("since a salvage"));
     succeed(&mut add(&system, &unfinished));
-    for series in [whole, unfinished] {
+    let restore_at = |series: &TempDir, time: &str| {
+        let mut command = restore(&system, series.path());
+        command.args(["--at", time, "--table", "t", "--as", "earlier"]);
+        command
+    };
+    for (series, time) in [(&whole, &unsaved), (&unfinished, &saved)] {
+        assert!(fail(&mut restore_at(series, time)).contains(" cover 20"));
+    }
+    let prune = || succeed(without_system("--prune", whole.path()).args(["--keep", "1"]));
+    assert!(prune().contains("Removed 0 backups"));
+    succeed(&mut restore_at(&whole, &saved));
+    assert_eq!(rows(&client, "SELECT sum(n) FROM earlier").await, ["100"]);
+    for series in [&whole, &unfinished] {
         succeed(restore(&system, series.path()).args(["--table", "t", "--as", "copy"]));
         assert_eq!(contents(&client, "copy").await, contents(&client, "t").await);
         rows(&client, "DROP TABLE copy").await;
     }
+    succeed(add(&system, &whole).arg("--new-chain"));
+    assert!(prune().contains("Removed 2 backups"));
 }
 
 #[tokio::test]

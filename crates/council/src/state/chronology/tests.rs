@@ -175,7 +175,12 @@ fn a_table_with_too_many_backdated_commits_loses_only_its_own_history() {
     let (mut log, [quiet, busy]) = (Log::new(), [1, 2].map(TableId));
     for (table, key) in [(quiet, "quiet"), (busy, "busy")] {
         let entry = Some(crate::CatalogEntry { value: Default::default(), table: Some(table) });
-        let change = crate::CatalogChange { key: key.to_owned(), entry, is_listed: true };
+        let change = crate::CatalogChange {
+            key: key.to_owned(),
+            entry,
+            is_listed: true,
+            is_temporary: false,
+        };
         let at = log.commit(table.0 as i64 * SECOND, table.0 as i64 * SECOND);
         log.0.catalog.commit(at, at, vec![change], None);
     }

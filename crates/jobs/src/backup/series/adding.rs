@@ -73,12 +73,15 @@ pub async fn add_to_series(
         Vec::from_iter(objection.map(|it| format!("a new chain begins, since {it}")));
     let parent = parent.filter(|_| objection.is_none());
     let after = parent.map_or(Ok(Timestamp(0)), |parent| parent.reached(to))?;
-    let mut past = council.past(after).await.map_err(council_failure)?;
+    // The history from before a salvage may lack rows that had been committed by then.
+    let mut past = council.past(after.max(salvaged)).await.map_err(council_failure)?;
     // A key's first change after the snapshot may be one that the snapshot sees early.
     let mut changed_later = BTreeSet::new();
     past.superseded.retain(|it| it.until <= snapshot || changed_later.insert(it.key.clone()));
 
-    let wanted = tables_of(&past.superseded, transaction.catalog().scan(""), table_in)?;
+    let last_snapshot = previous.as_ref().map(|it| it.snapshot).unwrap_or_default();
+    let wanted =
+        tables_of(&past.superseded, transaction.catalog().scan(""), table_in, last_snapshot)?;
     let slices = Vec::from_iter(council.map().layout.slices().iter().map(|slice| slice.id));
     let total_files = (wanted.len() * slices.len()) as u64;
     *progress.lock() =
@@ -101,6 +104,7 @@ pub async fn add_to_series(
         id: workers.host.random(),
         command,
         parent: parent.map(|it| it.id),
+        follows_loss: previous.is_some() && !(salvaged..=snapshot).contains(&last_snapshot),
         system,
         snapshot,
         covers: (time, time),
@@ -146,21 +150,25 @@ impl Backup {
 
     /// The warning if it does not reach back to a timestamp, which is that of `time`.
     fn gap_after(&self, reached: Timestamp, time: i64, times: &PastTimes) -> Option<String> {
-        let has_history = times.earliest_from(Timestamp(0)).is_some();
         let lacking = self.tables.iter().filter(|table| table.lacks_until(times) > reached);
-        let names = BTreeSet::from_iter(lacking.map(StoredTable::show_name));
+        let names = BTreeSet::from_iter(lacking.clone().map(StoredTable::show_name));
         let mut subjects = Vec::from_iter(names.iter().take(MAX_NAMES).map(String::as_str));
         subjects.extend((names.len() > MAX_NAMES).then_some("other tables"));
         subjects.extend((self.known_from > reached).then_some("the definitions"));
-        (has_history && !subjects.is_empty()).then(|| {
-            format!(
-                "the times from {} to {} are not covered, because the history of {} does not \
-                 reach the last backup",
-                show_time(time),
-                show_time(self.covers.0),
-                subjects.join(", ")
-            )
-        })
+        if times.earliest_from(Timestamp(0)).is_none() || subjects.is_empty() {
+            return None;
+        }
+        let mut reason = match self.follows_loss {
+            true => "their commits may have been lost".to_owned(),
+            false => {
+                format!("the history of {} does not reach the last backup", subjects.join(", "))
+            }
+        };
+        if self.known_from <= reached && lacking.into_iter().all(|table| table.is_scratch) {
+            reason += "; everything else can still be restored to them";
+        }
+        let (from, to) = (show_time(time), show_time(self.covers.0));
+        Some(format!("the times from {from} to {to} are not covered, because {reason}"))
     }
 }
 

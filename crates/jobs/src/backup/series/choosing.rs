@@ -22,6 +22,8 @@ struct Account {
     times: PastTimes,
     coverage: Option<(i64, i64)>,
     has_rows: bool,
+    /// How many scratch tables it would leave out.
+    left_out: usize,
     is_in_doubt: bool,
 }
 
@@ -51,8 +53,7 @@ impl Series {
         let mut chosen = able.clone();
         // Its own time names a backup, whatever the clock has done.
         chosen.retain(|it| it.taken_at == time || it.is_undisputed(&accounts, time, now));
-        // The oldest is first, since a later one lacks what a salvage has given up meanwhile.
-        chosen.sort_by_key(|it| it.is_in_doubt);
+        chosen.sort_by_key(|it| (it.is_in_doubt, it.left_out));
         if !chosen.is_empty() {
             return Ok(chosen.iter().map(|it| it.number).collect());
         }
@@ -73,12 +74,14 @@ impl Series {
     fn account_of(&self, number: u64, time: i64, only: Option<&Name>) -> Result<Account> {
         let backup = self.read(number)?;
         let times = backup.past_times(&self.root)?;
+        let left_out = backup.moment(&times, Some(time), only).map(|it| it.left_out.len());
         Ok(Account {
             number,
             snapshot: backup.snapshot,
             taken_at: backup.covers.1,
             coverage: backup.coverage(&times, only),
-            has_rows: backup.moment(&times, Some(time), only).is_some(),
+            has_rows: left_out.is_some(),
+            left_out: left_out.unwrap_or(0),
             is_in_doubt: backup.is_in_doubt(),
             times,
         })
@@ -141,6 +144,7 @@ mod tests {
                 taken_at: periods[nth].1 * SECOND,
                 coverage: None,
                 has_rows: time <= periods[nth].1 && times.timestamp_at(time * SECOND).is_some(),
+                left_out: 0,
                 is_in_doubt: false,
                 times,
             }

@@ -18,7 +18,8 @@
 //!    that was paused can do no harm when it wakes.
 //! 2. Only one manifest can be made for each number, and it appears whole.
 //! 3. A backup needs nothing outside its chain. Only whole chains are pruned, and never the last.
-//! 4. A chain does not go on across a salvage, which may have given up commits that it has.
+//! 4. A chain does not go on across a salvage, which may have given up commits that it has. The
+//!    next covers no time before the salvage, and the two are pruned as one.
 
 mod adding;
 mod choosing;
@@ -62,6 +63,8 @@ pub struct Backup {
     /// That of the [`JobId`](super::JobId) which made it.
     command: u64,
     parent: Option<u64>,
+    /// The backup before it may have the only copy of some commits, as after a salvage.
+    follows_loss: bool,
     system: SystemId,
     snapshot: Timestamp,
     /// The first time at which it can give every table, and the last.

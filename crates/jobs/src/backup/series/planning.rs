@@ -29,6 +29,8 @@ pub struct RestorePlan {
     /// A backup of format 9 has only its own catalog. These are then, by their keys, the entries of
     /// the tables that had other rows at the time, and perhaps other columns.
     pub former_entries: Vec<(String, Encoded)>,
+    /// The keys of the image's scratch tables whose rows the backup lacks.
+    pub left_out: Vec<String>,
     pub(super) tables: BTreeMap<Name, TablePlan>,
     pub warnings: Vec<String>,
 }
@@ -45,6 +47,8 @@ pub(super) struct Moment<'b> {
     /// `None` for the backup's snapshot.
     asked: Option<Timestamp>,
     places: Vec<Place<'b>>,
+    /// See [`RestorePlan::left_out`].
+    pub left_out: Vec<String>,
 }
 
 /// The same for one table.
@@ -80,8 +84,8 @@ impl Backup {
     ) -> Option<Moment<'_>> {
         let asked =
             time.filter(|time| *time <= self.covers.1).and_then(|it| times.timestamp_at(it));
-        if let Some(places) = asked.and_then(|asked| self.places_at(times, asked, only)) {
-            return Some(Moment { asked, places });
+        if let Some(moment) = asked.and_then(|asked| self.moment_at(times, asked, only)) {
+            return Some(moment);
         }
         let is_wanted =
             |it: &&StoredTable| it.is_in_snapshot && only.is_none_or(|name| it.name == *name);
@@ -89,29 +93,39 @@ impl Backup {
         let places = Vec::from_iter(self.tables.iter().filter(is_wanted).map(place));
         // Without history, a backup's own time stands for its snapshot.
         let is_own_time = time.is_none_or(|time| time == self.covers.1);
-        (is_own_time && (only.is_none() || !places.is_empty()))
-            .then_some(Moment { asked: None, places })
+        (is_own_time && (only.is_none() || !places.is_empty())).then_some(Moment {
+            asked: None,
+            places,
+            left_out: Vec::new(),
+        })
     }
 
-    fn places_at(
+    fn moment_at(
         &self,
         times: &PastTimes,
         asked: Timestamp,
         only: Option<&Name>,
-    ) -> Option<Vec<Place<'_>>> {
+    ) -> Option<Moment<'_>> {
         if asked < self.known_from {
             return None;
         }
         let existing = || self.tables.iter().filter(|table| table.lifetime.contains(&asked));
+        let mut moment = Moment { asked: Some(asked), places: Vec::new(), left_out: Vec::new() };
         let Some(name) = only else {
-            return existing().map(|table| table.place_at(times, asked)).collect();
+            for table in existing() {
+                match table.place_at(times, asked) {
+                    None if table.is_scratch => moment.left_out.push(table.key.clone()),
+                    place => moment.places.push(place?),
+                }
+            }
+            return Some(moment);
         };
         // If no table had the name then, it means the one that has it in the snapshot.
         let table = existing().find(|table| table.name_at(asked) == name).or_else(|| {
             let later = self.tables.iter().find(|it| it.is_in_snapshot && it.name == *name)?;
             existing().find(|table| table.key == later.key)
         });
-        Some(vec![table?.place_at(times, asked)?])
+        Some(Moment { places: vec![table?.place_at(times, asked)?], ..moment })
     }
 
     /// With how much had been leased from its counters.
@@ -140,7 +154,8 @@ impl Series {
     pub fn plan(&self, number: u64, time: Option<i64>, only: Option<&Name>) -> Result<RestorePlan> {
         let (chain, root) = (self.chain_of(self.read(number)?)?, self.root.clone());
         let backup = chain.last().expect("a chain has a backup");
-        let Some(Moment { asked, places }) = backup.moment(&backup.past_times(&root)?, time, only)
+        let Some(Moment { asked, places, left_out }) =
+            backup.moment(&backup.past_times(&root)?, time, only)
         else {
             let (schema, name) = only.cloned().unwrap_or_default();
             return Err(SqlState::UNDEFINED_TABLE
@@ -169,7 +184,16 @@ impl Series {
         let (image, leased) = backup.catalog_at(asked, &root)?;
         let mut later_entries = BTreeMap::from_iter(backup.image.decode(&root)?.entries);
         image.entries.iter().for_each(|(key, _)| _ = later_entries.remove(key));
-        Ok(RestorePlan { root, image, leased, later_entries, former_entries, tables, warnings })
+        Ok(RestorePlan {
+            root,
+            image,
+            leased,
+            later_entries,
+            former_entries,
+            left_out,
+            tables,
+            warnings,
+        })
     }
 }
 

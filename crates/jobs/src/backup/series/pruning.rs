@@ -15,7 +15,7 @@ use crate::backup::manifest::{REQUESTS_AT_ONCE, check_files, flaws_in_files, wit
 
 /// Keeps the last so many chains, and gives how many backups and bytes it removed. It removes no
 /// backup unless every file of those chains matches its checksum, and the last is not in doubt. It
-/// needs no system.
+/// needs no system. A chain that began after a salvage counts as part of the one before it.
 ///
 /// A backup may be running. That one extends the last chain, and has a folder of a later number.
 pub async fn prune(root: &Location, chains: NonZeroUsize) -> Result<(usize, u64)> {
@@ -53,9 +53,10 @@ impl Pruning {
             return Err(SqlState::UNDEFINED_FILE.error(message));
         };
         let (mut old, mut needed) = (series.numbers.clone(), Vec::new());
-        for _ in 0..chains.get() {
-            let Some(&last) = old.last() else { break };
+        let mut left = chains.get();
+        while let Some(&last) = old.last().filter(|_| left > 0) {
             let chain = series.chain_of(series.read(last)?)?;
+            left -= usize::from(!chain[0].follows_loss);
             old.retain(|&number| number < chain[0].number);
             needed.extend(chain.iter().flat_map(|backup| backup.files()));
         }

@@ -1,7 +1,7 @@
 //! What a backup of a series says of each stored table. `TRUNCATE`, `REFRESH` and some kinds of
 //! `ALTER` end one stored table and begin another, under the same key of the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -32,6 +32,9 @@ pub struct StoredTable {
     pub lifetime: Range<Timestamp>,
     /// The lifetime does not show this, since a snapshot sees a backdated commit early.
     pub is_in_snapshot: bool,
+    /// Its relation was both made and dropped since the backup before. If its rows have been given
+    /// up, the rest of the system is restored without it.
+    pub is_scratch: bool,
     /// The first timestamp that the chain's layers can show on every slice.
     pub earliest: Timestamp,
     /// How many rows each slice had at the snapshot.
@@ -69,6 +72,7 @@ pub fn tables_of<'c>(
     superseded: &'c [Superseded],
     snapshot: impl Iterator<Item = (&'c str, &'c CatalogEntry)>,
     table_in: fn(&Encoded) -> Result<NamedTable>,
+    last_backup: Timestamp,
 ) -> Result<Vec<(StoredTable, NamedTable)>> {
     let earlier = superseded.iter().map(|it| (&*it.key, it.entry.as_ref(), it.until));
     let last = snapshot.map(|(key, entry)| (key, Some(entry), Versions::NEVER));
@@ -85,6 +89,7 @@ pub fn tables_of<'c>(
             former_names: Vec::new(),
             lifetime: since..until,
             is_in_snapshot: until == Versions::NEVER,
+            is_scratch: false,
             earliest: Timestamp(0),
             rows: Vec::new(),
             layers: Vec::new(),
@@ -100,5 +105,9 @@ pub fn tables_of<'c>(
         }
         tables.insert(stored.id, (stored, table));
     }
+    let all = tables.values().map(|(stored, _)| stored);
+    let lasting = all.filter(|it| it.is_in_snapshot || it.lifetime.start <= last_backup);
+    let lasting = BTreeSet::from_iter(lasting.map(|it| it.key.clone()));
+    tables.values_mut().for_each(|(it, _)| it.is_scratch = !lasting.contains(&it.key));
     Ok(tables.into_values().collect())
 }

@@ -124,9 +124,9 @@ pub async fn drop_relations(
             RowSecurity::default().store(context.transaction, relation.oid);
             dropped.push(relation.clone());
         }
-        catalog::remove(context.transaction, &relation);
         catalog::remove_comments(context.transaction, relation.oid);
         ViewOptions::default().store(context.transaction, relation.oid);
+        catalog::remove(context.transaction, &relation);
         if relation.kind() == Kind::MaterializedView {
             catalog::set_time_of_rows(context.transaction, relation.oid, None);
         }
@@ -253,9 +253,9 @@ pub fn remove_within(
         if relation.sequence().is_some() {
             drop_defaults_of(transaction, relation, &abandoned, true)?;
         }
-        catalog::remove(transaction, relation);
         catalog::remove_comments(transaction, relation.oid);
         ViewOptions::default().store(transaction, relation.oid);
+        catalog::remove(transaction, relation);
         Object::of(relation, &RoleId::administrator()).forget(transaction);
     }
     Ok(())
