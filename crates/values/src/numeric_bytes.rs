@@ -317,6 +317,24 @@ impl Numeric {
         }
     }
 
+    /// `None` unless [`Numeric::to_bytes`] could have made the bytes.
+    pub fn if_stored(bytes: &[u8]) -> Option<Numeric> {
+        let (&class, rest) = bytes.split_first()?;
+        let (digits, scale) = rest.split_last_chunk()?;
+        let flip = if class == NEGATIVE { u16::MAX } else { 0 };
+        let digits = Vec::from_iter(words(digits).map(|word| word ^ flip));
+        let is_readable = match (class, &digits[..]) {
+            (POSITIVE | NEGATIVE, [_, groups @ .., 0]) => {
+                !groups.is_empty() && groups.iter().all(|group| (1..=10_000).contains(group))
+            }
+            (NAN | INFINITY | NEGATIVE_INFINITY | ZERO, []) => true,
+            _ => false,
+        };
+        let number = (is_readable && u16::from_be_bytes(*scale) < 1 << 14)
+            .then(|| Numeric::from_any_bytes(bytes));
+        number.filter(|it| it.to_bytes() == bytes)
+    }
+
     fn from_any_bytes(bytes: &[u8]) -> Numeric {
         let word = |at: usize| u16::from_be_bytes([bytes[at], bytes[at + 1]]);
         let scale = word(bytes.len() - 2).into();

@@ -31,6 +31,7 @@ use checksum::Summary;
 pub use files::serve;
 pub use image::{Image, NamedTable, Tables};
 pub use manifest::Manifest;
+pub use numerics::for_other_programs;
 pub use restoring::restore_rows;
 pub use saving::save;
 pub use series::{

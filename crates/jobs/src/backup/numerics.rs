@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringViewBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray, StringViewBuilder};
+use arrow::datatypes::{DataType, FieldRef};
+use arrow::error::ArrowError;
+use understudy_files::columnar::split_intervals;
 use understudy_values::{Numeric, NumericColumn, Result};
 
 /// The rows, with texts in place of the columns at these indexes. A short number can have a long
@@ -41,4 +44,26 @@ pub fn from_texts(texts: &ArrayRef) -> Result<ArrayRef> {
         numbers.push(text.map(Numeric::parse).transpose()?.as_ref());
     }
     Ok(Arc::new(numbers.finish()))
+}
+
+/// Gives stored rows whose table is unknown the forms that a full backup has. A column of bytes is
+/// taken for a `numeric` if every value in it is the stored form of one.
+pub fn for_other_programs(rows: RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let text = |bytes: &[u8]| Numeric::if_stored(bytes).map(|it| it.to_string()).ok_or(());
+    let present = |(field, column): (&FieldRef, &ArrayRef)| {
+        let name = field.name().clone();
+        if let DataType::Interval(_) = column.data_type() {
+            return split_intervals(column).map(|parts| (name, parts, true));
+        }
+        let stored = column.as_binary_view_opt().filter(|it| it.null_count() < it.len());
+        let texts = stored.map(|it| it.iter().map(|value| value.map(text).transpose()));
+        Ok(match texts.map(Result::<StringViewArray, ()>::from_iter) {
+            Some(Ok(texts)) => {
+                (name.replace("Bytes", "Numeric"), Arc::new(texts) as ArrayRef, true)
+            }
+            _ => (name, column.clone(), true),
+        })
+    };
+    let columns = rows.schema_ref().fields().iter().zip(rows.columns()).map(present);
+    RecordBatch::try_from_iter_with_nullable(columns.collect::<Result<Vec<_>, _>>()?)
 }

@@ -7,7 +7,9 @@ use std::io::Write;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use arrow::datatypes::Schema;
+use arrow::error::ArrowError;
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
@@ -16,7 +18,7 @@ use understudy_formats::Format;
 use understudy_rows::Column;
 
 use super::Directory;
-use super::parquet::{COMPRESSION, field_of, intervals_to_bytes};
+use super::parquet::{COMPRESSION, field_of};
 use crate::encoding::{Input, StoredColumn};
 use crate::file::{Piece, read_footer};
 
@@ -30,10 +32,12 @@ pub(crate) struct Footer {
 }
 
 /// Writes every version in a segment's file as Parquet, and returns how many there are. The file
-/// does not say which of them were committed, or were later replaced.
+/// does not say which of them were committed, or were later replaced. `present` gives the
+/// columns the forms that other programs know, which storage does not.
 pub fn write_as_parquet(
     file: &Bytes,
     to: impl Write + Send,
+    present: fn(RecordBatch) -> Result<RecordBatch, ArrowError>,
 ) -> Result<u32, Box<dyn std::error::Error>> {
     if file.starts_with(b"PAR1") && file.ends_with(b"PAR1") {
         return Err("it is a Parquet file already".into());
@@ -45,11 +49,9 @@ pub fn write_as_parquet(
     };
     let directory: Directory = format.decode(&checked(&directory)?)?;
 
-    let fields = Vec::from_iter(columns.iter().map(|column| field_of(column, true)));
-    let schema = Arc::new(Schema::new(fields));
-    let properties = WriterProperties::builder().set_compression(COMPRESSION).build();
-    let mut writer = ArrowWriter::try_new(to, schema.clone(), Some(properties))?;
-    let mut left = rows;
+    let field = |it: &Column| field_of(it, true).with_data_type(it.column_type.arrow());
+    let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(field))));
+    let (mut left, mut blocks) = (rows, Vec::new());
     for block in &directory.blocks {
         let (count, mut arrays) = (left.min(block_rows) as usize, Vec::new());
         for (column, (piece, _)) in columns.iter().zip(block) {
@@ -57,10 +59,13 @@ pub fn write_as_parquet(
             arrays
                 .push(StoredColumn::read(&mut input, column.column_type, count)?.slice(0..count)?);
         }
-        let arrays = arrays.iter().map(intervals_to_bytes).collect();
-        writer.write(&RecordBatch::try_new(schema.clone(), arrays)?)?;
+        blocks.push(RecordBatch::try_new(schema.clone(), arrays)?);
         left -= count as u32;
     }
+    let all = present(concat_batches(&schema, &blocks)?)?;
+    let properties = WriterProperties::builder().set_compression(COMPRESSION).build();
+    let mut writer = ArrowWriter::try_new(to, all.schema(), Some(properties))?;
+    writer.write(&all)?;
     writer.close()?;
     Ok(rows - left)
 }

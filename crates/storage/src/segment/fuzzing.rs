@@ -23,7 +23,7 @@ pub fn pieces(bytes: &[u8]) {
     _ = parquet::decode_page(bytes);
     crate::tablet_index::exercise(bytes);
     let bytes = Bytes::copy_from_slice(bytes);
-    _ = write_as_parquet(&bytes, std::io::sink());
+    _ = write_as_parquet(&bytes, std::io::sink(), Ok);
     _ = secondary::Page::read(bytes.clone()).map(|page| [0, 99].map(|it| page.positions_of(it)));
     for key in [&[ColumnType::Int64][..], &[ColumnType::Text, ColumnType::Int16]] {
         _ = Page::read(bytes.clone(), key);

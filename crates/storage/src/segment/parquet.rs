@@ -10,9 +10,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonthDayNanoArray};
+use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray};
 use arrow::buffer::{Buffer, ScalarBuffer};
-use arrow::datatypes::{DataType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType, Schema};
+use arrow::datatypes::{DataType, Field, IntervalMonthDayNano, Schema};
 use bytes::Bytes;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_reader::{
@@ -122,17 +122,6 @@ pub(super) fn field_of(column: &Column, nullable: bool) -> Field {
     // The type is in the name because an id can recur, after the addition of a column is rolled
     // back.
     Field::new(format!("c{} {:?}", column.id.0, column.column_type), data_type, nullable)
-}
-
-pub(super) fn intervals_to_bytes(array: &ArrayRef) -> ArrayRef {
-    let Some(spans) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else {
-        return array.clone();
-    };
-    Arc::new(FixedSizeBinaryArray::new(
-        INTERVAL_BYTES,
-        spans.values().inner().clone(),
-        spans.nulls().cloned(),
-    ))
 }
 
 fn bytes_to_intervals(array: &ArrayRef) -> ArrayRef {

@@ -115,7 +115,7 @@ impl Sales {
 
     fn as_parquet(&self, path: &str) -> ParquetRecordBatchReaderBuilder<Bytes> {
         let (segment, mut parquet) = (fs::read(self.directory.path().join(path)), Vec::new());
-        write_as_parquet(&segment.unwrap().into(), &mut parquet).unwrap();
+        write_as_parquet(&segment.unwrap().into(), &mut parquet, Ok).unwrap();
         ParquetRecordBatchReaderBuilder::try_new(parquet.into()).unwrap()
     }
 

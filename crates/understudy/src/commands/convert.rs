@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use understudy_jobs::backup::for_other_programs;
 use understudy_storage::write_as_parquet;
 
 use crate::error::{Context, Error, Result};
@@ -30,7 +31,7 @@ fn convert(from: &Path, to: &Path) -> io::Result<u32> {
     let segment = fs::read(from)?.into();
     // Privileges would mean little if any user of the machine could read the rows.
     let parquet = File::options().write(true).create_new(true).mode(0o600).open(to)?;
-    write_as_parquet(&segment, &parquet)
+    write_as_parquet(&segment, &parquet, for_other_programs)
         .map_err(|error| io::Error::other(error.to_string()))
         .and_then(|rows| parquet.sync_all().map(|()| rows))
         .inspect_err(|_| _ = fs::remove_file(to))

@@ -123,6 +123,26 @@ async fn an_incremental_backup_does_without_the_history_that_lacks_a_file_and_sa
 }
 
 #[tokio::test]
+async fn a_converted_segment_loads_back_into_its_table() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = format!("file_locations={}", folder.path().display());
+    let system = System::start(&["--workers", "2", "--set", &files]);
+    let client = system.connect().await;
+    let table = "CREATE TABLE t (k int PRIMARY KEY, amount numeric, span interval, scan bytea);
+        INSERT INTO t SELECT k, (k - 9) / 8.0, k * interval '1 mon 1 s', k::text::bytea
+        FROM generate_series(1, 100000) k; CREATE TABLE copy (LIKE t)";
+    rows(&client, table).await;
+    succeed(
+        understudy().arg("convert").args(system.first_segments()).arg("--to").arg(folder.path()),
+    );
+    let load = format!("COPY copy (k, amount, span, scan) FROM '{}/'", folder.path().display());
+    rows(&client, &format!("{load} (FORMAT parquet)")).await;
+    let counts =
+        "SELECT count(*) > 0 FROM copy; SELECT count(*) FROM (TABLE copy EXCEPT TABLE t) x";
+    assert_eq!(rows(&client, counts).await, ["t", "0"]);
+}
+
+#[tokio::test]
 async fn so_it_does_after_a_salvage_and_a_segment_can_be_read_without_its_system() {
     let system = System::start(&["--workers", "2"]);
     let (client, folder) = (system.connect().await, tempfile::tempdir().unwrap());
