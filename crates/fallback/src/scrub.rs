@@ -1,5 +1,5 @@
 //! Scrubbing: reads everything on the disk now and then, so that damage is found while there is
-//! still a good copy to repair it from.
+//! still a good copy to repair it from. The page cache could hide it, so that is emptied first.
 //!
 //! - The slices' files, and those stored as a third worker, are read in the order of their paths.
 //!   A pass may take days, so its place is kept on the disk, and a restart goes on from there.
@@ -49,6 +49,7 @@ pub(crate) async fn scrub_files<M: Machine>(local: LocalCopies<M>) {
             if Some(&path) <= after.as_ref() {
                 continue;
             }
+            transfer::forget_cached(node, &path).await;
             let bytes = match file {
                 Scrubbed::Own(copy) => scrub_own(copy, path.clone()).await,
                 Scrubbed::Stored(file) => third_worker::scrub_stored(&local, file).await,
@@ -138,6 +139,7 @@ async fn is_checkpoint_intact<M: Machine>(copy: &SliceCopy<M>) -> bool {
     }
     let (disk, path) = (copy.node.host.disk.clone(), checkpoint::path_of(copy.slice()));
     let read = move || {
+        disk.forget_cached(&path);
         let sealed = disk.read(&path).ok()??;
         let found = unseal::<CheckpointFile>(&sealed).ok()?.checkpoint;
         Some((found.slice, found.replay_from))
@@ -154,7 +156,10 @@ async fn rewrite_checkpoint<M: Machine>(copy: &SliceCopy<M>) -> bool {
 
 async fn lost_batches(node: &Node, file: &LogFile) -> usize {
     let (disk, name) = (node.host.disk.clone(), file.name);
-    let count = move || Some(log::batches(&disk.read(&name.path()).ok()??, name).count());
+    let count = move || {
+        disk.forget_cached(&name.path());
+        Some(log::batches(&disk.read(&name.path()).ok()??, name).count())
+    };
     file.batches.saturating_sub(node.host.compute(count).await.unwrap_or(0))
 }
 

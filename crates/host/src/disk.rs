@@ -49,6 +49,11 @@ pub trait Disk: Send + Sync {
         }
     }
 
+    /// Has the next reads of a file come from the device. Any error is left for those to meet.
+    fn forget_cached(&self, path: &str) {
+        self.open(path).iter().for_each(|file| file.forget_cached());
+    }
+
     /// Durably replaces a whole file: after a crash it holds the old bytes or the new. A crash may
     /// also leave a file named `path` + `.new`.
     async fn replace(&self, path: &str, bytes: Bytes) -> io::Result<()> {
@@ -71,6 +76,9 @@ pub trait File: Send + Sync {
 
     /// A hint that reads through this handle should fetch only what they ask for.
     fn forgo_read_ahead(&self) {}
+
+    /// Drops what has been synced from the page cache.
+    fn forget_cached(&self) {}
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 

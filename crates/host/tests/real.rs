@@ -143,7 +143,10 @@ async fn an_upgrade_that_stopped_at_any_step_is_finished_and_leaves_only_the_new
         marks.iter().for_each(|mark| std::fs::create_dir(directory.path().join(mark)).unwrap());
         assert_eq!(real::awaits_upgrade(directory.path()), marks == ["format-8"]);
         let host = real::open(WORKER, directory.path(), &address, peers(1, &address)).await;
-        assert_eq!(host.unwrap().disk.list("").unwrap(), [new.as_str()]);
+        assert_eq!(real::awaits_upgrade(directory.path()), marks == ["format-8"]);
+        let disk = host.unwrap().disk.clone();
+        disk.create("written").unwrap();
+        assert_eq!(disk.list("").unwrap(), [new.as_str(), "written"]);
     }
 }
 

@@ -153,6 +153,7 @@ async fn repair_damaged<M: Machine>(
 ) -> Result<(), String> {
     let mut damaged = Vec::new();
     for file in files {
+        transfer::forget_cached(&copy.node, &file).await;
         if !transfer::is_intact(copy, &file).await {
             probe!("a comparison finds a damaged file");
             repair::repair(copy, &file)

@@ -358,6 +358,12 @@ pub(crate) async fn is_intact_at<M: Machine>(copy: &SliceCopy<M>, file: &str, pa
     copy.node.host.compute(move || M::is_intact(&context, &file, &path)).await
 }
 
+/// Call it before a search for damage.
+pub(crate) async fn forget_cached(node: &crate::node::Node, path: &str) {
+    let (disk, path) = (node.host.disk.clone(), path.to_owned());
+    node.host.compute(move || disk.forget_cached(&path)).await
+}
+
 pub(crate) async fn checksum<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> Option<u32> {
     let disk = copy.node.host.disk.clone();
     let sum = move || {

@@ -11,8 +11,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::OpenError;
 use super::disk_calls::DiskCalls;
-use super::{OpenError, format_mark};
+use super::format_mark::PendingMark;
 use crate::{Disk, File};
 
 /// The log is synced in place while its recent syncs have averaged less than this. Handing a sync
@@ -29,6 +30,7 @@ pub struct Directory {
     /// The average time of the log's recent syncs.
     sync_time: Arc<Mutex<Duration>>,
     calls: Arc<DiskCalls>,
+    mark: Arc<PendingMark>,
     /// The operating system releases this lock when the process dies, however it dies.
     _lock: Option<fs::File>,
 }
@@ -45,20 +47,28 @@ impl Directory {
             }
             Err(TryLockError::Error(source)) => return Err(failed(source)),
         }
-        format_mark::raise(root)?;
-        Ok(Directory { _lock: Some(lock), ..Directory::unclaimed(root) })
+        let mark = Arc::new(PendingMark::of(root)?);
+        Ok(Directory { mark, _lock: Some(lock), ..Directory::unclaimed(root) })
     }
 
     pub fn unclaimed(root: &Path) -> Directory {
         // The device has to prove that it is fast.
         let sync_time = Arc::new(Mutex::new(2 * MAX_SYNC_IN_PLACE));
         let (root, calls) = (root.to_owned(), Arc::new(DiskCalls::new()));
-        Directory { root, may_sync_in_place: false, sync_time, calls, _lock: None }
+        Directory {
+            root,
+            may_sync_in_place: false,
+            sync_time,
+            calls,
+            mark: Arc::default(),
+            _lock: None,
+        }
     }
 
     fn opened(&self, file: fs::File) -> Arc<dyn File> {
         let sync_time = self.may_sync_in_place.then(|| self.sync_time.clone());
-        Arc::new(OpenFile { file: Arc::new(file), sync_time, calls: self.calls.clone() })
+        let (calls, mark) = (self.calls.clone(), self.mark.clone());
+        Arc::new(OpenFile { file: Arc::new(file), sync_time, calls, mark })
     }
 }
 
@@ -86,6 +96,7 @@ async fn waiting(
 #[async_trait]
 impl Disk for Directory {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.mark.raise()?;
         let path = self.root.join(path);
         let file = self.calls.timed(|| {
             create_durably(path.parent().unwrap_or(&self.root))?;
@@ -119,10 +130,12 @@ impl Disk for Directory {
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
+        self.mark.raise()?;
         self.calls.timed(|| fs::remove_file(self.root.join(path)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.mark.raise()?;
         let to = self.root.join(to);
         self.calls.timed(|| {
             create_durably(to.parent().unwrap_or(&self.root))?;
@@ -158,6 +171,7 @@ struct OpenFile {
     /// `None` unless the log may be synced in place.
     sync_time: Option<Arc<Mutex<Duration>>>,
     calls: Arc<DiskCalls>,
+    mark: Arc<PendingMark>,
 }
 
 #[async_trait]
@@ -185,11 +199,20 @@ impl File for OpenFile {
         _ = posix_fadvise(&*self.file, 0, 0, POSIX_FADV_RANDOM);
     }
 
+    #[cfg(target_os = "linux")]
+    fn forget_cached(&self) {
+        use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
+        let advise = || posix_fadvise(&*self.file, 0, 0, POSIX_FADV_DONTNEED);
+        _ = self.calls.timed(|| advise().map_err(io::Error::from));
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.mark.raise()?;
         self.calls.timed(|| self.file.write_all_at(bytes, offset))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
+        self.mark.raise()?;
         self.calls.timed(|| self.file.set_len(size))
     }
 
@@ -199,12 +222,14 @@ impl File for OpenFile {
     }
 
     async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        self.mark.raise()?;
         let file = self.file.clone();
         let sync = move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data());
         waiting(&self.calls, sync).await
     }
 
     async fn write_and_sync_log(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        self.mark.raise()?;
         let Some(average) = self.sync_time.clone().filter(|_| bytes.len() <= MAX_BYTES_IN_PLACE)
         else {
             return self.write_and_sync(offset, bytes).await;

@@ -29,7 +29,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use understudy_placement::NodeId;
 
-pub use format_mark::awaits_upgrade;
+pub use format_mark::{awaits_upgrade, format_of};
 pub use frame::exercise_frames;
 pub use log_ration::LogRation;
 pub use network::{AddressBook, Peers, Tls};

@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 
 /// Creates a directory for its owner alone, unless it exists. Missing parents are ordinary ones.
@@ -19,6 +19,16 @@ pub fn file_options() -> OpenOptions {
     let mut options = File::options();
     options.mode(0o600);
     options
+}
+
+/// Lets the group of a new file's folder read it, if the folder has been opened only to that group.
+pub fn share_like(file: &File, folder: &Path) -> io::Result<()> {
+    let folder = fs::metadata(folder)?;
+    if folder.mode() & 0o047 == 0o040 {
+        fchown(file, None, Some(folder.gid()))?;
+        file.set_permissions(Permissions::from_mode(0o640))?;
+    }
+    Ok(())
 }
 
 /// If everybody may use `path`, leaves it to its owner. One that was opened only to a group, as for

@@ -72,6 +72,8 @@ struct Contents {
     /// A byte that the device cannot read until it is written again.
     unreadable: Option<usize>,
     cannot_be_opened: bool,
+    /// A byte that is damaged on the device, and not yet in the cache.
+    rotten: Option<usize>,
 }
 
 enum Edit {
@@ -217,6 +219,19 @@ impl SimulatedDisk {
             .filter_map(|bytes| bytes.get_mut(offset))
             .for_each(|byte| *byte ^= mask);
     }
+
+    /// Flips a bit of a synced file. Reads show that only once its cache has been emptied.
+    pub fn flip_bit_beneath_cache(&self, path: &str, offset: usize) {
+        let inode = self.device.lock().names[path].clone();
+        let contents = &mut *inode.lock();
+        contents.durable[offset] ^= 1;
+        contents.rotten = Some(offset);
+    }
+
+    /// What a file holds on the device, whatever its cache has.
+    pub fn durable_bytes(&self, path: &str) -> Option<Vec<u8>> {
+        Some(self.device.lock().names.get(path)?.lock().durable.clone())
+    }
 }
 
 /// The disk as one process sees it. A dead process's destructors still run here, and must change
@@ -352,6 +367,13 @@ impl File for OpenFile {
         }
         let bytes = contents.cached.get(offset as usize..).and_then(|rest| rest.get(..length));
         bytes.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn forget_cached(&self) {
+        let contents = &mut *self.inode.lock();
+        if let Some(byte) = contents.rotten.take() {
+            contents.cached[byte] = contents.durable[byte];
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use understudy_host::simulated::SimulatedDisk;
 use understudy_host::simulated::{Firewall, Scheduling};
 use understudy_host::{DOWN_AFTER, MachineId};
 use understudy_placement::{CouncilId, GatewayId, Roles, WorkerId};
@@ -234,6 +235,15 @@ fn a_write_waits_for_a_slow_repair_that_follows_a_failed_one() {
 
 #[test]
 fn damage_that_nobody_looks_for_is_repaired_in_the_background() {
+    is_repaired_in_the_background(SimulatedDisk::flip_bit);
+}
+
+#[test]
+fn so_is_damage_that_the_page_cache_hides() {
+    is_repaired_in_the_background(SimulatedDisk::flip_bit_beneath_cache);
+}
+
+fn is_repaired_in_the_background(harm: fn(&SimulatedDisk, &str, usize)) {
     let options = Options { scrub_rest: Some(Duration::from_secs(40)), ..Options::default() };
     transcript_with(options, async |system| {
         system.open(0..600).await;
@@ -241,13 +251,12 @@ fn damage_that_nobody_looks_for_is_repaired_in_the_background() {
         let disk = system.world.disk(WorkerId(1));
         let mut segments = disk.image().0;
         segments.retain(|path, _| path.ends_with(".segment"));
-        segments.iter().for_each(|(path, bytes)| disk.flip_bit(path, bytes.len() / 2));
+        segments.iter().for_each(|(path, bytes)| harm(&disk, path, bytes.len() / 2));
+        let is_whole =
+            |(path, bytes): (&String, _)| disk.durable_bytes(path).as_ref() == Some(bytes);
+        assert!(!segments.is_empty() && !segments.iter().any(is_whole));
         sleep(Duration::from_secs(15)).await;
-        let now = disk.image().0;
-        assert!(
-            !segments.is_empty()
-                && segments.iter().all(|(path, bytes)| now.get(path) == Some(bytes))
-        );
+        assert!(segments.iter().all(is_whole));
     });
 }
 
