@@ -19,4 +19,3 @@ without tables is taken for the oldest.
 `an_unnumbered_backup_without_tables_is_taken_for_the_oldest`.
 
 **Cost.** The tests go by tokens, so `ROLLUP (1, 2)` and any literal `'MSK'` get a needless warning.
-An upgrade in place still has no review.

@@ -12,7 +12,7 @@ use understudy_council::Seats;
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
 use understudy_jobs::backup::{JobId, Progress};
-use understudy_placement::{Layout, NodeId, SliceId, Timestamp};
+use understudy_placement::{Layout, NodeId, SliceId};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
@@ -28,6 +28,7 @@ use crate::usage::Usage;
 use crate::{program, reconfiguration};
 
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+const GATEWAY_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -56,6 +57,10 @@ pub enum Request {
 
     Run(JobId, Job),
     Progress(JobId),
+    /// With the format from which the system has been upgraded.
+    ReviewUpgrade(understudy_formats::Format),
+    /// With the copies that have been salvaged.
+    Refill(Vec<understudy_sql::Reach>),
     Report(Actor),
     Plan(i32, Actor),
     /// With the most statements that are wanted of each class.
@@ -103,7 +108,7 @@ pub enum Reply {
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
     CurrentCopies(Vec<SliceId>),
     Assessed(Result<SalvageOffer, String>),
-    Reach(Option<(Timestamp, Vec<TableId>)>),
+    Reach(Option<understudy_sql::Reach>),
     TableSizes(BTreeMap<TableId, TableSize>),
 
     Gateway {
@@ -111,6 +116,8 @@ pub enum Reply {
     },
     Finished(Result<(Progress, Remarks), SqlError>),
     Progress(Progress),
+    /// For the operator.
+    Sentences(Result<Vec<String>, SqlError>),
     Report(Box<Report>),
     Plan(Result<Vec<String>, SqlError>),
     History(Vec<understudy_sql::PastStatement>),
@@ -138,6 +145,29 @@ pub async fn ask_while_alive(host: &Host, node: NodeId, request: Request) -> Opt
     tokio::select! {
         reply = ask(host, node, request, Duration::MAX) => reply,
         none = fell_silent => none,
+    }
+}
+
+/// One on this machine if possible, since the path was typed here. Those that are starting or slow
+/// are waited for, and perhaps those that are not running either.
+pub async fn a_gateway(system: &System, host: &Host, awaits_restart: bool) -> Option<NodeId> {
+    let (mut locations, began) = (system.locations(), std::time::Instant::now());
+    locations.retain(|location| matches!(location.node, NodeId::Gateway(_)));
+    locations.sort_by_key(|location| !system.is_local(location));
+    loop {
+        let mut may_come = awaits_restart;
+        for location in &locations {
+            let asking = ask(host, location.node, Request::Status, Duration::MAX);
+            match tokio::time::timeout(SILENCE_LIMIT, asking).await {
+                Ok(Some(Reply::Gateway { .. })) => return Some(location.node),
+                Ok(None) => {}
+                Ok(Some(_)) | Err(_) => may_come = true,
+            }
+        }
+        if !may_come || began.elapsed() > GATEWAY_WAIT {
+            return None;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }
 
@@ -245,6 +275,12 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
                 Request::Report(viewer) => Reply::Report(Box::new(database.report(&viewer))),
                 Request::Plan(process_id, viewer) => {
                     Reply::Plan(database.plan_of(process_id, &viewer).await)
+                }
+                Request::ReviewUpgrade(from) => {
+                    Reply::Sentences(database.review_upgrade(from).await)
+                }
+                Request::Refill(copies) => {
+                    Reply::Sentences(database.refill_rewritten(&copies).await)
                 }
                 Request::History(viewer, most) => Reply::History(database.history(&viewer, most)),
                 Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),

@@ -91,6 +91,11 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
             }
             NodeId::Operator => return Err(Error::UnknownNode(node)),
         }
+        if system.seats.version > 0
+            && let Err(error) = system.save_host()
+        {
+            tracing::warn!(%error, "the machine is not yet closed to earlier releases");
+        }
         std::future::pending().await
     })
 }

@@ -1,7 +1,8 @@
 //! Which programs a system's nodes are running.
 //!
-//! Nodes of different releases cannot work together, and a directory that a new release has opened
-//! is closed to the old one. So a new program that finds the old one running must change nothing.
+//! Nodes of different releases cannot work together, and a directory that a new release has
+//! changed is closed to the old one. So a new program that finds the old one running must change
+//! nothing.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -10,12 +11,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
+use understudy_formats::Format;
 use understudy_host::Host;
 use understudy_host::real::{self, Peers};
 use understudy_placement::NodeId;
 
 use crate::admin::{self, Reply, Request};
-use crate::error::{Error, Result};
+use crate::error::{Context, Error, Result};
 use crate::polling::{ANSWER_LIMIT, ASKED_AT_ONCE};
 use crate::program;
 use crate::system::System;
@@ -24,6 +26,8 @@ use crate::system::System;
 const MAX_NEIGHBOURS_ASKED: usize = 16;
 /// Most nodes answer within this time, and so need no second connection.
 const USUAL_ANSWER: Duration = Duration::from_millis(100);
+/// Holds the format from which the machine was upgraded, until the operator has had the review.
+const UNREVIEWED: &str = "unreviewed-upgrade";
 
 /// What each node that is running says of its program.
 #[derive(Default)]
@@ -111,6 +115,38 @@ pub async fn refuse_to_upgrade_alone(system: &System, directory: &Path) -> Resul
     let ask = async |node| Some((node, refusal(&peers, node, ANSWER_LIMIT).await?));
     let refusals = join_all(asked.map(ask)).await.into_iter().flatten().collect();
     other_release(&refusals).map_or(Ok(()), Err)
+}
+
+/// Call it before the machine's nodes start. Only the council's machines review an upgrade, since
+/// there may be hundreds of others.
+pub fn note_upgrade(system: &System) -> Result<()> {
+    let mut members = system.local_seats();
+    members.retain(|it| matches!(it.node, NodeId::Council(_)) && system.has_data_of(it));
+    match members.iter().filter_map(|it| real::format_of(&system.directory_of(it))).min() {
+        Some(old) if old < Format::CURRENT && !system.directory.join(UNREVIEWED).exists() => {
+            system.write_file(UNREVIEWED, &old.to_string())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Warns of the definitions and roles that mean something else since an upgrade in place. It does
+/// so at the first start that finds a gateway.
+pub async fn review_upgrade(system: &System) -> Result<()> {
+    let path = system.directory.join(UNREVIEWED);
+    let Ok(Ok(old)) = std::fs::read_to_string(&path).map(|it| it.parse().map(Format)) else {
+        return Ok(());
+    };
+    let host = system.operator()?;
+    if let Some(gateway) = admin::a_gateway(system, &host, false).await
+        && let Some(Reply::Sentences(Ok(warnings))) =
+            admin::ask_while_alive(&host, gateway, Request::ReviewUpgrade(old)).await
+    {
+        warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        return std::fs::remove_file(&path).doing(format!("remove {}", path.display()));
+    }
+    eprintln!("warning: no gateway has reviewed the upgrade; the next `up` here tries again");
+    Ok(())
 }
 
 async fn refusal(peers: &Peers, node: NodeId, limit: Duration) -> Option<String> {

@@ -10,7 +10,7 @@ use std::{fs, io};
 use understudy_placement::{Layout, NodeId};
 
 use crate::error::{Context, Error, Result};
-use crate::system::System;
+use crate::system::{Contents, System};
 use crate::topology::NodeLocation;
 
 const FILE: &str = "clusters.json";
@@ -49,7 +49,7 @@ impl System {
     }
 
     /// Fails if the node's directory was written under another layout than the machine's. Call it
-    /// before the directory is opened, which removes the sign that it is of format 8.
+    /// before the directory is changed, which removes the sign that it is of format 8.
     pub fn require_layout_of(&self, location: &NodeLocation) -> Result<()> {
         let Some(own) = self.layout_kept_by(location) else { return Ok(()) };
         if self.known_layout()?.as_ref() != Some(&own) {
@@ -70,9 +70,14 @@ impl System {
         Ok(())
     }
 
+    /// Whether the node has stored anything that depends on the layout.
+    pub fn has_data_of(&self, location: &NodeLocation) -> bool {
+        holds_data(location) && Contents::of(&self.directory_of(location)).has_data()
+    }
+
     /// A directory that cannot be read has none. That is for its own node to report.
     fn layout_kept_by(&self, location: &NodeLocation) -> Option<Layout> {
-        let directory = holds_data(location).then(|| self.directory_of(location))?;
+        let directory = self.has_data_of(location).then(|| self.directory_of(location))?;
         let of_format_8 = || {
             let is_marked = directory.join(MARK_OF_FORMAT_8).is_dir();
             is_marked.then(|| self.first_topology().layout_of_format_8().ok())?

@@ -1,5 +1,7 @@
 //! A worker's part in salvaging a slice that has no current copy.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{Assessment, Loss, Role, SalvageError};
 use understudy_placement::{SliceId, Timestamp};
@@ -34,10 +36,12 @@ impl Worker {
         Ok(SalvageOffer { assessment, rows })
     }
 
-    /// A timestamp up to which this worker's copy has every commit, and the tables that are in it.
-    pub fn reach_of(&self, slice: SliceId) -> Option<(Timestamp, Vec<TableId>)> {
+    /// A timestamp up to which this worker's copy has every commit, and its rows in each table that
+    /// has any.
+    pub fn reach_of(&self, slice: SliceId) -> Option<(Timestamp, BTreeMap<TableId, u64>)> {
         let state = self.fallback.copy(slice)?.inspect();
-        Some((state.rows().horizon(), state.rows().tables()))
+        let sizes = state.rows().tables().into_iter().map(|it| (it, state.rows().size(it).rows));
+        Some((state.rows().horizon(), sizes.filter(|(_, rows)| *rows > 0).collect()))
     }
 
     /// See [`understudy_fallback::salvage`]. Earlier snapshots may have shown what is lost, so the

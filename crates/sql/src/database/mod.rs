@@ -5,6 +5,7 @@ mod leftovers;
 mod meanings;
 mod one_table;
 mod point_in_time;
+mod refilling;
 mod review;
 
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ use understudy_values::{Result, SqlState};
 
 pub use one_table::TableChoice;
 pub use point_in_time::table_in_entry;
+pub use refilling::Reach;
 
 use crate::access::{Account, Actor, RoleId};
 use crate::activity::{CancelKey, Report, SessionRegistry, process_id};

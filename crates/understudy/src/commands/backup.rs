@@ -16,7 +16,7 @@ use understudy_placement::NodeId;
 use understudy_sql::entry_of_unnumbered_backup;
 use understudy_values::{Context, SqlState, calendar_text};
 
-use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
+use crate::admin::{self, Reply, Request, a_gateway};
 use crate::error::{Error, Result};
 use crate::jobs::{Job, Remarks};
 use crate::system::System;
@@ -24,8 +24,6 @@ use crate::system::System;
 const REFRESH: Duration = Duration::from_millis(200);
 /// Between lines of progress, where they go to a file.
 const LINE_GAP: Duration = Duration::from_secs(10);
-/// How long a job that has lost its gateway waits for another, and how many it may lose.
-const GATEWAY_WAIT: Duration = Duration::from_secs(60);
 const MAX_LOST_GATEWAYS: u32 = 5;
 
 pub async fn run(system: &System, job: Job) -> Result<()> {
@@ -138,27 +136,4 @@ fn amount(progress: Progress) -> String {
     let stage = if progress.is_reviewing { ", committed, checking keys" } else { "" };
     let unit = if progress.is_of_series { "versions of rows" } else { "rows" };
     format!("{} {unit}, {}{stage}", HumanCount(progress.rows), ByteSize(progress.bytes))
-}
-
-/// One on this machine if possible, since the path was typed here. Those that are starting or slow
-/// are waited for, and perhaps those that are not running either.
-async fn a_gateway(system: &System, host: &Host, awaits_restart: bool) -> Option<NodeId> {
-    let (mut locations, began) = (system.locations(), Instant::now());
-    locations.retain(|location| matches!(location.node, NodeId::Gateway(_)));
-    locations.sort_by_key(|location| !system.is_local(location));
-    loop {
-        let mut may_come = awaits_restart;
-        for location in &locations {
-            let asking = admin::ask(host, location.node, Request::Status, Duration::MAX);
-            match tokio::time::timeout(SILENCE_LIMIT, asking).await {
-                Ok(Some(Reply::Gateway { .. })) => return Some(location.node),
-                Ok(None) => {}
-                Ok(Some(_)) | Err(_) => may_come = true,
-            }
-        }
-        if !may_come || began.elapsed() > GATEWAY_WAIT {
-            return None;
-        }
-        tokio::time::sleep(REFRESH).await;
-    }
 }

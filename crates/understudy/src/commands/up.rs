@@ -14,7 +14,7 @@ use crate::polling::{STALL_LIMIT, State, StatusPoller, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology, changes};
 use crate::waiting::within;
-use crate::{enrolment, joining, predecessor, reconfiguration, supervisor};
+use crate::{enrolment, joining, predecessor, reconfiguration, releases, supervisor};
 
 const LOOPBACK: &str = "127.0.0.1";
 
@@ -83,6 +83,7 @@ async fn start(system: &System, options: &Options) -> Result<()> {
         for warning in system.rack_warnings(&system.layout()?) {
             eprintln!("warning: {warning}");
         }
+        releases::review_upgrade(system).await?;
         print_addresses(system);
         Ok::<(), Error>(())
     };
@@ -180,6 +181,14 @@ pub async fn prepare(options: &Options) -> Result<System> {
             system.known_layout()?.or(heard_layout.filter(|_| !has_member)).as_ref(),
         )?,
     }
+    // The layout of a machine without data may be that of an earlier system.
+    if system.topology.machines.len() > 1
+        && existing.is_some()
+        && !system.local_seats().iter().any(|it| system.has_data_of(it))
+    {
+        _ = joining::ask_council(&system, &system.operator()?).await;
+    }
+    releases::note_upgrade(&system)?;
     // Without their roster, the machines of a resized system would number the nodes wrongly.
     if system.seats.version > 0 {
         system.save_seats()?;

@@ -30,6 +30,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::unistd::Pid;
 use understudy_council::Seats;
+use understudy_formats::Format;
 use understudy_host::real::privacy;
 use understudy_host::real::{self, Peers};
 use understudy_host::{Host, SystemId};
@@ -42,6 +43,8 @@ use crate::topology::{Machine, NodeLocation, Topology};
 use crate::{allocator, program};
 
 pub const SUPERVISOR: &str = "supervisor";
+/// Follows the host in `machine`. An earlier release then finds no such machine, and quotes this.
+const HAS_MOVED_NODES: &str = " (its system's nodes have moved, and need disk format 10 or later)";
 
 #[derive(Clone)]
 pub struct System {
@@ -65,7 +68,8 @@ impl System {
         }
         let path = directory.join("machine");
         let host = fs::read_to_string(&path).doing(format!("read {}", path.display()))?;
-        System::new(directory, Topology::read(&directory.join("topology.toml"))?, host.trim())
+        let host = host.trim().trim_end_matches(HAS_MOVED_NODES);
+        System::new(directory, Topology::read(&directory.join("topology.toml"))?, host)
     }
 
     pub fn new(directory: &Path, topology: Topology, host: &str) -> Result<System> {
@@ -169,8 +173,22 @@ impl System {
     }
 
     pub fn save(&self) -> Result<()> {
-        self.write_file("machine", &format!("{}\n", self.machine.host))?;
+        self.save_host()?;
         self.write_file("topology.toml", &self.topology.to_toml())
+    }
+
+    /// A node's mark closes only its own directory. Once nodes have moved, an earlier release could
+    /// start empty ones beside them, so the machine is closed too as soon as any of its nodes is.
+    pub fn save_host(&self) -> Result<()> {
+        let is_closed = |node: &NodeId| {
+            real::format_of(&self.directory.join(node.to_string())) == Some(Format::CURRENT)
+        };
+        let saved = fs::read_to_string(self.directory.join("machine")).unwrap_or_default();
+        let closes = self.seats.version > 0
+            && (saved.contains(HAS_MOVED_NODES)
+                || nodes_named_in(&self.directory).iter().any(is_closed));
+        let text = format!("{}{}\n", self.machine.host, if closes { HAS_MOVED_NODES } else { "" });
+        if saved == text { Ok(()) } else { self.write_file("machine", &text) }
     }
 
     /// Replaces a file of the system's directory, atomically and durably.
@@ -345,7 +363,13 @@ pub fn nodes_named_in(directory: &Path) -> Vec<NodeId> {
 
 fn append_to(path: &Path) -> io::Result<File> {
     path.parent().map(privacy::create_directory).transpose()?;
-    privacy::file_options().create(true).append(true).open(path)
+    let is_new = !path.exists();
+    let file = privacy::file_options().create(true).append(true).open(path)?;
+    if let Some(folder) = path.parent().filter(|_| is_new) {
+        // It stays its owner's alone if that is no member of the group.
+        _ = privacy::share_like(&file, folder);
+    }
+    Ok(file)
 }
 
 fn whole_file() -> libc::flock {

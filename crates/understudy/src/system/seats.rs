@@ -63,7 +63,8 @@ impl System {
         let Seats { system, version, moved, roster } = Seats::clone(&self.seats);
         let moved = moved.iter().map(|(node, seat)| (node.to_string(), seat.clone())).collect();
         let saved = serde_json::json!(SavedSeats { system, version, moved, roster });
-        self.write_file(FILE, &format!("{saved}\n"))
+        self.write_file(FILE, &format!("{saved}\n"))?;
+        self.save_host()
     }
 
     pub fn seats_saved_at(&self) -> Option<SystemTime> {

@@ -120,9 +120,11 @@ fn after_a_resize_a_machine_with_a_new_disk_may_start_first() {
 #[test]
 fn a_machine_that_missed_the_upgrade_keeps_its_layout_under_other_shares() {
     let fleet = Fleet::new(2);
-    let mark =
-        |host: usize| fleet.disks[host].directory.path().join(format!("worker-{host}/format-8"));
-    (0..4).for_each(|host| fs::create_dir_all(mark(host)).unwrap());
+    let make_old = |host: usize| {
+        let worker = fleet.disks[host].directory.path().join(format!("worker-{host}"));
+        ["format-8", "log"].iter().for_each(|name| fs::create_dir_all(worker.join(name)).unwrap());
+    };
+    (0..4).for_each(make_old);
     fleet.start(&shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 1), (3, 0, 1)]));
     assert_eq!(fleet.clusters(0), [0, 0, 1, 1]);
     assert!(fleet.disks[0].status()["rack_warnings"].to_string().contains("Name the racks"));
@@ -130,9 +132,33 @@ fn a_machine_that_missed_the_upgrade_keeps_its_layout_under_other_shares() {
     succeed(&mut resize(&fleet));
     assert_eq!(fleet.nodes_on(2), ["worker-2"]);
     fleet.destroy(2);
-    fs::create_dir_all(mark(2)).unwrap();
+    make_old(2);
     succeed(&mut fleet.up(2));
     assert_eq!(fleet.clusters(2), [0, 0, 1, 1]);
+    // An earlier release stops unless this file holds just a host.
+    for disk in [0, 2, 3].map(|it| fleet.disks[it].directory.path()) {
+        let host = || fs::read_to_string(disk.join("machine")).unwrap();
+        eventually("the machine is closed", || host().contains("need disk format 10"));
+    }
+}
+
+#[test]
+fn a_machine_without_data_takes_the_councils_layout_whatever_it_has_run() {
+    let fleet = Fleet::new(2);
+    fleet.start(&shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 1), (3, 0, 1)]));
+    assert_eq!(fleet.clusters(0), [0, 1, 0, 1]);
+    let disk = fleet.disks[2].directory.path();
+    fleet.destroy(2);
+    fs::create_dir_all(disk.join("worker-2/format-8")).unwrap();
+    succeed(&mut fleet.up(2));
+    assert_eq!(fleet.clusters(2), [0, 1, 0, 1]);
+
+    fleet.stop([2]);
+    let other = crate::support::System::start(&["--workers", "4", "--cluster-size", "4"]);
+    fs::remove_dir_all(disk.join("worker-2")).unwrap();
+    fs::copy(other.directory.path().join("clusters.json"), disk.join("clusters.json")).unwrap();
+    succeed(&mut fleet.up(2));
+    assert_eq!(fleet.clusters(2), [0, 1, 0, 1]);
 }
 
 #[test]

@@ -125,3 +125,44 @@ async fn a_salvage_of_old_directories_names_the_tables_that_lose_rows() {
     assert!(said.contains("public.t") && !said.contains("public.idle"), "{said}");
     assert!(said.lines().any(|it| it.contains("ALL") && it.contains("public.stock")), "{said}");
 }
+
+#[tokio::test]
+async fn a_salvage_keeps_the_rows_of_the_tables_that_were_only_rewritten() {
+    let system = System::start(&["--workers", "4", "--cluster-size", "2"]);
+    let (client, old, nodes) = (system.connect().await, TempDir::new().unwrap(), system.nodes());
+    let peers = nodes.iter().filter(|node| node["cluster"] == 0);
+    let peers = Vec::from_iter(peers.map(|node| node["name"].as_str().unwrap()));
+    let numbers = "SELECT n % 7 AS n FROM generate_series(1, 2000) n";
+    let keyed = "k int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n int";
+    for (table, columns) in [("a", keyed), ("heap", "n int"), ("purged", keyed), ("emptied", keyed)]
+    {
+        rows(&client, &format!("CREATE TABLE {table} ({columns})")).await;
+        rows(&client, &format!("INSERT INTO {table} (n) {numbers}")).await;
+    }
+    succeed(&mut system.command("down"));
+    copy(&peers, system.directory.path(), old.path());
+    succeed(&mut up(&system));
+    let client = system.connect().await;
+    for change in [
+        "ALTER TABLE a ALTER n TYPE bigint USING n * 10",
+        "ALTER TABLE a RENAME TO \"B c\"",
+        "ALTER TABLE \"B c\" ALTER n TYPE text",
+        "ALTER TABLE heap ALTER n TYPE bigint",
+        "ALTER TABLE purged ALTER n TYPE bigint; DELETE FROM purged WHERE k > 100",
+        "TRUNCATE emptied",
+    ] {
+        rows(&client, change).await;
+    }
+    let all = "SELECT * FROM \"B c\" ORDER BY k; SELECT * FROM heap ORDER BY n; TABLE emptied;
+        SELECT * FROM purged WHERE k > 100";
+    let expected = rows(&client, all).await;
+    peers.iter().for_each(|worker| system.kill(worker));
+    copy(&peers, old.path(), system.directory.path());
+    peers.iter().for_each(|worker| system.launch(worker));
+    eventually("both slices are described", || {
+        fail(&mut system.command("salvage")).matches("other copy").count() == 2
+    });
+    let said = succeed(system.command("salvage").arg("--yes"));
+    assert!(rows(&client, all).await == expected, "{said}");
+    assert!(said.contains("public.purged may lack rows"), "{said}");
+}

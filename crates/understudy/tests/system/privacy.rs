@@ -49,4 +49,12 @@ async fn other_users_can_read_nothing_but_exports() {
     succeed(Command::new("chmod").args(["-R", "go+rX", dir]));
     run(&up);
     assert_eq!(closed.iter().flat_map(|it| open_entries(it)).next(), None);
+
+    // A group that has been given the logs gets the later ones too.
+    succeed(&mut system.command("down"));
+    let log = home.join("logs/worker-0.log");
+    fs::remove_file(&log).unwrap();
+    succeed(Command::new("chmod").args(["-R", "g+rX"]).arg(home.join("logs")));
+    run(&up);
+    assert_eq!(log.metadata().unwrap().permissions().mode() & 0o777, 0o640);
 }

@@ -249,6 +249,44 @@ fn a_program_that_finds_another_release_running_says_so_and_upgrades_nothing() {
 }
 
 #[test]
+fn nodes_that_hear_no_council_upgrade_nothing() {
+    for saved in Saved::all() {
+        let system = saved.unpack();
+        let names = ["worker-0", "council-0", "gateway-0"];
+        let mut topology = topology(&system);
+        topology["machine"][0]["sql_port"] = i64::from(system.port).into();
+        topology["machine"][0]["console_port"] = i64::from(system.port + 1).into();
+        fs::write(system.directory.path().join("topology.toml"), topology.to_string()).unwrap();
+        let launch = |name| system.command("node").arg(name).stderr(Stdio::null()).spawn().unwrap();
+        let nodes = names.map(launch);
+        eventually("they answer", || names.iter().all(|it| system.node(it)["version"].is_string()));
+        for mut node in nodes {
+            node.kill().and_then(|()| node.wait()).unwrap();
+        }
+        assert_eq!(nodes_marked(&system, Format::CURRENT), 0);
+    }
+}
+
+/// The saved systems have no such definitions, so this one only bears the old marks.
+#[tokio::test]
+async fn an_upgrade_in_place_names_what_has_changed_its_meaning_once() {
+    let system = System::start(&["--workers", "2"]);
+    let definitions = "CREATE ROLE dba SUPERUSER; CREATE USER etl IN ROLE dba; CREATE USER ann;
+        CREATE VIEW daily AS SELECT date_trunc('day', now(), 'MSK') AS day";
+    rows(&system.connect().await, definitions).await;
+    succeed(&mut system.command("down"));
+    let mark = |format: Format| system.directory.path().join(format!("council-0/format-{format}"));
+    fs::rename(mark(Format::CURRENT), mark(Format(8))).unwrap();
+    let said = crate::backup::warnings_of(up(&system).arg("--detach"));
+    assert!(
+        matches!(&said[..], [role, view] if role.contains("etl") && view.contains("public.daily")),
+        "{said:?}"
+    );
+    succeed(&mut system.command("down"));
+    assert_eq!(crate::backup::warnings_of(up(&system).arg("--detach")), [""; 0]);
+}
+
+#[test]
 fn no_node_is_stopped_for_or_launched_with_an_installed_program_that_will_not_do() {
     let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let installed = folder.path().join("understudy");

@@ -1,0 +1,77 @@
+"""Several disks come back as they were at an earlier moment. See journal/limits-of-recovery.md."""
+
+import contextlib
+import shutil
+
+import lab
+import pytest
+
+is_open = pytest.mark.xfail(strict=True, raises=AssertionError)
+STOCK = "CREATE TABLE stock (k int PRIMARY KEY, n int)"
+FILL = "INSERT INTO stock SELECT k, 0 FROM generate_series(1, 1000) k"
+
+
+@contextlib.contextmanager
+def undone_on(system, names):
+    """The directories of these nodes go back to how they were before the block."""
+    system.connect().execute(f"{STOCK}; {FILL}")
+    system.run("down")
+    for name in names:
+        shutil.copytree(system.dir / name, system.dir / f"old-{name}")
+    system.up()
+    yield system.connect()
+    system.kill(*names)
+    lab.wait_until(lambda: not any(system.node(it)["pid"] for it in names), 60, "they end")
+    for name in names:
+        shutil.rmtree(system.dir / name)
+        (system.dir / f"old-{name}").rename(system.dir / name)
+
+
+def salvage(system, workers):
+    for name in workers:
+        system.run("start", name)
+
+    def is_described():
+        return system.run("salvage", check=False).stdout.count("other copy") == 2
+
+    lab.wait_until(is_described, 60, "both slices are described")
+    system.run("salvage", "--yes")
+
+
+@is_open
+def test_the_rows_from_before_a_new_serial_column_outlive_a_salvage():
+    workers = ["worker-0", "worker-1"]
+    with lab.System(workers=2) as system:
+        with undone_on(system, workers) as session:
+            session.execute("ALTER TABLE stock ADD id serial")
+        salvage(system, workers)
+        assert lab.outcome(system.connect(), "SELECT count(*) FROM stock") == [(1000,)]
+
+
+@is_open
+def test_a_salvage_leaves_no_half_of_a_transaction():
+    with lab.System(workers=4, cluster_size=2) as system:
+        peers = [node["name"] for node in system.status()["nodes"] if node.get("cluster") == 0]
+        with undone_on(system, peers) as session:
+            session.execute("UPDATE stock SET n = 1")
+        salvage(system, peers)
+        assert lab.outcome(system.connect(), "SELECT count(DISTINCT n) FROM stock") == [(1,)]
+
+
+@is_open
+def test_a_last_copy_serves_if_it_lacks_only_what_an_open_transaction_has_read_back():
+    with lab.System(workers=2) as system:
+        session, disk, old = system.connect(), system.dir / "worker-0", system.dir / "old"
+        session.execute(f"{STOCK}; {FILL}")
+        system.run("check")
+        system.pause("worker-0")
+        shutil.copytree(disk, old)
+        system.resume("worker-0")
+        lab.wait_until(lambda: system.node("worker-0")["state"] == "serving", 60, "it serves")
+        session.execute("BEGIN; UPDATE stock SET n = 1; SELECT sum(n) FROM stock")
+        system.kill("worker-0", "worker-1")
+        lab.wait_until(lambda: not system.node("worker-0")["pid"], 60, "it ends")
+        shutil.rmtree(disk)
+        old.rename(disk)
+        system.run("start", "worker-0")
+        assert lab.outcome(system.connect(), "SELECT sum(n) FROM stock") == [(0,)]
