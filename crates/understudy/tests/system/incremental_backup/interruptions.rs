@@ -100,7 +100,8 @@ impl Setup {
             response
         };
         tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
-        let system = System::start_in(&environment, &["--workers", "2", "--gateways", "2"]);
+        let options = ["--workers", "2", "--gateways", "2", "--no-restart"];
+        let system = System::start_in(&environment, &options);
         rows(&system.connect().await, "CREATE TABLE t AS SELECT generate_series(1, 100) n").await;
         Setup { system, store, environment }
     }
@@ -142,7 +143,12 @@ impl Setup {
         let output = child.wait_with_output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() && said.contains("gateway-0 stopped answering"), "{said}");
-        self.system.launch("gateway-0");
+        self.start_gateway();
+    }
+
+    /// The command launches it itself if the supervisor is slow, so it needs the store's address.
+    fn start_gateway(&self) {
+        succeed(self.system.command("start").arg("gateway-0").envs(self.environment.clone()));
         self.system.wait_until_serving();
     }
 
@@ -185,8 +191,7 @@ async fn a_failed_backup_that_clears_up_late_removes_nothing_of_the_next() {
     setup.store().refuses_rows = true;
     setup.system.kill("gateway-0");
     let mut first = setup.run_until(setup.backup(&[]), ("HEAD", "manifest.json"));
-    setup.system.launch("gateway-0");
-    setup.system.wait_until_serving();
+    setup.start_gateway();
     *setup.store() = Store { is_holding: true, ..Store::default() };
     succeed(&mut setup.backup(&[]));
     setup.store().is_holding = false;
