@@ -19,7 +19,7 @@ use understudy_transaction::TableSize;
 use understudy_values::SqlError;
 use understudy_worker::{SalvageOffer, Worker};
 
-use crate::jobs::{Job, Jobs, Remarks};
+use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::settings::{Changes, Settings};
 use crate::system::System;
@@ -114,7 +114,7 @@ pub enum Reply {
     Gateway {
         backup_age_seconds: Option<u64>,
     },
-    Finished(Result<(Progress, Remarks), SqlError>),
+    Finished(Result<(Progress, Vec<String>), SqlError>),
     Progress(Progress),
     /// For the operator.
     Sentences(Result<Vec<String>, SqlError>),

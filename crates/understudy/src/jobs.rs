@@ -33,14 +33,6 @@ pub enum Job {
     DiscardRestores,
 }
 
-/// What a job that has succeeded tells the operator.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Remarks {
-    pub warnings: Vec<String>,
-    /// Nothing is wrong, but this may be unexpected.
-    pub note: Option<String>,
-}
-
 /// Runs one job at a time.
 #[derive(Default)]
 pub struct Jobs {
@@ -52,12 +44,13 @@ pub struct Jobs {
 }
 
 impl Jobs {
+    /// Also gives the warnings for the operator.
     pub async fn run(
         &self,
         database: &Database,
         id: JobId,
         job: Job,
-    ) -> Result<(Progress, Remarks)> {
+    ) -> Result<(Progress, Vec<String>)> {
         let refusal = |reason| SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(reason);
         let _turn = match self.turn.try_lock() {
             Ok(turn) => turn,
@@ -74,8 +67,8 @@ impl Jobs {
             }
         };
         let outcome = tokio::select! {
-            remarks = self.work(database, id, &job) => {
-                remarks.map(|it| (self.progress(id), it))
+            warnings = self.work(database, id, &job) => {
+                warnings.map(|it| (self.progress(id), it))
             }
             () = abandoned => Err(refusal("the command stopped asking for progress")),
         };
@@ -95,7 +88,7 @@ impl Jobs {
         *self.progress.lock()
     }
 
-    async fn work(&self, database: &Database, id: JobId, job: &Job) -> Result<Remarks> {
+    async fn work(&self, database: &Database, id: JobId, job: &Job) -> Result<Vec<String>> {
         let workers =
             Workers { host: database.host().clone(), council: database.council().clone() };
         let began = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -127,12 +120,12 @@ impl Jobs {
             Job::DiscardRestores => {
                 let tables = backup::discard_unfinished(&workers, database.coordinator()).await?;
                 progress.lock().tables = tables;
-                return Ok(Remarks::default());
+                return Ok(Vec::new());
             }
         };
         let unnoted = database.note_backup(began).await.err();
         warnings.extend(unnoted.map(|error| format!("status will not show this backup: {error}")));
-        Ok(Remarks { warnings, note: None })
+        Ok(warnings)
     }
 }
 
@@ -150,15 +143,14 @@ struct Restore<'r> {
 /// What a restore has learned of its backup.
 struct Findings {
     warnings: Vec<String>,
-    note: Option<String>,
     /// See [`Manifest::rules`].
     rules: Format,
 }
 
 impl Restore<'_> {
-    async fn run(self) -> Result<Remarks> {
+    async fn run(self) -> Result<Vec<String>> {
         let Restore { database, id, from, choice, progress, .. } = self;
-        let mut found = Findings { warnings: Vec::new(), note: None, rules: Format::CURRENT };
+        let mut found = Findings { warnings: Vec::new(), rules: Format::CURRENT };
         let loaded = match Series::find(from).await? {
             Some(series) => self.load_series(series, &mut found).await,
             None if self.at.is_some() => {
@@ -177,8 +169,7 @@ impl Restore<'_> {
         let unreviewed = |error| vec![format!("the definitions could not be checked: {error}")];
         let review = database.review_restore(choice, found.rules).await;
         progress.lock().is_reviewing = false;
-        let warnings = [found.warnings, review.unwrap_or_else(unreviewed)].concat();
-        Ok(Remarks { warnings, note: found.note })
+        Ok([found.warnings, review.unwrap_or_else(unreviewed)].concat())
     }
 
     async fn load_series(self, series: Series, found: &mut Findings) -> Result<()> {
@@ -202,9 +193,6 @@ impl Restore<'_> {
                     }
                 }
                 _ => {
-                    if let (Ok(plan), None) = (&plan, self.choice) {
-                        found.note = Database::note_on_later_relations(plan)?;
-                    }
                     found.warnings.extend(plan.into_iter().flat_map(|plan| plan.warnings));
                     return loaded;
                 }

@@ -32,23 +32,6 @@ impl Database {
         self.0.services.coordinator()
     }
 
-    /// For the operator: the backup's relations that were made after the plan's time, if any were.
-    pub fn note_on_later_relations(plan: &RestorePlan) -> Result<Option<String>> {
-        const MAX_NAMES: usize = 20;
-        let mut later = plan.later_entries.iter().filter(|it| catalog::oid_in_key(it.0).is_some());
-        let mut names = Vec::new();
-        for (_, entry) in later.by_ref().take(MAX_NAMES) {
-            let Relation { schema, name, .. } = catalog::decode(entry)?;
-            names.push(format!("{schema}.{name}"));
-        }
-        names.extend(
-            Some(later.count()).filter(|more| *more > 0).map(|it| format!("and {it} more")),
-        );
-        let note =
-            format!("these were made after that time, so are not restored: {}", names.join(", "));
-        Ok((!names.is_empty()).then_some(note))
-    }
-
     /// A transaction that has made the plan's objects, with no rows yet.
     pub async fn begin_planned_restore(
         &self,
@@ -72,7 +55,9 @@ impl Database {
             Some(choice) => self.begin_restore_of_table(image, choice).await,
             None => {
                 let made = self.begin_restore(image, Format::CURRENT).await?;
-                self.leave_out(made.transaction, &plan.left_out).await
+                let mut made = self.leave_out(made.transaction, &plan.left_out).await?;
+                made.warnings.extend(later_views(plan)?);
+                Ok(made)
             }
         }
     }
@@ -182,6 +167,23 @@ impl Database {
     pub fn backup_age(&self) -> Option<u64> {
         seconds_since(self.council().latest_catalog().get(LAST_BACKUP)?)
     }
+}
+
+/// The warning of the views that were made between the plan's time and its backup. Clients may by
+/// now read the restored tables through them.
+fn later_views(plan: &RestorePlan) -> Result<Option<String>> {
+    const MAX_NAMES: usize = 20;
+    let mut names = Vec::new();
+    for (_, entry) in plan.later_entries.iter().filter(|it| catalog::oid_in_key(it.0).is_some()) {
+        if let Relation { schema, name, body: Body::View(_), .. } = catalog::decode(entry)? {
+            names.push(format!("{schema}.{name}"));
+        }
+    }
+    let more = names.split_off(names.len().min(MAX_NAMES)).len();
+    names.extend((more > 0).then(|| format!("and {more} more")));
+    let list = (!names.is_empty()).then(|| names.join(", "));
+    Ok(list
+        .map(|list| format!("these views were made after that time, so are not restored: {list}")))
 }
 
 fn restored_by(command: u64) -> String {

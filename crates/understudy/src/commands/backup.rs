@@ -18,7 +18,7 @@ use understudy_values::{Context, SqlState, calendar_text};
 
 use crate::admin::{self, Reply, Request, a_gateway};
 use crate::error::{Error, Result};
-use crate::jobs::{Job, Remarks};
+use crate::jobs::Job;
 use crate::system::System;
 
 const REFRESH: Duration = Duration::from_millis(200);
@@ -30,7 +30,7 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
     let (host, started) = (system.operator()?, Instant::now());
     let mut gateway = a_gateway(system, &host, false).await.ok_or(Error::NoGateway)?;
     let mut id = JobId { command: host.random(), attempt: 0 };
-    let (progress, Remarks { warnings, note }) = loop {
+    let (progress, warnings) = loop {
         if let Some(Reply::Finished(outcome)) = attempt(&host, gateway, id, &job).await {
             break outcome.map_err(Error::Job)?;
         }
@@ -44,7 +44,6 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
     };
     let seconds = started.elapsed().as_secs_f64();
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-    note.iter().for_each(|note| eprintln!("note: {note}"));
     let what = format!("{} tables ({})", progress.tables, amount(progress));
     match job {
         Job::Backup(to) | Job::IncrementalBackup { to, .. } => {

@@ -109,6 +109,15 @@ async fn truncating_a_table_that_lacks_a_file_lets_the_peer_catch_up() {
 
 #[tokio::test]
 async fn an_incremental_backup_does_without_the_history_that_lacks_a_file_and_says_so() {
+    backs_up_after("TRUNCATE t").await;
+}
+
+#[tokio::test]
+async fn an_incremental_backup_does_without_a_dropped_table_that_lacks_a_file() {
+    backs_up_after("DROP TABLE t").await;
+}
+
+async fn backs_up_after(cure: &str) {
     let (system, series) = (System::start(&["--workers", "2"]), tempfile::tempdir().unwrap());
     let (client, mut add) = (system.connect().await, backup(&system, series.path()));
     succeed(add.arg("--incremental"));
@@ -117,7 +126,7 @@ async fn an_incremental_backup_does_without_the_history_that_lacks_a_file_and_sa
     for path in system.first_segments() {
         _ = fs::metadata(&path).and_then(|it| fs::write(&path, vec![0; it.len() as usize]));
     }
-    rows(&client, "TRUNCATE t").await;
+    rows(&client, cure).await;
     let said = warnings_of(&mut add).concat();
     assert!(said.contains("not covered, because the history of public.t"), "{said}");
 }

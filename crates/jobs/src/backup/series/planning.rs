@@ -20,7 +20,7 @@ use crate::backup::{Image, Summary};
 
 pub struct RestorePlan {
     pub(super) root: Location,
-    /// The catalog of the time. It may have what was left of temporary objects.
+    /// The catalog of the time.
     pub image: Image,
     /// By their keys, how much had been leased from the image's counters, by that time or since.
     pub leased: BTreeMap<String, u64>,

@@ -43,10 +43,7 @@ async fn a_time_has_its_own_tables_columns_sequences_and_grants() {
     assert_eq!(refusal(&connect(&url_for(&new, "ann")).await, "TABLE staff").await.0, "42501");
     // It is empty again only if nothing of the temporary objects came with it.
     rows(&restored, "DROP TABLE staff, sale, passing; DROP SEQUENCE ticket; DROP USER ann").await;
-    let again = restore(&new, series.path()).args(["--at", &time]).output().unwrap();
-    let note = "note: these were made after that time, so are not restored: \
-        public.old_sale, public.old_sale_id_seq\n";
-    assert_eq!(String::from_utf8_lossy(&again.stderr), note);
+    succeed(&mut restore(&new, series.path()));
 
     // Neither of these leaves a gap in the series.
     for (name, copy) in [("staff", "a"), ("crew", "b")] {
@@ -79,4 +76,17 @@ async fn history_and_dropped_tables_are_held_for_the_next_backup_and_no_longer()
     succeed(add(&system, &series).arg("--new-chain"));
     succeed(without_system("--prune", series.path()).args(["--keep", "1"]));
     assert!(fail(restore(&system, series.path()).args(["--at", &time])).contains(" cover 20"));
+}
+
+#[tokio::test]
+async fn a_restore_names_the_views_that_came_after_its_time() {
+    let (system, series) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (n int)").await;
+    let time = now(&client).await;
+    rows(&client, "CREATE VIEW v AS SELECT n FROM t").await;
+    succeed(&mut add(&system, &series));
+    rows(&client, "DROP TABLE t CASCADE").await;
+    let said = warnings_of(restore(&system, series.path()).args(["--at", &time]));
+    assert!(matches!(&said[..], [only] if only.ends_with("not restored: public.v")), "{said:?}");
 }

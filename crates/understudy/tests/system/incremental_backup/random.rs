@@ -107,7 +107,8 @@ async fn restore_random_times(share_of_rows: f64) {
         assert_eq!(warnings_of(&mut add(&old, &series)), [""; 0]);
         succeed(without_system("--prune", series.path()).args(["--keep", "1"]));
         for (step, time, expected) in moments {
-            assert_eq!(warnings_of(restore(&new, series.path()).args(["--at", &time])), [""; 0]);
+            let said = warnings_of(restore(&new, series.path()).args(["--at", &time]));
+            assert!(said.iter().all(|it| it.contains("views were made after")), "{said:?}");
             assert_eq!(everything(&restored).await, expected, "after step {step}");
             rows(&restored, "DROP TABLE a, b CASCADE").await;
         }
