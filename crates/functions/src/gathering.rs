@@ -17,6 +17,7 @@ use datafusion_functions_aggregate::array_agg::ArrayAgg;
 use understudy_budget::free_memory_bytes;
 use understudy_values::{VIEW_BYTES, held_bytes};
 
+use super::list_pieces::{Pieces, with_turn};
 use super::sorted_lists::SortedLists;
 
 pub static GATHER: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(false));
@@ -52,7 +53,8 @@ impl AggregateUDFImpl for Gather {
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
         if !arguments.is_distinct && arguments.ordering_fields.is_empty() {
-            return self.inner.state_fields(arguments);
+            let turn = Field::new(format!("{}[turn]", arguments.name), DataType::UInt32, true);
+            return Ok([self.inner.state_fields(arguments)?, vec![Arc::new(turn)]].concat());
         }
         let list = |(position, field): (usize, &FieldRef)| {
             let lists = DataType::new_list(field.data_type().clone(), true);
@@ -96,7 +98,8 @@ impl AggregateUDFImpl for Gather {
         let element_bytes =
             arguments.expr_fields[0].data_type().primitive_width().unwrap_or(VIEW_BYTES);
         let inner = self.inner.create_groups_accumulator(arguments)?;
-        Ok(Box::new(Groups { inner, groups: 0, bytes: 0, elements: 0, element_bytes }))
+        let (pieces, turn, groups, bytes, elements) = Default::default();
+        Ok(Box::new(Groups { inner, pieces, turn, groups, bytes, elements, element_bytes }))
     }
 }
 
@@ -131,7 +134,7 @@ impl Accumulator for OneGroup {
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
         self.bytes += held_bytes(&states[0]);
-        self.inner.merge_batch(states)
+        self.inner.merge_batch(&states[..1])
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
@@ -145,7 +148,7 @@ impl Accumulator for OneGroup {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        self.inner.state()
+        Ok([self.inner.state()?, vec![0_u32.into()]].concat())
     }
 
     /// The inner count is of the views, and stands here for the copy that is made of them at the
@@ -157,6 +160,9 @@ impl Accumulator for OneGroup {
 
 struct Groups {
     inner: Box<dyn GroupsAccumulator>,
+    /// The states that it was given. `inner` gets them when their groups are complete.
+    pieces: Pieces,
+    turn: u32,
     groups: usize,
     bytes: usize,
     elements: usize,
@@ -184,10 +190,14 @@ impl GroupsAccumulator for Groups {
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
         (self.groups, self.bytes) = (count, self.bytes + held_bytes(&states[0]));
         self.elements += elements_of(&states[0]);
-        self.inner.merge_batch(states, groups, count)
+        self.pieces.add(states, groups)
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        let count = if let EmitTo::First(count) = emit_to { count } else { self.groups };
+        for piece in self.pieces.take_first(count)? {
+            self.inner.merge_batch(&[piece.lists], &piece.groups, self.groups)?;
+        }
         // DataFusion lists the place of every element, and then copies them all. That memory is
         // soon freed, and a spill needs it too, so it is refused only if the node does not have it.
         let needed = self.elements * (size_of::<(usize, usize)>() + self.element_bytes);
@@ -203,7 +213,9 @@ impl GroupsAccumulator for Groups {
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
-        Ok(vec![self.evaluate(emit_to)?])
+        let turn = self.turn;
+        self.turn += 1;
+        Ok(with_turn(self.evaluate(emit_to)?, turn))
     }
 
     fn convert_to_state(
@@ -211,10 +223,15 @@ impl GroupsAccumulator for Groups {
         values: &[ArrayRef],
         filter: Option<&BooleanArray>,
     ) -> Result<Vec<ArrayRef>> {
-        self.inner.convert_to_state(values, filter)
+        // Rows pass ungrouped only after all the groups have been given up.
+        Ok(with_turn(self.inner.convert_to_state(values, filter)?.remove(0), u32::MAX))
     }
 
     fn size(&self) -> usize {
-        self.inner.size() + self.bytes
+        // The elements that wait are counted as `inner` will count them.
+        let waiting = if self.pieces.lists() == 0 { 0 } else { self.elements };
+        let of_pieces = self.pieces.lists() * size_of::<(usize, i32)>()
+            + waiting * (size_of::<(u32, u32)>() + self.element_bytes);
+        self.inner.size() + self.bytes + of_pieces
     }
 }

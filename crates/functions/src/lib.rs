@@ -66,6 +66,7 @@ mod json;
 mod kernel;
 mod key_table;
 mod like;
+mod list_pieces;
 mod moments;
 mod numbers;
 mod order_statistics;
