@@ -145,6 +145,11 @@ pub(super) fn declare(library: &mut Library) {
             Interval::new(years * 12 + months, weeks * 7 + days, time)?
         }
 
+        // For comparisons. A date beyond the timestamps is later than all but infinity.
+        "compared_midnight "(date: Date) -> Timestamp { date.midnight().unwrap_or(AFTER_ALL) }
+        "compared_instant "(date: Date, zone: TimeZone) -> Instant {
+            date.midnight().map_or(Instant(AFTER_ALL.0), |local| zone.instant(local))
+        }
         // The date that stands in for a timestamp in a comparison with dates. No date equals the
         // last one's answer for a time other than midnight.
         "date_below"(local: Timestamp) -> Date { local.date() }
@@ -154,6 +159,8 @@ pub(super) fn declare(library: &mut Library) {
         }
     }
 }
+
+const AFTER_ALL: Timestamp = Timestamp(i64::MAX - 1);
 
 fn since_epoch(seconds: f64) -> Result<Instant> {
     if seconds.is_infinite() {

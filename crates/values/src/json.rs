@@ -100,7 +100,7 @@ pub fn at_path<'j>(json: &'j str, path: &[Option<String>]) -> Option<&'j str> {
     path.iter().try_fold(whole, |json, step| {
         crate::error::checkpoint_or_unwind();
         match (kind(json), step.as_deref()?) {
-            ("array", index) => element(json, index.parse().ok()?),
+            ("array", index) => element(json, index.trim_ascii_start().parse().ok()?),
             (_, name) => member(json, name),
         }
     })

@@ -77,8 +77,10 @@ fn edit_within(json: &str, path: &[Option<String>], edit: Edit) -> Result<String
         SqlState::INVALID_TEXT_REPRESENTATION
             .error(format!("path element \"{step}\" is not an integer"))
     };
-    let (index, count) =
-        (i64::from(step.parse::<i32>().map_err(not_an_index)?), elements.len() as i64);
+    let (index, count) = (
+        i64::from(step.trim_ascii_start().parse::<i32>().map_err(not_an_index)?),
+        elements.len() as i64,
+    );
     let index = if index < 0 { index + count } else { index };
     let at = index.clamp(0, count) as usize;
     let new = changed((0..count).contains(&index).then(|| elements.remove(at)))?;

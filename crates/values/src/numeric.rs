@@ -32,7 +32,7 @@ pub enum Numeric {
 pub(super) const SIGNIFICANT_DIGITS: i32 = 16;
 pub(super) const MAX_CHOSEN_SCALE: i32 = 1000;
 pub(super) const MAX_SCALE: u32 = 16_383;
-const MAX_WHOLE_DIGITS: u64 = 131_000;
+pub(super) const MAX_WHOLE_DIGITS: u64 = 131_000;
 
 pub(super) fn power_of_ten(exponent: u32) -> BigInt {
     10u128.checked_pow(exponent).map_or_else(|| BigInt::from(10).pow(exponent), BigInt::from)

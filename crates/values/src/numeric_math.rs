@@ -6,7 +6,8 @@ use std::f64::consts::{LN_10, LOG10_E};
 use num_bigint::{BigInt, Sign};
 
 use super::numeric::{
-    MAX_CHOSEN_SCALE, Numeric, Rounding, SIGNIFICANT_DIGITS, overflow, power_of_ten,
+    MAX_CHOSEN_SCALE, MAX_WHOLE_DIGITS, Numeric, Rounding, SIGNIFICANT_DIGITS, overflow,
+    power_of_ten,
 };
 use crate::{Result, SqlState};
 
@@ -159,7 +160,8 @@ impl Numeric {
             }
             _ => {}
         }
-        let weight = (self.rough_ln() * exponent.to_f64() * LOG10_E).clamp(-3000.0, 3000.0) as i32;
+        let digits = self.rough_ln() * exponent.to_f64() * LOG10_E;
+        let weight = digits.clamp(-3000.0, 3000.0) as i32;
         let scale =
             if whole { scale_for(0, &[self]) } else { scale_for(weight, &[self, exponent]) };
         if let (true, Ok(count)) =
@@ -173,10 +175,38 @@ impl Numeric {
                 _ => Numeric::from(1).divide_to(&exact, scale, Rounding::HalfAwayFromZero),
             };
         }
-        let working = scale + GUARD_DIGITS + weight.max(0) as u32;
-        let magnitude = self.clone().abs().ln_to(working)?.times(exponent)?.exp_to(scale)?;
+        let magnitude = match exponent.to_integer::<i32>("integer") {
+            Ok(count) if whole && digits > 0.0 => {
+                self.clone().abs().raised(count, digits, scale)?
+            }
+            _ => {
+                let working = scale + GUARD_DIGITS + weight.max(0) as u32;
+                self.clone().abs().ln_to(working)?.times(exponent)?.exp_to(scale)?
+            }
+        };
         let negative = self.signum() < 0 && exponent.remainder(&2.into())?.signum() != 0;
         Ok(if negative { magnitude.negate() } else { magnitude })
+    }
+
+    /// A whole power that is above one and has about so many whole `digits`, by repeated squaring.
+    /// It may be far greater than any exponential.
+    fn raised(&self, count: i32, digits: f64, scale: u32) -> Result<Numeric> {
+        if digits > MAX_WHOLE_DIGITS as f64 {
+            return Err(overflow());
+        }
+        let working = scale + GUARD_DIGITS + digits as u32;
+        let one = power_of_ten(working);
+        let (written, unit) = (self.fixed(self.scale()), power_of_ten(self.scale()));
+        let base = if count < 0 { unit * &one / written } else { written * &one / unit };
+        let (times, mut result) = (count.unsigned_abs(), base.clone());
+        for bit in (0..times.ilog2()).rev() {
+            crate::checkpoint()?;
+            result = &result * &result / &one;
+            if times >> bit & 1 == 1 {
+                result = result * &base / &one;
+            }
+        }
+        Ok(Numeric::from_big(result, working).round(scale as i32))
     }
 
     /// A power with an operand that is not finite. Of the other, all that counts is its sign, and

@@ -328,6 +328,12 @@ impl Binder<'_> {
                     call(&format!("date_{}_timestamp", neighbour(operator)), [right.expr]),
                 ));
             }
+            (Date, Timestamp | TimestampTz) => {
+                return Ok((self.date_compared_with(left, theirs)?, right.expr));
+            }
+            (Timestamp | TimestampTz, Date) => {
+                return Ok((left.expr, self.date_compared_with(right, ours)?));
+            }
             _ => match (digits(ours), digits(theirs)) {
                 (Some((whole, scale)), known)
                     if theirs == Numeric || (constant && known.is_some()) =>
@@ -353,6 +359,14 @@ impl Binder<'_> {
         let has_own_order = common.element().is_some() || common == SqlType::Letter;
         let key = if has_own_order && neighbour(operator) != "equal" { sort_key } else { key };
         Ok((key(&self.coerce(left, common)?)?, key(&self.coerce(right, common)?)?))
+    }
+
+    /// Unlike a cast, this cannot fail.
+    fn date_compared_with(&mut self, date: Typed, other: SqlType) -> Result<Expr> {
+        let is_local = other == SqlType::Timestamp;
+        Ok(self
+            .call(if is_local { "compared_midnight " } else { "compared_instant " }, &[date])?
+            .expr)
     }
 
     /// An exact literal as an integer of that type, if it is one.

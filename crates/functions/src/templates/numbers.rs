@@ -153,7 +153,12 @@ fn positional(value: Number, template: &mut Template) -> Result<String> {
             .round(template.decimals as i32)
             .to_string(),
         Number::Float(value, trusted) => {
-            let value = value * 10_f64.powi(template.shifted as i32);
+            let factor = 10_f64.powi(template.shifted as i32);
+            // A `real` is shifted in its own precision, which decides how a half is rounded.
+            let value = match trusted {
+                f32::DIGITS => f64::from(value as f32 * factor as f32),
+                _ => value * factor,
+            };
             let written = |value: f64, decimals: usize| {
                 format!("{value:.decimals$}").replace("inf", "Infinity")
             };
