@@ -7,6 +7,7 @@
 pub mod barrier;
 pub mod copied_predicates;
 pub mod failing_predicates;
+mod fixed_keys;
 pub mod inlined_depth;
 pub mod lists;
 pub mod logic;

@@ -23,6 +23,7 @@ use understudy_functions::{
 
 use crate::Barrier;
 use crate::copied_predicates::copying_only_safe_tests;
+use crate::fixed_keys::CopyFixedKeys;
 use crate::inlined_depth::LimitInlinedDepth;
 use crate::lists::keeping_lists_apart;
 use crate::logic::guarded;
@@ -96,6 +97,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     for position in (0..rules.len()).rev() {
         if RULES_THAT_USE_KEYS.contains(&rules[position].name()) {
             rules.insert(position, Arc::new(ForgetKeys));
+        } else if rules[position].name() == "push_down_filter" {
+            rules.insert(position, Arc::new(CopyFixedKeys));
         }
     }
     rules.insert(0, Arc::new(NullSafeKeys));

@@ -231,7 +231,7 @@ fn show_list(mut arguments: Vec<Expr>) -> EngineResult<Expr> {
 }
 
 #[recursive::recursive]
-fn is_computable(expr: &Expr) -> bool {
+pub(crate) fn is_computable(expr: &Expr) -> bool {
     match expr {
         Expr::Placeholder(_) | Expr::Literal(..) => true,
         Expr::Cast(cast) => is_computable(&cast.expr),

@@ -299,3 +299,31 @@ async fn a_full_missed_change_budget_fails_nothing() {
     assert_eq!(rows(&client, SUMMARY).await, all(1));
     assert_eq!(rows(&client, "SELECT count(*) FROM t WHERE length(note) > 32").await, ["300"]);
 }
+
+#[tokio::test]
+async fn with_two_down_a_subquery_needs_only_the_keys_of_its_query() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    load(&client).await;
+    let [lost, key] =
+        [key_on(&client, "worker-0 worker-1").await, key_on(&client, "worker-2 worker-3").await];
+    system.kill("worker-0");
+    system.kill("worker-1");
+    assert_eq!(refusal(&client, &format!("SELECT FROM t WHERE k = {lost}")).await.0, "58000");
+    for query in [
+        "SELECT v FROM t a WHERE k = {} AND EXISTS (SELECT FROM t WHERE k = a.k)",
+        "SELECT v FROM t a WHERE k = {} AND NOT EXISTS (SELECT FROM t WHERE k = a.k AND v > 0)",
+        "SELECT v FROM t WHERE k = {} AND k IN (SELECT k FROM t)",
+        "SELECT (SELECT max(v) FROM t WHERE k = a.k) FROM t a WHERE k = {}",
+        "SELECT b.v FROM t a, LATERAL (SELECT v FROM t WHERE k = a.k LIMIT 1) b WHERE k = {}",
+        "SELECT v FROM t JOIN (VALUES ({})) wanted (k) USING (k)",
+        "SELECT v FROM t WHERE k IN (VALUES ({}::bigint), ({}))",
+        "SELECT v FROM t WHERE k IN (SELECT unnest(ARRAY[{}, {}]))",
+        "UPDATE t a SET v = 0 WHERE k = {} AND EXISTS (SELECT FROM t WHERE k = a.k) RETURNING v",
+    ] {
+        // A query that is repeated gets a plan for any constants.
+        for _ in 0..4 {
+            assert_eq!(rows(&client, &query.replace("{}", &key.to_string())).await, ["0"]);
+        }
+    }
+}
