@@ -16,7 +16,7 @@ use super::decorrelate::{can_graft, correlated, is_correlated, localized};
 use super::narrowing::with_narrow_domains;
 use super::query::{Rows, check_column_count, refuse};
 use super::scope::{Clause, Scope, ScopeColumn};
-use super::subplans::Usage;
+use super::subplans::{Usage, has_endless_recursion};
 use super::table_names::Unaliased;
 use super::{Binder, Relation};
 
@@ -444,7 +444,8 @@ impl Binder<'_> {
         let has_subquery = conditions.iter().any(understudy_rewrite::markers::has_subquery);
         let is_applied = lateral && !(kind == JoinType::Inner && can_graft(&right)) && {
             let outer = (&**left.schema(), Effects::of_plan(&left).meets(self.statement));
-            self.runs_over(&mut right, outer, Usage::Joined)?.is_some()
+            has_endless_recursion(&left)
+                || self.runs_over(&mut right, outer, Usage::Joined)?.is_some()
         };
         if is_applied {
             if kind == JoinType::Left {

@@ -30,6 +30,7 @@ use super::decorrelate::{can_graft, is_correlated, references_in};
 use super::from::Source;
 use super::query::sorted;
 use super::scope::{Scope, ScopeColumn};
+use super::subplans::has_endless_recursion;
 use super::windows::window_node;
 
 /// A plan with perhaps more columns than it had, and those of its columns that give its rows'
@@ -121,6 +122,10 @@ impl Binder<'_> {
         kind: JoinType,
     ) -> Result<()> {
         let mut inner = std::mem::take(&mut theirs.lateral_order);
+        // A subplan keeps the order, and a sort would never end.
+        if has_endless_recursion(left) {
+            return Ok(());
+        }
         // A graft keeps the order by itself, unless its rows are going to be sorted.
         let is_mixed =
             || kind != JoinType::Inner || !can_graft(right) || !ours.lateral_order.is_empty();

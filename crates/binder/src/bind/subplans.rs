@@ -49,7 +49,7 @@ impl Binder<'_> {
     /// How a subquery of an expression is run, unless it is to become a join.
     pub(super) fn runs(&mut self, rows: &mut Rows, usage: Usage) -> Result<Option<Runs>> {
         let is_over_draws = self.scope().is_over_draws;
-        if !is_over_draws && !rows.is_volatile() {
+        if !is_over_draws && !rows.is_volatile() && !has_endless_recursion(&rows.plan) {
             return Ok(None);
         }
         let (mut projected, scope) = (self.projected(rows.clone())?, self.scope());
@@ -106,7 +106,7 @@ impl Binder<'_> {
         if !is_correlated(plan, outer) {
             let has_turn = own.acts || (own.draws & self.statement.draws_twice).any();
             return Ok((is_awaited || has_turn).then_some(Runs::Once));
-        } else if is_awaited || is_over_draws {
+        } else if is_awaited || is_over_draws || has_endless_recursion(plan) {
             return Ok(Some(Runs::EachTime));
         }
         let is_apart = usage != Usage::Joined;
@@ -192,6 +192,19 @@ impl Binder<'_> {
 /// Whether it makes a volatile call over rows that depend on the `outer` row.
 pub fn calls_for_each_row(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
     Ok(plan.exists(|it| Ok(Effects::of_node(it).is_volatile && is_correlated(it, outer)))?)
+}
+
+/// Whether it has a recursive query whose step drops no row, so that only its reader can end it. A
+/// join would wait for all its rows.
+pub fn has_endless_recursion(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Projection, RecursiveQuery, SubqueryAlias, TableScan};
+    let may_drop_rows =
+        |node: &LogicalPlan| Ok(!matches!(node, Projection(_) | SubqueryAlias(_) | TableScan(_)));
+    let is_endless = |node: &LogicalPlan| match node {
+        RecursiveQuery(it) => Ok(!it.recursive_term.exists(may_drop_rows)?),
+        _ => Ok(false),
+    };
+    plan.exists(is_endless).expect("the visitor does not fail")
 }
 
 /// Whether a join cannot carry the outer row's tag through this step.

@@ -13,6 +13,8 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
@@ -28,9 +30,20 @@ pub(crate) fn with_own_recursion(plan: &Plan) -> Result<Plan> {
         let recursion = Recursion { name: query.name().into(), is_distinct: query.is_distinct() };
         return Ok(recursion.in_place_of(plan, inputs));
     }
+    // A filter would wait for a full batch, which an endless recursion may never give it.
+    if let Some(filter) = plan.downcast_ref::<FilterExec>()
+        && gives_rounds(&inputs[0])
+    {
+        return with_like_inputs(&(Arc::new(filter.with_batch_size(1)?) as Plan), inputs);
+    }
     let is_unchanged =
         plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
+}
+
+fn gives_rounds(plan: &Plan) -> bool {
+    let streams = plan.is::<ProjectionExec>() || plan.is::<FilterExec>();
+    Recursion::of(plan).is_some() || streams && gives_rounds(plan.children()[0])
 }
 
 /// Rows that are kept for one round, and are charged to the memory for queries.
