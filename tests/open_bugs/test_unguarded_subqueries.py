@@ -46,15 +46,3 @@ def test_a_subquery_of_several_rows_is_no_error_if_no_row_needs_it():
         client.execute("INSERT INTO k SELECT i, mod(i, 7), i FROM generate_series(1, 1000) i")
         query = "SELECT sum(a) FROM k WHERE n > 5000 AND q = (SELECT n FROM k)"
         assert lab.outcome(client, query) == [(None,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_repeated_grouping_is_no_error_if_no_row_needs_it():
-    with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("CREATE TABLE t AS SELECT generate_series(0, 9) n")
-        client.execute("SET force_plan_shape = exchanging")
-        query = (
-            "WITH m AS (SELECT n, sum(1 / n) FROM t GROUP BY n)"
-            " SELECT * FROM m a FULL JOIN m b USING (n) WHERE (SELECT count(*) FROM t) = 0"
-        )
-        assert lab.outcome(client, query) == []

@@ -101,12 +101,16 @@ impl Effects {
     /// Those of one node of an expression, without its arguments'.
     pub fn of_call(part: &Expr) -> Effects {
         let Expr::ScalarFunction(call) = part else { return Effects::default() };
-        let mut effects = Effects::of_function(&call.func);
-        if effects.failure == Failure::ByDivisor {
-            let is_constant = call.args[1].as_literal().is_some();
-            effects.failure = if is_constant { Failure::Rare } else { Failure::Common };
+        let is_by_constant = call.args.get(1).is_some_and(|it| it.as_literal().is_some());
+        Effects::of_function(&call.func).divided(is_by_constant)
+    }
+
+    /// Settles a failure that depends [on the divisor](Failure::ByDivisor).
+    pub fn divided(mut self, is_by_constant: bool) -> Effects {
+        if self.failure == Failure::ByDivisor {
+            self.failure = if is_by_constant { Failure::Rare } else { Failure::Common };
         }
-        effects
+        self
     }
 
     pub fn of(expr: &Expr) -> Effects {

@@ -58,6 +58,7 @@ pub(crate) use control::materialize::{Location, Materialize, MaterializedScan, P
 pub(crate) use control::recursion::LastRound;
 use control::row_by_row::RowByRow;
 pub(crate) use control::row_by_row::with_single_rows;
+use datafusion::physical_expr::expressions::Literal;
 pub(crate) use exchanges::edges::{
     Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning,
 };
@@ -280,7 +281,8 @@ pub(crate) fn effects_of(node: &Plan) -> Effects {
     let mut visit = |expression: &Expression| {
         expression.apply(|part| {
             if let Some(call) = part.downcast_ref::<ScalarFunctionExpr>() {
-                effects = effects | Effects::of_function(call.fun());
+                let is_by_constant = call.args().get(1).is_some_and(|it| it.is::<Literal>());
+                effects = effects | Effects::of_function(call.fun()).divided(is_by_constant);
             }
             Ok(TreeNodeRecursion::Continue)
         })

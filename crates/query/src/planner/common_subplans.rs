@@ -17,19 +17,22 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
+use understudy_functions::Failure;
 
 use super::estimate::Estimator;
 use super::lineage::{Join, origin, substitute};
-use crate::operators::{Barrier, Concat, Expression, Operation, Plan, Scan};
+use crate::operators::{Barrier, Concat, Expression, Operation, Plan, Scan, effects_of, nodes_of};
 
 /// One copy of each repeated grouping whose scans give more than `min_rows`. What is repeated only
-/// because it is part of such a grouping is left out.
+/// because it is part of such a grouping is left out. So is one that may well fail, as by a division,
+/// since it would be computed before it is known whether any row needs it.
 pub(super) fn repeated_in(plan: &Plan, estimator: &Estimator, min_rows: f64) -> Vec<Plan> {
     let (mut seen, mut unvisited) = (Vec::<(&Plan, bool)>::new(), vec![plan]);
     while let Some(node) = unvisited.pop() {
         let grouping = node.downcast_ref::<AggregateExec>();
         if grouping.is_some_and(|it| *it.mode() == AggregateMode::Final)
             && estimator.rows_scanned(node) > min_rows
+            && nodes_of(node).all(|it| effects_of(it).failure < Failure::Common)
         {
             if let Some((_, is_repeated)) = seen.iter_mut().find(|(it, _)| is_same(it, node)) {
                 *is_repeated = true;
