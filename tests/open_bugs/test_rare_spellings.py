@@ -18,19 +18,16 @@ def client():
     "statement",
     [
         "INSERT INTO t TABLE t LIMIT 0 RETURNING a",
-        "SELECT a FROM t GROUP BY ALL a",
         "SELECT a FROM t ORDER BY a FETCH FIRST (1) ROW WITH TIES",
         "SELECT j.a FROM t JOIN t u USING (a) AS j",
         "SELECT 1 FROM t JOIN t u JOIN t v ON true ON true NATURAL JOIN (SELECT 1 AS b) w",
-        "SELECT (t).* FROM t",
         "SELECT a FROM t partition",
         "SELECT a end FROM t",
         "SELECT trim.a FROM t trim",
         "SELECT NOT exists FROM t",
         "SELECT 'a' LIKE 'a' ESCAPE ('!')",
         "SELECT 'a' LIKE ANY ((SELECT 'a'))",
-        "SELECT count(*) OVER (ORDER BY a ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t",
-        "SELECT count(*) FROM t GROUP BY GROUPING SETS ((), ())",
+        "SELECT count(*) OVER (ORDER BY a RANGE BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t",
     ],
 )
 def test_a_valid_statement_is_answered(client, statement):
@@ -48,7 +45,3 @@ def test_a_valid_statement_is_answered(client, statement):
 )
 def test_an_invalid_statement_is_refused(client, statement):
     assert lab.outcome(client, statement) == "42601"
-
-
-def test_a_view_may_be_all_of_a_table(client):
-    assert lab.outcome(client, "CREATE VIEW v AS TABLE t") == "CREATE VIEW"

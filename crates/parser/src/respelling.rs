@@ -98,6 +98,11 @@ pub fn is_table_with_clauses(tokens: &[TokenWithSpan], at: usize) -> bool {
     match keyword(token(name + 1)) {
         // In `CREATE TABLE .. AS TABLE t`, this begins the new table's order on disk.
         Some(ORDER) => keyword(before) != Some(AS),
+        // A view may be all of a table.
+        Some(Keyword::WITH) => keyword(before) == Some(AS),
+        None if matches!(token(name + 1), Token::EOF | Token::SemiColon) => {
+            keyword(before) == Some(AS) || *before == Token::EOF
+        }
         next => matches!(next, Some(EXCEPT | FETCH | FOR | INTERSECT | LIMIT | OFFSET | UNION)),
     }
 }
@@ -387,6 +392,15 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                     additions.push((start - 2, Token::make_keyword("LIMIT")));
                     dropped.extend([start - 2, start - 1, at + 1, at + 2]);
                 }
+                // Only a table's row has fields, so `(t).*` is `t.*`.
+                if at == start + 2
+                    && keyword(token(start + 1)).is_some()
+                    && [token(at + 1), token(at + 2)] == [&Token::Period, &Token::Mul]
+                    && (*token(start.wrapping_sub(1)) == Token::Comma
+                        || word_before(start, 1) == Some(SELECT))
+                {
+                    dropped.extend([start, at]);
+                }
                 let is_quantified = matches!(word_before(start, 1), Some(ANY | SOME | ALL))
                     && start > 1
                     && operator_text(token(start - 2)).is_some();
@@ -437,6 +451,13 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                 {
                     "[ ]"
                 }
+                // It is the default, and would be taken for all of the results.
+                ALL if [word_before(at, 2), before] == [Keyword::GROUP, Keyword::BY].map(Some)
+                    && !ends_clause(token(at + 1)) =>
+                {
+                    dropped.push(at);
+                    continue;
+                }
                 SOME if matches!(before, Some(LIKE | ILIKE)) => "ANY",
                 // It would be taken for an alias.
                 _ if word.value.eq_ignore_ascii_case("isnull")
@@ -454,6 +475,14 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     }
     dropped.sort_unstable();
     edited(tokens, additions, &dropped)
+}
+
+/// Whether the token can follow the last key of `GROUP BY`.
+fn ends_clause(token: &Token) -> bool {
+    use Keyword::{EXCEPT, FETCH, FOR, HAVING, INTERSECT, LIMIT, OFFSET, ORDER, UNION, WINDOW};
+    let words = [EXCEPT, FETCH, FOR, HAVING, INTERSECT, LIMIT, OFFSET, ORDER, UNION, WINDOW];
+    matches!(token, Token::EOF | Token::SemiColon | Token::RParen)
+        || keyword(token).is_some_and(|word| words.contains(&word))
 }
 
 /// Each addition has the position of the token that it goes before. `dropped` is in order.

@@ -5,7 +5,7 @@ use datafusion::common::Column;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::functions_aggregate::grouping::grouping_udaf;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
-use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, GroupingSet, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
 use understudy_functions::ANY_ARRAY;
 use understudy_parser::ast;
 use understudy_rewrite::markers::has_subquery;
@@ -384,9 +384,7 @@ impl Binder<'_> {
             aggregates.push(nodes::count_rows(None));
         }
         let group_exprs = match &grouping.sets {
-            Some(_) if keys.is_empty() => {
-                return Err(SqlError::unsupported("several grouping sets that are all empty"));
-            }
+            Some(_) if keys.is_empty() => Vec::new(),
             Some(sets) => {
                 let sets = sets
                     .iter()
@@ -397,6 +395,12 @@ impl Binder<'_> {
         };
         let (mut plan, results) =
             self.aggregate_node(nodes::extend(input, computed)?, group_exprs, aggregates)?;
+        if let Some(sets) = grouping.sets.as_ref().filter(|_| keys.is_empty()) {
+            // Each of these empty sets gives the same total.
+            let copies = LogicalPlanBuilder::values(vec![vec![lit(0)]; sets.len()])?.build()?;
+            let copies = nodes::project(copies, vec![named(lit(0), &self.fresh("set"))])?;
+            plan = nodes::join(plan, copies, JoinType::Inner, Vec::new())?;
+        }
 
         let mut pairs: Vec<(Expr, Expr)> = written.into_iter().zip(results).collect();
         for (written, column) in grouping.keys.iter().zip(keys) {

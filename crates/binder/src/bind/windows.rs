@@ -231,6 +231,19 @@ impl Binder<'_> {
             self.frame_bound(&start, key_type)?,
             self.frame_bound(&end, key_type)?,
         );
+        // DataFusion refuses a frame that ends before it starts, so it gets another empty one.
+        let is_empty = match (&frame.start_bound, &frame.end_bound) {
+            (WindowFrameBound::Preceding(far), WindowFrameBound::Preceding(near))
+            | (WindowFrameBound::Following(near), WindowFrameBound::Following(far)) => {
+                key_type.is_none() && places.0 == places.1 && near > far
+            }
+            _ => false,
+        };
+        if is_empty {
+            let [start, end] = [const { WindowFrameBound::CurrentRow }; 2];
+            let frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end);
+            return Ok(Window { partition, order, frame, exclusion: Some(Exclusion::CurrentRow) });
+        }
         Ok(Window { partition, order, frame, exclusion })
     }
 
