@@ -98,6 +98,7 @@ impl Demo {
             processes: Vec::new(),
             neighbours: Vec::new(),
             heavy_share: 1.0,
+            asks_extremes: false,
             request_timeout: Duration::from_secs(60),
             evicts_every: None,
             rollbacks: 0,

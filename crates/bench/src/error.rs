@@ -26,6 +26,8 @@ pub enum BenchError {
     FailedRequests { count: usize, first: String },
     #[error("{count} breaches of the promises; the first: {first}")]
     BrokenPromises { count: usize, first: String },
+    #[error("the run proves too little: {0}")]
+    Inconclusive(String),
     #[error("interrupted")]
     Interrupted,
 }

@@ -18,6 +18,7 @@ pub struct Plan {
     pub arrivals: Arrivals,
     /// The fraction of the reports and ad hoc queries that are sent.
     pub heavy_share: f64,
+    pub asks_extremes: bool,
     pub dashboard_style: DashboardStyle,
     /// Each stream, with its changes a second.
     pub feed: Vec<(Stream, f64)>,

@@ -10,6 +10,7 @@ mod disk;
 mod inquiries;
 mod links;
 mod liveness;
+pub mod miniature;
 mod network;
 pub mod real;
 mod retry;

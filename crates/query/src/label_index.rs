@@ -11,6 +11,7 @@ use datafusion::arrow::compute::take_arrays;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, internal_datafusion_err};
+use understudy_host::miniature::scaled;
 use understudy_storage::Narrow;
 
 /// What is found for a key that the table lacks, or a null.
@@ -100,7 +101,7 @@ fn rows_by_key(keys: &ArrayRef) -> Option<(i64, Vec<u32>)> {
     use DataType::{Date32, Int16, Int32, Int64};
     let keys = Some(keys).filter(|it| matches!(it.data_type(), Int16 | Int32 | Int64 | Date32))?;
     let Narrow { values, nulls, bounds: [least, greatest], .. } = Narrow::of(keys)?;
-    let allowed = (FREE_SLOTS + SLOTS_PER_KEY * values.len()).min(MAX_SLOTS);
+    let allowed = (scaled(FREE_SLOTS) + SLOTS_PER_KEY * values.len()).min(MAX_SLOTS);
     let last = Some(greatest.abs_diff(least) as usize).filter(|&it| it < allowed)?;
     let mut rows = vec![0; last + 1];
     for (row, key) in values.iter().enumerate() {
@@ -123,8 +124,9 @@ fn few_labels(columns: &[ArrayRef], rows: usize) -> Result<Option<(Vec<u8>, Vec<
     let converter = RowConverter::new(fields.collect())?;
     let (mut labels, mut samples) = (Vec::with_capacity(rows), Vec::new());
     let mut known = HashMap::<Vec<u8>, u8>::new();
-    for start in (0..rows).step_by(ROWS_PER_STEP) {
-        let step = columns.iter().map(|it| it.slice(start, ROWS_PER_STEP.min(rows - start)));
+    for start in (0..rows).step_by(scaled(ROWS_PER_STEP)) {
+        let step =
+            columns.iter().map(|it| it.slice(start, scaled(ROWS_PER_STEP).min(rows - start)));
         for row in &converter.convert_columns(&Vec::from_iter(step))? {
             if let Some(&label) = known.get(row.data()) {
                 labels.push(label);

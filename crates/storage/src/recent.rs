@@ -17,6 +17,7 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use understudy_host::miniature::scaled;
 use understudy_rows::{Column, Row, TableShape, Value, array_of};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -163,7 +164,7 @@ impl Chunk {
 
     fn should_absorb(&self, next: &Chunk) -> bool {
         self.rows < 2 * next.rows
-            && self.rows + next.rows <= MAX_CHUNK_ROWS
+            && self.rows + next.rows <= scaled(MAX_CHUNK_ROWS)
             && self.columns == next.columns
     }
 

@@ -5,6 +5,7 @@
 //! limit on memory.
 
 use understudy_budget::plan::{cache_bytes_beside, worker};
+use understudy_host::miniature::scaled;
 
 /// The sizes of one worker's cache, blocks, runs and segments.
 #[derive(Clone, Debug)]
@@ -47,14 +48,14 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             cache_bytes: 256 << 20,
-            block_rows: 8 << 10,
+            block_rows: scaled(8 << 10),
             index_page_keys: 512,
-            flush_rows: 16 << 10,
+            flush_rows: scaled(16 << 10),
             recent_bytes: 64 << 20,
             summary_bytes: usize::MAX,
             copies: 1,
-            bulk_rows: 2 << 10,
-            segment_rows: 256 << 10,
+            bulk_rows: scaled(2 << 10),
+            segment_rows: scaled(256 << 10),
             index_segments: 16,
             indexed_at_once: 128 << 20,
             disk_reserve: 0,

@@ -193,6 +193,10 @@ struct LoadOptions {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     #[arg(conflicts_with_all = ["url", "postgres"])]
     evict_every: Option<Duration>,
+    /// Have one query in ten ask for a product's least and greatest sale. The figures then do not
+    /// compare with those of the standard day.
+    #[arg(long)]
+    extremes: bool,
     /// How long a request is tried for before it has failed [default: 5m; 2h at night]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     patience: Option<Duration>,

@@ -55,6 +55,7 @@ impl Window {
             | Query::BestSellers { .. }
             | Query::Summaries { .. }
             | Query::Breadth { .. }
+            | Query::Extremes { .. }
             | Query::StoreRanking { .. }
             | Query::Aisles { .. } => None,
         }

@@ -50,6 +50,16 @@ pub fn answer(data: &DataSet, query: Query) -> Rows {
                 data.stock(store).on_hand,
             ])])
         }
+        Query::Extremes { sku } => {
+            // The other districts are copies of the first.
+            let stores = 1..=grocery.size.district_stores();
+            let lines = stores.flat_map(|store| grocery.lines(TODAY - 1, store));
+            let sales = lines.filter(|line| line.sku == sku).map(|line| line.totals().cents());
+            let sales = Vec::from_iter(sales);
+            let [least, greatest] =
+                [sales.iter().min(), sales.iter().max()].map(|cents| *cents.unwrap_or(&-100));
+            listed([Totals([least, greatest, 0])])
+        }
         Query::AllStock => {
             let on_hand = grocery.stores().map(|store| data.stock(store).on_hand).sum();
             listed([Totals([grocery.size.stock_rows() as i64, on_hand, 0])])

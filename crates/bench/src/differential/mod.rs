@@ -9,9 +9,14 @@
 //! are multiples of a quarter, so that their sums are exact. The others are built on inputs with
 //! several right answers, and ask whether an invariant holds (`invariants.rs`). Some are sent
 //! again with other values, so that their plans are reused (`repeats.rs`). Chains of sorts,
-//! groupings and windows test what the optimizer infers about rows (`pipelines.rs`).
+//! groupings and windows test what the optimizer infers about rows (`pipelines.rs`). Caches and
+//! adaptive indexes need larger tables, and get rounds of their own (`reports.rs`).
+//!
+//! Agreement alone does not pass a run. It also fails if it has excused too many differences
+//! (`excuses.rs`), or if a system in miniature never took some shortcut (`shortcuts.rs`).
 
 mod definitions;
+mod excuses;
 mod expression;
 mod frames;
 mod incremental;
@@ -19,30 +24,40 @@ mod invariants;
 mod joins;
 mod pipelines;
 mod repeats;
+mod reports;
+mod shortcuts;
 mod spellings;
 mod statement;
 mod tables;
 mod verdict;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio_postgres::{Client, NoTls};
 
+use self::excuses::Excuse;
 use self::statement::{Effect, Generator, Statement};
 use self::verdict::{Answer, Verdict};
 use crate::error::{BenchError, Failure};
 use crate::profile::Profile;
 use crate::random::{Purpose, Random};
-use crate::target::{Postgres, System, TargetOptions};
+use crate::target::{Node, Postgres, System, TargetOptions};
 
 const STATEMENTS_IN_ROUND: u64 = 200;
 /// Tables this small would never be sifted, exchanged or relayed, so some rounds ask for that.
 const PLAN_SHAPES: [&str; 7] =
     ["none", "sifting", "exchanging", "none", "sifting", "relaying", "spooling"];
+/// In a miniature, one round in so many is of reports.
+const ROUNDS_PER_ROUND_OF_REPORTS: u64 = 4;
 const LITTLE_MEMORY: [&str; 2] = ["worker_memory=128MiB", "gateway_memory=128MiB"];
 const STATEMENTS_BETWEEN_REPORTS: u64 = 10_000;
+const TIME_BETWEEN_KILLS: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// A statement that takes this many times as long as on PostgreSQL is printed. That never fails a
 /// run, since it depends on the machine.
@@ -74,6 +89,16 @@ pub struct Options {
     /// Send only queries of a large table, to nodes that have the least memory allowed.
     #[arg(long, conflicts_with = "url")]
     little_memory: bool,
+    /// Send only reports of a large table, each many times, and changes in between.
+    #[arg(long, conflicts_with = "little_memory")]
+    reports: bool,
+    /// Scale the system's thresholds down, so that small tables take the paths of large ones. Some
+    /// rounds are then of reports, and every cache and shortcut must be used.
+    #[arg(long, conflicts_with_all = ["url", "little_memory"])]
+    miniature: bool,
+    /// Kill and restart one worker after another meanwhile.
+    #[arg(long, conflicts_with = "url")]
+    kill: bool,
     /// A running PostgreSQL whose collation is C [default: a temporary one]
     #[arg(long, value_name = "URL")]
     postgres_url: Option<String>,
@@ -94,8 +119,9 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
     });
     let defaults = TargetOptions::default();
     let set = LITTLE_MEMORY.iter().filter(|_| options.little_memory).map(|&it| it.to_owned());
-    let ours = TargetOptions { set: set.collect(), ..defaults.clone() };
-    let (our_url, _system) = match &options.url {
+    let ours =
+        TargetOptions { set: set.collect(), miniature: options.miniature, ..defaults.clone() };
+    let (our_url, system) = match &options.url {
         Some(url) => (url.clone(), None),
         None => {
             let system = System::temporary(&ours, options.workers)?;
@@ -114,7 +140,12 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
         .map(|round| run_round([&our_url, &their_url], seed, round, &options))
         .buffer_unordered(options.sessions as usize);
     let mut total = Tally::default();
-    while let Some(tally) = finished.try_next().await? {
+    let kills = Cell::new(0);
+    let mut killing = pin!(kill_in_turn(system.as_ref().filter(|_| options.kill), &kills));
+    while let Some(tally) = tokio::select! {
+        tally = finished.try_next() => tally?,
+        Err(error) = &mut killing => return Err(error),
+    } {
         tally
             .counts
             .into_iter()
@@ -125,13 +156,49 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
             eprintln!("So far {compared} statements: {:?}", total.counts);
         }
     }
-    println!("Seed {seed}: {} statements", total.counts.values().sum::<u64>());
+    let statements = total.counts.values().sum::<u64>();
+    println!("Seed {seed}: {statements} statements, {} kills", kills.get());
     total.counts.iter().for_each(|(verdict, count)| println!("{count:>9}  {verdict}"));
+    let mut doubts = Vec::new();
+    for excuse in Excuse::ALL {
+        let (name, limit) = (excuse.name(), excuse.limit(statements));
+        if total.counts.get(name).is_some_and(|&count| count > limit) {
+            doubts.push(format!("over {limit} statements were excused as \"{name}\""));
+        }
+    }
+    if let Some(system) = system.as_ref().filter(|_| options.miniature) {
+        let counts = shortcuts::count(&system.logs()).map_err(BenchError::io("read the logs"))?;
+        doubts.extend(counts.is_empty().then(|| "the logs name no shortcuts".to_owned()));
+        println!("Each shortcut was taken at least so often:");
+        for (shortcut, count) in counts {
+            println!("{count:>9}  {shortcut}");
+            doubts.extend((count == 0).then(|| format!("{shortcut} was never taken")));
+        }
+    }
+    doubts.extend((options.kill && kills.get() == 0).then(|| "no worker was killed".to_owned()));
     match total.differences.first() {
         Some(first) => {
             Err(BenchError::WrongAnswers { count: total.differences.len(), first: first.clone() })
         }
-        None => Ok(()),
+        None if doubts.is_empty() || options.round.is_some() => Ok(()),
+        None => Err(BenchError::Inconclusive(doubts.join("; "))),
+    }
+}
+
+/// Kills the workers of the system, if there is one. No worker dies before the last one is back.
+async fn kill_in_turn(system: Option<&System>, kills: &Cell<usize>) -> Result<(), BenchError> {
+    let Some(system) = system else { return std::future::pending().await };
+    loop {
+        tokio::time::sleep(TIME_BETWEEN_KILLS).await;
+        let mut workers = system.status().await?.nodes;
+        workers.retain(|node| node.role == "worker");
+        let victim = &workers[kills.get() % workers.len()];
+        if let Some(pid) = victim.pid.filter(|_| workers.iter().all(Node::is_serving)) {
+            kill(Pid::from_raw(pid), Signal::SIGKILL).map_err(BenchError::io("kill a worker"))?;
+            kills.set(kills.get() + 1);
+            tokio::time::sleep(TIME_BETWEEN_KILLS).await;
+            system.start(&[&victim.name]).await?;
+        }
     }
 }
 
@@ -255,9 +322,11 @@ async fn run_round(
     );
     let drop_tables = generator.drop_tables();
     let echo = |text: &str| options.round.inspect(|_| println!("{text};"));
-    let shape = PLAN_SHAPES[round as usize % PLAN_SHAPES.len()];
+    let has_reports =
+        options.reports || options.miniature && round.is_multiple_of(ROUNDS_PER_ROUND_OF_REPORTS);
+    let shape = PLAN_SHAPES[if has_reports { 0 } else { round as usize % PLAN_SHAPES.len() }];
     // A gateway that has cached a small table answers by itself, and the workers go untested.
-    let forbids_caching = if round.is_multiple_of(2) { "on" } else { "off" };
+    let forbids_caching = if round.is_multiple_of(2) && !has_reports { "on" } else { "off" };
     let settings = format!(
         "SET force_plan_shape = {shape}; SET forbid_result_reuse = {forbids_caching}; \
          SET use_incremental_views = always"
@@ -282,6 +351,9 @@ async fn run_round(
         statements.extend(match options.little_memory {
             true if generator.random.chance(0.15) => vec![generator.large_join_or_count()],
             true => vec![generator.pipeline()],
+            false if has_reports => {
+                generator.reports(STATEMENTS_IN_ROUND as usize, options.miniature)
+            }
             false => generator.statements(),
         });
     }
@@ -293,6 +365,7 @@ async fn run_round(
         let is_broken = outcome.is_err();
         let verdict = match outcome.unwrap_or_else(|error| Verdict::Different(error.to_string())) {
             Verdict::OutOfMemory(how) if !options.little_memory => Verdict::Different(how),
+            Verdict::Explained(_, how) if has_reports => Verdict::Different(how),
             verdict => verdict,
         };
         *tally.counts.entry(verdict.name()).or_default() += 1;

@@ -6,6 +6,7 @@
 
 use tokio_postgres::{Client, SimpleQueryMessage};
 
+use super::excuses::Excuse;
 use crate::error::Failure;
 
 type Row = Vec<Option<String>>;
@@ -24,7 +25,7 @@ pub enum Verdict {
     Same,
     SameError,
     /// The kind of cause, and the details.
-    Explained(&'static str, String),
+    Explained(Excuse, String),
     /// Understudy refused for lack of memory, which is right only if it was given little.
     OutOfMemory(String),
     Different(String),
@@ -143,7 +144,7 @@ impl Verdict {
                     Verdict::Different(format!("{row:?}, and PostgreSQL {their_row:?}"))
                 } else {
                     Verdict::Explained(
-                        "equal values, but for trailing zeros or padding",
+                        Excuse::Spelling,
                         format!("{:?}", pairs.find(|(ours, theirs)| ours != theirs)),
                     )
                 }
@@ -160,13 +161,18 @@ impl Verdict {
                 match (ours.state(), theirs.state()) {
                     ("XX000", _) => Verdict::Different(how),
                     ("53200", _) if theirs.state() != "0A000" => Verdict::OutOfMemory(how),
-                    (_, "0A000") => Verdict::Explained("not supported by PostgreSQL", how),
-                    ("0A000", _) => Verdict::Explained("not supported by Understudy", how),
+                    (_, "0A000") => Verdict::Explained(Excuse::UnsupportedByPostgres, how),
+                    ("0A000", _) => Verdict::Explained(Excuse::of_refusal(&how), how),
                     _ if depends_on_plan(&ours)
                         && depends_on_plan(&theirs)
                         && !is_constraint_alone =>
                     {
-                        Verdict::Explained("an error in a value that only one plan computed", how)
+                        let excuse = match (ours.is_success(), theirs.is_success()) {
+                            (_, true) => Excuse::ErrorOnlyHere,
+                            (true, _) => Excuse::ErrorOnlyInPostgres,
+                            _ => Excuse::AnotherError,
+                        };
+                        Verdict::Explained(excuse, how)
                     }
                     _ => Verdict::Different(how),
                 }
@@ -178,7 +184,7 @@ impl Verdict {
         match self {
             Verdict::Same => "the same answer",
             Verdict::SameError => "the same error",
-            Verdict::Explained(kind, _) => kind,
+            Verdict::Explained(excuse, _) => excuse.name(),
             Verdict::OutOfMemory(_) => "refused for lack of memory",
             Verdict::Different(_) => "DIFFERENT",
         }

@@ -58,6 +58,7 @@ pub async fn ask_as_crowd(run: &Arc<Run>, pool: Arc<Pool>, rate: f64, stay: Rang
 
 fn mix(run: &Run, stream: u64) -> Mix<'_> {
     Mix::new(&run.data.grocery, stream, run.plan.script != Script::Day)
+        .with_extremes(run.plan.asks_extremes)
 }
 
 /// Lets through every dashboard, and evenly the plan's share of the other queries.

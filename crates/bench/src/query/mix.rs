@@ -18,11 +18,21 @@ pub struct Mix<'a> {
     random: Random,
     /// At night, some reports watch the batch.
     watches_batch: bool,
+    asks_extremes: bool,
 }
 
 impl<'a> Mix<'a> {
     pub fn new(grocery: &'a Grocery, stream: u64, watches_batch: bool) -> Self {
-        Self { grocery, random: Random::new(grocery.seed, Purpose::Queries, stream), watches_batch }
+        Self {
+            grocery,
+            random: Random::new(grocery.seed, Purpose::Queries, stream),
+            watches_batch,
+            asks_extremes: false,
+        }
+    }
+
+    pub fn with_extremes(self, asks_extremes: bool) -> Self {
+        Self { asks_extremes, ..self }
     }
 
     /// `recent` is the store and id of a receipt that the feed has just sent, or is sending.
@@ -39,6 +49,7 @@ impl<'a> Mix<'a> {
         let receipt = |(store, receipt)| Query::Receipt { store, receipt };
 
         match self.random.below(1000) {
+            0..100 if self.asks_extremes => Query::Extremes { sku },
             0..180 => receipt(old),
             180..230 => receipt(recent.unwrap_or(old)),
             230..350 => level(any_store, any_sku),

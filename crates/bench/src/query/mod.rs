@@ -58,6 +58,10 @@ pub enum Query {
     BatchProgress {
         store: i32,
     },
+    /// One product's least and greatest sale yesterday.
+    Extremes {
+        sku: i32,
+    },
     /// A scan of all stock, timed before the batch and just after its rollback.
     AllStock,
 
@@ -99,6 +103,7 @@ impl Query {
             | Summaries { .. }
             | Reconciliation { .. }
             | BatchProgress { .. }
+            | Extremes { .. }
             | AllStock => Class::Report,
             AllHistory { .. }
             | Breadth { .. }
@@ -122,6 +127,7 @@ impl Query {
             Self::Summaries { .. } => "summaries",
             Self::Reconciliation { .. } => "reconciliation",
             Self::BatchProgress { .. } => "batch progress",
+            Self::Extremes { .. } => "extremes",
             Self::AllStock => "all stock",
             Self::AllHistory { .. } => "all history",
             Self::Breadth { .. } => "distinct counts",

@@ -97,6 +97,11 @@ impl Query {
                  GROUP BY p.sku, p.name ORDER BY takings DESC, p.sku LIMIT 10",
                 during(period)
             )),
+            Self::Extremes { sku } => Sql::Text(format!(
+                "SELECT coalesce(min(l.amount), -1), coalesce(max(l.amount), -1) \
+                 FROM sale_line l WHERE l.sku = {sku} AND {}",
+                during(Period::ending(TODAY - 1, 1))
+            )),
             Self::Summaries { period } => Sql::Text(format!(
                 "SELECT s.region, sum(l.line_count), sum(l.quantity), sum(l.amount) \
                  FROM daily_summary l {WITH_STORE} WHERE {} GROUP BY s.region ORDER BY s.region",
@@ -179,6 +184,7 @@ impl Query {
             Self::AllHistory { .. } | Self::Aisles { .. } => {
                 Shape::Grouped(&[Number, Number, Number, Money])
             }
+            Self::Extremes { .. } => Shape::Listed(&[Money, Money]),
             Self::Breadth { .. } => Shape::Grouped(&[Region, Number, Number]),
             Self::StoreRanking { .. } => Shape::Listed(&[Number, Number, Money]),
         }

@@ -38,4 +38,7 @@ pub struct TargetOptions {
     /// Where the temporary server keeps its files; it should be a real disk [default: $TMPDIR]
     #[arg(long, value_name = "DIR", conflicts_with_all = ["url", "dir"])]
     pub temp_dir: Option<PathBuf>,
+    /// Whether the temporary system scales its thresholds down.
+    #[arg(skip)]
+    pub miniature: bool,
 }

@@ -18,6 +18,7 @@ pub struct System {
     /// Of a temporary system with credentials.
     password: Option<String>,
     ports: Option<Ports>,
+    is_miniature: bool,
 }
 
 /// What the bench needs of `understudy status --json`.
@@ -70,7 +71,14 @@ impl System {
             Some(program) => program.to_owned(),
             None => std::env::current_exe().map_err(BenchError::io("find this program"))?,
         };
-        Ok(Self { program, dir: dir.to_owned(), temporary: None, password: None, ports: None })
+        Ok(Self {
+            program,
+            dir: dir.to_owned(),
+            temporary: None,
+            password: None,
+            ports: None,
+            is_miniature: false,
+        })
     }
 
     pub fn temporary(options: &TargetOptions, workers: u32) -> Result<Self, BenchError> {
@@ -78,6 +86,7 @@ impl System {
         let mut system = Self::running(&parent.path().join("system"), options.program.as_deref())?;
         let credentials = parent.path().join("credentials");
         system.temporary = Some(parent);
+        system.is_miniature = options.miniature;
         let port = system
             .ports
             .insert(Ports::reserve(options.gateways.unwrap_or(1).min(100) as u16)?)
@@ -144,9 +153,14 @@ impl System {
         &self.dir
     }
 
+    pub fn logs(&self) -> PathBuf {
+        self.dir.join("logs")
+    }
+
     fn command(&self, verb: &str) -> Command {
         let mut command = Command::new(&self.program);
         command.arg(verb).arg("--dir").arg(&self.dir);
+        command.envs(self.is_miniature.then_some(("UNDERSTUDY_MINIATURE", "1")));
         command
     }
 }

@@ -30,6 +30,7 @@ use futures::channel::mpsc::Sender;
 use tokio::sync::Notify;
 use understudy_budget::Budget;
 use understudy_functions::for_each_encoded_row;
+use understudy_host::miniature::scaled;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Attempt, Gateway};
@@ -125,7 +126,7 @@ impl Delivery {
             unreserved_rows += batch.num_rows();
             held.push(batch)?;
             let flowing = !self.sent_hashes.is_empty()
-                || held.rows > ROWS_HELD_FIRST
+                || held.rows > scaled(ROWS_HELD_FIRST)
                 || matches!(self.policy, Policy::Stream);
             if streaming && flowing {
                 streaming = self.make_room(std::mem::take(&mut unreserved_rows));

@@ -13,6 +13,7 @@ use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use understudy_host::miniature::scaled;
 
 use super::groups::in_groups;
 use super::pushback::Pushback;
@@ -95,7 +96,10 @@ fn start_tasks(
         leader: assignments[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / assignments.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
         pool: attempt.first_pool(fragment),
-        is_brief: attempt.gateway.feedback.reads_at_most(fragment, BRIEF_ROWS * assignments.len())
+        is_brief: attempt
+            .gateway
+            .feedback
+            .reads_at_most(fragment, scaled(BRIEF_ROWS) * assignments.len())
             && nodes_of(plan).all(|node| is_light(node) && Sink::of(node).is_none()),
         tasks: assignments.len(),
         repeatable: Sink::of(&fragment.plan).is_none(),

@@ -25,6 +25,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::TryStreamExt;
 use understudy_host::codec;
+use understudy_host::miniature::Shortcut;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Attempt;
@@ -127,6 +128,7 @@ impl Pushback {
         if pieces[0].is_empty() {
             return Ok((None, declined));
         }
+        Shortcut::Pushback.note();
         let decode = |(scan, pieces): (&Plan, Vec<_>)| ScannedRows::decode(&pieces, scan.schema());
         let rows = scans.into_iter().zip(pieces).map(decode).collect::<Result<_>>()?;
         let plan = over_rows(&fragment.plan, rows)?;

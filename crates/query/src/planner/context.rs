@@ -6,6 +6,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use understudy_host::miniature::scaled;
 use understudy_placement::{Layout, Timestamp};
 
 use super::distribute::Fetch;
@@ -79,7 +80,11 @@ impl PlanContext {
     pub fn tasks_for(&self, rows: f64, staged: bool) -> usize {
         let (workers, slices) = (self.layout.worker_count(), self.layout.slices().len());
         let max_split = if staged { MAX_SPLIT_STAGE_TASKS } else { MAX_SPLIT_TASKS };
-        if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= max_split { slices } else { workers }
+        if rows / workers as f64 >= scaled(ROWS_TO_SPLIT) && slices <= max_split {
+            slices
+        } else {
+            workers
+        }
     }
 
     /// Whether the planner may have rows computed first and kept. An attempt with spooled exchanges

@@ -21,6 +21,7 @@ use datafusion::common::ScalarValue;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use understudy_budget::uncounted;
+use understudy_host::miniature::Shortcut;
 use understudy_rows::{ColumnId, Test};
 
 use super::distribute::ReusablePlan;
@@ -136,7 +137,7 @@ impl DistributedPlans {
     }
 
     pub fn get(&self, key: &PlanKey) -> Option<Arc<ReusablePlan>> {
-        self.plans.get(key)
+        self.plans.get(key).inspect(|_| Shortcut::ReusedPlan.note())
     }
 
     pub fn insert(&self, key: PlanKey, plan: ReusablePlan) {

@@ -18,6 +18,7 @@ use datafusion::physical_plan::joins::{
     CrossJoinExec, HashJoinExec, HashJoinExecBuilder, NestedLoopJoinExec, PartitionMode,
 };
 use datafusion::physical_plan::projection::ProjectionExec;
+use understudy_host::miniature::scaled;
 
 use super::estimate::{Estimate, Estimator, matches};
 use super::likely_distribution::likely_distribution;
@@ -273,7 +274,7 @@ impl Graph<'_> {
     fn cost(&self, one: &Input, other: &Input) -> (bool, u64) {
         let on: Vec<_> =
             self.conditions.iter().filter_map(|condition| condition.key(one, other)).collect();
-        let is_tiny = one.estimate.rows.min(other.estimate.rows) <= TINY_ROWS;
+        let is_tiny = one.estimate.rows.min(other.estimate.rows) <= scaled(TINY_ROWS);
         let is_local = is_tiny || (self.stays(one, other) && self.stays(other, one));
         let weight = if is_local { 1.0 } else { WEIGHT_OF_MOVING };
         (on.is_empty(), (matches(&one.estimate, &other.estimate, &on) * weight) as u64)
@@ -290,8 +291,9 @@ impl Graph<'_> {
 
     /// Applies every condition that it can, and keeps only the columns that are still needed.
     fn join(&mut self, left: &Input, right: &Input, output: &mut [usize]) -> Result<Input> {
-        let moves_right =
-            left.estimate.rows > TINY_ROWS && self.stays(left, right) && !self.stays(right, left);
+        let moves_right = left.estimate.rows > scaled(TINY_ROWS)
+            && self.stays(left, right)
+            && !self.stays(right, left);
         let mut likely_distribution =
             if moves_right { left } else { right }.likely_distribution.clone();
         let (mut on, mut others, mut twins) = (Vec::new(), Vec::new(), Vec::new());

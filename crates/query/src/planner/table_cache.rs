@@ -25,6 +25,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
 use understudy_council::Client;
+use understudy_host::miniature::Shortcut;
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
@@ -88,7 +89,8 @@ impl TableCache {
         snapshot: Timestamp,
     ) -> Option<(Arc<BroadcastRows>, CacheDependency)> {
         let (rows, dependency) = self.entries.get(&fingerprint)?;
-        self.holds(dependency, snapshot).await.then_some((rows, dependency))
+        let holds = self.holds(dependency, snapshot).await;
+        holds.then_some((rows, dependency)).inspect(|_| Shortcut::TableCache.note())
     }
 
     /// Whether [`get`](Self::get) will give rows, unless their table has just changed.

@@ -1,5 +1,7 @@
 //! The planner's thresholds.
 
+use understudy_host::miniature::scaled;
+
 /// The sizes at which plans change their shape. They decide only speed, and tests lower them to
 /// reach every shape with few rows.
 #[derive(Clone, Debug)]
@@ -62,22 +64,22 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            gather_rows: 200e3,
-            gather_bytes: 256e3,
-            gateway_broadcast_bytes: 4e6,
-            round_bytes: 2e6,
-            exchange_bytes: 8e6,
-            rows_per_task: 50e3,
-            large_scan_rows: 100e3,
+            gather_rows: scaled(200e3),
+            gather_bytes: scaled(256e3),
+            gateway_broadcast_bytes: scaled(4e6),
+            round_bytes: scaled(2e6),
+            exchange_bytes: scaled(8e6),
+            rows_per_task: scaled(50e3),
+            large_scan_rows: scaled(100e3),
             passing: 0.5,
             read_twice: 0.8,
-            max_percentile_values: 100e3,
-            max_recomputed_rows: 500e3,
-            pushback_rows: 2048,
+            max_percentile_values: scaled(100e3),
+            max_recomputed_rows: scaled(500e3),
+            pushback_rows: scaled(2048),
             compiles_at_once: false,
             max_direct_tasks: 128,
             max_workers_for_small_tables: 32,
-            min_cached_broadcast_bytes: 2048,
+            min_cached_broadcast_bytes: scaled(2048),
             min_streams: 1024,
             rows_per_stream: 20e3,
             always_spools: false,

@@ -20,6 +20,7 @@ use datafusion::common::Result;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
+use understudy_host::miniature::Shortcut;
 use understudy_placement::WorkerId;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -100,6 +101,7 @@ impl BroadcastCache {
         let mut all = self.known.lock();
         let known = all.get_mut(&name).ok_or(Failure::BroadcastMissing)?;
         known.used = Instant::now();
+        Shortcut::CachedBroadcast.note();
         known.broadcast.upgrade().ok_or(Failure::BroadcastMissing)
     }
 

@@ -16,6 +16,7 @@ use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::concat_batches;
 use futures::{FutureExt, StreamExt};
 use understudy_budget::{Budget, Stopped};
+use understudy_host::miniature::{Shortcut, scaled};
 use understudy_storage::{Allowance, Few, TableView};
 use understudy_values::held_bytes;
 
@@ -70,13 +71,15 @@ impl Server {
         let ((rows_read, rows), counts) = (outcome?, RowCounts::default());
         let count = Count { rows_read, rows_sent: rows.rows as u64 };
         counts.add([((task.fragment, self.worker.id()), count)]);
+        Shortcut::Glance.note();
         Some(Reply::Glance(rows, counts.page(Default::default(), true, used())))
     }
 
     /// The rows of each of the plan's scans.
     fn read_few(&self, plan: &Plan, task: &Task) -> Option<Vec<RecordBatch>> {
-        let mut allowance = Allowance { rows: MAX_ROWS, tests: MAX_TESTS, may_read_disk: false };
-        let mut room = MAX_ROWS * BYTES_PER_ROW;
+        let mut allowance =
+            Allowance { rows: scaled(MAX_ROWS), tests: MAX_TESTS, may_read_disk: false };
+        let mut room = scaled(MAX_ROWS) * BYTES_PER_ROW;
         let read = |(node, scan): (&Plan, &Scan)| {
             let views =
                 scan.open_views(&self.worker, &task.view, &task.slices).now_or_never()?.ok()?;

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use arrow::array::AsArray;
 use smallvec::SmallVec;
+use understudy_host::miniature::Shortcut;
 use understudy_rows::{Test, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -107,6 +108,7 @@ impl ScanPlan {
             if let Some(index) = self.index_of(part, column, &hashes)?
                 && let Some(slots) = index.find(&hashes)
             {
+                Shortcut::AdaptiveIndex.note();
                 let is_exact = cannot_collide(&segment.zone_maps[column], &self.tests[test].1);
                 return Ok(Some(Excerpt { index, slots, passed_test: is_exact.then_some(test) }));
             }

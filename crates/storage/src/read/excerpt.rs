@@ -14,6 +14,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::concat;
+use understudy_host::miniature::Shortcut;
 use understudy_rows::ColumnType;
 
 use super::adaptive_index::{Demand, Index};
@@ -86,6 +87,7 @@ impl ScanPlan {
         let column_type = segment.columns[column].column_type;
         let pair = (index.column as u64) << u32::BITS | column as u64;
         if let Some(copy) = self.store.in_cache::<CoveringCopy>(segment.file, COPY_KEY - pair) {
+            Shortcut::CoveringCopy.note();
             return Ok(StoredColumn::plain(column_type, copy.at(slots, column_type)));
         }
         let (mut visited, mut places, mut within) = (Vec::new(), Vec::new(), 0..0);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::error::ArrowError;
+use understudy_host::miniature::scaled;
 use understudy_rows::ColumnId;
 
 use super::scan::Cursor;
@@ -127,13 +128,13 @@ impl Concatenator {
         &mut self,
         batch: RecordBatch,
     ) -> std::result::Result<Option<RecordBatch>, ArrowError> {
-        if batch.num_rows() >= SMALL_BATCH_ROWS {
+        if batch.num_rows() >= scaled(SMALL_BATCH_ROWS) {
             return Ok(Some(batch));
         }
         self.rows += batch.num_rows();
         self.bytes += batch.columns().iter().map(|it| pinned_bytes(it)).sum::<usize>();
         self.small.push(batch);
-        let is_full = self.rows >= 2 * SMALL_BATCH_ROWS || self.bytes >= BATCH_BYTES;
+        let is_full = self.rows >= 2 * scaled(SMALL_BATCH_ROWS) || self.bytes >= BATCH_BYTES;
         if is_full { self.finish() } else { Ok(None) }
     }
 

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
+use understudy_host::miniature::Shortcut;
 use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::{Condition, Filter, TableShape};
 
@@ -56,6 +57,7 @@ impl SliceRows {
                 current.optimize();
                 if !current.is_empty() {
                     understudy_host::probe!("storage: a segment is deleted whole");
+                    Shortcut::WholeSegmentDeleted.note();
                     affected += current.len();
                     builder.effect(id, statement).replaced = current;
                 }

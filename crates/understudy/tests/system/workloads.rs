@@ -28,6 +28,12 @@ fn random_statements_get_the_answers_that_postgresql_gives() {
 }
 
 #[test]
+fn a_miniature_takes_every_shortcut_and_answers_rightly_while_workers_die() {
+    let line = "bench differential --seed 1 --statements 1000 --miniature --kill --workers 4";
+    succeed(understudy().args(line.split_whitespace()));
+}
+
+#[test]
 fn the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything() {
     let line = "bench night --seed 1 --sale-lines 100000 --warm-up 0s --duration 1s --rollbacks 2 \
                 --fault kill \

@@ -25,6 +25,7 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use understudy_host::miniature::{Shortcut, scaled};
 use understudy_storage::{PartView, Seen};
 
 use super::part_cache::{Covered, Entry, EntryKey, Named, PartCache};
@@ -83,7 +84,11 @@ pub(crate) struct PerPart {
 impl PerPart {
     /// For an aggregate of so many `groups`, whose scan gives so many `rows` on each worker.
     pub fn new(groups: f64, rows: f64) -> PerPart {
-        PerPart { groups: groups as usize, is_costly: rows >= COSTLY_ROWS, ..PerPart::default() }
+        PerPart {
+            groups: groups as usize,
+            is_costly: rows >= scaled(COSTLY_ROWS),
+            ..PerPart::default()
+        }
     }
 
     pub fn with_fingerprint(&self, fingerprint: Option<u128>) -> PerPart {
@@ -216,6 +221,7 @@ impl Run {
             let Some(left) = retraction.apply(&all, &deleted) else { return Ok(None) };
             all = left;
         }
+        Shortcut::CorrectedAggregate.note();
         self.running.cache.keep(key, parts, &all).map(Some)
     }
 
@@ -231,6 +237,7 @@ impl Run {
             && let Some(merged) = self.running.cache.get(&key)
             && let Some(merged) = self.update(key, merged, &all).await?
         {
+            Shortcut::MergedAggregate.note();
             sorted.found.push(merged);
             return Ok(());
         }
@@ -305,6 +312,9 @@ impl Run {
             self.resolve(known, &mut sorted).await?;
         }
         let Sorted { found, missing, missing_rows, rest, .. } = sorted;
+        if !found.is_empty() {
+            Shortcut::CachedAggregate.note();
+        }
         if missing.is_empty() && found.len() == 1 && rest.is_empty() && bundles.is_empty() {
             return Ok(batches_of(found));
         }
@@ -321,10 +331,14 @@ impl Run {
         if missing.is_empty() && found.is_empty() {
             return Ok(rest);
         }
-        if missing.iter().flatten().any(|named| named.part.stored_rows() > MAX_ROWS_IN_PLACE) {
+        if missing
+            .iter()
+            .flatten()
+            .any(|named| named.part.stored_rows() > scaled(MAX_ROWS_IN_PLACE))
+        {
             leave_caller().await;
         }
-        let is_shared = missing.len() > 1 && (is_long || missing_rows > MAX_SERIAL_ROWS);
+        let is_shared = missing.len() > 1 && (is_long || missing_rows > scaled(MAX_SERIAL_ROWS));
         let computed = self.clone().compute_all(missing, if is_shared { threads() } else { 1 });
         self.merge(batches_of(found).chain(rest).chain(computed).boxed())
     }

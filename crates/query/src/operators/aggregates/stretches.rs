@@ -9,6 +9,7 @@
 
 use std::sync::Arc;
 
+use understudy_host::miniature::scaled;
 use understudy_storage::Selector;
 
 use super::part_cache::{Covered, Entry, EntryKey, Named, PartCache};
@@ -79,7 +80,7 @@ impl Sorter<'_> {
         let (mut sorted, mut ranges) = (Sorted::default(), Ranges::of(self.scan));
         let mut segments = [Vec::new(), Vec::with_capacity(parts.len())];
         for (slice, whole) in parts {
-            for part in whole.split(MIN_CHUNK_ROWS) {
+            for part in whole.split(scaled(MIN_CHUNK_ROWS)) {
                 let cut = ranges.cutting(&part);
                 let may_recur = cut.is_none() || self.repeats_ranges;
                 let Some(identity) = may_recur.then(|| part.identity()).flatten() else {
@@ -88,9 +89,8 @@ impl Sorter<'_> {
                 };
                 let named = Named { slice, part, identity, cut };
                 match identity.is_lasting() {
-                    true => {
-                        segments[usize::from(named.part.stored_rows() >= GROWN_ROWS)].push(named)
-                    }
+                    true => segments[usize::from(named.part.stored_rows() >= scaled(GROWN_ROWS))]
+                        .push(named),
                     false => self.sort_chunk(named, &mut sorted),
                 }
             }
@@ -102,7 +102,9 @@ impl Sorter<'_> {
     fn sort_chunk(&self, chunk: Named, sorted: &mut Sorted) {
         match self.cache.get(&key_of(self.fingerprint, &chunk)) {
             Some(entry) => sorted.found.push(entry),
-            None if self.examines(&chunk, MIN_CHUNK_ROWS) => sorted.missing.push(vec![chunk]),
+            None if self.examines(&chunk, scaled(MIN_CHUNK_ROWS)) => {
+                sorted.missing.push(vec![chunk])
+            }
             None => sorted.rest.push((chunk.slice, chunk.part)),
         }
     }
@@ -114,7 +116,7 @@ impl Sorter<'_> {
         while let Some(next) = left.as_slice().first() {
             let entry = entry_at(self.cache, self.fingerprint, left.as_slice());
             if entry.is_some()
-                || open_rows >= STRETCH_ROWS.max(self.groups.saturating_mul(ROWS_PER_GROUP))
+                || open_rows >= scaled(STRETCH_ROWS).max(self.groups.saturating_mul(ROWS_PER_GROUP))
                 || open.len() >= STRETCH_SEGMENTS
                 || open.first().is_some_and(|first| first.cut != next.cut)
             {
@@ -136,7 +138,7 @@ impl Sorter<'_> {
 
     fn close(&self, stretch: Stretch, rows: usize, sorted: &mut Sorted) {
         if stretch.len() >= MIN_SEGMENTS
-            || stretch.iter().any(|segment| self.examines(segment, MIN_SEGMENT_ROWS))
+            || stretch.iter().any(|segment| self.examines(segment, scaled(MIN_SEGMENT_ROWS)))
         {
             sorted.missing.push(stretch);
             sorted.missing_rows += rows;

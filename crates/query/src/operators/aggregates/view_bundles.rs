@@ -20,6 +20,7 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::future::BoxFuture;
+use understudy_host::miniature::Shortcut;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::part_cache::{Covered, Entry, EntryKey};
@@ -109,6 +110,7 @@ impl Bundler<'_> {
             if let Some(bundle) = cache.get(&self.key(name))
                 && let Ok(Some(bundle)) = self.update(bundle, stretch).await
             {
+                Shortcut::Bundle.note();
                 return vec![Piece::Bundle(bundle)];
             }
             let mut pieces = Vec::new();
@@ -162,6 +164,7 @@ impl Bundler<'_> {
         if changes.iter().all(Vec::is_empty) {
             return Ok(Some(bundle));
         }
+        Shortcut::CorrectedBundle.note();
         let corrected = self.grouping().await?.correct(bundle.states.clone(), changes).await?;
         corrected.map(|groups| self.keep(stretch, groups)).transpose()
     }

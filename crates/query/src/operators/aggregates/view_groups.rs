@@ -27,6 +27,7 @@ use datafusion::arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use serde::{Deserialize, Serialize};
+use understudy_host::miniature::{Shortcut, scaled};
 use understudy_placement::SliceId;
 use understudy_rows::{ColumnId, Condition, Filter, Test, Value};
 use understudy_storage::{GroupsName, PartIdentity, PartView, Seen, passing};
@@ -111,6 +112,7 @@ impl ViewGroups {
         open: &[&Condition],
         scan: &Scan,
     ) -> Result<Vec<RecordBatch>> {
+        Shortcut::ViewGroups.note();
         let schema = scan.table.schema_of(scan.projection.iter().copied());
         let tests = open.iter().filter_map(|it| Some((self.position_of_key(it.column)?, &it.test)));
         let (tests, mut batches) = (Vec::from_iter(tests), Vec::new());
@@ -135,8 +137,8 @@ impl ViewGroups {
                 }
             });
             let whole = RecordBatch::try_new(schema.clone(), columns.collect())?;
-            let from = |first| whole.slice(first, BATCH_ROWS.min(whole.num_rows() - first));
-            batches.extend((0..whole.num_rows()).step_by(BATCH_ROWS).map(from));
+            let from = |first| whole.slice(first, scaled(BATCH_ROWS).min(whole.num_rows() - first));
+            batches.extend((0..whole.num_rows()).step_by(scaled(BATCH_ROWS)).map(from));
         }
         Ok(batches)
     }
@@ -242,12 +244,13 @@ impl Grouped {
         let (part, name) = (&self.segment.part, self.view.name);
         let cached = self.in_cache(running);
         let mut known = cached.and_then(|it| Some((rows_of(&it)?.clone(), it.states.clone())));
-        let has_file = part.stored_rows() >= MIN_ROWS_FOR_FILE;
+        let has_file = part.stored_rows() >= scaled(MIN_ROWS_FOR_FILE);
         if has_file
             && known.is_none()
             && let Some((seen, bytes)) = part.read_groups(name)
         {
             let [KEPT, encoded @ ..] = &bytes[..] else { return Ok((None, true)) };
+            Shortcut::FiledViewGroups.note();
             known = decode_batches(encoded).ok().map(|groups| (seen, groups));
         }
         if let Some((_, groups)) = known.take_if(|(seen, _)| *seen == self.seen) {
@@ -258,6 +261,7 @@ impl Grouped {
             && let Some(changes) = changes_since([(self, &seen)])
             && let Some(corrected) = grouping.correct(groups, changes).await?
         {
+            Shortcut::CorrectedViewGroups.note();
             return Ok((Some(corrected), false));
         }
         let groups = grouping.of(vec![(self.segment.slice, part.clone())], Vec::new()).await?;

@@ -21,6 +21,7 @@ use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use understudy_budget::Budget;
+use understudy_host::miniature::scaled;
 use understudy_values::held_bytes;
 
 use super::kept_values::{array_keys, limit_kept_values};
@@ -66,7 +67,7 @@ impl Operation for SizedSort {
         let (input, limit, order) = (inputs[0].clone(), self.0.fetch(), self.sort().expr().clone());
         // Rows that are in order already pass straight through DataFusion's sort.
         if is_frugal()
-            || limit.is_some_and(|limit| limit <= MAX_HEAP_ROWS)
+            || limit.is_some_and(|limit| limit <= scaled(MAX_HEAP_ROWS))
             || input.properties().output_ordering().is_some()
             || order.iter().any(|key| is_volatile(&key.expr))
         {

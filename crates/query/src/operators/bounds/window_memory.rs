@@ -21,6 +21,7 @@ use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use understudy_host::miniature::scaled;
 
 use super::repetition::widest_value;
 use super::window_checkpoints::stoppable;
@@ -191,7 +192,7 @@ fn whole_partitions(
         let (mut piece, mut count): (Vec<RecordBatch>, _) = (Vec::from_iter(begun), 0);
         while let Some(batch) = rows.try_next().await? {
             count += batch.num_rows();
-            if count >= ROWS_AT_A_TIME
+            if count >= scaled(ROWS_AT_A_TIME)
                 && let Some(cut @ 1..) = start_of_last_partition(&batch, &keys)?
             {
                 piece.push(batch.slice(0, cut));

@@ -10,6 +10,7 @@ use datafusion::execution::TaskContext;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use understudy_budget::Budget;
+use understudy_host::miniature::scaled;
 use understudy_values::held_bytes;
 
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};
@@ -125,7 +126,8 @@ impl Input {
         let Progress::Unread = self.progress else { return };
         // Even to measure a large broadcast's texts takes longer than most tasks do.
         let broadcast = GatewayBroadcast::of(&self.plan).and_then(|it| it.batches(context).ok());
-        if broadcast.is_some_and(|all| all.iter().any(|batch| batch.num_rows() > MAX_ROWS)) {
+        if broadcast.is_some_and(|all| all.iter().any(|batch| batch.num_rows() > scaled(MAX_ROWS)))
+        {
             return;
         }
         let (mut rest, mut rows) = (start(&self.plan, context), 0);
@@ -139,7 +141,7 @@ impl Input {
                     self.batches.push(batch);
                 }
             }
-            if rows > MAX_ROWS || self.bytes > max_bytes {
+            if rows > scaled(MAX_ROWS) || self.bytes > max_bytes {
                 break Progress::Stopped(rest);
             }
         };

@@ -16,6 +16,7 @@ use datafusion::physical_expr::expressions::{Column, lit};
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_join_schema};
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use understudy_budget::uncounted;
+use understudy_host::miniature::scaled;
 use understudy_values::held_bytes;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -218,9 +219,8 @@ impl Join {
         let [left, right] = sides.each_ref().map(|side| side.rows.num_rows());
         if !self.has_keys() || left * right == 0 {
             let pairs = (0..left * right).map(|pair| ((pair % left) as u32, (pair / left) as u32));
-            return Ok(
-                (pairs.len() <= MAX_ROWS).then(|| <(Vec<_>, Vec<_>)>::from_iter(pairs).into())
-            );
+            return Ok((pairs.len() <= scaled(MAX_ROWS))
+                .then(|| <(Vec<_>, Vec<_>)>::from_iter(pairs).into()));
         }
         let kept = sides.iter().position(|side| side.index.is_some());
         let side = kept.unwrap_or(usize::from(right < left));
@@ -228,7 +228,8 @@ impl Join {
             Some(index) => index,
             None => &self.index_of(&sides[side].rows, side)?,
         };
-        let mut pairs = index.pairs(&self.keys_of(&sides[1 - side].rows, 1 - side)?, MAX_ROWS)?;
+        let mut pairs =
+            index.pairs(&self.keys_of(&sides[1 - side].rows, 1 - side)?, scaled(MAX_ROWS))?;
         pairs.iter_mut().for_each(|pairs| pairs.swap(0, side));
         Ok(pairs)
     }

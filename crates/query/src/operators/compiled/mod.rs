@@ -45,6 +45,7 @@ use super::{
 use crate::batches::Batches;
 use inputs::Inputs;
 use program::Program;
+use understudy_host::miniature::{Shortcut, scaled};
 
 /// The values of a plan's parameters.
 pub(crate) type Values = Arc<[ScalarValue]>;
@@ -197,8 +198,9 @@ impl Operation for Compiled {
                 true => self.program.run(&mut inputs, &self.values).await,
                 false => None,
             };
-            self.program.streak.note(inputs.scanned_rows() >= MANY_SCANNED_ROWS);
+            self.program.streak.note(inputs.scanned_rows() >= scaled(MANY_SCANNED_ROWS));
             if let Some(rows) = rows {
+                Shortcut::CompiledPlan.note();
                 return Ok(in_batches(rows, context.session_config().batch_size()));
             }
             let operators = for_running(&self.expand(inputs.into_plans())?)?;

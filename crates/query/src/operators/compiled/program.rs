@@ -18,6 +18,7 @@ use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::{SortExec, sort_batch};
 use futures::{StreamExt, stream};
+use understudy_host::miniature::scaled;
 use understudy_values::checkpoint;
 
 use super::aggregate::Aggregate;
@@ -281,7 +282,7 @@ impl Program {
                 }
                 _ => {
                     let rows = step.compute(&mut stack, values, inputs.max_bytes).ok()??;
-                    if rows.num_rows() > MAX_ROWS || bytes_of(&rows) > inputs.max_bytes {
+                    if rows.num_rows() > scaled(MAX_ROWS) || bytes_of(&rows) > inputs.max_bytes {
                         return None;
                     }
                     stack.push(rows.into());

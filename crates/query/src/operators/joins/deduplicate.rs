@@ -34,6 +34,7 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use futures::StreamExt;
+use understudy_host::miniature::scaled;
 use understudy_values::checkpoint;
 
 use crate::batches::Batches;
@@ -248,9 +249,9 @@ impl SeenRows {
 /// The chunks must not be passed on as batches, because a join that keeps them would be charged for
 /// the whole batch's buffers with each.
 fn chunks(batch: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
-    (0..batch.num_rows()).step_by(CHUNK_ROWS).map(|start| {
+    (0..batch.num_rows()).step_by(scaled(CHUNK_ROWS)).map(|start| {
         checkpoint()?;
-        Ok(batch.slice(start, CHUNK_ROWS.min(batch.num_rows() - start)))
+        Ok(batch.slice(start, scaled(CHUNK_ROWS).min(batch.num_rows() - start)))
     })
 }
 

@@ -22,6 +22,7 @@ use datafusion::physical_plan::common::collect;
 use datafusion::physical_plan::joins::HashJoinExec;
 use futures::{StreamExt, TryFutureExt};
 use tokio::sync::OnceCell;
+use understudy_host::miniature::Shortcut;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::batches::Batches;
@@ -146,6 +147,7 @@ impl Operation for KeptJoin {
         let inputs = inputs.to_vec();
         let batches = async move {
             let built = self.built.get_or_try_init(|| self.built(&inputs, &context)).await?;
+            Shortcut::KeptHashTable.note();
             built.runs.fetch_add(1, Ordering::Relaxed);
             let join = as_join(&built.join).builder().with_new_children(inputs)?.build_exec()?;
             join.execute(0, context)

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Date32Type, Int16Type, Int32Type, Int64Type};
 use serde::{Deserialize, Serialize};
+use understudy_host::miniature::scaled;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A filter for up to this many keys fits a core's cache even with a word for each, and then errs
@@ -65,12 +66,14 @@ impl KeySet {
                 None => keys.extend((0..column.len()).map(key)),
             });
         }
-        let hashed = keys.len().min(FEW_KEYS).max(keys.len() / KEYS_IN_A_WORD).next_power_of_two();
+        let hashed =
+            keys.len().min(scaled(FEW_KEYS)).max(keys.len() / KEYS_IN_A_WORD).next_power_of_two();
         let (least, greatest) =
             (keys.iter().min().map_or(0, |&key| key), keys.iter().max().map_or(0, |&key| key));
         let exact = greatest.abs_diff(least) / 64 + 1;
         let are_numbers = columns.iter().all(|column| *column.data_type() != DataType::Utf8View);
-        let is_exact = are_numbers && exact <= (hashed * WORTH_OF_EXACTNESS).max(FEW_WORDS) as u64;
+        let is_exact =
+            are_numbers && exact <= (hashed * WORTH_OF_EXACTNESS).max(scaled(FEW_WORDS)) as u64;
 
         let mut words = vec![[0; 8]; if is_exact { exact as usize } else { hashed }];
         for key in keys {

@@ -18,6 +18,7 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use understudy_host::miniature::{Shortcut, scaled};
 use understudy_rows::{ColumnType, Condition, Test, Value};
 
 use super::deduplicate::is_deduplication;
@@ -91,6 +92,7 @@ impl Operation for RangedJoin {
         _: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
+        Shortcut::RangedJoin.note();
         let running = provided::<RunningTask>(&context)?;
         let joined = async move {
             let hashed = nodes_of(&self.0).find_map(Scan::of).expect("each side has a scan");
@@ -110,7 +112,7 @@ fn marks(bounds: Option<(&Value, &Value)>, rows: usize) -> Vec<(Value, usize)> {
     match bounds {
         Some((&Value::Integer(least), &Value::Integer(greatest))) => {
             let (count, width) =
-                (rows.div_ceil(ROWS_PER_MARK), i128::from(greatest) - i128::from(least));
+                (rows.div_ceil(scaled(ROWS_PER_MARK)), i128::from(greatest) - i128::from(least));
             let at = |nth: usize| (i128::from(least) + width * nth as i128 / count as i128) as i64;
             (0..count).map(|nth| (Value::Integer(at(nth)), rows / count)).collect()
         }
@@ -122,7 +124,8 @@ fn marks(bounds: Option<(&Value, &Value)>, rows: usize) -> Vec<(Value, usize)> {
 /// Between them they hold every value once, however wrong the marks are.
 fn ranges(mut marks: Vec<(Value, usize)>) -> Vec<Test> {
     marks.sort();
-    let enough = ROWS_PER_RANGE.max(marks.iter().map(|(_, rows)| rows).sum::<usize>() / MAX_RANGES);
+    let enough =
+        scaled(ROWS_PER_RANGE).max(marks.iter().map(|(_, rows)| rows).sum::<usize>() / MAX_RANGES);
     let (mut ranges, mut start, mut held) = (Vec::new(), Bound::Unbounded, 0);
     for same in marks.chunk_by(|(one, _), (other, _)| one == other) {
         if held >= enough {

@@ -17,6 +17,7 @@ use datafusion::execution::TaskContext;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use understudy_host::miniature::{Shortcut, scaled};
 
 use crate::batches::Batches;
 use crate::node::provided;
@@ -77,6 +78,7 @@ impl Operation for CollectKeys {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
+        Shortcut::RuntimeFilter.note();
         let (running, mut batches) =
             (provided::<RunningTask>(&context)?, inputs[0].execute(0, context)?);
         let mut room = running.caller.node.settings.memory_bytes / BYTES_PER_COLLECTED_ROW;
@@ -116,7 +118,7 @@ impl Operation for RuntimeFilter {
             (provided::<RunningTask>(&context).ok(), inputs[0].execute(0, context)?.fuse());
         let (mut tests, mut small, mut small_rows) = (None, Vec::new(), 0);
         let filtering = futures::stream::poll_fn(move |context| {
-            while small_rows < MIN_BATCH_ROWS
+            while small_rows < scaled(MIN_BATCH_ROWS)
                 && let Some(batch) = ready!(batches.poll_next_unpin(context)).transpose()?
             {
                 let left = apply_tests(
@@ -170,7 +172,7 @@ impl RuntimeFilter {
 /// Puts the most selective first, and drops those that are not worth their time.
 pub(crate) fn reorder(tests: &mut Vec<Test>) {
     tests.retain(|test| {
-        !test.is_optional || test.tested < TRIAL_ROWS || test.share() <= MAX_PASSING
+        !test.is_optional || test.tested < scaled(TRIAL_ROWS) || test.share() <= MAX_PASSING
     });
     tests.sort_by(|one, other| one.share().total_cmp(&other.share()));
 }

@@ -20,6 +20,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use understudy_host::miniature::{Shortcut, scaled};
 use understudy_rows::value_at;
 use understudy_storage::Chosen;
 use understudy_values::{held_bytes, reserve};
@@ -63,7 +64,7 @@ impl Best {
     /// The node to put between `plan` and its input, if `plan` is a top-N of a pipeline.
     pub fn beneath(plan: &Plan) -> Option<Best> {
         let sort = plan.downcast_ref::<SortExec>()?;
-        let limit = sort.fetch().filter(|limit| (1..=MAX_LIMIT).contains(limit))?;
+        let limit = sort.fetch().filter(|limit| (1..=scaled(MAX_LIMIT)).contains(limit))?;
         let (input, order) = (sort.input(), sort.expr().clone());
         let (scan, schema) = (scan_beneath(input)?.clone(), input.schema());
         let keys = Vec::from_iter(order.iter().map(|key| key.expr.clone()));
@@ -84,6 +85,7 @@ impl Best {
 
     /// Keeps the rows that are among the best so far.
     fn admit(&self, rows: &mut Rows, converter: &RowConverter, shared: &Shared) -> Result<()> {
+        Shortcut::TopRowsInScan.note();
         let keys = self.order.iter().map(|key| rows.evaluate(&key.expr)?.into_array());
         let keys = keys.collect::<Result<Vec<_>>>()?;
         reserve(keys.iter().map(|key| held_bytes(key)).sum())?;

@@ -19,6 +19,7 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::joins::HashJoinExec;
 use understudy_budget::uncounted;
+use understudy_host::miniature::Shortcut;
 use understudy_storage::{Chosen, Coded, Codes, Narrow};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -146,6 +147,7 @@ impl Labelling {
     }
 
     fn label(&self, rows: &mut Rows, context: &TaskContext) -> Result<()> {
+        Shortcut::Labelling.note();
         let ((index, values), key) = (self.labels(context)?, self.keys[1]);
         let find = |keys: &ArrayRef| index.find(&Narrow::of(keys).expect("keys are integers"));
         let mut found = match rows.runs(key)? {

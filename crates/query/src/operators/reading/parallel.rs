@@ -23,6 +23,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryStreamExt, stream};
+use understudy_host::miniature::scaled;
 
 use super::best::Best;
 use super::queue::Shared;
@@ -146,7 +147,7 @@ impl Parallel {
         let pace = used.as_secs_f64() / queue.rows_taken.max(1) as f64;
         // Such a task would be leaving the quick pool in any case.
         let is_long = used >= TRIAL
-            && queue.rows_left >= MIN_ROWS_LEFT
+            && queue.rows_left >= scaled(MIN_ROWS_LEFT)
             && pace * queue.rows_left as f64 > QUICK_FOR_A_TASK.as_secs_f64();
         (is_long || Scan::of(&self.scan)?.is_long_in(running)).then(|| {
             queue.sort_for_threads();

@@ -19,6 +19,7 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use understudy_functions::{KeyTable, sorted_positions};
+use understudy_host::miniature::{Shortcut, scaled};
 use understudy_values::held_bytes;
 
 use crate::batches::{Batches, copy_rows};
@@ -65,11 +66,11 @@ impl Operation for Foremost {
                 held.admit(&self, &batch, table.find(batch.project(&self.partition)?.columns())?)?;
                 let bytes = COPIES * held.bytes + BYTES_PER_ROW * held.groups.len();
                 if memory.try_resize(bytes + table.memory_bytes()).is_err()
-                    || held.sorted_rows.max(table.len()) > MAX_KEPT_ROWS
+                    || held.sorted_rows.max(table.len()) > scaled(MAX_KEPT_ROWS)
                 {
                     let unsorted = stream::iter(held.batches).map(Ok);
                     return Result::Ok(unsorted.chain(input).boxed());
-                } else if held.groups.len() >= MIN_SORTED_ROWS + 3 * held.sorted_rows {
+                } else if held.groups.len() >= scaled(MIN_SORTED_ROWS) + 3 * held.sorted_rows {
                     held.sift(&self, table.len())?;
                 }
             }
@@ -131,6 +132,7 @@ impl Held {
     }
 
     fn sift(&mut self, of: &Foremost, partitions: usize) -> Result<()> {
+        Shortcut::ForemostRows.note();
         let Held { batches, groups, .. } = std::mem::take(self);
         let Some(first) = batches.first() else { return Ok(()) };
         let limit = cast(&first.column(of.limit).slice(0, 1), &DataType::Int64)?;

@@ -14,6 +14,7 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::future::poll_fn;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use understudy_host::miniature::scaled;
 use understudy_placement::{Hashing, NodeId};
 use understudy_rows::{ColumnType, TableShape};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
@@ -136,7 +137,7 @@ impl Operation for Sink {
                 writer,
                 node: node.host.node,
             };
-            let written = if run.write_rows(SMALL_WRITE_ROWS).await? {
+            let written = if run.write_rows(scaled(SMALL_WRITE_ROWS)).await? {
                 run.finish().await?
             } else {
                 let (host, mut rest) = (node.host.clone(), run.finish().boxed());

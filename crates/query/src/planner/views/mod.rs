@@ -34,6 +34,7 @@ use understudy_rows::{ColumnId, Condition};
 pub use definition::IncrementalView;
 use definition::{Total, ignores_repeats, is_count};
 use route::Route;
+use understudy_host::miniature::scaled;
 
 use super::{Estimator, StoredTable, filter_of};
 use crate::operators::{MIN_ROWS_PER_GROUP, WEIGHT};
@@ -177,7 +178,7 @@ impl<'p> Match<'p> {
         }
         let slices = layout.slices().len() as f64;
         let slice_rows = (estimator.table_rows(shape.id) / slices).max(1.0);
-        let segment_rows = slice_rows.min(SEGMENT_ROWS);
+        let segment_rows = slice_rows.min(scaled(SEGMENT_ROWS));
         let values_in_segment = |&column: &ColumnId| {
             let is_first = shape.distribution.first().map(id_at) == Some(column);
             let in_slice = match shape.spread {
@@ -205,7 +206,7 @@ impl<'p> Match<'p> {
         let is_cut = !self.view.groups.can_answer(&filter, |_| false);
         let cut_share = if is_cut { 2.0 * segment_rows * slices / rows } else { 0.0 };
         let pays = share * MIN_ROWS_PER_GROUP as f64 <= 1.0
-            && rows >= MIN_ROWS_PER_WORKER * workers as f64
+            && rows >= scaled(MIN_ROWS_PER_WORKER) * workers as f64
             && cut_share <= MAX_CUT_SHARE
             && !zone_maps_suffice;
         (pays || table.views.are_forced).then_some((rows, (share + cut_share).min(1.0)))

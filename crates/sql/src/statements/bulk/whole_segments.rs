@@ -4,6 +4,7 @@
 //! finds only the ones in other segments.
 
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use understudy_host::miniature::scaled;
 use understudy_query::StoredTable;
 use understudy_rows::{Condition, Filter, TableShape, Test};
 use understudy_transaction::{BulkAction, BulkWriter};
@@ -28,7 +29,7 @@ pub(super) async fn delete_whole_segments(
     let filter = only_deletes.then(|| exact_filter(&query.plan, &table.shape)).flatten();
     let rows = || context.engine().estimated_rows(table.shape.id);
     let may_gain = |it: &Filter| {
-        !lists_keys(it, &table.shape) && rows().is_none_or(|rows| rows >= MIN_TABLE_ROWS)
+        !lists_keys(it, &table.shape) && rows().is_none_or(|rows| rows >= scaled(MIN_TABLE_ROWS))
     };
     let Some(filter) = filter.filter(may_gain) else { return Ok(0) };
     context.next_statement().await?;

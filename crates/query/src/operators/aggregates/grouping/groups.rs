@@ -12,6 +12,7 @@ use datafusion::common::Result;
 use datafusion::common::utils::normalize_float_zero;
 use datafusion::physical_expr::expressions::Column;
 use understudy_functions::KeyTable;
+use understudy_host::miniature::scaled;
 use understudy_storage::{Coded, Codes, Narrow, vectorized};
 
 use crate::operators::Expression;
@@ -175,7 +176,7 @@ impl Indexed {
         }
         let first = self.first.min(least);
         let last = greatest.max(self.first + self.slots.len().saturating_sub(1) as i64);
-        let allowed = (FREE_SLOTS + SLOTS_PER_ROW * self.rows_seen).min(MAX_SLOTS);
+        let allowed = (scaled(FREE_SLOTS) + SLOTS_PER_ROW * self.rows_seen).min(scaled(MAX_SLOTS));
         if last.abs_diff(first) >= allowed as u64 {
             return None;
         }

@@ -17,6 +17,7 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::aggregates::PhysicalGroupBy;
 use futures::{StreamExt, stream};
+use understudy_host::miniature::{Shortcut, scaled};
 
 use super::table::{Aggregation, Output, Pieces, Table};
 use crate::batches::Batches;
@@ -145,6 +146,7 @@ impl Level {
         let (table, gain) = (self.table.as_mut().expect("it is finished last"), &mut self.gain);
         gain.offered_rows += rows.len();
         if gain.is_poor && gain.taken_rows * SAMPLED > gain.offered_rows {
+            Shortcut::UngroupedStates.note();
             return table.of_each(rows).map(Some);
         }
         let before = table.len();
@@ -152,7 +154,7 @@ impl Level {
         gain.taken_rows += rows.len();
         gain.trial_rows += rows.len();
         gain.trial_groups += table.len() - before;
-        if gain.trial_rows >= TRIAL_ROWS {
+        if gain.trial_rows >= scaled(TRIAL_ROWS) {
             gain.is_poor = gain.trial_groups * 100 > gain.trial_rows * MAX_NEW_PERCENT;
             (gain.trial_rows, gain.trial_groups) = (0, 0);
         }

@@ -18,6 +18,7 @@ use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use understudy_functions::OrderStatistic;
+use understudy_host::miniature::Shortcut;
 use understudy_rows::{ColumnType, Value, array_of, value_at};
 use understudy_storage::{Chosen, Codes, Extremes, Narrow, Zone};
 use understudy_values::decimal::within_38_digits;
@@ -292,6 +293,7 @@ impl Total {
         zone: &Zone<'_>,
         rows: &dyn Fn() -> Option<usize>,
     ) {
+        Shortcut::ZoneMapAsAnswer.note();
         match self {
             Total::Count(Some(own)) => sums::count_one_group(own, rows().unwrap_or(0)),
             Total::Extreme(_, best) => {

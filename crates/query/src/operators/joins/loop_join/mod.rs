@@ -45,6 +45,7 @@ use crate::spool::{Spool, Spooled};
 use block::{BYTES_PER_ROW, Block, Search};
 use index::BYTES_PER_ENTRY;
 use lookups::{Lookup, Lookups};
+use understudy_host::miniature::scaled;
 
 /// A block, with its indexes, takes about this fraction of the memory for queries at most.
 const BLOCK_SHARE: usize = 16;
@@ -299,7 +300,7 @@ impl Run {
         let (mut batches, mut rows, mut expanded_bytes) = (Vec::new(), 0, 0);
         let is_empty = |it: &Result<RecordBatch>| it.as_ref().is_ok_and(|it| it.num_rows() == 0);
         loop {
-            let has_room = rows < MAX_BLOCK_ROWS && expanded_bytes <= max_bytes;
+            let has_room = rows < scaled(MAX_BLOCK_ROWS) && expanded_bytes <= max_bytes;
             let next = Pin::new(&mut self.left).next_if(|it| has_room || is_empty(it)).await;
             let Some(batch) = next else { break };
             let batch = unshared(batch?)?;
