@@ -10,6 +10,9 @@ limit only afterwards.
 
 **Fix.** If a recursion's step can drop no row, such subqueries are run for each row, as subplans.
 
+The new test found a relative. Under a plain `WHERE n = 10 LIMIT 1`, the filter kept its one row
+until it had a full batch. A filter of a recursion now passes each round on.
+
 **Test.** `tests/sql/endless_recursion.slt`.
 
 **Cost.** A recursion without a condition that only `UNION` ends now has its subqueries run row by

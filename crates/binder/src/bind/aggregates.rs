@@ -279,7 +279,8 @@ impl Binder<'_> {
                 );
             }
             let padded = match (name, list.args.as_slice()) {
-                ("sum" | "avg", [written]) if !gathering.distinct => {
+                // A window's argument may be a key of `GROUP BY`, which it must go on matching.
+                ("sum" | "avg", [written]) if !gathering.distinct && !gathering.is_window() => {
                     binder.with_padding(super::calls::unnamed(written)?, &arguments[0])?
                 }
                 _ => None,

@@ -20,6 +20,7 @@ use super::expression::{Matching, negated_if, unparenthesized};
 use super::long_lists::any_of;
 use super::overloads::no_operator;
 use super::volatility::for_each_copy;
+use super::written_keys::{labelled, split_label};
 use super::{Binder, Typed};
 
 /// An ordering of rows nests once for each field.
@@ -565,6 +566,10 @@ impl Binder<'_> {
 /// integer.
 fn admitting_infinity(value: Typed, other: SqlType) -> Typed {
     use understudy_functions::{EXTRACT, EXTRACT_TO_COMPARE};
+    if let Some((inner, label)) = split_label(&value.expr) {
+        let inner = admitting_infinity(Typed::new(inner.clone(), value.sql_type), other);
+        return Typed::new(labelled(inner.expr, label), value.sql_type);
+    }
     match (value.expr, other) {
         (Expr::ScalarFunction(it), SqlType::Int2 | SqlType::Int4) if it.name() == EXTRACT => {
             Typed::new(understudy_functions::call(EXTRACT_TO_COMPARE, it.args), value.sql_type)

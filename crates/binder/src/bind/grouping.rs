@@ -480,6 +480,7 @@ impl Binder<'_> {
         grouping: &mut Grouping,
         exprs: &mut [Expr],
     ) -> Result<()> {
+        super::written_keys::match_extracts(&mut grouping.keys, exprs)?;
         self.match_labels(&grouping.keys, exprs)?;
         let (mut asked, mut pairs) = (std::mem::take(&mut self.scope().questions), Vec::new());
         for at in 0..asked.len() {

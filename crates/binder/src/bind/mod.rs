@@ -95,7 +95,9 @@ pub use session_literals::SessionLiteral;
 pub use sql_functions::{is_built_in, with_built_ins_qualified};
 pub use stored_conditions::StoredCondition;
 pub use table_names::TableMention;
-pub use volatility::{computed_once, is_volatile, subquery_result, with_effects_kept};
+pub use volatility::{
+    computed_once, is_volatile, subquery_result, with_all_effects_kept, with_effects_kept,
+};
 
 use casts::Coercion;
 use query::Rows;

@@ -13,10 +13,12 @@ use std::ops::ControlFlow;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::Expr;
+use understudy_functions::{EXTRACT, EXTRACT_TO_COMPARE};
 use understudy_parser::ast;
 use understudy_rewrite::nodes::{self, text};
-use understudy_values::{Result, SqlType, identifier};
+use understudy_values::{Result, SqlError, SqlType, identifier};
 
+use super::casts::Coercion;
 use super::expression::unparenthesized;
 use super::grouping::{GROUP_BY, has_sets, is_aggregate, written_keys};
 use super::scope::Clause;
@@ -26,6 +28,8 @@ use super::{Binder, Typed};
 /// An implicit cast or a half of `BETWEEN` is.
 const KEPT_WHOLE: &str = "case distinct nullif coalesce greatest least concat concat_ws format";
 const CAST: &str = "::";
+/// With one argument, each of these functions is the cast to its type.
+const CASTS: &str = "date timestamptz int2 int4 int8 float4 float8 numeric text varchar name bool";
 
 /// What is known of a query's keys before anything is bound.
 #[derive(Clone, Default)]
@@ -98,7 +102,12 @@ fn spelling_of(form: &ast::Expr) -> Option<String> {
         Form::BinaryOp { op, .. } => op.to_string(),
         Form::InList { negated, .. } => if *negated { "<>" } else { "=" }.to_owned(),
         Form::Between { negated, .. } => if *negated { "OR" } else { "AND" }.to_owned(),
-        Form::Function(function) => super::calls::function_name(&function.name),
+        Form::Function(function) => {
+            let name = super::calls::function_name(&function.name);
+            let is_cast = CASTS.split(' ').any(|it| it == name)
+                && super::calls::plain_arguments(function).is_ok_and(|all| all.len() == 1);
+            if is_cast { CAST.to_owned() } else { name }
+        }
         Form::Like { negated, .. } => if *negated { "!~~" } else { "~~" }.to_owned(),
         Form::ILike { negated, .. } => if *negated { "!~~*" } else { "~~*" }.to_owned(),
         Form::Trim { .. }
@@ -115,11 +124,11 @@ fn spelling_of(form: &ast::Expr) -> Option<String> {
 }
 
 /// `label` is a spelling and a type.
-fn labelled(value: Expr, label: &[Expr]) -> Expr {
+pub fn labelled(value: Expr, label: &[Expr]) -> Expr {
     understudy_functions::named("unchanged").unfolded([&[value], label].concat())
 }
 
-fn split_label(part: &Expr) -> Option<(&Expr, &[Expr])> {
+pub fn split_label(part: &Expr) -> Option<(&Expr, &[Expr])> {
     let Expr::ScalarFunction(call) = part else { return None };
     call.args.split_first().filter(|(_, label)| call.name() == "unchanged" && label.len() == 2)
 }
@@ -168,6 +177,26 @@ fn with_keys(part: Expr, keys: &[(&Expr, Expr)], is_spelled_out: bool) -> Result
     Ok(alike.filter(|_| !is_grouped()).cloned().unwrap_or(computed))
 }
 
+/// An `extract` that is compared with an integer is bound to another function. Where it is one of
+/// the `keys`, this puts the key's own function back.
+pub fn match_extracts(keys: &mut [Typed], exprs: &mut [Expr]) -> Result<()> {
+    let mut fields =
+        keys.iter().map(|key| without_labels(&key.expr)).collect::<Result<Vec<_>>>()?;
+    fields.retain(|key| matches!(key, Expr::ScalarFunction(call) if call.name() == EXTRACT));
+    if fields.is_empty() {
+        return Ok(());
+    }
+    let as_key = |part: &Expr| match part {
+        Expr::ScalarFunction(call) if call.name() == EXTRACT_TO_COMPARE => {
+            let plain = understudy_functions::call(EXTRACT, call.args.clone());
+            Ok(fields.contains(&without_labels(&plain)?).then_some(plain))
+        }
+        _ => Ok(None),
+    };
+    let all = exprs.iter_mut().chain(keys.iter_mut().map(|key| &mut key.expr));
+    nodes::rewrite_each(all, |expr| nodes::replace(expr, as_key))
+}
+
 impl Binder<'_> {
     /// The query's keys, if what is being bound is one of them or is computed from them.
     fn keys_to_match(&self) -> Option<&WrittenKeys> {
@@ -201,10 +230,10 @@ impl Binder<'_> {
             return bind(self);
         };
         let bound = bind(self)?;
-        let label = [text(spelling), text(bound.sql_type.to_string())];
+        let label = [text(spelling.as_str()), text(bound.sql_type.to_string())];
         let has_type = split_label(&bound.expr).is_some_and(|(_, inner)| inner[1] == label[1])
             || self.scope().columns.iter().any(|column| column.value() == bound);
-        let is_idle_cast = has_type && matches!(form, ast::Expr::Cast { .. });
+        let is_idle_cast = has_type && spelling == CAST;
         // PostgreSQL, too, puts a function's body in place of its call before it matches keys.
         let is_inlined = matches!(form, ast::Expr::Function(call) if self.has_namesake(call)?);
         if is_idle_cast
@@ -222,8 +251,35 @@ impl Binder<'_> {
         if !self.scope().written_keys.need_labels {
             return Ok(());
         }
-        let keys = keys.iter().map(|key| Ok((&key.expr, without_labels(&key.expr)?)));
-        let keys = keys.collect::<Result<Vec<_>>>()?;
-        nodes::rewrite_each(exprs, |expr| with_keys(expr, &keys, false))
+        let forms = keys.iter().map(|key| Ok((&key.expr, without_labels(&key.expr)?)));
+        let forms = forms.collect::<Result<Vec<_>>>()?;
+        nodes::rewrite_each(exprs.iter_mut(), |expr| with_keys(expr, &forms, false))?;
+        self.refuse_hidden_casts(keys, exprs)
+    }
+
+    /// If both `id` and `id::numeric` are keys, PostgreSQL takes the second for that of `id + 0.5`.
+    /// Our operators need other casts than its do, so which one is meant cannot be told.
+    fn refuse_hidden_casts(&mut self, keys: &[Typed], exprs: &[Expr]) -> Result<()> {
+        let is_leaf = |it: &Expr| is_aggregate(it) || keys.iter().any(|key| key.expr == *it);
+        let operands = nodes::find_all(exprs.iter().filter(|it| !is_leaf(it)), is_leaf);
+        let is_in_doubt = |key: &&Typed| {
+            key.expr.try_as_col().is_some()
+                && operands.contains(&key.expr)
+                && !matches!(key.sql_type, SqlType::Varchar(_) | SqlType::Text)
+        };
+        for column in keys.iter().filter(is_in_doubt) {
+            for other in keys.iter().filter(|it| it.sql_type != column.sql_type) {
+                let cast = self.cast(column.clone(), other.sql_type, Coercion::Implicit);
+                if let (Ok(cast), Some((value, label))) = (cast, split_label(&other.expr))
+                    && (value, &label[0]) == (&cast.expr, &text(CAST))
+                {
+                    return Err(SqlError::unsupported(
+                        "an expression of a column that grouping sets have both bare and cast",
+                    )
+                    .with_hint("Compute the expression in an outer query."));
+                }
+            }
+        }
+        Ok(())
     }
 }

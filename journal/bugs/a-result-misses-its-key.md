@@ -1,0 +1,23 @@
+# A result missed the key of `GROUP BY` that it used
+
+**Found by** an independent review of the fixes of groupings, by a model.
+
+**How it showed.** `GROUP BY extract(year FROM at) HAVING extract(year FROM at) = 2026` got `42803`.
+So did `sum(coalesce(discount, 0)) OVER ()` of such a key. Under a `ROLLUP` that also had the bare
+column, both were computed from that column, and subtotals were wrong. So were `at::date` against a
+key `date(at)`, which [an earlier fix](grouping-sets-merge-two-spellings.md) had broken, and `id +
+0.5` against a key `id::numeric`.
+
+**Cause.** Each use was bound to another expression than its key: a compared `extract` to a function
+that allows infinity, a summed value to a padded one, and `date(at)` to a label of its own. Our
+arithmetic makes no cast where PostgreSQL's does.
+
+**Fix.** An `extract` that is a key gets its own function back. A window's argument is not padded. A
+function that is a cast is labelled as one. An expression of a column that grouping sets have both
+bare and implicitly cast gets `0A000`, since an answer would take PostgreSQL's resolution of every
+operator.
+
+**Test.** `tests/sql/written_keys.slt`. Its keys were never compared or summed.
+
+**Cost.** A window's sum of values with mixed scales is computed in plain `numeric`, which is
+slower. The refusal also takes some expressions that were right, such as `id + 1`.
