@@ -22,3 +22,7 @@
 **Cost.** A large message may wait for up to 60 s, which `statement_timeout` does not count.
 Transactions that already hold locks can still crowd each other out. A client that sends ahead and
 then hangs up is noticed 250 ms later.
+
+**A later fix.** The wait for a turn now ends at `statement_timeout`, with `57014`, and the message
+is thrown away. The statement's own time still starts afterwards. The test is
+`a_large_message_waits_for_its_turn_no_longer_than_its_statement_may_take`.

@@ -22,3 +22,14 @@ suite.
 **Limits.** The threshold is that for a worker's `streams` thread, and nothing between 4 and 280 was
 tried. The overload is still near the edge. A `dev` build with the fix failed two of three runs
 beside a compiler, and none of four afterwards. An optimized build with it has not been tried.
+
+**The levels were then given up.** A model's review of the tests found that they had replaced the
+assertion that no thread has a smaller share than short queries. They also made a long query take [8
+to 11 times as long](../core-leases.md#review) beside a flood. All queries now have 7 on every
+machine, and `every_thread_has_its_share_without_privileges` asserts that again. By [the earlier
+figures](../resources.md#threads), the dashboards' p99 under full load goes from about 45 ms back to
+about 110. That was not measured again.
+
+Crowded machines had 7 already, so this does nothing for them. There a worker now [allows
+longer](../slow-networks.md) for heartbeats when all its peers answer late. The overload of 280
+workers was not run again, so it is not known to be cured.

@@ -32,3 +32,11 @@ backups and restores share one name.
 **What was rejected.** Trying suspects one at a time blames the wrong one whenever a client sends
 its deadly query again, or another gateway runs it. It also makes statements wait for each other
 while they hold locks.
+
+**A later fix narrows that.** An independent review, by a model, ended a join by aborting four
+workers once each. But a statement that kills a worker does so again when it returns there, and
+other crashes have no reason to follow it. So three crashes now end a query only if one names it, or
+one worker has crashed twice. Otherwise it takes eight. The test is
+`crashes_are_blamed_on_work_that_they_name_or_follow`. The cost is that a deadly query which leaves
+no name may crash up to seven workers once more. One worker that keeps crashing by itself is still
+held against the query, and the rule for a load's tasks is unchanged.

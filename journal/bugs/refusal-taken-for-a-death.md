@@ -22,3 +22,9 @@ node that is asked is silent. Each node that keeps calling a dead one on another
 proxies about it once a second.
 
 **What is left.** A gateway that refuses every other node is still taken for dead.
+
+Workers could instead wait until the council misses the gateway's reports. That was not built: every
+real death would hold its locks 1.5 s longer, and a gateway that takes no calls cannot answer the
+questions that deadlocks and bulk writes put to it. It costs only its own clients a `40001`. The
+case, which is expected to fail, is
+`a_gateway_that_can_call_everybody_but_refuses_all_calls_keeps_its_transactions`.

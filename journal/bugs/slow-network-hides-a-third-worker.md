@@ -27,7 +27,7 @@ restarted while one copy was away. About a quarter had every message delayed, by
 write was lost or hung for good. On the slow networks, 41 had a write that waited from 40 s to 3
 minutes for its answer or its refusal. So did 40 without the fix, so that is not its cost.
 
-**Still open.** Those waits need no fault of a third worker. The delays and one dead worker are
+**What was left open.** Those waits need no fault of a third worker. The delays and one dead worker are
 enough, because the council is slow to evict it. Writes took up to 6 s with delays of up to 0.3 s,
 up to 20 s with 0.5 s, and minutes with 0.7 s. With 0.9 s, 19 of 240 got `58000`, as a write does
 after two minutes, and 9 got `40003`. No wait outlasted the delays: each of 193 waiting writes was
@@ -38,7 +38,7 @@ minutes, and by the code a suspicion lapses unless it is repeated within 1.5 s. 
 not tried, since they would slow every ordinary failover. The test, which is expected to fail, is
 `a_write_on_a_slow_network_succeeds_with_one_worker_down`.
 
-**The first test's limit is now looser, because of this bug.** Its five writes had 600 s in all, the
+**The first test's limit was loosened, because of this bug.** Its five writes had 600 s in all, the
 guard against hangs that every transcript has. When fewer syncs shifted the simulator's timings, one
 of its eight seeds took 610 s. `76d2321a` exceeds the limit too, at seed 28. Each write now has
 300 s. That is weaker, and the 600 s should return when eviction is mended.
@@ -46,3 +46,7 @@ of its eight seeds took 610 s. `76d2321a` exceeds the limit too, at seed 28. Eac
 Letting a suspicion keep its age across gaps of 6 s, if the leader has never heard the suspect, was
 tried. Five writes still took from 309 s to over 600. The elections probably matter more: by the
 code, a heartbeat waits for the last one's answer, so a round trip of over a second starts one.
+
+**The later fix.** Elections, suspicions, workers' heartbeats and the members' pings of a third
+worker now [allow for a slow network](../slow-networks.md). The second test passes, and the first
+has its 600 s again.

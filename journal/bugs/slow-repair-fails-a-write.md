@@ -30,9 +30,19 @@ hung or answered wrongly, and most refusals took 8 to 9.5 s. Queries, bulk write
 only read. Bulk writers wait as other writes do. A backup tries each copy in turn, and still gives
 up after 10 s.
 
-**What remains.** The first two have tests in `regressions.rs` that are expected to fail.
+**What that left.**
 
 - If the other copy has just stalled while its heartbeats go on, the first attempt lasts 4 s, and
   the refusal takes 12.5 s. That is a cost of this fix. A pause during a slow repair gave 11.3 s.
 - A slow attempt that follows a failed one is not waited for, so the write gets a needless `XX001`.
 - Each damaged file that a request newly meets begins the 6 or 8 s again, for up to two minutes.
+
+**The later fix.** A further attempt is waited for once it has fetched more bytes than any before
+it. A file that is damaged on both copies never gets further, so it is still refused. The 8 s now
+count from a request's first report of any damage, and a failed attempt leaves its successor at
+least 2 s. A backup waits by the same reports.
+`a_write_waits_for_a_slow_repair_that_follows_a_failed_one` and
+`a_write_is_soon_refused_if_its_file_is_damaged_and_the_other_copy_has_just_stalled` now pass.
+
+**Limit.** If a long transfer breaks part of the way, its successor is not waited for until it has
+passed that point.

@@ -62,18 +62,23 @@ pub(crate) async fn ask(
     (node, question): (NodeId, Bytes),
     max_wait: Duration,
 ) -> Option<Bytes> {
-    let majority = members / 2 + 1;
+    let (majority, allowance) = (members / 2 + 1, host.allowance());
+    let (members_after, max_wait) = (max_wait / 2, max_wait + allowance);
     let through = async |intermediary: NodeId, after: Duration, weight: u32| {
         sleep(after).await;
         let request = (node, &question, max_wait - after);
         let reply = host.call::<_, Hearsay>(intermediary, Service::Coordinator, &request);
-        (timeout(max_wait - after + SLACK, reply).await.ok().and_then(Result::ok), weight)
+        (
+            timeout(max_wait - after + SLACK + allowance, reply).await.ok().and_then(Result::ok),
+            weight,
+        )
     };
     loop {
         let peers = peers.iter().map(|&peer| through(peer.into(), Duration::ZERO, majority));
         // The council is few and the workers many, so it is spared the questions that are merely
         // slow.
-        let members = (0..members).map(|member| through(CouncilId(member).into(), max_wait / 2, 1));
+        let members =
+            (0..members).map(|member| through(CouncilId(member).into(), members_after, 1));
         let mut replies: FuturesUnordered<_> = peers.chain(members).collect();
         let (mut deadline, mut is_over, mut silences) = (std::pin::pin!(sleep(max_wait)), false, 0);
         while !(is_over && replies.is_empty()) {
@@ -102,9 +107,9 @@ pub(crate) async fn second_opinion(
     (workers, members): (&[WorkerId], u32),
     (node, question): (NodeId, Bytes),
 ) -> Hearsay {
-    let majority = members / 2 + 1;
+    let (majority, wait) = (members / 2 + 1, SECOND_OPINION_WAIT + host.allowance());
     let through = async |intermediary: NodeId| {
-        let request = (node, &question, SECOND_OPINION_WAIT);
+        let request = (node, &question, wait);
         let reply = host.call::<_, Hearsay>(intermediary, Service::Coordinator, &request).await;
         let is_member = matches!(intermediary, NodeId::Council(_));
         (reply, if host.is_remote(intermediary) { majority } else { is_member.into() })
@@ -115,7 +120,7 @@ pub(crate) async fn second_opinion(
     let (began, mut refusals) = (Instant::now(), 0);
     loop {
         // Over a long distance the first replies take longer than the wait for the last.
-        let limit = SECOND_OPINION_WAIT + if refusals < majority { SLACK } else { Duration::ZERO };
+        let limit = wait + if refusals < majority { SLACK } else { Duration::ZERO };
         match timeout_at(began + limit, replies.next()).await {
             Ok(Some((Ok(answer @ Hearsay::Answer(_)), _))) => return answer,
             Ok(Some((Ok(Hearsay::Refused), weight))) => refusals += weight,

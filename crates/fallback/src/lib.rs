@@ -83,7 +83,7 @@ pub use error::{
 };
 pub use failover::full_disk::{fail_over_from, note_failed_write, room_on_other_copy};
 pub use files::compare::{Comparison, compare};
-pub use files::repair::repair;
+pub use files::repair::{repair, repair_with_progress};
 pub use files::seed::{FileCheck, SEED_PREFIX, Seeder, seed_folder};
 pub use files::sweep::{SET_ASIDE, finish_setting_aside, unswept_files};
 pub use files::transfer::{room_for, ship};

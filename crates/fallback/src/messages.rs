@@ -23,8 +23,12 @@ pub struct Heartbeat {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub incarnation: Incarnation,
+    /// For how long it kept the heartbeat. The rest of the round trip was the network's.
+    pub lingered: Duration,
     /// The longest that the disk has lately held up a sync of the log, or the thread for commits.
     pub sync_latency: Duration,
+    /// The same, of only the syncs that have ended.
+    pub slowest_sync: Duration,
     /// For how long the disk has left its oldest call of any kind unanswered.
     pub disk_wait: Duration,
     /// For how long its other tasks have done nothing.
@@ -292,6 +296,8 @@ pub enum Reply {
 /// What explains a write that a disk has refused.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DiskReport {
+    /// It is far enough from being full to take the small writes of a disk that is.
+    pub has_spare_room: bool,
     pub space: DiskSpace,
     pub was_lately_full: bool,
     pub free_bytes: u64,

@@ -48,13 +48,18 @@ impl Inbox {
         self.next_length(Stage::LoggedIn).await
     }
 
-    /// The message that has that length. One that there is no memory for is read and thrown away.
+    /// The message that has that length. It is read and thrown away if there is a `refusal`, or no
+    /// memory for it.
     pub async fn request(
         &mut self,
         length: usize,
         encoding: Encoding,
+        refusal: Option<SqlError>,
     ) -> Result<std::result::Result<Message, Unreadable>> {
         let kind = self.buffer[0];
+        if let Some(error) = refusal {
+            return self.skip(length).await.map(|()| Err(Unreadable { kind, error }));
+        }
         if length > READ_AHEAD_BYTES {
             // It is copied once when it is decoded.
             if let Err(error) = reserve(2 * length) {

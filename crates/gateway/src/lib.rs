@@ -15,6 +15,7 @@ mod outbox;
 mod scram;
 mod startup;
 mod throttle;
+mod vanishing;
 
 use std::io;
 use std::net::Ipv4Addr;

@@ -11,6 +11,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+/// Whether a call failed for lack of file descriptors or memory, which says nothing about the file
+/// or the disk.
+pub fn is_exhaustion(error: &io::Error) -> bool {
+    use nix::libc::{EMFILE, ENFILE};
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
+}
+
 /// Paths are relative to the node's directory, and at most one directory deep, as in `log/000017`.
 #[async_trait]
 pub trait Disk: Send + Sync {

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use understudy_placement::{Layout, WorkerId};
 
-use crate::retry::Loss;
+use crate::retry::{Crashes, Loss};
 use crate::{DOWN_AFTER, Host, MAX_CRASHES, Retry, Service};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -16,13 +16,13 @@ impl Host {
     /// Whether work that must run where its rows are is killing its workers. They know it by the
     /// numbers in `own`.
     pub async fn is_killing_workers(&self, retry: &Retry, own: &[u64]) -> bool {
-        retry.losses() >= MAX_CRASHES && self.crashes(retry, own).await >= MAX_CRASHES
+        retry.losses() >= MAX_CRASHES && Retry::blames_work(&self.crashes(retry, own).await)
     }
 
     /// The same for a task that any worker can run.
     pub async fn is_task_killing(&self, retry: &Retry, own: &[u64], layout: &Layout) -> bool {
         retry.losses() > 1 && {
-            let crashes = self.crashes(retry, own).await;
+            let crashes = self.crashes(retry, own).await.iter().map(|it| it.count).sum();
             let answering = self.answering(retry.lost_workers().collect()).await;
             let down = retry.lost_workers().filter(|worker| !answering.contains(worker));
             Retry::blames_task(crashes, &Vec::from_iter(down), layout)
@@ -30,16 +30,19 @@ impl Host {
     }
 
     /// A worker's supervisor notes its crashes, and its next process tells whoever asks.
-    async fn crashes(&self, retry: &Retry, own: &[u64]) -> usize {
+    async fn crashes(&self, retry: &Retry, own: &[u64]) -> Vec<Crashes> {
         let ask = async |(&worker, loss): (&WorkerId, &Loss)| {
             // A loss is noticed some time after the crash.
             let period = loss.first.elapsed() + DOWN_AFTER;
             let asked = self.call::<_, Vec<Option<u64>>>(worker.into(), Service::Crashes, &period);
-            let Ok(Ok(culprits)) = timeout(ANSWER_TIMEOUT, asked).await else { return 0 };
-            let may_be_own = |culprit: &&Option<u64>| culprit.is_none_or(|it| own.contains(&it));
-            culprits.iter().filter(may_be_own).count().min(loss.count)
+            let Ok(Ok(culprits)) = timeout(ANSWER_TIMEOUT, asked).await else {
+                return Crashes::default();
+            };
+            let named = culprits.iter().flatten().filter(|culprit| own.contains(culprit)).count();
+            let unnamed = culprits.iter().filter(|culprit| culprit.is_none()).count();
+            Crashes { count: (named + unnamed).min(loss.count), named }
         };
-        join_all(Vec::from_iter(retry.losses.iter().map(ask))).await.into_iter().sum()
+        join_all(Vec::from_iter(retry.losses.iter().map(ask))).await
     }
 
     /// Those of the workers that have started, and answer a ping now.

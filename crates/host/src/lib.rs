@@ -8,6 +8,7 @@ mod coarse_time;
 pub mod codec;
 mod disk;
 mod inquiries;
+mod latency;
 mod links;
 mod liveness;
 mod network;
@@ -31,7 +32,8 @@ use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
 pub use coarse_time::coarsely;
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, is_exhaustion};
+pub use latency::allowance_for;
 pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};
 pub use network::{Handler, MachineId, Network, NetworkError, Service, SystemId};
@@ -78,6 +80,7 @@ pub struct Host {
     tasks: Arc<dyn Tasks>,
     random: Arc<Mutex<ChaCha8Rng>>,
     watches: liveness::Watches,
+    latencies: latency::Latencies,
     self_check: self_check::SelfCheck,
     bulk_steps: Arc<Semaphore>,
     planted: Option<Bug>,
@@ -93,8 +96,19 @@ impl Host {
     ) -> Host {
         let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
         let bulk_steps = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
-        let (watches, self_check) = Default::default();
-        Host { node, disk, network, tasks, random, watches, self_check, bulk_steps, planted: None }
+        let (watches, latencies, self_check) = Default::default();
+        Host {
+            node,
+            disk,
+            network,
+            tasks,
+            random,
+            watches,
+            latencies,
+            self_check,
+            bulk_steps,
+            planted: None,
+        }
     }
 
     /// Starts a task that lives until it ends, is aborted, or the node dies.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId, WorkerId};
 
-use crate::{DOWN_AFTER, Host, STALL, Service, TAKEOVER_TIMEOUT, codec};
+use crate::{DOWN_AFTER, HUNG_AFTER, Host, LOST_AFTER, STALL, Service, TAKEOVER_TIMEOUT, codec};
 
 /// A worker that has been silent for this long is avoided where there is a choice.
 const AVOIDED_AFTER: Duration = Duration::from_secs(1);
@@ -175,6 +175,25 @@ impl Host {
     pub async fn until_silent(&self, node: NodeId, limit: Duration) {
         while self.silence_of(node) < limit {
             sleep(WAIT).await;
+        }
+    }
+
+    /// Waits for an answer of `node` for at least `least`, and then for as long as the node answers
+    /// pings and is not taken to hang. Asking a slow node again would only give it more to do.
+    pub async fn while_heard<T>(
+        &self,
+        node: NodeId,
+        least: Duration,
+        answer: impl Future<Output = T>,
+    ) -> Option<T> {
+        let lost = async {
+            sleep(least.saturating_sub(LOST_AFTER)).await;
+            _ = timeout(HUNG_AFTER, self.until_silent(node, LOST_AFTER)).await;
+        };
+        tokio::select! {
+            biased;
+            answer = answer => Some(answer),
+            () = lost => None,
         }
     }
 

@@ -9,7 +9,7 @@
 //! - The work is killing its workers. One that was drained, killed by an operator or cut off was
 //!   not killed by it, and nor was one whose disk failed. So only *crashes* count: the process
 //!   aborted, panicked or was killed for lack of memory, and that is not known to be another's
-//!   doing.
+//!   doing. A few that name no culprit count only if they come back to the same worker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +21,8 @@ use crate::{HUNG_AFTER, MIN_OUTAGE_WAIT, REPAIR_TIMEOUT, SECOND_DISK_TIMEOUT, TA
 
 /// Work under which workers have crashed this many times is taken for the cause.
 pub const MAX_CRASHES: usize = 3;
+/// The same, for crashes that name no culprit and each befall another worker.
+const MAX_SCATTERED_CRASHES: usize = 8;
 /// Failures further apart than this had progress between them.
 const STREAK_GAP: Duration = Duration::from_secs(3);
 /// So many runs of failures are borne while the map has no news of the workers that fail.
@@ -59,7 +61,9 @@ pub struct Retry {
     /// When the present run of failures began, and its latest.
     streak: Option<(Instant, Instant)>,
     streaks: usize,
-    /// The first and the latest report of damage that a repair has not mended.
+    /// The first report of damage.
+    damaged_since: Option<Instant>,
+    /// The first and the latest of the reports in a row that no repair is getting anywhere.
     unrepaired: Option<(Instant, Instant)>,
     /// How long the work had waited when it last saw a takeover make progress.
     pub waited_for_takeover: Duration,
@@ -73,6 +77,14 @@ pub(crate) struct Loss {
     epochs: u64,
 }
 
+/// One worker's crashes under some work, less those that were another's doing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Crashes {
+    pub count: usize,
+    /// How many of them named the work as their culprit.
+    pub named: usize,
+}
+
 /// Rises whenever one of the worker's slices changes its roles.
 fn epochs_on(map: &Map, worker: WorkerId) -> u64 {
     map.layout.slices_on(worker).map(|slice| map.roles(slice.id).epoch.0).sum()
@@ -83,7 +95,7 @@ impl Retry {
     pub fn after(&mut self, setback: Setback, now: Instant) -> Option<Duration> {
         let going_on = self.streak.filter(|(_, latest)| now - *latest < STREAK_GAP);
         if going_on.is_none() {
-            (self.streaks, self.unrepaired) = (self.streaks + 1, None);
+            (self.streaks, self.damaged_since, self.unrepaired) = (self.streaks + 1, None, None);
         }
         self.streak = Some((going_on.map_or(now, |(began, _)| began), now));
         if let Setback::Damage { is_being_repaired } = setback {
@@ -107,7 +119,10 @@ impl Retry {
             Obstacle::NoSecondDisk { .. } => since_progress >= SECOND_DISK_TIMEOUT,
             // Only a further report shows that the damage lasts. A slow attempt may be succeeding.
             Obstacle::Damage => {
-                self.unrepaired.is_some_and(|(first, last)| last - first >= REPAIR_TIMEOUT)
+                let has_lasted = |(since, (first, last)): (Instant, (Instant, Instant))| {
+                    last - since >= REPAIR_TIMEOUT && last - first >= MIN_OUTAGE_WAIT
+                };
+                self.damaged_since.zip(self.unrepaired).is_some_and(has_lasted)
                     || waited >= HUNG_AFTER
             }
             Obstacle::Hang => since_progress >= HUNG_AFTER,
@@ -120,6 +135,7 @@ impl Retry {
     }
 
     pub fn note_damage(&mut self, is_being_repaired: bool, now: Instant) {
+        self.damaged_since.get_or_insert(now);
         let first = self.unrepaired.map_or(now, |(first, _)| first);
         self.unrepaired = (!is_being_repaired).then_some((first, now));
     }
@@ -150,6 +166,14 @@ impl Retry {
         self.losses.keys().copied()
     }
 
+    /// Whether work that must run where its rows are is to be given up. If it kills a worker, it
+    /// does so again when it returns there. Crashes with another cause have no reason to follow it.
+    pub(crate) fn blames_work(crashes: &[Crashes]) -> bool {
+        let total: usize = crashes.iter().map(|it| it.count).sum();
+        let is_implicated = crashes.iter().any(|it| it.named > 0 || it.count > 1);
+        total >= if is_implicated { MAX_CRASHES } else { MAX_SCATTERED_CRASHES }
+    }
+
     /// Whether a task that any worker can run, and so could kill them all, is to be given up. Of
     /// its lost workers, some have had `crashes`. Those that are still `down` cannot say, but one
     /// in each cluster may be down at once, so it takes more than two such, unless they are peers.
@@ -168,6 +192,15 @@ mod tests {
         let (mut retry, began) = (Retry::default(), Instant::now());
         let mut times = (0..).map(|nth| gap * nth);
         times.find(|&waited| retry.after(setback, began + waited).is_none()).unwrap()
+    }
+
+    #[test]
+    fn crashes_are_blamed_on_work_that_they_name_or_follow() {
+        let (once, twice) = (Crashes { count: 1, named: 0 }, Crashes { count: 2, named: 0 });
+        assert!(!Retry::blames_work(&[once; MAX_SCATTERED_CRASHES - 1]));
+        assert!(Retry::blames_work(&[once; MAX_SCATTERED_CRASHES]));
+        assert!(!Retry::blames_work(&[twice]) && Retry::blames_work(&[twice, once]));
+        assert!(Retry::blames_work(&[once, once, Crashes { named: 1, ..once }]));
     }
 
     #[test]

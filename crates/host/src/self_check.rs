@@ -44,6 +44,8 @@ struct Findings {
     late_answer_at: Option<Instant>,
     /// When the first of the checks began in which no other machine has answered yet.
     unheard_since: Option<Instant>,
+    /// When the latest check ended in which none answered at all.
+    cut_off_at: Option<Instant>,
 }
 
 fn is_within(moment: Option<Instant>, period: Duration) -> bool {
@@ -69,6 +71,12 @@ impl Host {
     /// Whether no other machine has answered the checks that are under way.
     pub fn hears_no_other_machine(&self) -> bool {
         self.self_check.0.lock().unheard_since.is_some()
+    }
+
+    /// Whether this node has just heard no other machine for seconds. What it has found silent may
+    /// then be well.
+    pub fn may_have_been_cut_off(&self) -> bool {
+        is_within(self.self_check.0.lock().cut_off_at, UNHEARD_GRACE)
     }
 
     /// `node` has answered a ping, but only after a stall.
@@ -115,7 +123,9 @@ impl Host {
         let (is_steady, is_heard) = futures::join!(self.has_any_steady_link(others), is_heard);
         let mut findings = self.self_check.0.lock();
         findings.unheard_since.take_if(|_| is_steady || is_heard);
-        if is_steady {
+        if findings.unheard_since.is_some() {
+            findings.cut_off_at = Some(Instant::now());
+        } else if is_steady {
             (findings.steady_at, findings.late_answer_at) = (Some(Instant::now()), None);
         } else if is_heard {
             probe!("a node finds that its own network is unsteady");

@@ -37,7 +37,7 @@ pub const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a call waits for a council that has no majority.
 pub const COUNCIL_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// How long a file may stay damaged once an attempt to repair it has ended.
+/// How long a file may stay damaged, unless an attempt to repair it is getting somewhere.
 pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The promised limit on the wait for a refusal.

@@ -146,6 +146,28 @@ pub(crate) fn decoded_bytes(array: &dyn Array) -> usize {
     }
 }
 
+/// What each of the `rows` of some arrays adds to their [`decoded_bytes`].
+pub(crate) fn decoded_bytes_by_row(arrays: &[ArrayRef], rows: usize) -> Vec<usize> {
+    const MAX_INLINE_BYTES: usize = 12;
+    let width = |array: &ArrayRef| match array.data_type() {
+        DataType::Utf8View | DataType::BinaryView => VIEW_BYTES,
+        other => other.primitive_width().unwrap_or(1),
+    };
+    let mut bytes = vec![arrays.iter().map(width).sum(); rows];
+    for array in arrays {
+        let views = match array.data_type() {
+            DataType::Utf8View => array.as_string_view().views(),
+            DataType::BinaryView => array.as_binary_view().views(),
+            _ => continue,
+        };
+        for (bytes, &view) in bytes.iter_mut().zip(views) {
+            let length = view as u32 as usize;
+            *bytes += if length > MAX_INLINE_BYTES { length } else { 0 };
+        }
+    }
+    bytes
+}
+
 /// An estimate of what this row will add to [`decoded_bytes`] once it is in arrays.
 pub(crate) fn row_bytes(row: &[Value]) -> usize {
     let bytes = |value: &Value| match value {

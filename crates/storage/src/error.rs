@@ -52,6 +52,14 @@ pub enum StorageError {
         /// What was wrong with it, for the log.
         problem: String,
     },
+    /// The process lacks a descriptor or memory to read a file, which may well be intact.
+    #[error("could not read file {path} just now: {source}")]
+    Exhausted {
+        /// The file, relative to the worker's disk.
+        path: String,
+        /// The system's error.
+        source: io::Error,
+    },
     /// A new segment could not be written, usually because the disk is full.
     #[error("could not write file {path}: {source}")]
     Unwritable {

@@ -24,7 +24,7 @@ pub(crate) struct Retired {
 
 /// The creation or the replacement of one version.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Event {
+pub(crate) struct Event {
     at: Timestamp,
     position: u32,
     /// Twice the commit's number of arrival, plus one for a replacement. A part has fewer than two

@@ -21,7 +21,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use understudy_budget::cache_bytes_now;
 use understudy_formats::Format;
-use understudy_host::{Disk, File};
+use understudy_host::{Disk, File, is_exhaustion};
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 
 use crate::derived::DerivedFiles;
@@ -174,7 +174,7 @@ impl Store {
     /// Reads all that lies at `path`, and checks that it is the file `name`. Fails with
     /// [`StorageError::Damaged`].
     pub fn verify(&self, name: &str, path: &str) -> Result<()> {
-        match self.disk.read(path).map_err(|error| damaged(path, error))? {
+        match self.disk.read(path).map_err(|error| unreadable(path, error.into()))? {
             Some(bytes) if !is_intact(name, &bytes) => {
                 Err(damaged(path, "its checksum does not match"))
             }
@@ -330,11 +330,7 @@ impl Store {
         R::miss(|| match read(is_kept) {
             Ok(decoded) if is_kept => Ok(self.keep((file, offset), decoded)),
             Ok(decoded) => Ok(Arc::new(decoded)),
-            Err(error) => Err(match error.downcast::<StorageError>() {
-                Ok(error) if matches!(*error, StorageError::Damaged { .. }) => *error,
-                Ok(error) => damaged(&file.to_string(), error),
-                Err(error) => damaged(&file.to_string(), error),
-            }),
+            Err(error) => Err(unreadable(&file.to_string(), error)),
         })
     }
 
@@ -368,6 +364,19 @@ impl LazyFile {
 
     pub fn piece(&mut self, store: &Store, file: FileId, piece: &Piece) -> DecodeResult<Bytes> {
         piece.checked(self.open(store, file)?.read_at(piece.offset, piece.length)?)
+    }
+}
+
+fn unreadable(path: &str, error: Box<dyn std::error::Error>) -> StorageError {
+    use StorageError::{Damaged, Exhausted};
+    match error.downcast::<StorageError>().map_err(|other| other.downcast::<io::Error>()) {
+        Ok(error) if matches!(*error, Damaged { .. } | Exhausted { .. }) => *error,
+        Ok(error) => damaged(path, error),
+        Err(Ok(source)) if is_exhaustion(&source) => {
+            Exhausted { path: path.to_owned(), source: *source }
+        }
+        Err(Ok(error)) => damaged(path, error),
+        Err(Err(error)) => damaged(path, error),
     }
 }
 

@@ -4,7 +4,7 @@ use std::io;
 
 use tokio::runtime::{Handle, Runtime};
 use understudy_budget::MAX_THREADS;
-use understudy_host::real::{Priority, ThreadKind, core_leases};
+use understudy_host::real::{ThreadKind, core_leases};
 use understudy_placement::NodeId;
 
 use crate::system::System;
@@ -12,7 +12,6 @@ use crate::system::System;
 /// Linux may allow only 32,768 threads in all.
 const DISK_THREADS_ON_A_MACHINE: usize = 4096;
 /// On a machine more crowded than this, a second thread for each worker would only cost memory.
-/// Nor may short queries outrank long ones [there](Priority::level_queries).
 const WORKERS_PER_CORE: usize = 4;
 
 pub struct NodeRuntimes {
@@ -37,9 +36,6 @@ impl NodeRuntimes {
     pub fn start(system: &System, node: NodeId) -> io::Result<NodeRuntimes> {
         let workers = system.sharing_workers() as usize;
         let has_room = workers <= WORKERS_PER_CORE * cores();
-        if !has_room {
-            Priority::level_queries();
-        }
         if let Err(error) = core_leases::join(&system.directory) {
             tracing::warn!(%error, "cannot use /dev/shm, so long queries may delay short ones");
         }

@@ -133,7 +133,7 @@ impl Link {
                 let witness = self.seen.witness();
                 let request = (question, witness);
                 let reply = self.host.call(peer.into(), Service::Council, &request);
-                if let Ok(Ok(Some(reply))) = timeout(question.delay() + PEER_TIMEOUT, reply).await {
+                if let Ok(Ok(Some(reply))) = timeout(self.time_for_peer(question), reply).await {
                     probe!("council: a worker asked through a peer");
                     self.route.lock().through_peers_until = Instant::now() + REROUTE_PERIOD;
                     return (witness, reply);
@@ -143,6 +143,10 @@ impl Link {
         }
     }
 
+    fn time_for_peer(&self, question: &Question) -> Duration {
+        question.delay() + PEER_TIMEOUT + 2 * self.host.allowance()
+    }
+
     pub fn forward_for_peers(self: &Arc<Link>) {
         crate::indirect::serve(&self.host);
         let link = self.clone();
@@ -150,7 +154,7 @@ impl Link {
             let link = link.clone();
             async move {
                 let asking = link.ask_members(&question, || witness);
-                timeout(question.delay() + PEER_TIMEOUT, asking).await.ok().map(|(_, reply)| reply)
+                timeout(link.time_for_peer(&question), asking).await.ok().map(|(_, reply)| reply)
             }
         });
     }
@@ -176,7 +180,9 @@ impl Link {
                 let (member, reply) =
                     (next, self.host.call::<_, Reply>(next.into(), Service::Council, &request));
                 attempts.push(async move {
-                    (member, witness, timeout(ATTEMPT_TIMEOUT + delay, reply).await)
+                    let reply =
+                        self.host.while_heard(member.into(), ATTEMPT_TIMEOUT + delay, reply);
+                    (member, witness, reply.await)
                 });
             }
             next = CouncilId((next.0 + 1) % self.members);
@@ -190,12 +196,12 @@ impl Link {
                 };
                 waiting_for.remove(&member);
                 match reply {
-                    Ok(Ok(reply @ Reply::Answer { leader, .. })) => {
+                    Some(Ok(reply @ Reply::Answer { leader, .. })) => {
                         self.note_answer(member, leader, unheard.contains(&leader));
                         return (witness, reply);
                     }
-                    Ok(Ok(reply @ Reply::Refused(_))) => return (witness, reply),
-                    Ok(Ok(Reply::Status(_))) => _ = unheard.remove(&member),
+                    Some(Ok(reply @ Reply::Refused(_))) => return (witness, reply),
+                    Some(Ok(Reply::Status(_))) => _ = unheard.remove(&member),
                     _ => {}
                 }
                 // The pause grows with the outage, so that thousands of workers do not hammer a

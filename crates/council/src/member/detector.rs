@@ -13,8 +13,8 @@
 //!    a mistake costs only a catch-up.
 //! 2. A reporter that the leader has found silent evicts no worker on that evidence.
 //!
-//! Only the quarantine is in the log, so a new leader starts afresh. The timeouts are fixed, and do
-//! not adapt to the network as those of an accrual detector would.
+//! Only the quarantine is in the log, so a new leader starts afresh. The timeouts grow if the
+//! whole council's network is [slow](super::pace).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,6 +28,7 @@ use understudy_host::{Host, MachineId, PING_TIMEOUT, Unanswered, probe};
 use understudy_placement::{Member, NodeId, WorkerId};
 
 use super::machine::StateMachine;
+use super::pace::Pace;
 use super::suspicions::{Evidence, LinkQuality, Suspicions};
 use crate::Suspicion;
 use crate::batcher::Batcher;
@@ -46,6 +47,7 @@ const PROBATION_RESET_AFTER: Duration = Duration::from_secs(1_800);
 pub(super) struct Detector {
     host: Host,
     machine: StateMachine,
+    pace: Arc<Pace>,
     proposals: Arc<Batcher<Command, Bytes>>,
     /// Gives whether this member has a steady link to the rest. All who are waiting share one
     /// check.
@@ -67,6 +69,7 @@ impl Detector {
     pub fn new(
         host: &Host,
         machine: StateMachine,
+        pace: Arc<Pace>,
         proposals: Arc<Batcher<Command, Bytes>>,
         remote_members: Vec<NodeId>,
     ) -> Arc<Detector> {
@@ -86,7 +89,7 @@ impl Detector {
         });
         let suspicions = Mutex::new(Suspicions::new(machines));
         let (host, under_test) = (host.clone(), Mutex::default());
-        Arc::new(Detector { host, machine, proposals, self_checks, suspicions, under_test })
+        Arc::new(Detector { host, machine, pace, proposals, self_checks, suspicions, under_test })
     }
 
     /// Whether to evict a running incarnation of the suspect on the word of `from`.
@@ -103,6 +106,7 @@ impl Detector {
         for worker in [reporter, suspect] {
             self.suspicions.lock().place(worker, self.host.network.machine_of(worker.into()));
         }
+        self.suspicions.lock().allow(self.pace.allowance());
         self.suspicions.lock().note(from, suspicion, Instant::now());
         let Some(evidence) = self.gather(reporter, suspect).await else { return true };
         let evidence = Evidence { lacks_third_worker: !names_third_worker, ..evidence };
@@ -134,7 +138,7 @@ impl Detector {
         let is_reporter_local =
             !self.host.is_remote(reporter.into()) && self.host.is_remote(suspect.into());
         let links = async {
-            match self.host.round_trip(suspect.into(), PING_TIMEOUT).await {
+            match self.ping(suspect).await {
                 Err(Unanswered::Dead) => Err(()),
                 // Whatever the state of the reporter's link, it is the better of the two.
                 Err(Unanswered::Silent) => Ok((LinkQuality::Steady, LinkQuality::Silent)),
@@ -152,8 +156,12 @@ impl Detector {
         })
     }
 
+    async fn ping(&self, worker: WorkerId) -> Result<Duration, Unanswered> {
+        self.host.round_trip(worker.into(), PING_TIMEOUT + self.pace.allowance()).await
+    }
+
     async fn link_to(&self, worker: WorkerId) -> LinkQuality {
-        match self.host.round_trip(worker.into(), PING_TIMEOUT).await {
+        match self.ping(worker).await {
             Ok(_) => self.steadiness_of(worker).await,
             Err(_) => LinkQuality::Silent,
         }

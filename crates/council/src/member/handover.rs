@@ -40,7 +40,7 @@ async fn if_not_called(sender: &Sender, raft: &Raft, members: &[CouncilId]) {
     'well: loop {
         sleep(CHECK_PERIOD / 2).await;
         for limit in PING_LIMITS {
-            if !is_out_of_reach(sender, members, limit).await {
+            if !is_out_of_reach(sender, members, limit + sender.pace.allowance()).await {
                 continue 'well;
             }
         }

@@ -143,8 +143,8 @@ impl LeaderState {
         }
         let (proposals, members) =
             (Arc::new(proposals), context.remote_members().map(NodeId::from).collect());
-        let detector =
-            Detector::new(&context.host, context.machine.clone(), proposals.clone(), members);
+        let (machine, pace) = (context.machine.clone(), context.pace.clone());
+        let detector = Detector::new(&context.host, machine, pace, proposals.clone(), members);
         let issued_to = {
             let state = context.machine.state();
             let processes =
@@ -485,7 +485,8 @@ impl LeaderState {
     /// Whether the gateway refuses connections, from here and from elsewhere.
     async fn is_dead(&self, gateway: NodeId) -> bool {
         let MemberContext { host, members, .. } = &*self.context;
-        let reply = timeout(PING_TIMEOUT, host.network.call(gateway, Service::Ping, Bytes::new()));
+        let limit = PING_TIMEOUT + self.context.pace.allowance();
+        let reply = timeout(limit, host.network.call(gateway, Service::Ping, Bytes::new()));
         if !matches!(reply.await, Ok(Err(NetworkError::Refused(_)))) {
             return false;
         }
@@ -553,7 +554,7 @@ async fn append(
 /// Gives back the callers if a majority, this member included, still accepts `vote`.
 async fn confirm(context: Arc<MemberContext>, vote: Vote, callers: Vec<()>) -> Vec<()> {
     let sender = context.sender();
-    let ask = |member| sender.send::<bool>(member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
+    let ask = |member| sender.ask::<bool>(member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
     let mut answers: FuturesUnordered<_> = context.others().map(ask).collect();
     let mut needed = context.members / 2;
     while needed > 0 {

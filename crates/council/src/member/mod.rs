@@ -14,6 +14,7 @@ mod healing;
 pub(crate) mod image;
 mod leader_state;
 mod machine;
+mod pace;
 mod peers;
 mod recovery;
 mod seating;
@@ -32,13 +33,14 @@ use openraft::{ServerState, SnapshotPolicy};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 use understudy_host::codec::DecodeError;
-use understudy_host::{DOWN_AFTER, Disk, Host, Service, SystemId, probe};
+use understudy_host::{DOWN_AFTER, Disk, HUNG_AFTER, Host, Service, SystemId, probe};
 use understudy_placement::{CouncilId, Layout, NodeId};
 
 use self::clock::Clock;
 use self::image::Image;
 use self::leader_state::LeaderState;
 use self::machine::{Raft, StateMachine};
+use self::pace::Pace;
 use self::peers::{Peers, Sender};
 use self::recovery::Fences;
 use self::seating::KnownSeats;
@@ -53,6 +55,7 @@ use crate::{CouncilError, Fleet, MemberState, MemberStatus};
 const LEADER_WAIT: Duration = Duration::from_secs(3);
 const RECOVERY_WAIT: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const HEARTBEAT_PERIOD: Duration = Duration::from_millis(75);
 const MIN_ELECTION_PAUSE: Duration = Duration::from_millis(250);
 const MAX_ELECTION_PAUSE: Duration = Duration::from_secs(4);
 
@@ -90,10 +93,10 @@ pub fn system_of_member(disk: &dyn Disk) -> Option<SystemId> {
 }
 
 /// A follower campaigns after the leader's lease (the maximum) and a random timeout: 0.9 to 1.1
-/// seconds of silence, or a dozen heartbeats.
+/// seconds of silence, or a dozen heartbeats. On a slow network, [`pace`] stretches both.
 fn raft_config() -> openraft::Config {
     openraft::Config {
-        heartbeat_interval: 75,
+        heartbeat_interval: HEARTBEAT_PERIOD.as_millis() as u64,
         // Entries serve as heartbeats too.
         heartbeat_min_interval: Some(40),
         election_timeout_min: 350,
@@ -131,6 +134,7 @@ struct MemberContext {
     machine: StateMachine,
     fences: Fences,
     seats: Arc<KnownSeats>,
+    pace: Arc<Pace>,
     fleet: watch::Sender<Arc<Fleet>>,
     /// An operator has said that a bare majority may start.
     vouched_for: AtomicBool,
@@ -179,6 +183,7 @@ async fn run(
         machine: StateMachine::new(State::initial(layout.clone()), store.clone(), seats.clone()),
         store,
         seats,
+        pace: Arc::new(Pace::new(host)),
         fleet: seating.fleet,
         fences: Fences::default(),
         vouched_for: AtomicBool::new(false),
@@ -188,6 +193,9 @@ async fn run(
         leader: watch::Sender::new(Leader::Unknown),
     });
     context.listen();
+    for member in context.others() {
+        host.spawn(pace::keep_measuring(context.sender(), member));
+    }
     recovery::recover(&context).await?;
     if !retention.is_zero() {
         host.spawn(context.clone().keep_time());
@@ -290,7 +298,7 @@ impl MemberContext {
                 if self.has_recovered() =>
             {
                 let reply = self.route(&question, witness, may_forward);
-                if let Ok(reply) = timeout(LEADER_WAIT + question.delay(), reply).await {
+                if let Ok(Some(reply)) = timeout(HUNG_AFTER, reply).await {
                     return reply;
                 }
             }
@@ -319,10 +327,17 @@ impl MemberContext {
         Reply::Status(self.status())
     }
 
-    /// Puts the question to the leader, and starts again the moment that there is another.
-    async fn route(&self, question: &Question, witness: Witness, may_forward: bool) -> Reply {
+    /// Puts the question to the leader, and starts again the moment that there is another. A leader
+    /// that is slow to answer is waited for, since a repeated question would join its queue anew.
+    async fn route(
+        &self,
+        question: &Question,
+        witness: Witness,
+        may_forward: bool,
+    ) -> Option<Reply> {
         let mut leaders = self.leader.subscribe();
-        loop {
+        let deadline = Instant::now() + LEADER_WAIT + question.delay();
+        while Instant::now() < deadline {
             let leader = leaders.borrow_and_update().clone();
             let attempt = async {
                 let reply = match leader {
@@ -342,10 +357,11 @@ impl MemberContext {
             };
             tokio::select! {
                 biased;
-                reply = attempt => if let Some(reply) = reply { return reply },
+                reply = attempt => if reply.is_some() { return reply },
                 _ = leaders.changed() => {}
             }
         }
+        None
     }
 
     fn status(&self) -> MemberStatus {
@@ -363,7 +379,8 @@ impl MemberContext {
     }
 
     fn sender(&self) -> Sender {
-        Sender { host: self.host.clone(), store: self.store.clone(), seats: self.seats.clone() }
+        let (seats, pace) = (self.seats.clone(), self.pace.clone());
+        Sender { host: self.host.clone(), store: self.store.clone(), seats, pace }
     }
 
     /// Whether a member that gives this identity is known to be of another system.

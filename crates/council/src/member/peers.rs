@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
@@ -19,20 +19,21 @@ use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_formats::Encoded;
 use understudy_host::codec::{decode, encode};
-use understudy_host::{Host, Service, SystemId};
+use understudy_host::{HUNG_AFTER, Host, Service, SystemId};
 use understudy_placement::{CouncilId, NodeId};
 
-use super::MemberContext;
+use super::pace::Pace;
 use super::seating::{KnownSeats, Membership};
 use super::store::Store;
 use super::thrift::{Acknowledged, REST};
+use super::{HEARTBEAT_PERIOD, MemberContext};
 use crate::Seats;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
-/// Long enough for a disk that is slow but alive. Nothing waits this long for a dead peer.
+/// How long a silent member is waited for. A slow one is given longer, and a dead one no time.
 const RAFT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -63,6 +64,8 @@ pub(super) enum Message {
     TransferLeader(TransferLeaderRequest<Types>),
     /// Gives the member's own clock, in microseconds since 1970.
     TimeOfDay,
+    /// Gives the usual round trip of the member's best link.
+    BestRoundTrip,
 }
 
 /// An [`AppendResult`] on the wire.
@@ -103,9 +106,20 @@ pub(super) struct Sender {
     pub host: Host,
     pub store: Store,
     pub seats: Arc<KnownSeats>,
+    pub pace: Arc<Pace>,
 }
 
 impl Sender {
+    /// Like [`send`](Self::send), with an allowance for a slow link.
+    pub fn ask<Answer: DeserializeOwned>(
+        &self,
+        to: CouncilId,
+        message: &Message,
+        max_wait: Duration,
+    ) -> impl Future<Output = Option<Answer>> + use<Answer> {
+        self.send(to, message, max_wait + self.host.allowance_to(to.into()))
+    }
+
     /// `None` if the member is out of reach, too slow, or not ready to say.
     pub fn send<Answer: DeserializeOwned>(
         &self,
@@ -151,6 +165,7 @@ pub(super) async fn answer(
     Some(match message {
         Message::Inspect { absent, .. } => encode(&context.fences.summarize(&context, &absent)),
         Message::TimeOfDay => encode(&context.host.time_of_day()),
+        Message::BestRoundTrip => encode(&context.host.best_round_trip()),
         Message::Fetch => encode(&*context.store.image()),
         Message::HasSteadyLink => {
             let members = Vec::from_iter(context.remote_members().map(NodeId::from));
@@ -177,6 +192,7 @@ pub(super) async fn answer(
         }
         Message::PreVote(request) if !admits(&request.vote).await? => return None,
         Message::Append(request) => {
+            context.pace.note_leader();
             encode(&Appended::from(context.raft().await?.append_entries(request).await.ok()?))
         }
         Message::Vote(request) => encode(&context.raft().await?.vote(request).await.ok()?),
@@ -210,6 +226,10 @@ pub(super) struct Peer {
     acknowledged: Option<(Vote, Option<LogId>)>,
     by_all: Arc<Mutex<Acknowledged>>,
     may_rest: Arc<AtomicBool>,
+    /// The library sends nothing but heartbeats through this one.
+    is_for_heartbeats: bool,
+    /// The latest heartbeat to end was refused or lost, which the library must hear for itself.
+    has_failed: Arc<AtomicBool>,
 }
 
 impl RaftNetworkFactory<Types> for Peers {
@@ -217,7 +237,20 @@ impl RaftNetworkFactory<Types> for Peers {
 
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
         let (sender, by_all) = (self.sender.clone(), self.by_all.clone());
-        Peer { sender, id: CouncilId(target), acknowledged: None, by_all, may_rest: Arc::default() }
+        let (id, (may_rest, has_failed)) = (CouncilId(target), Default::default());
+        Peer {
+            sender,
+            id,
+            acknowledged: None,
+            by_all,
+            may_rest,
+            is_for_heartbeats: false,
+            has_failed,
+        }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: u32, node: &EmptyNode) -> Peer {
+        Peer { is_for_heartbeats: true, ..self.new_client(target, node).await }
     }
 }
 
@@ -225,12 +258,44 @@ impl Peer {
     async fn call<Answer: DeserializeOwned>(
         &self,
         message: Message,
-        max_wait: Duration,
+        least_wait: Duration,
     ) -> Result<Answer, Unreachable<Types>> {
-        let answer = self.sender.send(self.id, &message, max_wait).await;
-        answer.ok_or_else(|| {
-            Unreachable::new(&AnyError::error(format!("{} did not answer", self.id)))
-        })
+        let answer = self.sender.send(self.id, &message, HUNG_AFTER);
+        let answer = self.sender.host.while_heard(self.id.into(), least_wait, answer).await;
+        answer.flatten().ok_or_else(|| self.unreachable())
+    }
+
+    fn unreachable(&self) -> Unreachable<Types> {
+        Unreachable::new(&AnyError::error(format!("{} did not answer", self.id)))
+    }
+
+    /// On a [slow network](super::pace) this does not wait for the answer.
+    async fn heartbeat(&self, request: AppendEntriesRequest<Types>) -> Option<Appended> {
+        assert!(request.entries.is_empty(), "only its member may acknowledge an entry");
+        let (matched, has_failed) = (request.prev_log_id, self.has_failed.clone());
+        let answer = self.sender.ask(self.id, &Message::Append(request), RAFT_TIMEOUT);
+        let mut answer = Box::pin(answer.inspect(move |answer| {
+            has_failed.store(!matches!(answer, Some(Appended::Matching(_))), Relaxed);
+        }));
+        loop {
+            if let Ok(answer) = timeout(HEARTBEAT_PERIOD, &mut answer).await {
+                return answer;
+            }
+            if !self.has_failed.load(Relaxed) && self.sender.pace.excuses(self.id) {
+                self.sender.host.spawn(answer.map(drop));
+                return Some(Appended::Matching(matched));
+            }
+        }
+    }
+
+    /// Whether a campaign would disturb a leader, or an election, that is only slow. The library's
+    /// timeout may have run out while this member was saving its vote.
+    fn is_too_soon_to_campaign(&self) -> bool {
+        let Sender { pace, store, .. } = &self.sender;
+        let is_electing = |(saved_at, took): (Instant, Duration)| {
+            saved_at.elapsed() < took.min(RAFT_TIMEOUT) + pace.allowance()
+        };
+        pace.awaits_leader() || pace.awaits_vote_of(self.id) || store.last_vote().is_some_and(is_electing)
     }
 }
 
@@ -272,7 +337,11 @@ impl RaftNetworkV2<Types> for Peer {
             return Ok(Ok(request.prev_log_id));
         }
         let leader = vote.leader_id.node_id;
-        Ok(match self.call(Message::Append(request), RAFT_TIMEOUT).await? {
+        let appended = match self.is_for_heartbeats {
+            true => self.heartbeat(request).await.ok_or_else(|| self.unreachable())?,
+            false => self.call(Message::Append(request), RAFT_TIMEOUT).await?,
+        };
+        Ok(match appended {
             // From a campaign that its disk has forgotten.
             Appended::HigherVote(vote) if vote.leader_id.node_id == leader => {
                 Err(AppendError::HigherVote(Vote::new(vote.leader_id.term, NOBODY)))
@@ -293,7 +362,8 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Message::Vote(request), RAFT_TIMEOUT).await?)
+        let vote = self.call(Message::Vote(request), RAFT_TIMEOUT);
+        Ok(self.sender.pace.canvass(self.id, vote).await?)
     }
 
     async fn pre_vote(
@@ -301,6 +371,9 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.is_too_soon_to_campaign() {
+            return Err(self.unreachable().into());
+        }
         Ok(self.call(Message::PreVote(request), RAFT_TIMEOUT).await?)
     }
 

@@ -131,7 +131,7 @@ impl Fences {
             };
             probe!("council: a member absent from a recovery was fenced");
             let inspect = Message::Inspect { absent: BTreeSet::new(), seats: context.seats.get() };
-            let summary: Summary = context.sender().send(member, &inspect, INSPECT_TIMEOUT).await?;
+            let summary: Summary = context.sender().ask(member, &inspect, INSPECT_TIMEOUT).await?;
             if context.is_foreign(summary.system) {
                 return None;
             }
@@ -171,7 +171,7 @@ pub(super) async fn recover(context: &MemberContext) -> Result<(), Failure> {
         let seats = context.seats.get();
         let inspect = Message::Inspect { absent: absent.clone(), seats: seats.clone() };
         let answers = context.others().map(|member| {
-            let summary = context.sender().send::<Summary>(member, &inspect, INSPECT_TIMEOUT);
+            let summary = context.sender().ask::<Summary>(member, &inspect, INSPECT_TIMEOUT);
             async move { Some((member, summary.await?)) }
         });
         let summaries: BTreeMap<_, _> = join_all(answers).await.into_iter().flatten().collect();

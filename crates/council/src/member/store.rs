@@ -10,11 +10,13 @@ use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::Instant;
 use understudy_formats::Encoded;
 use understudy_host::{Disk, Host};
 
@@ -43,6 +45,7 @@ pub(super) struct Store {
     /// The size of the records since the last snapshot.
     growth: Arc<AtomicUsize>,
     pub too_long: Arc<Notify>,
+    last_vote: Arc<Mutex<Option<(Instant, Duration)>>>,
 }
 
 impl Store {
@@ -55,12 +58,17 @@ impl Store {
                 writer.halt(format!("cannot write the council's log: {error}")).await
             }
         });
-        let (growth, too_long) = Default::default();
-        Store { image: Arc::new(Mutex::new(image)), writes, growth, too_long }
+        let (growth, too_long, last_vote) = Default::default();
+        Store { image: Arc::new(Mutex::new(image)), writes, growth, too_long, last_vote }
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {
         self.image.lock()
+    }
+
+    /// When the latest vote became durable, and how long that took.
+    pub fn last_vote(&self) -> Option<(Instant, Duration)> {
+        *self.last_vote.lock()
     }
 
     /// Whether a write is queued behind one that the disk has yet to finish.
@@ -177,10 +185,18 @@ impl RaftLogStorage<Types> for Store {
         self.clone()
     }
 
+    /// Raft sends and answers nothing until this returns, not even a heartbeat. So it does not wait
+    /// to record only that the candidate has won. The promise, which is the term and the candidate,
+    /// is durable already, and no entry of that leader's reaches the disk before this record does.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let (done, durable) = oneshot::channel();
+        let ((done, durable), began) = (oneshot::channel(), Instant::now());
+        let is_new_promise = self.image().vote.leader_id != vote.leader_id;
         self.record(Record::Vote(*vote), move || _ = done.send(())).await?;
-        durable.await.map_err(io::Error::other)
+        if is_new_promise {
+            durable.await.map_err(io::Error::other)?;
+            *self.last_vote.lock() = Some((Instant::now(), began.elapsed()));
+        }
+        Ok(())
     }
 
     async fn append<Entries>(

@@ -97,6 +97,8 @@ pub(super) struct Suspicions {
     /// When each suspect was evicted, by whom, and in which outage.
     evictions: BTreeMap<WorkerId, BTreeMap<(WorkerId, Episode), Instant>>,
     tidied_at: Instant,
+    /// How much longer a slow network makes it take to hear a suspicion again.
+    delay: Duration,
 }
 
 impl Suspicions {
@@ -106,7 +108,14 @@ impl Suspicions {
             reports: BTreeMap::new(),
             evictions: BTreeMap::new(),
             tidied_at: Instant::now(),
+            delay: Duration::ZERO,
         }
+    }
+
+    /// Takes the allowance for a slow network. Between two hearings of a suspicion come the leader's
+    /// own ping, which may use all of it, and then the answer and the next request.
+    pub fn allow(&mut self, allowance: Duration) {
+        self.delay = 2 * allowance;
     }
 
     /// The worker may have been moved since the leader began.
@@ -129,7 +138,7 @@ impl Suspicions {
         let report = self.reports.entry((from.worker, suspicion.suspect)).or_insert(fresh);
         match episode.cmp(&report.episode) {
             Ordering::Less => return None,
-            Ordering::Equal if report.is_open(now) => report.last_made = now,
+            Ordering::Equal if report.is_open(now, self.delay) => report.last_made = now,
             Ordering::Equal | Ordering::Greater => *report = fresh,
         }
         Some(now - report.first_made)
@@ -149,7 +158,10 @@ impl Suspicions {
             report.was_suspect_heard |= evidence.suspect != LinkQuality::Silent;
             report.lacks_third_worker = evidence.lacks_third_worker;
         }
-        let needed = self.time_needed(reporter, suspect, evidence, now);
+        // One hearing, however slow, is not a repetition.
+        let delay =
+            if evidence.suspect == LinkQuality::Silent { Duration::ZERO } else { self.delay };
+        let needed = self.time_needed(reporter, suspect, evidence, now).map(|time| time + delay);
         let is_accepted =
             repeated_for.zip(needed).is_some_and(|(repeated_for, needed)| repeated_for >= needed);
         assert!(
@@ -183,7 +195,8 @@ impl Suspicions {
     ) -> Option<Duration> {
         let was_heard =
             self.reports.get(&(reporter, suspect)).is_some_and(|it| it.was_suspect_heard);
-        let in_return = self.reports.get(&(suspect, reporter)).filter(|it| it.is_open(now));
+        let in_return =
+            self.reports.get(&(suspect, reporter)).filter(|it| it.is_open(now, self.delay));
         Some(match (evidence.reporter, evidence.suspect) {
             // An reporter that can speak but not hear would win every copy, and serve none of them.
             (LinkQuality::Silent, _) => return None,
@@ -217,12 +230,15 @@ impl Suspicions {
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (&(reporter, suspect), report) in &self.reports {
             for (party, opponent) in [(reporter, suspect), (suspect, reporter)] {
-                open_workers.extend((party == worker && report.is_open(now)).then_some(opponent));
+                open_workers.extend(
+                    (party == worker && report.is_open(now, self.delay)).then_some(opponent),
+                );
                 if machine_of(party) == machine_of(worker)
                     && machine_of(opponent) != machine_of(worker)
                 {
                     recent_machines.insert(machine_of(opponent));
-                    open_machines.extend(report.is_open(now).then_some(machine_of(opponent)));
+                    open_machines
+                        .extend(report.is_open(now, self.delay).then_some(machine_of(opponent)));
                 }
             }
         }
@@ -249,8 +265,8 @@ impl Suspicions {
 }
 
 impl Report {
-    fn is_open(&self, now: Instant) -> bool {
-        now - self.last_made < SUSPICION_EXPIRY
+    fn is_open(&self, now: Instant, delay: Duration) -> bool {
+        now - self.last_made < SUSPICION_EXPIRY + delay
     }
 }
 

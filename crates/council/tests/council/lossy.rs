@@ -136,3 +136,26 @@ fn a_lossy_gateway_holds_silence_against_nobody_but_one_that_is_cut_off_does() {
         assert!(cut_off.elapsed() < DOWN_AFTER + seconds(1));
     });
 }
+
+#[test]
+fn a_node_knows_whether_it_may_have_been_cut_off() {
+    simulate(1, 3, |system| async move {
+        spread_over_machines(&system);
+        system.world.place(GatewayId(0), MachineId(8));
+        let host = system.world.boot(GatewayId(0));
+        let gateway = Client::new(&host, system.config.clone());
+        gateway.register().await.unwrap();
+
+        system.world.isolate(GatewayId(0));
+        gateway.timestamp().await.unwrap_err();
+        assert!(host.may_have_been_cut_off());
+        system.world.heal();
+        sleep(seconds(1)).await;
+        assert!(host.may_have_been_cut_off(), "a late error must say so too");
+
+        sleep(seconds(10)).await;
+        (0..2).for_each(|member| system.world.pause(CouncilId(member)));
+        gateway.timestamp().await.unwrap_err();
+        assert!(!host.may_have_been_cut_off());
+    });
+}

@@ -91,16 +91,13 @@ fn slow_down(system: &System) {
 fn slow_disks_and_wires_cause_no_election() {
     simulate(1, 3, |system| async move {
         let (gateway, _) = system.gateway(0).await;
-        let term = async || {
-            system.operator.status().await.into_iter().flatten().map(|status| status.term).max()
-        };
-        let before = term().await;
+        let before = term(&system).await;
         slow_down(&system);
         for _ in 0..300 {
             gateway.timestamp().await.unwrap();
             gateway.allocate_ids(1).await.unwrap();
         }
-        assert_eq!(term().await, before);
+        assert_eq!(term(&system).await, before);
     });
 }
 
@@ -140,6 +137,93 @@ fn a_follower_that_no_majority_needs_takes_its_entries_in_batches() {
             take(slow, 80);
             let (_, without_one) = write_entries().await;
             assert!(without_one < usual * 3 / 2, "{without_one:?} against {usual:?}");
+        });
+    }
+}
+
+async fn term(system: &System) -> Option<u64> {
+    system.operator.status().await.into_iter().flatten().map(|status| status.term).max()
+}
+
+#[test]
+fn a_slow_network_keeps_its_leader() {
+    for (seed, one_way) in (0..).zip([150..=150, 300..=300, 500..=500, 900..=900, 0..=900]) {
+        simulate(seed, 3, |system| async move {
+            let ((gateway, _), before) = (system.gateway(0).await, term(&system).await.unwrap());
+            system.world.set_latency_ms(one_way.clone());
+            sleep(seconds(20)).await;
+            for _ in 0..20 {
+                let asked = Instant::now();
+                gateway.allocate_ids(1).await.unwrap();
+                assert!(asked.elapsed() < seconds(10), "{:?} at {one_way:?}", asked.elapsed());
+            }
+            system.world.set_latency_ms(0..=2);
+            sleep(seconds(2)).await;
+            // The delays may cost an election or two before they have been measured.
+            assert!(term(&system).await.unwrap() <= before + 2, "at {one_way:?}");
+        });
+    }
+}
+
+#[test]
+fn on_a_slow_network_members_recover_and_leaders_are_replaced() {
+    for seed in 0..8 {
+        simulate(seed, 3, |system| async move {
+            let ((gateway, _), ranks) = (system.gateway(0).await, system.ranks::<3>().await);
+            system.world.set_latency_ms(if seed % 2 == 0 { 700..=700 } else { 0..=900 });
+            for member in ranks {
+                system.world.kill(member);
+                let asked = Instant::now();
+                gateway.allocate_ids(1).await.unwrap();
+                assert!(asked.elapsed() < seconds(30), "{:?}", asked.elapsed());
+                system.start(member);
+                sleep(seconds(30)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_network_that_was_slow_does_not_slow_a_later_failover() {
+    for seed in 0..8 {
+        simulate(seed, 3, |system| async move {
+            let (gateway, _) = system.gateway(0).await;
+            system.world.set_latency_ms(500..=500);
+            sleep(seconds(20)).await;
+            system.world.set_latency_ms(0..=2);
+            sleep(seconds(2)).await;
+            system.world.pause(system.leader().await);
+            let asked = Instant::now();
+            gateway.allocate_ids(1).await.unwrap();
+            assert!(asked.elapsed() < seconds(3), "{:?}", asked.elapsed());
+        });
+    }
+}
+
+#[test]
+fn very_slow_disks_commit_and_replace_a_dead_leader() {
+    for (seed, sync_ms) in (0..16).zip([1_000, 1_500, 3_500, 7_000].into_iter().cycle()) {
+        simulate(seed, 3, |system| async move {
+            let ((gateway, _), ranks) = (system.gateway(0).await, system.ranks::<3>().await);
+            let slow = DiskFaults { sync_ms: sync_ms..=sync_ms, ..DiskFaults::default() };
+            // In half of the runs, one follower's disk stays quick.
+            for &member in &ranks[..if seed < 8 { 3 } else { 2 }] {
+                system.world.disk(member).set_faults(slow.clone());
+            }
+            let write_within = async |syncs: u64| {
+                let asked = Instant::now();
+                gateway.allocate_ids(1).await.unwrap();
+                let limit = seconds(3) + Duration::from_millis(syncs * sync_ms);
+                assert!(asked.elapsed() < limit, "{:?} at {sync_ms} ms", asked.elapsed());
+            };
+            for _ in 0..3 {
+                write_within(3).await;
+            }
+            let before = term(&system).await.unwrap();
+            system.world.kill(ranks[0]);
+            // Two votes and three entries, each of which may queue behind another sync.
+            write_within(12).await;
+            assert_eq!(term(&system).await, Some(before + 1), "seed {seed}");
         });
     }
 }

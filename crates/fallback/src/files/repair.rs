@@ -36,17 +36,27 @@ enum Search {
 /// Replaces a damaged or missing file with an intact one from any holder. It must then be opened
 /// anew.
 pub async fn repair<M: Machine>(copy: &SliceCopy<M>, file: &str) -> Result<(), FileError> {
+    repair_with_progress(copy, file, |_| ()).await
+}
+
+/// Like [`repair`]. `progress` is told the length of each chunk that arrives.
+pub async fn repair_with_progress<M: Machine>(
+    copy: &SliceCopy<M>,
+    file: &str,
+    progress: impl Fn(u64),
+) -> Result<(), FileError> {
     let _busy = transfer::lock_file(copy, file).await;
-    let source = match transfer::download_checked(copy, copy.peer, file, |_| ()).await {
+    let source = match transfer::download_checked(copy, copy.peer, file, &progress).await {
         Ok(()) => {
             probe!("a file is repaired from the other copy");
             copy.peer
         }
-        Err(error @ FileError::Peer { .. }) => match search(copy, third_workers(copy), file).await?
-        {
-            Search::Found(third) => third,
-            Search::Nowhere | Search::Undecided => return Err(error),
-        },
+        Err(error @ FileError::Peer { .. }) => {
+            match search(copy, third_workers(copy), file, &progress).await? {
+                Search::Found(third) => third,
+                Search::Nowhere | Search::Undecided => return Err(error),
+            }
+        }
         Err(error) => return Err(error),
     };
     tracing::warn!("repaired {file} from {source}");
@@ -101,7 +111,7 @@ pub(crate) async fn gather_lacking<M: Machine>(copy: &SliceCopy<M>) -> bool {
     let mut is_decided = true;
     for file in transfer::lacking_files(copy) {
         let _busy = transfer::lock_file(copy, &file).await;
-        let found = search(copy, holders.clone(), &file).await;
+        let found = search(copy, holders.clone(), &file, |_| ()).await;
         if matches!(found, Ok(Search::Undecided) | Err(_)) {
             is_decided = false;
             // A silent holder would cost a timeout for each file.
@@ -128,7 +138,7 @@ pub(crate) async fn obtain_for_catch_up<M: Machine>(
     if copy.is_complete(file) || transfer::is_intact(copy, file).await {
         return transfer::keep(copy, file).await;
     }
-    match search(copy, third_workers(copy), file).await? {
+    match search(copy, third_workers(copy), file, |_| ()).await? {
         Search::Found(_) => return Ok(()),
         Search::Undecided => return Err(error),
         Search::Nowhere => {}
@@ -223,6 +233,7 @@ async fn search<M: Machine>(
     copy: &SliceCopy<M>,
     holders: Vec<WorkerId>,
     file: &str,
+    progress: impl Fn(u64),
 ) -> Result<Search, FileError> {
     let node = &copy.node;
     let mut outcome = Search::Nowhere;
@@ -243,7 +254,7 @@ async fn search<M: Machine>(
         }
         // From here on its silence is noticed, and ends any wait for it.
         node.watch(holder);
-        match transfer::download_if_intact(copy, holder, file, BadSectors::Fail, |_| ()).await {
+        match transfer::download_if_intact(copy, holder, file, BadSectors::Fail, &progress).await {
             Ok(true) => {
                 probe!("a file is found on another holder");
                 return Ok(Search::Found(holder));

@@ -404,11 +404,14 @@ pub(crate) async fn download(
 ) -> Result<(), FileError> {
     let host = &node.host;
     let failed = |error| disk_error(node, file, error);
+    let progress = &progress;
     let read = |offset| async move {
         let request = Request::Read { file: file.to_owned(), offset, bad_sectors };
         let chunk = node.ask::<Result<Chunk, String>>(source, slice, request).await;
         let chunk = chunk.map_err(|error| source_error(source, file, error))?;
-        chunk.map(|chunk| (offset, chunk)).map_err(|reason| source_error(source, file, reason))
+        let chunk = chunk.map_err(|reason| source_error(source, file, reason))?;
+        progress(chunk.bytes.len() as u64);
+        Ok::<_, FileError>((offset, chunk))
     };
     let first = read(0).await?;
     let offsets = (CHUNK_BYTES..first.1.file_bytes).step_by(CHUNK_BYTES as usize);
@@ -427,7 +430,6 @@ pub(crate) async fn download(
             let target = target.clone();
             host.compute(move || target.write_at(offset, &bytes)).await.map_err(failed)?;
         }
-        progress(length);
         node.keep_to_rebuild_rate(slice, length).await;
     }
     Ok(())

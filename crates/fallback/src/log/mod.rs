@@ -78,8 +78,12 @@ struct SyncTimes {
 
 impl SyncTimes {
     fn slowest_within(&self, period: Duration) -> Duration {
+        self.slowest_ended_within(period).max(self.waited)
+    }
+
+    fn slowest_ended_within(&self, period: Duration) -> Duration {
         let recent = self.slow.iter().filter(|(_, ended)| ended.elapsed() < period);
-        recent.map(|(took, _)| *took).fold(self.waited, Duration::max)
+        recent.map(|(took, _)| *took).max().unwrap_or_default()
     }
 }
 
@@ -152,6 +156,10 @@ impl Log {
 
     pub fn sync_latency_to_report(&self) -> Duration {
         self.sync_times.lock().slowest_within(SLOW_SYNC_REPORT_TIME)
+    }
+
+    pub fn slowest_sync_to_report(&self) -> Duration {
+        self.sync_times.lock().slowest_ended_within(SLOW_SYNC_REPORT_TIME)
     }
 
     /// Runs for the life of the process. Each slice with entries in a batch is told the number of

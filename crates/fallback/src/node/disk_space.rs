@@ -4,9 +4,9 @@
 //! statement which is filling the disk fails before anybody else does. Below the reserve itself the
 //! disk is full, and takes no new writes at all. A disk is *short* if it has just refused a large
 //! write or run out in the middle of one, or takes no new file although it has free bytes, as when
-//! it is out of inodes or quota.
+//! it is out of inodes or quota, or the process is out of file descriptors.
 //!
-//! A disk that is full or short is one worker's failure. So a peer that has ample space leaves the
+//! A disk that is full or short is one worker's failure. So a peer that has room leaves the
 //! worker behind, as it would a dead one, and the writes that the disk refused are sent again. If
 //! the peer has no space either, a failover would gain nothing and cost a copy. Then both stay
 //! current, reads go on, and writes fail.
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use understudy_host::probe;
+use understudy_host::{is_exhaustion, probe};
 
 use crate::durable::is_full;
 use crate::messages::{DiskReport, DiskSpace};
@@ -29,6 +29,8 @@ const FULL_DISK_MEMORY: Duration = Duration::from_secs(2);
 const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
 /// Other slices' writes are under way too, and other workers may share the disk.
 const WRITES_AT_ONCE: u64 = 8;
+/// A disk that takes another's writes must have this fraction of the reserve more than they need.
+const SPARE_FRACTION: u64 = 16;
 const TRIAL_FILE: &str = "trial";
 const MAX_TRIAL_BYTES: u64 = 4 << 20;
 
@@ -57,15 +59,15 @@ impl DiskSpace {
 }
 
 impl DiskReport {
-    /// Whether this disk would take what the other refuses. It must have a reserve to spare, so
+    /// Whether this disk would take what the other refuses. It must have something to spare, so
     /// that workers whose disks fill together do not take turns at leaving each other behind.
     pub fn can_relieve(&self, other: DiskSpace) -> bool {
-        self.space == DiskSpace::Ample
-            && match other {
-                DiskSpace::Full => true,
-                DiskSpace::Short { needed } => self.free_bytes >= needed,
-                DiskSpace::Low | DiskSpace::Ample => false,
-            }
+        match other {
+            _ if self.space.refuses_writes() => false,
+            DiskSpace::Full => self.has_spare_room,
+            DiskSpace::Short { needed } => self.free_bytes >= needed,
+            DiskSpace::Low | DiskSpace::Ample => false,
+        }
     }
 }
 
@@ -75,11 +77,12 @@ impl Node {
     pub fn measure_disk(&self) -> DiskReport {
         let (reserve, free) = (self.settings.disk_reserve, self.free_bytes());
         let found = &mut *self.disk_space.found.lock();
+        let with_spare = |needed: u64| needed.saturating_add(reserve / SPARE_FRACTION);
         let space = match found.refused {
             _ if free < reserve => DiskSpace::Full,
-            _ if found.refuses_files => DiskSpace::Short { needed: reserve.saturating_mul(2) },
+            _ if found.refuses_files => DiskSpace::Short { needed: with_spare(reserve) },
             Some((needed, at)) if free < needed && at.elapsed() < REFUSAL_MEMORY => {
-                DiskSpace::Short { needed: needed.saturating_add(reserve) }
+                DiskSpace::Short { needed: with_spare(needed) }
             }
             _ if free < reserve.saturating_mul(2) => DiskSpace::Low,
             _ => DiskSpace::Ample,
@@ -93,12 +96,19 @@ impl Node {
             tracing::warn!(%worker, "the disk is nearly full: it takes no new writes");
         }
         let was_lately_full = found.full_at.is_some_and(|at| at.elapsed() < FULL_DISK_MEMORY);
-        DiskReport { space, was_lately_full, free_bytes: free }
+        DiskReport {
+            space,
+            was_lately_full,
+            free_bytes: free,
+            has_spare_room: free >= with_spare(reserve),
+        }
     }
 
     /// Called at every tick.
     pub fn review_disk(&self) {
-        if self.disk_space.found.lock().refuses_files {
+        // Without a descriptor it can read no file and take no connection, so no write may show it.
+        let is_exhausted = self.host.disk.open(TRIAL_FILE).is_err_and(|it| is_exhaustion(&it));
+        if is_exhausted || self.disk_space.found.lock().refuses_files {
             self.try_a_file();
         }
         self.measure_disk();
@@ -124,11 +134,11 @@ impl Node {
     /// Whether to leave a peer behind for its lack of space. One that `was_left_behind` stays so
     /// until it has ample space again, or else catching up would fill its disk at once.
     pub fn should_leave_behind(&self, peer: DiskSpace, was_left_behind: bool) -> bool {
-        match peer {
-            DiskSpace::Ample => false,
-            _ if was_left_behind => self.measure_disk().space == DiskSpace::Ample,
-            _ => peer.refuses_writes() && self.measure_disk().can_relieve(peer),
+        if peer == DiskSpace::Ample || !(was_left_behind || peer.refuses_writes()) {
+            return false;
         }
+        let own = self.measure_disk();
+        own.can_relieve(peer) || (was_left_behind && own.space == DiskSpace::Ample)
     }
 
     pub fn has_room_for(&self, bytes: u64) -> bool {
@@ -162,7 +172,11 @@ impl Node {
                 self.disk_space.found.lock().refused = Some((needed, Instant::now()));
                 self.measure_disk();
             }
-        } else if is_fault_of_the_disk(error) {
+        } else if is_exhaustion(error) {
+            // It may be overloaded. If it halted, its peer would be next.
+            self.try_a_file();
+            self.measure_disk();
+        } else if error.kind() != io::ErrorKind::NotFound {
             probe!("a worker halts because it cannot write a file");
             let (host, reason) = (self.host.clone(), format!("cannot write a file: {error}"));
             self.host.spawn(async move { host.halt(reason).await });
@@ -193,12 +207,4 @@ impl Node {
             tracing::warn!(worker = %self.me.worker, %error, "the disk takes no new files");
         }
     }
-}
-
-/// A process that is out of descriptors or memory is overloaded, and its peer would be next.
-fn is_fault_of_the_disk(error: &io::Error) -> bool {
-    const ENFILE: i32 = 23;
-    const EMFILE: i32 = 24;
-    !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::OutOfMemory)
-        && !matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
 }

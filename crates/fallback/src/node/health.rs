@@ -28,6 +28,8 @@ pub enum Fault {
     Restarted,
     /// It reports that its own disk is slow.
     SlowDisk,
+    /// Its disk works, but a sync has taken so long that it would set the pace of every commit.
+    LaggingDisk,
     /// It reports that its disk has left a call unanswered for seconds.
     HungDisk,
     /// It answers heartbeats, but acknowledges no syncs.
@@ -70,6 +72,7 @@ impl fmt::Display for Fault {
             Fault::Stuck => "answers heartbeats but does nothing else",
             Fault::Restarted => "has restarted",
             Fault::SlowDisk => "reports that its disk has stalled",
+            Fault::LaggingDisk => "reports that its disk is slow",
             Fault::HungDisk => "reports that its disk has hung",
             Fault::Stalled => "answers heartbeats but makes nothing durable",
             Fault::Refusing => "refuses the log",
@@ -113,10 +116,10 @@ impl Health {
     }
 
     /// The worker's running incarnation, if it is known to be fit to be a third worker. One that is
-    /// in quarantine or short of room is, since the slice can commit nothing without.
+    /// in quarantine, slow or short of room is, since the slice can commit nothing without.
     pub fn fit(&self, worker: WorkerId) -> Option<Member> {
         let WorkerHealth { incarnation, fault, disk_full, .. } = *self.0.get(&worker)?;
-        let is_up = matches!(fault, None | Some(Fault::Quarantined | Fault::DiskFull));
+        let is_up = matches!(fault, None | Some(Fault::Quarantined | Fault::DiskFull | Fault::LaggingDisk));
         (incarnation != Incarnation::default() && is_up && !disk_full)
             .then_some(Member { worker, incarnation })
     }

@@ -6,7 +6,7 @@
 //! Either is only a suspicion, and the council decides whether to act on it.
 //!
 //! An [idle](super::timers) worker lets its heartbeats linger for longer, and so may notice silence
-//! that much later.
+//! that much later. So does one whose links are all slow, by its allowance for that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,7 +94,7 @@ impl Node {
                 true => usual,
                 false => Duration::ZERO,
             };
-            let heartbeat = Heartbeat { from: self.me, linger };
+            let (heartbeat, sent) = (Heartbeat { from: self.me, linger }, Instant::now());
             let mut call = Box::pin(self.host.call::<_, HeartbeatReply>(
                 worker.into(),
                 Service::Ping,
@@ -105,7 +105,8 @@ impl Node {
                 let wait =
                     self.settings.heartbeat_timeout / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
                 let grace = if waits == 0 { linger.saturating_sub(usual) } else { Duration::ZERO };
-                match timeout(wait + grace, &mut call).await {
+                let allowance = self.host.allowance() / WAIT_FRACTIONS.len() as u32;
+                match timeout(wait + grace + allowance, &mut call).await {
                     Ok(answer) => break answer,
                     Err(_) => waits += 1,
                 }
@@ -120,6 +121,8 @@ impl Node {
             match answer {
                 Ok(reply) => {
                     failures = 0;
+                    let round_trip = sent.elapsed().saturating_sub(reply.lingered);
+                    self.host.note_round_trip(worker.into(), round_trip);
                     self.heartbeat_answered.notify_waiters();
                     self.take_heartbeat_reply(worker, reply);
                     continue;
@@ -155,6 +158,9 @@ impl Node {
             || meanwhile.is_some_and(|own| outpaces(own, stalled_for));
         let is_slow =
             is_outpaced || (sync_latency > self.settings.stall_timeout() && self.is_responsive());
+        let is_lagging = reply.slowest_sync > self.settings.heartbeat_timeout
+            && self.own_delay() < reply.slowest_sync / 8
+            && !self.is_disk_full();
         let has_hung = disk_wait > self.settings.stall_timeout() && self.is_responsive();
         let is_stuck = stuck_for > self.settings.stall_timeout()
             && disk_wait < DISK_STALL
@@ -174,6 +180,7 @@ impl Node {
             (is_slow, Fault::SlowDisk),
             (is_full, Fault::DiskFull),
             (is_quarantined, Fault::Quarantined),
+            (is_lagging, Fault::LaggingDisk),
         ];
         let fault = faults.into_iter().find_map(|(holds, fault)| holds.then_some(fault));
         self.revise(worker, |known| match incarnation >= known.incarnation {
@@ -255,6 +262,7 @@ impl Node {
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);
+                let arrived = Instant::now();
                 if !linger.is_zero() {
                     node.linger(linger.min(node.settings.heartbeat_timeout)).await;
                 }
@@ -268,7 +276,9 @@ impl Node {
                 let busy = node.stall_detector.max_recent_delay() > node.settings.tick();
                 Some(codec::encode(&HeartbeatReply {
                     incarnation,
+                    lingered: arrived.elapsed(),
                     sync_latency,
+                    slowest_sync: node.log.slowest_sync_to_report(),
                     disk_wait,
                     stuck_for,
                     busy,

@@ -22,6 +22,7 @@ use crate::failures::{self, Excerpt};
 use crate::inbox::{Inbox, Unreadable, has_hung_up, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};
+use crate::vanishing::until_vanished;
 use crate::{Arrival, Gateway, Interruption, Result, Socket};
 
 /// A client that does not read its last error must not keep what is still unsent.
@@ -93,6 +94,7 @@ pub async fn converse(
                 ended,
             // It may be in the middle of a message, in either direction, so nothing less will do.
             reason = budget.until_in_the_way() => Err(Interruption::Fatal(reason.into())),
+            () = until_vanished(descriptor) => Ok(()),
         };
         if let Err(Interruption::Fatal(error)) = &mut ended {
             if may_have_committed() {
@@ -128,11 +130,15 @@ impl Connection<'_> {
             }
             let length =
                 budget.awaiting_client(self.unless_idle(inbox.next_request_length())).await?;
+            let mut refusal = None;
             if length >= MessageTurn::MIN_BYTES {
                 self.turn = None;
-                self.turn = self.session.turn_for_message(length).await;
+                match self.session.turn_for_message(length).await {
+                    Ok(turn) => self.turn = turn,
+                    Err(error) => refusal = Some(error),
+                }
             }
-            let request = inbox.request(length, self.session.encoding());
+            let request = inbox.request(length, self.session.encoding(), refusal);
             let message = budget.awaiting_client(self.unless_idle(request)).await?;
             if matches!(message, Ok(Message::Terminate(_))) {
                 return Ok(());
@@ -192,6 +198,7 @@ impl Connection<'_> {
             Err(Interruption::Statement(error)) => {
                 // Some statements, such as `CREATE TABLE .. AS`, are bound only when executed.
                 let error = error.located_in(self.current.whole().unwrap_or_default());
+                let error = self.session.qualify(error);
                 failures::record(self.user, &self.current, &error);
                 let (text, reason) = self.current.shown_with(&error);
                 self.session.note_failure(&error, (&text, reason.unwrap_or_default()));

@@ -10,10 +10,9 @@
 //! queries, so with equal shares a flood of queries would leave the commits a fraction of a core.
 //! Only a privileged process may raise a thread's priority, so all the others are lowered instead.
 //!
-//! Long queries are lowered most, since short ones otherwise spend most of their slowest waits
-//! behind them. They still keep a share. All threads use the allocator's locks and the kernel's, so
-//! one that starves while it holds such a lock stops the commits and the heartbeats too. The
-//! figures are in `journal/resources.md`.
+//! They are all lowered alike. All threads use the allocator's locks and the kernel's, so one that
+//! is starved by the others while it holds such a lock stops the commits and the heartbeats too,
+//! and gets its worker evicted. See `journal/bugs/levels-evict-crowded-workers.md`.
 //!
 //! A thread inherits the niceness of whichever one starts it, and may be unable to leave it. So one
 //! thread stays as the process began, and [starts](Priority::starting) others for the lowered ones.
@@ -21,7 +20,6 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
@@ -52,8 +50,6 @@ pub enum Priority {
     Long,
 }
 
-static ARE_QUERIES_LEVEL: AtomicBool = AtomicBool::new(false);
-
 thread_local! {
     static ADOPTED: Cell<Option<Priority>> = const { Cell::new(None) };
 }
@@ -64,23 +60,12 @@ impl Priority {
         ADOPTED.get()
     }
 
-    /// Gives short and long queries the share of bulk writes. Call it before starting any thread,
-    /// on a machine with many workers for each core. Their short queries would together leave
-    /// commits and heartbeats too little, and starve the long ones while those hold locks.
-    pub fn level_queries() {
-        ARE_QUERIES_LEVEL.store(true, Relaxed);
-    }
-
-    /// A niceness of 3 gives half the share of a thread that carries commits, 7 a fifth, and 14 a
-    /// twenty-third.
+    /// A niceness of 7 gives a fifth of the share of a thread that carries commits.
     fn niceness(self) -> i32 {
         match self {
             Priority::Heartbeats => -10,
             Priority::Protocol => 0,
-            Priority::Quick | Priority::Long if ARE_QUERIES_LEVEL.load(Relaxed) => 7,
-            Priority::Quick => 3,
-            Priority::Compute => 7,
-            Priority::Long => 14,
+            Priority::Quick | Priority::Compute | Priority::Long => 7,
         }
     }
 

@@ -3,8 +3,8 @@
 //!
 //! There are three levels, each a pool of threads: *quick*, *steady* and *heavy*. Nobody labels a
 //! query. Work starts in the quick pool unless it is clearly large, and is demoted when it has used
-//! that pool's allowance of processor time. A quick thread preempts the others when it wakes, and
-//! has twelve times their share. A fourth pool is for bulk writes, whose threads [make
+//! that pool's allowance of processor time. A quick thread preempts the others when it wakes, but
+//! has no larger a share. A fourth pool is for bulk writes, whose threads [make
 //! way](understudy_host::Host::make_way) for short requests.
 //!
 //! The invariants:

@@ -120,13 +120,20 @@ impl Session {
     }
 
     /// Waits until the gateway has room to work on a large message. A session that holds locks does
-    /// not wait, since those ahead of it may be waiting for them.
-    pub async fn turn_for_message(&mut self, bytes: usize) -> Option<MessageTurn> {
+    /// not wait, since those ahead of it may be waiting for them. Fails at `statement_timeout`.
+    pub async fn turn_for_message(&mut self, bytes: usize) -> Result<Option<MessageTurn>> {
         if self.open.as_ref().is_some_and(|open| open.transaction.may_hold_locks()) {
-            return None;
+            return Ok(None);
         }
         let user = UserId(self.client.identity.login.oid.0);
-        self.services.engine().turn_for_message(user, bytes).await
+        let limit = self.client.variables.statement_timeout.unwrap_or(std::time::Duration::MAX);
+        let turn =
+            tokio::time::timeout(limit, self.services.engine().turn_for_message(user, bytes));
+        turn.await.map_err(|_| {
+            let error =
+                SqlState::QUERY_CANCELED.error("canceling statement due to statement timeout");
+            error.with_detail("It was waiting behind other large messages.")
+        })
     }
 
     /// Gives a way to learn that the client has gone, for a statement that is too busy to read its
@@ -164,6 +171,19 @@ impl Session {
     /// Notes what the session keeps now, which limits what the others may.
     pub fn recount_memory(&mut self) {
         self.client.memory.count();
+    }
+
+    /// A gateway that hears no other machine cannot tell whether they are down or it is cut off, so
+    /// an error that blames them says both.
+    pub fn qualify(&self, mut error: SqlError) -> SqlError {
+        let host = self.services.host();
+        let blames_others = [SqlState::SYSTEM_ERROR, SqlState::STATEMENT_COMPLETION_UNKNOWN];
+        if blames_others.contains(&error.state) && host.may_have_been_cut_off() {
+            let (node, message) = (host.node, &error.message);
+            error.message = format!("{message} (as seen from {node}, which may itself be cut off)");
+            error.hint.get_or_insert_with(|| "Try another gateway.".to_owned());
+        }
+        error
     }
 
     /// Enters a failure in the history of queries. If no statement was running, it is that of one

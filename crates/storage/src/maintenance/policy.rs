@@ -262,7 +262,8 @@ impl<'a> TabletPolicy<'a> {
         for (class, is_committed) in self.classes.iter().zip([true, false]) {
             let grown: Vec<&Candidate<'_>> =
                 class.iter().filter(|candidate| !self.is_small(candidate)).collect();
-            for group in (2..=FAN_IN).flat_map(|size| grown.windows(size)) {
+            let groups = (2..=FAN_IN).flat_map(|size| grown.windows(size));
+            for group in groups.filter(|group| self.fit_in_one_job(group)) {
                 let depth = depth(group);
                 let segments = group.iter().map(|candidate| ((), candidate.segment));
                 let may_mix = is_committed
@@ -297,6 +298,12 @@ impl<'a> TabletPolicy<'a> {
 
     fn is_small(&self, candidate: &Candidate<'_>) -> bool {
         candidate.weight < self.settings.segment_rows / 2
+    }
+
+    /// A segment may be half as large again as a full one. A few huge rows can make it far larger.
+    fn fit_in_one_job(&self, group: &[&Candidate<'_>]) -> bool {
+        let weight: usize = group.iter().map(|candidate| candidate.weight).sum();
+        weight <= FAN_IN * self.settings.segment_rows * 3 / 2
     }
 
     /// As many of `parts` as one job may hold in memory, and at least one.

@@ -16,12 +16,12 @@ use super::filter::KeyFilter;
 use super::index_page::{Entry, Page};
 use super::{CREATED, Directory, Footer, KeyIndex, REPLACED, Segment};
 use crate::Result;
-use crate::column::{decoded_bytes, stored_value, take};
+use crate::column::{decoded_bytes, decoded_bytes_by_row, stored_value, take};
 use crate::encoding::ColumnWriter;
 use crate::file::{HEADER_BYTES, Piece, append_footer};
 use crate::interned::intern;
 use crate::key::{self, Keys};
-use crate::settings::weight;
+use crate::settings::{ORDINARY_ROW_BYTES, weight};
 use crate::sorting::sorted_by;
 use crate::store::Store;
 use crate::zone_map::{SUMMARIZED_COLUMNS, ZoneMap, ZoneMaps};
@@ -81,21 +81,40 @@ pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Resul
         offsets[row as usize] = offset as u32;
     }
 
-    let full = store.settings.segment_rows;
-    let bytes = rows.arrays.iter().map(|array| decoded_bytes(array)).sum();
-    let count = ((weight(sorted.len(), bytes) + full / 2) / full).max(1);
-    let rows_each = sorted.len().div_ceil(count).max(1);
-    let mut indexes = Vec::from_iter((0..count).map(|_| Vec::with_capacity(rows_each)));
+    let starts = segment_starts(rows, &sorted, store.settings.segment_rows);
+    let ends = starts.iter().copied().skip(1).chain([sorted.len()]);
+    let shares = Vec::from_iter(starts.iter().zip(ends).map(|(&start, end)| &sorted[start..end]));
+    let mut indexes = Vec::from_iter(shares.iter().map(|share| Vec::with_capacity(share.len())));
     for &row in rows.by_key {
-        let (offset, rows_each) = (offsets[row as usize], rows_each as u32);
-        indexes[(offset / rows_each) as usize].push((row, offset % rows_each));
+        let offset = offsets[row as usize] as usize;
+        let nth = starts.partition_point(|&start| start <= offset) - 1;
+        indexes[nth].push((row, (offset - starts[nth]) as u32));
     }
 
     let write = |(sorted, index): (&[u32], &Vec<(u32, u32)>)| {
         SegmentBuilder { store, rows, sorted, index }.write(slice)
     };
-    let segments = sorted.chunks(rows_each).zip(&indexes).map(write).collect::<Result<_>>()?;
+    let segments = shares.into_iter().zip(&indexes).map(write).collect::<Result<_>>()?;
     Ok(Built { segments, offsets })
+}
+
+/// Where in `sorted` each segment begins. They get equal shares of the weight, and not of the rows,
+/// because the table's order may bring all its wide rows together.
+fn segment_starts(rows: &Unsorted<'_>, sorted: &[u32], full: usize) -> Vec<usize> {
+    let by_row = decoded_bytes_by_row(rows.arrays, rows.keys.len());
+    let bytes = || sorted.iter().map(|&row| by_row[row as usize]);
+    let count = ((weight(sorted.len(), bytes().sum()) + full / 2) / full).max(1);
+    let sizes = || bytes().map(|bytes| bytes.max(ORDINARY_ROW_BYTES));
+    let share = sizes().sum::<usize>().div_ceil(count).next_multiple_of(ORDINARY_ROW_BYTES);
+    let (mut starts, mut before, mut next_start) = (Vec::with_capacity(count), 0, 0);
+    for (offset, size) in sizes().enumerate() {
+        if before >= next_start {
+            starts.push(offset);
+            next_start = (before / share + 1) * share;
+        }
+        before += size;
+    }
+    starts
 }
 
 /// Some rows of an array. Those that came in order are not copied.

@@ -140,11 +140,15 @@ fn no_read_at_an_old_snapshot_visits_every_later_commit() {
         rows.apply(&Change::Resolve { transaction: transaction(at), outcome });
     }
     // The first reader adds up the spans, for itself and for the others. They still look at each
-    // entry of the tail and of one span, which for retired commits may be 128 each.
+    // entry of the tail and of one span. At each height they look at the spans that are left over,
+    // and at those within one larger span.
+    let in_a_span = crate::retired::Event::IN_A_SPAN.max(Commit::IN_A_SPAN);
+    let heights = 1 + (COMMITS as usize / in_a_span).ilog(FAN_OUT) as usize;
+    let max_steps = 2 * in_a_span + 2 * FAN_OUT * heights;
     let check = |what: &str, read: &dyn Fn()| {
         read();
         let steps = steps_of(read);
-        assert!((1..350).contains(&steps), "{what} took {steps} steps");
+        assert!((1..max_steps).contains(&steps), "{what} took {steps} steps");
     };
     let key = vec![Value::Integer(5)];
     let (everything, by_key) = (Filter::default(), Filter::for_key(&shape, &key));

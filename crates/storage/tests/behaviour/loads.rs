@@ -40,6 +40,38 @@ fn a_load_takes_no_memory_for_each_row_before_its_commit_or_after() {
     }
 }
 
+#[test]
+fn an_order_that_brings_the_wide_rows_together_does_not_put_them_in_one_segment() {
+    const FULL: usize = 256;
+    const BODY_BYTES: usize = 8 << 10;
+    let mut sales = Sales::with(Settings { segment_rows: FULL, ..Settings::tiny() });
+    Arc::make_mut(&mut sales.shape).columns[2].column_type = ColumnType::Text;
+    let message = |id: i64| {
+        let body = "x".repeat(if id % 50 == 19 { BODY_BYTES } else { 1 });
+        vec![Integer(id), Integer(id % 50), Text(body)]
+    };
+    for first in (0..8_000).step_by(200) {
+        let rows = Vec::from_iter((first..first + 200).map(message));
+        let (shape, batch) = (sales.shape.clone(), batch_of(&sales.shape, &rows).unwrap());
+        let write =
+            Write::bulk(&sales.store, SLICE, shape, Statement(1), BulkAction::Insert, &[batch]);
+        let planned = support::plan(&sales.rows, &mut write.unwrap(), transaction(sales.now), None);
+        sales.rows.apply(&planned.unwrap().change);
+        sales.commit();
+        sales.maintain(0);
+    }
+    sales.maintain(10);
+    let wide_rows_in = |path: &String| {
+        let batches = sales.as_parquet(path).build().unwrap();
+        let rows = batches.flat_map(|batch| rows_of(&batch.unwrap()).unwrap());
+        rows.filter(|row| row[1] == Integer(19)).count()
+    };
+    let files = sales.rows.files();
+    let wide = Vec::from_iter(files.iter().filter(|path| !is_index(path)).map(wide_rows_in));
+    assert_eq!(wide.iter().sum::<usize>(), 160);
+    assert!(wide.iter().all(|rows| rows * BODY_BYTES <= 2 * FULL * 128), "{wide:?}");
+}
+
 /// Loads batches of 16 receipts, each of which is a day of its own, and gives each segment's days.
 fn days_after_loading(days: impl Iterator<Item = i64>) -> Vec<Vec<i64>> {
     let mut sales = Sales::with(Settings { segment_rows: 128, ..Settings::tiny() });

@@ -14,6 +14,7 @@ mod operations;
 mod orphans;
 mod quota;
 mod reading;
+mod repairs;
 mod settling;
 mod slice_request;
 mod state;
@@ -21,17 +22,17 @@ mod transaction_table;
 mod validation;
 mod writing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::maybe_done;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use understudy_council::Client;
 use understudy_fallback::{Fallback, SyncGroup};
-use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, Service, probe};
+use understudy_host::{DOWN_AFTER, Host, Service, is_exhaustion, probe};
 use understudy_placement::{Epoch, GatewayId, Member, SliceId, TransactionId};
 use understudy_rows::{Filter, TableShape};
 use understudy_storage::{StorageError, Store, TableView};
@@ -43,6 +44,7 @@ use crate::protocol::{Answer, BulkRequest, Envelope, ReadView, Request};
 use crate::router::Router;
 use crate::{Result, TransactionError};
 use large_writes::{LargeWrites, bytes_if_large};
+use repairs::Repairs;
 use slice_request::SliceRequest;
 
 /// Serves transactions from one worker's copies. Clones share everything.
@@ -59,8 +61,7 @@ struct Shared {
     /// Held by the one range lock that has a large copy of others' keys.
     copying_keys: tokio::sync::Mutex<()>,
     background_jobs: Mutex<BTreeSet<BackgroundJob>>,
-    /// When the latest attempt to repair each file ended, whether or not it succeeded.
-    repairs_ended: Mutex<BTreeMap<String, Instant>>,
+    repairs: Mutex<Repairs>,
 }
 
 /// How much of a worker's disk and memory transactions may take.
@@ -107,7 +108,7 @@ impl Participant {
             large_writes: LargeWrites::default(),
             copying_keys: Default::default(),
             background_jobs: Mutex::default(),
-            repairs_ended: Mutex::default(),
+            repairs: Mutex::default(),
         }));
         for service in [Service::Transaction, Service::Lookup, Service::Bulk] {
             let serving = participant.clone();
@@ -156,6 +157,12 @@ impl Participant {
             {
                 TransactionError::DiskFull(worker)
             }
+            StorageError::Unwritable { ref source, .. }
+            | StorageError::Exhausted { ref source, .. }
+                if is_exhaustion(source) =>
+            {
+                TransactionError::TryOtherCopy { slice, worker }
+            }
             StorageError::Damaged { ref path, .. } => {
                 let is_being_repaired = self.repair(slice, path.clone());
                 TransactionError::Damaged { worker, reason: error.to_string(), is_being_repaired }
@@ -186,23 +193,20 @@ impl Participant {
         &self.0.router
     }
 
-    /// Returns false if a repair of the file has lately ended, and so may not have helped.
+    /// Gives whether the repair is [worth waiting for](repairs).
     fn repair(&self, slice: SliceId, path: String) -> bool {
         let Some(copy) = self.0.fallback.copy(slice).cloned() else { return false };
         probe!("transaction: a damaged file is met");
-        let is_first = {
-            let mut ended = self.0.repairs_ended.lock();
-            ended.retain(|_, at| at.elapsed() < HUNG_AFTER);
-            !ended.contains_key(&path)
-        };
+        let is_promising = self.0.repairs.lock().is_promising(&path);
         self.spawn_unless_running(BackgroundJob::Repair(path.clone()), |participant| async move {
-            match understudy_fallback::repair(&copy, &path).await {
+            let progress = |bytes| participant.0.repairs.lock().note_fetched(&path, bytes);
+            match understudy_fallback::repair_with_progress(&copy, &path, progress).await {
                 Ok(()) => tracing::warn!(path, "replaced a damaged file by the other copy's"),
                 Err(error) => tracing::warn!(path, %error, "cannot yet replace a damaged file"),
             }
-            participant.0.repairs_ended.lock().insert(path, Instant::now());
+            participant.0.repairs.lock().note_ended(path);
         });
-        is_first
+        is_promising
     }
 
     /// Starts a job in the background, unless the same job is running already.

@@ -141,9 +141,7 @@ impl Monitor {
 
     /// From the gateways that answer, the latest first. Each gives up to `most` of each class.
     pub async fn history(&self, viewer: &Actor, most: usize) -> Vec<PastStatement> {
-        let ask = |&gateway| {
-            admin::ask(&self.host, gateway, Request::History(viewer.clone(), most), SILENCE_LIMIT)
-        };
+        let ask = |&gateway| self.ask_at_length(gateway, Request::History(viewer.clone(), most));
         let replies = join_all(self.gateways().iter().map(ask)).await.into_iter();
         let statements =
             |reply| if let Some(Reply::History(all)) = reply { all } else { Vec::new() };
@@ -170,6 +168,16 @@ impl Monitor {
         }
     }
 
+    /// For an answer that may take a while to make. A gateway that is silent is given no more time
+    /// than for any other.
+    async fn ask_at_length(&self, gateway: NodeId, request: Request) -> Option<Reply> {
+        tokio::select! {
+            biased;
+            reply = admin::ask(&self.host, gateway, request, SILENCE_LIMIT) => reply,
+            None = admin::ask(&self.host, gateway, Request::Nothing, ANSWER_LIMIT) => None,
+        }
+    }
+
     /// Asks a session's gateway, if there is such a gateway.
     async fn ask_about(
         &self,
@@ -179,7 +187,7 @@ impl Monitor {
         let gateway =
             gateway_of(process_id).map(NodeId::from).filter(|it| self.gateways().contains(it));
         let Some(gateway) = gateway else { return Ok(None) };
-        let reply = admin::ask(&self.host, gateway, request, SILENCE_LIMIT).await;
+        let reply = self.ask_at_length(gateway, request).await;
         reply
             .map(Some)
             .ok_or_else(|| SqlState::SYSTEM_ERROR.error(format!("{gateway} does not answer")))

@@ -50,10 +50,14 @@ async fn every_thread_has_its_share_without_privileges() {
     rows(&client, "SELECT count(*) FROM r WHERE n < 5").await;
     assert!(has("quick-pool") && (has("steady-pool") || has("heavy-pool")));
 
+    let threads = threads_of(&system, "worker");
+    let of_quick = threads.iter().filter(|(name, _)| name == "quick-pool").map(|it| it.1).max();
+    let smaller = Vec::from_iter(threads.iter().filter(|(_, it)| Some(*it) > of_quick));
+    assert!(smaller.is_empty(), "short queries can starve {smaller:?}");
+
     let niceness = |name: &str| match name {
-        "quick-pool" | "streams" | "transfers" => 3,
+        "quick-pool" | "streams" | "transfers" | "steady-pool" | "heavy-pool" => 7,
         "locking-pool" | "bulk-pool" | "bulk" | "compute" => 7,
-        "steady-pool" | "heavy-pool" => 14,
         _ => 0,
     };
     // SAFETY: it takes no pointer. Whoever runs the tests may have lowered them all.

@@ -55,6 +55,7 @@ mod scans;
 mod seeing;
 mod sessions;
 mod sharing;
+mod sick_nodes;
 mod sources;
 mod sql;
 mod standard_queries;

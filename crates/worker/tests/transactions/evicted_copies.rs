@@ -221,12 +221,18 @@ async fn hear_after_the_eviction(system: System, seconds: u64, loses_answer: boo
     assert_eq!(system.balances(&[0]).await, [105]);
     world.cut_power(slice.fallback);
     sleep(Duration::from_secs(seconds)).await;
-    world.resume(GatewayId(0));
     if loses_answer {
+        world.resume(GatewayId(0));
         // Its connection finds that it has been cut for too long.
         sleep(Duration::from_millis(10)).await;
+        world.heal();
+    } else {
+        // The pause holds the answer back, while this task fetches the map in the gateway's name.
+        world.heal();
+        let council = system.gateway(0).council().clone();
+        while council.refresh_map().await.unwrap().roles(slice.id).standby.is_some() {}
+        world.resume(GatewayId(0));
     }
-    world.heal();
     _ = commit.join().await;
     sleep(Duration::from_secs(5)).await;
     salvaged_balance(&system, slice, slice.fallback).await
@@ -236,9 +242,11 @@ async fn hear_after_the_eviction(system: System, seconds: u64, loses_answer: boo
 fn a_salvage_keeps_a_commit_whose_gateway_heard_of_it_after_the_eviction() {
     // A gateway that is silent for 10 s has its commits adopted.
     for seconds in [1, 15] {
-        transcript(async |it| assert_eq!(hear_after_the_eviction(it, seconds, false).await, 105));
+        catches(Bug::ExcuseByLaterMap, (105, 100), |it| {
+            hear_after_the_eviction(it, seconds, false)
+        });
     }
-    // A late answer races with the new map. One that has to be asked for again brings that map.
+    // An answer that has to be asked for again brings the new map with it.
     for seconds in [6, 15] {
         catches(Bug::ExcuseByLaterMap, (105, 100), |it| hear_after_the_eviction(it, seconds, true));
     }

@@ -258,6 +258,22 @@ fn a_worker_whose_calls_to_a_live_gateway_are_refused_aborts_nothing() {
     });
 }
 
+/// An open bug: see `journal/bugs/refusal-taken-for-a-death.md`.
+#[test]
+#[should_panic(expected = "it was taken for dead")]
+fn a_gateway_that_can_call_everybody_but_refuses_all_calls_keeps_its_transactions() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        for node in system.world.running() {
+            system.world.block_calls(node, GatewayId(0), Firewall::Refuses);
+        }
+        let mut transaction = system.begin(0).await;
+        transaction.add(&[(1, -10), (2, 10)]).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        transaction.commit().await.expect("it was taken for dead");
+    });
+}
+
 #[test]
 fn without_a_council_nobody_waits_for_ever_behind_a_commit_in_doubt() {
     transcript(async |system| {

@@ -202,9 +202,7 @@ fn a_write_is_soon_refused_if_the_file_that_it_needs_cannot_be_repaired() {
     });
 }
 
-/// An open bug: the wait for a repair begins only when the first attempt has given up.
 #[test]
-#[should_panic(expected = "the refusal is late")]
 fn a_write_is_soon_refused_if_its_file_is_damaged_and_the_other_copy_has_just_stalled() {
     transcript(async |system| {
         damage_the_files_of_account_0(&system, 1).await;
@@ -212,12 +210,13 @@ fn a_write_is_soon_refused_if_its_file_is_damaged_and_the_other_copy_has_just_st
         let write = add_and_commit(system.begin(0).await, vec![(0, 1)]);
         let outcome = timeout(Duration::from_secs(10), write).await.expect("the refusal is late");
         assert_eq!(sqlstate(outcome), "XX001");
+        system.world.resume(system.slice_of(0).fallback);
+        system.await_serving().await;
+        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
     });
 }
 
-/// An open bug: only the first attempt at a repair is waited for.
 #[test]
-#[should_panic(expected = "the write does not wait")]
 fn a_write_waits_for_a_slow_repair_that_follows_a_failed_one() {
     transcript(async |system| {
         let paths = damage_the_files_of_account_0(&system, 10_000).await;

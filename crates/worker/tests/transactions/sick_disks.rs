@@ -53,6 +53,55 @@ fn a_disk_that_cannot_create_a_segment_is_left_behind() {
     }
 }
 
+#[test]
+fn a_worker_that_lacks_the_means_to_open_a_file_is_left_behind_and_keeps_running() {
+    transcript(async |system| {
+        let creating_fails = Some(ErrorKind::OutOfMemory);
+        system.world.disk(SICK).set_faults(DiskFaults { creating_fails, ..DiskFaults::default() });
+        load_in_large_batches(&system).await.unwrap();
+        assert!(system.world.is_running(SICK));
+        assert!(system.workers().iter().any(|worker| worker.status().fallback.failovers > 0));
+        system.world.disk(SICK).set_faults(DiskFaults::default());
+    });
+}
+
+#[test]
+fn a_full_disk_is_left_behind_by_peers_that_have_less_than_two_reserves() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let disks = Vec::from_iter((0..WORKERS).map(|it| system.world.disk(WorkerId(it))));
+        disks.iter().for_each(|disk| disk.set_faults(nearly_full()));
+        let full = DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() };
+        system.world.disk(system.slice_of(1).primary).set_faults(full);
+        for _ in 0..30 {
+            add_and_commit(system.begin(0).await, vec![(1, 1)]).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+        assert!(system.workers().iter().any(|worker| worker.status().fallback.failovers > 0));
+        disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
+    });
+}
+
+#[test]
+fn a_disk_whose_syncs_take_under_two_seconds_holds_up_no_write_for_three() {
+    transcript(async |system| {
+        system.open(0..12).await;
+        let disk = system.world.disk(SICK);
+        disk.set_faults(DiskFaults { sync_ms: 1_800..=1_800, ..DiskFaults::default() });
+        let end = Instant::now() + Duration::from_secs(20);
+        let till = async |id| {
+            while Instant::now() < end {
+                let began = Instant::now();
+                add_and_commit(system.begin(0).await, vec![(id, 1)]).await.unwrap();
+                assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+                sleep(Duration::from_millis(500)).await;
+            }
+        };
+        futures::future::join_all((0..12).map(till)).await;
+        disk.set_faults(DiskFaults::default());
+    });
+}
+
 /// With between one and two reserves free.
 fn nearly_full() -> DiskFaults {
     DiskFaults { capacity_bytes: 112 << 20, ..DiskFaults::default() }
@@ -64,10 +113,23 @@ fn a_disk_with_no_room_for_a_large_write_is_left_behind() {
 }
 
 #[test]
+fn a_large_write_goes_to_peers_that_have_room_for_it_and_less_than_a_reserve_more() {
+    transcript(async |system| {
+        let disks = Vec::from_iter((0..WORKERS).map(|it| system.world.disk(WorkerId(it))));
+        let roomier = DiskFaults { capacity_bytes: 170 << 20, ..DiskFaults::default() };
+        disks.iter().for_each(|disk| disk.set_faults(roomier.clone()));
+        system.world.disk(SICK).set_faults(nearly_full());
+        load_in_large_batches(&system).await.unwrap();
+        assert!(system.workers().iter().any(|worker| worker.status().fallback.failovers > 0));
+        disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
+    });
+}
+
+#[test]
 fn disks_that_fill_together_fail_the_large_write_and_keep_their_copies() {
     transcript(async |system| {
-        // These have room for the write, but not a reserve more.
-        let roomier = DiskFaults { capacity_bytes: 170 << 20, ..DiskFaults::default() };
+        // These have room for the write, but next to nothing more.
+        let roomier = DiskFaults { capacity_bytes: 131 << 20, ..DiskFaults::default() };
         (0..WORKERS).for_each(|it| system.world.disk(WorkerId(it)).set_faults(roomier.clone()));
         system.world.disk(SICK).set_faults(nearly_full());
         assert_eq!(load_in_large_batches(&system).await, Err(TransactionError::DiskFull(SICK)));

@@ -51,14 +51,6 @@ pub fn transcript<Run: Future<Output = ()>>(script: impl Fn(System) -> Run) {
 }
 
 pub fn transcript_with<Run: Future<Output = ()>>(options: Options, script: impl Fn(System) -> Run) {
-    transcript_within(Duration::from_secs(600), options, script);
-}
-
-pub fn transcript_within<Run: Future<Output = ()>>(
-    limit: Duration,
-    options: Options,
-    script: impl Fn(System) -> Run,
-) {
     let seeds = std::env::var("SEEDS").ok().and_then(|seeds| seeds.parse().ok()).unwrap_or(SEEDS);
     for seed in 0..seeds {
         println!("seed {seed}");
@@ -68,7 +60,7 @@ pub fn transcript_within<Run: Future<Output = ()>>(
                 script(system.clone()).await;
                 system.assert_settles().await;
             };
-            timeout(limit, run).await.expect("the transcript hangs");
+            timeout(Duration::from_secs(600), run).await.expect("the transcript hangs");
         });
     }
 }

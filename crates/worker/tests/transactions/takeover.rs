@@ -178,25 +178,20 @@ fn a_copy_that_dies_during_its_takeover_does_not_put_off_a_refusal() {
 
 #[test]
 fn a_slow_network_is_not_taken_for_the_lack_of_a_third_worker() {
-    // A write's lock and its prepare may each wait two minutes on such a network.
-    let for_a_write = Duration::from_secs(300);
-    transcript_within(5 * for_a_write, Options::default(), async |system| {
+    transcript(async |system| {
         system.open(0..1).await;
         system.world.set_latency_ms(0..=900);
         system.world.kill(system.slice_of(0).fallback);
         for _ in 0..5 {
             // The gateway may be taken for silent on such a network, which is another matter.
-            let write = system.spawn(0, |it| add_and_commit(it, vec![(0, 1)])).join();
-            let outcome = tokio::time::timeout(for_a_write, write).await.expect("a write hangs");
+            let outcome = system.spawn(0, |it| add_and_commit(it, vec![(0, 1)])).join().await;
             assert!(!matches!(outcome, Err(TransactionError::NoSecondDisk { .. })), "{outcome:?}");
         }
         system.world.set_latency_ms(0..=2);
     });
 }
 
-/// An open bug: see `journal/bugs/slow-network-hides-a-third-worker.md`.
 #[test]
-#[should_panic(expected = "Unavailable")]
 fn a_write_on_a_slow_network_succeeds_with_one_worker_down() {
     // Only some runs show it, so there are enough that this does not depend on one of them.
     for longest_ms in 900..910 {

@@ -1,0 +1,75 @@
+//! One node's trouble fails no request, and holds none up for longer than is promised.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use nix::libc;
+use nix::sys::signal::Signal;
+use tokio_postgres::error::SqlState;
+
+use crate::support::{System, eventually, rows, until};
+
+/// Gives the limit that the process had.
+#[allow(unsafe_code)]
+fn limit_descriptors(process: i32, most: u64) -> u64 {
+    let mut old = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: the kernel reads one limit and writes the other, and both outlive the calls.
+    unsafe {
+        assert_eq!(libc::prlimit(process, libc::RLIMIT_NOFILE, std::ptr::null(), &mut old), 0);
+        let new = libc::rlimit { rlim_cur: most, ..old };
+        assert_eq!(libc::prlimit(process, libc::RLIMIT_NOFILE, &new, &mut old), 0);
+    }
+    old.rlim_cur
+}
+
+#[tokio::test]
+async fn a_worker_that_is_out_of_file_descriptors_is_left_behind_until_it_has_some() {
+    let system = System::start(&["--workers=3"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE stock (k int PRIMARY KEY, n int)").await;
+    rows(&client, "INSERT INTO stock SELECT k, 0 FROM generate_series(1, 60000) k").await;
+    let process = system.node("worker-1")["pid"].as_i64().unwrap() as i32;
+    let usual = limit_descriptors(process, 3);
+    rows(&client, "UPDATE stock SET n = n + 1").await;
+    assert_eq!(rows(&client, "SELECT sum(n) FROM stock").await, ["60000"]);
+    eventually("it is left behind", || system.node("worker-1")["state"] != "serving");
+    limit_descriptors(process, usual);
+    system.wait_until_serving();
+}
+
+#[tokio::test]
+async fn the_history_of_queries_waits_no_longer_for_a_silent_gateway_than_other_tables_do() {
+    let system = System::start(&["--workers=2", "--gateways=2"]);
+    let client = system.connect().await;
+    let history = "SELECT count(*) FROM understudy.query_history";
+    rows(&client, history).await;
+    system.signal("gateway-1", Signal::SIGSTOP);
+    // A busy machine may delay some attempts. Each used to take five seconds.
+    let mut quickest = Duration::MAX;
+    for _ in 0..3 {
+        let began = Instant::now();
+        rows(&client, history).await;
+        quickest = quickest.min(began.elapsed());
+    }
+    system.signal("gateway-1", Signal::SIGCONT);
+    assert!((Duration::from_secs(1)..Duration::from_secs(5)).contains(&quickest), "{quickest:?}");
+}
+
+#[tokio::test]
+async fn a_large_message_waits_for_its_turn_no_longer_than_its_statement_may_take() {
+    let system = System::start(&["--workers=2", "--set=gateway_memory=256MiB"]);
+    let client = system.connect().await;
+    let comment = "x".repeat(1 << 20);
+    let mut ahead = tokio::task::JoinSet::new();
+    for session in join_all((0..100).map(|_| system.connect())).await {
+        let sql = format!("SELECT pg_sleep(600) /* {comment} */");
+        ahead.spawn(async move { session.batch_execute(&sql).await });
+    }
+    let sleepers = "SELECT count(*) >= 4 FROM pg_stat_activity WHERE query LIKE 'SELECT pg_sleep%'";
+    until(&client, sleepers, &["t"]).await;
+    rows(&client, "SET statement_timeout = '1s'").await;
+    let error = client.batch_execute(&format!("SELECT 1 /* {comment} */")).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED));
+    assert!(error.as_db_error().unwrap().detail().unwrap().contains("large messages"));
+    rows(&client, "RESET statement_timeout").await;
+}
