@@ -34,5 +34,4 @@ aggregate a group for each of its sets, and sizing its batches did not help. [Ou
 grouping](../own-grouping.md) takes one set at a time, spills by hashing so that it merges no runs,
 and gives small batches that share no buffer. The test is `a_cube_of_long_keys_spills`.
 
-**What is left.** A grouping of 300,000 rows by 50,000 small arrays of texts can still get `53200`.
-Its key is a computed array, so its partial aggregate is still DataFusion's. That may be the cause.
+**Arrays of texts** were refused for [another reason](each-array-takes-a-buffer.md).

@@ -4,8 +4,7 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, BinaryViewBuilder, BooleanBuilder, ListArray, PrimitiveBuilder,
-    StringViewBuilder,
+    ArrayRef, BinaryViewBuilder, BooleanBuilder, ListArray, PrimitiveBuilder, StringViewBuilder,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{
@@ -317,8 +316,9 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
                 element,
                 is_vector: sql_type.is_vector(),
                 format,
-                context,
-                lists: Vec::new(),
+                elements: builder(element, format, context),
+                is_kept: Vec::new(),
+                lengths: Vec::new(),
             })
         }
     }
@@ -328,40 +328,63 @@ struct Lists {
     element: SqlType,
     is_vector: bool,
     format: Format,
-    context: Context,
-    lists: Vec<Option<ArrayRef>>,
+    /// One for all the lists, since each builder of texts takes kilobytes.
+    elements: Box<dyn Builder>,
+    /// For each element. It is false for those of a list that has proved invalid.
+    is_kept: Vec<bool>,
+    lengths: Vec<Option<usize>>,
 }
 
 impl Builder for Lists {
     fn push(&mut self, bytes: Option<&[u8]>) -> Result<()> {
-        let read = |bytes| -> Result<ArrayRef> {
-            let mut decoder = ColumnDecoder::new(self.element, self.format, self.context);
+        let read = |bytes| -> Result<usize> {
             let elements = match self.format {
                 Format::Text if self.is_vector => array::split_vector(bytes),
                 Format::Text => array::split_text(bytes),
                 Format::Binary => array::split_binary(bytes, self.element, self.is_vector),
             };
-            elements?.iter().try_for_each(|element| {
-                crate::checkpoint().and_then(|()| decoder.push(element.as_deref()))
-            })?;
-            Ok(decoder.finish())
+            let first = self.is_kept.len();
+            for element in elements? {
+                crate::checkpoint()?;
+                self.elements.push(element.as_deref())?;
+                self.is_kept.push(false);
+            }
+            self.is_kept[first..].fill(true);
+            Ok(self.is_kept.len() - first)
         };
-        self.lists.push(bytes.map(read).transpose()?);
+        self.lengths.push(bytes.map(read).transpose()?);
         Ok(())
     }
 
     fn finish(&mut self) -> ArrayRef {
-        let lists = std::mem::take(&mut self.lists);
-        let empty = arrow::array::new_empty_array(&self.element.arrow());
-        let parts: Vec<&dyn Array> =
-            lists.iter().flatten().chain([&empty]).map(AsRef::as_ref).collect();
+        let (lengths, is_kept) =
+            (std::mem::take(&mut self.lengths), std::mem::take(&mut self.is_kept));
+        let elements = arrow::compute::filter(&self.elements.finish(), &is_kept.into());
         Arc::new(ListArray::new(
             Arc::new(Field::new_list_field(self.element.arrow(), true)),
-            OffsetBuffer::from_lengths(
-                lists.iter().map(|list| list.as_ref().map_or(0, |list| list.len())),
-            ),
-            arrow::compute::concat(&parts).expect("the parts are of one type"),
-            Some(lists.iter().map(Option::is_some).collect()),
+            OffsetBuffer::from_lengths(lengths.iter().map(|length| length.unwrap_or(0))),
+            elements.expect("each element has a flag"),
+            Some(lengths.iter().map(Option::is_some).collect()),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_arrays_of_a_column_share_their_buffers_and_an_invalid_one_leaves_nothing() {
+        let (of_bytes, context) = (SqlType::Bytea.array(), Context::default());
+        let valid = Some(&b"{too long for its view,x}"[..]);
+        let mut decoder = ColumnDecoder::new(of_bytes, Format::Text, context);
+        decoder.push(Some(br#"{sound,"\\xzz"}"#)).unwrap_err();
+        (0..1000).for_each(|_| decoder.push(valid).unwrap());
+        let column = decoder.finish();
+        assert_eq!(
+            &column.slice(0, 1),
+            &decode_one(valid, of_bytes, Format::Text, context).unwrap()
+        );
+        assert!(column.get_array_memory_size() < 200_000);
     }
 }
