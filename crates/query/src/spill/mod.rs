@@ -12,6 +12,7 @@
 //! Everything is written in [frames] with checksums, and is read only through this module. Damage
 //! counts as a failure of the disk, and so costs another attempt.
 
+mod disk_threads;
 mod frames;
 
 use std::collections::HashMap;
@@ -35,6 +36,7 @@ use understudy_values::{SqlError, SqlState, checkpoint};
 
 use crate::UserId;
 use crate::failure::Failure;
+use disk_threads::DiskThreads;
 
 /// So much is framed at once, which takes a copy.
 const WRITE_BYTES: usize = 128 << 10;
@@ -46,6 +48,8 @@ pub(crate) struct Spills(Arc<Directory>);
 struct Directory {
     host: Host,
     path: PathBuf,
+    /// Only a gateway has them.
+    threads: Option<DiskThreads>,
     min_free_bytes: u64,
     quota: u64,
     files_named: AtomicU64,
@@ -108,6 +112,7 @@ impl Spills {
         let min_free_bytes = disk_reserve.saturating_mul(2);
         let (files_named, written, kept) = Default::default();
         Spills(Arc::new(Directory {
+            threads: matches!(host.node, NodeId::Gateway(_)).then(DiskThreads::start),
             host,
             path,
             min_free_bytes,
@@ -193,19 +198,21 @@ impl Spill {
     /// The contents of the whole frames with which a range begins, and where they end. Unless it is
     /// empty, the range must have room for the first.
     fn read_frames(&self, range: Range<u64>) -> Result<(Bytes, u64)> {
-        checkpoint()?;
         if range.is_empty() {
             return Ok((Bytes::new(), range.end));
         }
-        let Written { directory, path, seed, .. } = &*self.0;
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        let mut read = || File::open(path)?.read_exact_at(&mut bytes, range.start);
-        directory.host.disk.timed(&mut read).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => directory.damaged(),
-            _ => directory.failed(error),
-        })?;
-        let end = frames::unwrap(&mut bytes, *seed, range.start).filter(|&end| end > range.start);
-        Ok((bytes.into(), end.ok_or_else(|| directory.damaged())?))
+        let buffer = vec![0; (range.end - range.start) as usize];
+        Ok(self.call_disk(move |file| file.read_frames(range.start, buffer))?)
+    }
+
+    fn call_disk<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Written) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        checkpoint().map_err(io::Error::other)?;
+        let Some(threads) = &self.0.directory.threads else { return call(&self.0) };
+        let file = self.0.clone();
+        threads.call(move || call(&file))
     }
 }
 
@@ -218,38 +225,62 @@ struct Written {
     bytes: AtomicU64,
 }
 
+impl Written {
+    fn read_frames(&self, start: u64, mut bytes: Vec<u8>) -> io::Result<(Bytes, u64)> {
+        let Written { directory, path, seed, .. } = self;
+        let mut read = || File::open(path)?.read_exact_at(&mut bytes, start);
+        directory.host.disk.timed(&mut read).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => directory.damaged(),
+            _ => directory.failed(error),
+        })?;
+        let end = frames::unwrap(&mut bytes, *seed, start).filter(|&end| end > start);
+        Ok((bytes.into(), end.ok_or_else(|| directory.damaged())?))
+    }
+
+    fn write_frames(&self, start: u64, framed: &[u8]) -> io::Result<()> {
+        let Written { directory, path, user, .. } = self;
+        let own = directory.written.add(*user, 0);
+        let needed = directory.min_free_bytes.saturating_add(own.saturating_sub(directory.quota));
+        if directory.host.disk.free_bytes().is_ok_and(|free| free < needed) {
+            return Err(directory.full());
+        }
+        let mut append = || {
+            if start == 0 {
+                std::fs::create_dir_all(&directory.path)?;
+            }
+            let mut file =
+                OpenOptions::new().create(true).write(true).truncate(false).open(path)?;
+            // A write that failed may have left some bytes beyond the end.
+            file.seek(SeekFrom::Start(start))?;
+            file.write_all(framed)
+        };
+        directory.host.disk.timed(&mut append).map_err(|error| directory.failed(error))
+    }
+}
+
 impl Drop for Written {
     fn drop(&mut self) {
-        // What cannot be removed now goes at the next start.
-        let _ = std::fs::remove_file(&self.path);
+        let path = std::mem::take(&mut self.path);
+        // What cannot be removed now goes at the next start. This is not timed, since a sound disk
+        // may take seconds over a large file.
+        let remove = move || _ = std::fs::remove_file(&path);
+        match &self.directory.threads {
+            Some(threads) => threads.send(remove),
+            None => remove(),
+        }
         self.directory.written.add(self.user, -(*self.bytes.get_mut() as i64));
     }
 }
 
 impl Write for Spill {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        checkpoint().map_err(io::Error::other)?;
-        let Written { directory, path, user, seed, bytes: written } = &*self.0;
-        let own = directory.written.add(*user, 0);
-        let needed = directory.min_free_bytes.saturating_add(own.saturating_sub(directory.quota));
-        if directory.host.disk.free_bytes().is_ok_and(|free| free < needed) {
-            return Err(directory.full());
-        }
+        let Written { directory, user, seed, bytes: written, .. } = &*self.0;
         let (bytes, end) = (&bytes[..bytes.len().min(WRITE_BYTES)], self.end());
         let framed = frames::wrap(bytes, *seed, end);
-        let mut append = || {
-            if end == 0 {
-                std::fs::create_dir_all(&directory.path)?;
-            }
-            let mut file =
-                OpenOptions::new().create(true).write(true).truncate(false).open(path)?;
-            // A write that failed may have left some bytes beyond the end.
-            file.seek(SeekFrom::Start(end))?;
-            file.write_all(&framed)
-        };
-        directory.host.disk.timed(&mut append).map_err(|error| directory.failed(error))?;
-        written.fetch_add(framed.len() as u64, Relaxed);
-        directory.written.add(*user, framed.len() as i64);
+        let length = framed.len();
+        self.call_disk(move |file| file.write_frames(end, &framed))?;
+        written.fetch_add(length as u64, Relaxed);
+        directory.written.add(*user, length as i64);
         Ok(bytes.len())
     }
 

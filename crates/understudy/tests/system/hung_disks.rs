@@ -5,12 +5,13 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::time::timeout;
 use tokio_postgres::Client;
 
 use crate::faults::{SUMMARY, all, load};
-use crate::support::{System, eventually, fail, rows, succeed};
+use crate::support::{System, eventually, fail, refusal, rows, succeed};
 
 /// Blocks a kind of call to one node's files for as long as a file of that name is in `SWITCHES`.
 /// One named `failure` fails worker 0's next write to its log. Some other writes are only retried.
@@ -36,6 +37,10 @@ const LIBRARY: &str = r#"
     ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
         hang(file, "reads", "/worker-0/");
         return syscall(SYS_pread64, file, bytes, length, offset);
+    }
+    ssize_t write(int file, const void *bytes, size_t length) {
+        hang(file, "gateway", "/gateway-0/spill/");
+        return syscall(SYS_write, file, bytes, length);
     }
     ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
         char flag[4096];
@@ -123,6 +128,24 @@ async fn a_load_outlives_a_disk_whose_writes_hang() {
     setup.hang("writes");
     setup.rows(&format!("COPY t FROM {files}")).await;
     assert_eq!(setup.rows(SUMMARY).await, all(0));
+}
+
+#[tokio::test]
+async fn a_query_that_waits_for_its_gateways_disk_can_be_stopped_and_holds_up_no_other() {
+    let setup = Setup::start().await;
+    setup.hang("gateway");
+    let large = "SELECT k, repeat(note, 20) FROM t LIMIT 190000";
+    let waiting = async || {
+        let session = setup.system.connect().await;
+        rows(&session, "SET statement_timeout = '3s'").await;
+        assert_eq!(refusal(&session, large).await.0, "57014");
+    };
+    let threads = 2 * std::thread::available_parallelism().unwrap().get();
+    for _ in 0..2 {
+        join_all((0..threads).map(|_| waiting())).await;
+    }
+    let grouping = "SELECT count(*) FROM (SELECT DISTINCT k % 50000 FROM t) s";
+    assert_eq!(setup.rows(grouping).await, ["50000"]);
 }
 
 /// The log of a fast disk is synced by the thread for commits itself. A worker that was only found
