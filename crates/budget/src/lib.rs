@@ -52,7 +52,7 @@ pub use crowd::{Crowd, was_crowded_lately};
 pub use fair_queue::{Claim, FairQueue, Permit};
 pub use memory::{
     Charge, KeptBytes, MemoryLimit, OutOfMemory, cache_bytes_now, free_memory_bytes,
-    set_memory_limit,
+    is_nearly_full, set_memory_limit,
 };
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
 use thread_shares::ThreadShare;

@@ -86,6 +86,11 @@ pub fn free_memory_bytes() -> usize {
     })
 }
 
+/// Whether less than a quarter of the heap is left, so that what nobody is using should be let go.
+pub fn is_nearly_full() -> bool {
+    limit_bytes().is_some_and(|limit| heap_bytes() > limit / 4 * 3)
+}
+
 /// The size that this worker's cache should have now, if it has a limit. It holds `cached_bytes`.
 pub fn cache_bytes_now(cached_bytes: usize) -> Option<usize> {
     Some(cache_bytes_beside(limit_bytes()?, heap_bytes().saturating_sub(cached_bytes)))

@@ -13,10 +13,14 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use understudy_values::{checkpoint, held_bytes, reserve};
 
+use crate::memory::is_frugal;
+
 pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 /// A batch that stands for more than this, and for much more than it occupies, is cut up.
 pub(crate) const MAX_EXPANDED_BYTES: usize = 4 << 20;
+/// A frugal attempt joins small batches only up to this size.
+const FRUGAL_BATCH_BYTES: usize = 512 << 10;
 
 /// The same rows, with a checkpoint before each batch, and room in the budget to make a full copy
 /// of it.
@@ -41,7 +45,8 @@ pub(crate) fn in_safe_batches(
 pub(crate) fn gathered(batches: Batches, schema: SchemaRef, rows: usize) -> Batches {
     let gathering =
         BatchCoalescer::new(schema, rows).with_biggest_coalesce_batch_size(Some(rows / 2));
-    let next = async |(mut batches, mut gathering): (Option<Batches>, BatchCoalescer)| {
+    let max_bytes = if is_frugal() { FRUGAL_BATCH_BYTES } else { MAX_EXPANDED_BYTES };
+    let next = move |(mut batches, mut gathering): (Option<Batches>, BatchCoalescer)| async move {
         let mut bytes = 0;
         while !gathering.has_completed_batch()
             && let Some(input) = &mut batches
@@ -53,7 +58,7 @@ pub(crate) fn gathered(batches: Batches, schema: SchemaRef, rows: usize) -> Batc
                 }
                 None => batches = None,
             }
-            if batches.is_none() || bytes > MAX_EXPANDED_BYTES {
+            if batches.is_none() || bytes > max_bytes {
                 gathering.finish_buffered_batch()?;
             }
         }

@@ -3,14 +3,17 @@
 //! A lost task is replaced by running it again, which is wrong if some readers have used rows that
 //! the second run would not give. Keeping such rows on two workers would not do either, since both
 //! may restart before a long statement ends. The gateway is the one node that a statement cannot
-//! outlive, so a statement that keeps losing workers *deposits* them there.
+//! outlive, so a statement that keeps losing workers *deposits* them there. What its disk refuses
+//! stays in memory, as far as that has room.
 
 use std::collections::HashMap;
 use std::io::Write;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use understudy_values::held_bytes;
@@ -28,8 +31,13 @@ pub(crate) struct Deposit {
     pub number: u64,
     pub rows: usize,
     file: Spill,
-    /// Where each page begins, and where the last ends.
-    offsets: Vec<u64>,
+    pages: Vec<Page>,
+    _memory: MemoryReservation,
+}
+
+enum Page {
+    InFile(Range<u64>),
+    InMemory(Bytes),
 }
 
 /// Those of one gateway, for as long as their queries hold them.
@@ -42,9 +50,11 @@ impl Deposits {
         &self,
         number: u64,
         spills: &Spills,
+        pool: &Arc<dyn MemoryPool>,
         mut batches: Batches,
     ) -> Result<Arc<Deposit>> {
-        let (mut file, mut offsets, mut rows) = (spills.create(), vec![0], 0);
+        let memory = MemoryConsumer::new("Deposit").with_can_spill(true).register(pool);
+        let (mut file, mut pages, mut rows) = (spills.create(), Vec::new(), 0);
         let (mut page, mut page_rows, mut page_bytes) = (Vec::new(), 0, 0);
         loop {
             let batch = batches.try_next().await?;
@@ -56,15 +66,21 @@ impl Deposits {
             let is_full = page_bytes >= PAGE_BYTES || page_rows >= MAX_PAGE_ROWS;
             if is_full || (batch.is_none() && page_rows > 0) {
                 let encoded = encode_batches(&std::mem::take(&mut page))?;
-                file.write_all(&encoded)?;
-                offsets.push(file.end());
+                let start = file.end();
+                pages.push(match file.write_all(&encoded) {
+                    Ok(()) => Page::InFile(start..file.end()),
+                    Err(_) if memory.try_grow(encoded.len()).is_ok() => {
+                        Page::InMemory(Bytes::copy_from_slice(&encoded))
+                    }
+                    Err(refusal) => return Err(refusal.into()),
+                });
                 (rows, page_rows, page_bytes) = (rows + page_rows, 0, 0);
             }
             if batch.is_none() {
                 break;
             }
         }
-        let deposit = Arc::new(Deposit { number, rows, file, offsets });
+        let deposit = Arc::new(Deposit { number, rows, file, pages, _memory: memory });
         let mut kept = self.0.lock();
         kept.retain(|_, other| other.strong_count() > 0);
         kept.insert(number, Arc::downgrade(&deposit));
@@ -78,14 +94,15 @@ impl Deposits {
 
 impl Deposit {
     pub fn pages(&self) -> usize {
-        self.offsets.len() - 1
+        self.pages.len()
     }
 
     /// An Arrow stream.
     pub fn page(&self, page: usize) -> Result<Bytes> {
-        let bounds = self.offsets.get(page..).and_then(<[u64]>::first_chunk);
-        let missing = || internal_datafusion_err!("a deposit has no page {page}");
-        let &[start, end] = bounds.ok_or_else(missing)?;
-        self.file.read(start..end)
+        match self.pages.get(page) {
+            Some(Page::InFile(range)) => self.file.read(range.clone()),
+            Some(Page::InMemory(bytes)) => Ok(bytes.clone()),
+            None => Err(internal_datafusion_err!("a deposit has no page {page}")),
+        }
     }
 }

@@ -56,6 +56,11 @@ impl Failure {
         }
     }
 
+    /// Whether a disk is full or failing, and no other copy can stand in for it.
+    pub fn is_of_disk(&self) -> bool {
+        matches!(self, Failure::Sql(it) if [SqlState::DISK_FULL, SqlState::IO_ERROR].contains(&it.state))
+    }
+
     /// An error in reading `worker`'s own copy of a slice.
     pub fn reading(worker: WorkerId, error: TransactionError) -> Failure {
         if error.try_other_copy() {

@@ -33,6 +33,11 @@ const MAX_LONG_SETBACKS: u32 = 5;
 /// In a frugal attempt, an operator that can spill gets this fraction of the pool.
 const FRUGAL_SHARE: usize = 8;
 
+/// Whether this thread is working for a [frugal](Savings::is_frugal) attempt.
+pub(crate) fn is_frugal() -> bool {
+    Budget::current().is_some_and(|budget| budget.is_frugal())
+}
+
 #[derive(Debug)]
 pub(crate) struct QueryMemory {
     node: NodeId,
@@ -71,7 +76,6 @@ impl QueryMemory {
     /// How full the pool may get by giving this reservation more.
     fn ceiling(&self, reservation: &MemoryReservation, additional: usize) -> usize {
         let size = reservation.size().saturating_add(additional);
-        let is_frugal = || Budget::current().is_some_and(|budget| budget.is_frugal());
         let percent = match reservation.consumer().can_spill() {
             true if size > self.capacity / FRUGAL_SHARE && is_frugal() => 0,
             _ if size <= self.capacity / 128 => 100,
@@ -136,8 +140,8 @@ impl MemoryPool for QueryMemory {
             let is_modest = reservation.size().saturating_add(additional) < self.capacity / 2;
             let cause = match Budget::current().and_then(|budget| budget.crowd()) {
                 _ if !is_modest => "and one operator wants most of it",
-                Some(crowd) => blame(crowd),
-                None => "mostly by this query",
+                Some(crowd) if ceiling > 0 => blame(crowd),
+                _ => "mostly by this query",
             };
             DataFusionError::ResourcesExhausted(format!(
                 "{} is out of memory for queries ({self}, {cause}): raise {}",
@@ -201,39 +205,73 @@ pub(crate) enum MemoryMode {
     /// before it, or be running those of other gateways. `setbacks` counts the times that a worker
     /// has found this to be so.
     ///
-    /// A shuffle's buffers are outside the pool, and whether they fill at the same time is a matter
-    /// of chance. So the query first runs *frugally*: with one thread on each worker, small
-    /// batches, and operators that spill early. Some cannot work in so little, and the next try has
-    /// it all.
-    Exclusive { setbacks: Setbacks, is_frugal: bool },
+    /// Between two setbacks comes a *round* of attempts, from all the [`Savings`] down to none,
+    /// since each of those makes a few queries need more.
+    Exclusive(Round),
+}
+
+/// The ways in which an attempt spends time to save memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Savings {
+    /// Its [plan](crate::Tuning::cautious) takes no input to be small.
+    pub is_cautious: bool,
+    /// It has one thread on each worker, small batches, and operators that spill early. A shuffle's
+    /// buffers are outside the pool, and otherwise it is chance whether they fill at the same time.
+    pub is_frugal: bool,
+}
+
+impl Savings {
+    /// The next lesser choice among those that are `possible`.
+    fn next(self, possible: Savings) -> Option<Savings> {
+        match self {
+            Savings { is_frugal: true, .. } => Some(Savings { is_frugal: false, ..self }),
+            Savings { is_cautious: true, .. } => Some(Savings { is_cautious: false, ..possible }),
+            _ => None,
+        }
+    }
+}
+
+/// How far a query has got in [`MemoryMode::Exclusive`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Round {
+    pub setbacks: Setbacks,
+    pub savings: Savings,
+    /// Present if the round's first attempt was crowded out. The later ones need more, so that they
+    /// fail by themselves does not show that the query can never fit.
+    pub next_setbacks: Option<Setbacks>,
 }
 
 impl MemoryMode {
-    /// The mode in which to try again after running out, unless that would not help. `can_save`
-    /// says whether running frugally would save the query any memory.
-    pub fn after(self, error: &SqlError, has_join: bool, can_save: bool) -> Option<MemoryMode> {
+    /// The mode in which to try again after running out, unless that would not help. `possible` are
+    /// the savings that could make a difference to the query.
+    pub fn after(self, error: &SqlError, has_join: bool, possible: Savings) -> Option<MemoryMode> {
         use MemoryMode::*;
+        let begin =
+            |setbacks| Exclusive(Round { setbacks, savings: possible, next_setbacks: None });
         match self {
             InMemory if has_join || error.crowd().is_some() => Some(Spilling),
             // Nothing but running it alone shows whether it fits.
-            InMemory | Spilling => Some(Exclusive { setbacks: Setbacks(0), is_frugal: can_save }),
-            Exclusive { setbacks, is_frugal: true } => {
-                Some(Exclusive { setbacks, is_frugal: false })
-            }
-            Exclusive { setbacks, is_frugal: false } => {
-                Some(Exclusive { setbacks: setbacks.after(error)?, is_frugal: can_save })
+            InMemory | Spilling => Some(begin(Setbacks(0))),
+            Exclusive(Round { setbacks, savings, mut next_setbacks }) => {
+                if savings == possible {
+                    next_setbacks = setbacks.after(error);
+                }
+                match savings.next(possible) {
+                    Some(savings) => Some(Exclusive(Round { setbacks, savings, next_setbacks })),
+                    None => setbacks.after(error).or(next_setbacks).map(begin),
+                }
             }
         }
     }
 
-    pub fn is_frugal(self) -> bool {
-        matches!(self, MemoryMode::Exclusive { is_frugal: true, .. })
+    pub fn savings(self) -> Savings {
+        if let MemoryMode::Exclusive(round) = self { round.savings } else { Savings::default() }
     }
 
     /// How long an attempt keeps its slot idle before it starts, so that the workers may empty.
     pub fn pause(self, random: impl FnOnce() -> u64) -> Option<Duration> {
-        let MemoryMode::Exclusive { setbacks, .. } = self else { return None };
-        setbacks.pause(random)
+        let MemoryMode::Exclusive(round) = self else { return None };
+        round.setbacks.pause(random)
     }
 }
 
@@ -266,13 +304,27 @@ mod tests {
         let sort = MemoryConsumer::new("a sort").with_can_spill(true).register(&pool);
         let query = Budget::until_dropped();
         let error = SqlState::OUT_OF_MEMORY.error("out of memory");
-        let modes = successors(Some(MemoryMode::InMemory), |mode| mode.after(&error, false, true));
+        let possible = Savings { is_cautious: false, is_frugal: true };
+        let modes = successors(Some(MemoryMode::InMemory), |it| it.after(&error, false, possible));
         let is_granted = |mode: MemoryMode| {
-            query.budget().set_frugal(mode.is_frugal());
+            query.budget().set_frugal(mode.savings().is_frugal);
             sort.free();
             query.budget().run(|| sort.try_grow(32_000)).is_ok()
         };
         assert_eq!(Vec::from_iter(modes.map(is_granted)), [true, false, true]);
+    }
+
+    #[test]
+    fn a_query_whose_most_saving_attempt_was_crowded_out_gets_another_round() {
+        let all = Savings { is_cautious: true, is_frugal: true };
+        let attempts = |first_cause| {
+            let after = |mode: &MemoryMode| {
+                let cause = if mode.savings() == all { first_cause } else { "by itself" };
+                mode.after(&SqlState::OUT_OF_MEMORY.error(cause), false, all)
+            };
+            successors(Some(MemoryMode::InMemory), after).skip(1).count()
+        };
+        assert_eq!(["by itself", blame(Crowd::Running)].map(attempts), [4, 32]);
     }
 
     #[test]

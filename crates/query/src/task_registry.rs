@@ -15,7 +15,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use understudy_budget::{Budget, StopOnDrop, was_crowded_lately};
+use understudy_budget::{Budget, StopOnDrop, is_nearly_full, was_crowded_lately};
 use understudy_host::{HUNG_AFTER, NetworkError, Service};
 use understudy_placement::{NodeId, WorkerId};
 
@@ -224,7 +224,8 @@ impl TaskRegistry {
         Some(WhichEnded {
             queries: old.collect(),
             is_short_of_memory: self.node.memory_in_use() > self.node.settings.memory_bytes / 2
-                || was_crowded_lately(),
+                || was_crowded_lately()
+                || is_nearly_full(),
         })
     }
 }

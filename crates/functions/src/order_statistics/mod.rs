@@ -7,6 +7,7 @@
 
 mod histogram;
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Float64Array};
@@ -111,7 +112,10 @@ impl AggregateUDFImpl for Function {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> EngineResult<Box<dyn Accumulator>> {
-        Ok(Box::new(OneGroup(self.create_groups_accumulator(arguments)?.into())))
+        Ok(Box::new(OneGroup {
+            groups: self.create_groups_accumulator(arguments)?.into(),
+            most_bytes: AtomicUsize::new(0),
+        }))
     }
 
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
@@ -360,11 +364,16 @@ fn decode<'b, T: Deserialize<'b>>(bytes: &'b [u8]) -> Result<T> {
 }
 
 /// An aggregation without keys. DataFusion wants an accumulator that is `Sync`, hence the mutex.
-struct OneGroup(std::sync::Mutex<Box<dyn GroupsAccumulator>>);
+struct OneGroup {
+    groups: std::sync::Mutex<Box<dyn GroupsAccumulator>>,
+    /// The size that it reports. DataFusion reserves each growth and gives nothing back, so a
+    /// histogram that is cut back again and again would seem to grow with its rows.
+    most_bytes: AtomicUsize,
+}
 
 impl OneGroup {
     fn groups(&self) -> std::sync::MutexGuard<'_, Box<dyn GroupsAccumulator>> {
-        self.0.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+        self.groups.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }
 
     /// Makes sure that the group exists, since it has a row even if it had no input.
@@ -398,6 +407,7 @@ impl Accumulator for OneGroup {
     }
 
     fn size(&self) -> usize {
-        self.groups().size()
+        let bytes = self.groups().size();
+        self.most_bytes.fetch_max(bytes, Relaxed).max(bytes)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_host::{DOUBTFUL_AFTER, MAX_CRASHES, Obstacle, Retry, Setback};
 use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
@@ -14,8 +14,14 @@ use understudy_values::SqlState;
 use crate::failure::Failure;
 use crate::memory::MemoryMode;
 use crate::node::Node;
+use crate::transport::Copies;
 
 const PAUSE: Duration = Duration::from_millis(50);
+
+/// A query returns to a worker that could not spill if its peers fail too. It bears so many such
+/// failures of one worker, and after each waits so long for the peers to come back.
+const MAX_FAILED_SPILLS: usize = 8;
+const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// About as many rows as a gateway can deposit and hand out again in a minute.
 const ROWS_FOR_ONE_GATEWAY: f64 = 50e6;
@@ -30,15 +36,15 @@ pub(crate) struct RetryState {
     retry: Retry,
     /// The numbers of all the statement's attempts, by which workers name the cause of a crash.
     attempts: Arc<Mutex<Vec<u64>>>,
-    /// The workers that could not spill its rows.
-    without_disk: Vec<WorkerId>,
+    /// The workers that could not spill its rows, and how often.
+    without_disk: BTreeMap<WorkerId, usize>,
     /// Whether tasks keep their rows of an exchange, so that each can be replaced alone.
     pub spools_exchanges: bool,
     /// Whether rows that could not be computed again go through the gateway.
     pub deposits_rows: bool,
     /// Whether some of those are the rows of exchanges.
     pub deposits_exchanges: bool,
-    /// Set once the gateway's disk has refused such rows.
+    /// Set once the gateway's disk has refused such rows, or those of whole tasks.
     pub cannot_deposit: bool,
     /// Set once that disk has damaged a temporary file. A second time ends the statement.
     pub has_met_damage: bool,
@@ -46,6 +52,17 @@ pub(crate) struct RetryState {
 }
 
 impl RetryState {
+    /// What an intermediate aggregator needs to route these slices as this state would.
+    pub fn copies(&self, map: &Map, slices: impl Iterator<Item = SliceId>) -> Copies {
+        let roles = slices.map(|slice| (slice, *map.roles(slice))).collect();
+        Copies { roles, failures: self.failures.clone() }
+    }
+
+    /// The state of the aggregator that is given `copies`.
+    pub(super) fn knowing(copies: &Copies) -> RetryState {
+        RetryState { failures: copies.failures.clone(), ..RetryState::default() }
+    }
+
     /// Gives each slice to a current copy: the one that has failed least, then one that is not
     /// suspect, then the acting primary, whose cache is warm.
     pub fn choose_copies<'r>(
@@ -99,10 +116,14 @@ impl RetryState {
         !self.failures.is_empty()
     }
 
-    /// Whether to hold each task's rows at the gateway until the task has ended. A single failure
-    /// is not worth the disk.
-    pub fn holds_rows(&self) -> bool {
+    /// Whether to use disks so that further failures cost less. A single one is not worth that.
+    pub fn keeps_failing(&self) -> bool {
         self.failures.values().sum::<usize>() >= 2
+    }
+
+    /// Whether to hold each task's rows at the gateway until the task has ended.
+    pub fn holds_rows(&self) -> bool {
+        self.keeps_failing() && !self.cannot_deposit
     }
 
     /// Whether a statement whose tables have so many rows has failed often enough to take rows
@@ -129,10 +150,16 @@ impl RetryState {
             // A second disk in one cluster is more than a fault: the query may be what fills them.
             let layout = node.council.map().layout.clone();
             let cluster = layout.cluster_of(failed_worker);
-            if self.without_disk.iter().any(|&worker| layout.cluster_of(worker) == cluster) {
+            let is_peer =
+                |&other: &WorkerId| other != failed_worker && layout.cluster_of(other) == cluster;
+            let earlier = self.without_disk.get(&failed_worker).copied().unwrap_or(0);
+            if self.without_disk.keys().any(is_peer)
+                || earlier == MAX_FAILED_SPILLS
+                || (earlier > 0 && !await_peers(node, slices, failed_worker).await)
+            {
                 return Err(Failure::Sql(failure.into()));
             }
-            self.without_disk.push(failed_worker);
+            self.without_disk.insert(failed_worker, earlier + 1);
         }
         tracing::debug!(%failure, "a query goes on without a worker");
         self.avoid(failed_worker);
@@ -160,6 +187,20 @@ impl RetryState {
         }
         Ok(())
     }
+}
+
+/// Waits while `worker` has the only current copy of any of the slices. False if that lasts.
+async fn await_peers(node: &Node, slices: &[SliceId], worker: WorkerId) -> bool {
+    let is_needed = || {
+        let map = node.council.map();
+        slices.iter().any(|&slice| map.roles(slice).copies().all(|copy| copy.worker == worker))
+    };
+    let waiting = async {
+        while is_needed() {
+            sleep(PAUSE).await;
+        }
+    };
+    timeout(PEER_TIMEOUT, waiting).await.is_ok()
 }
 
 /// Waits while all the copies are silent of any of the slices that `failed_worker` holds, and fails

@@ -50,7 +50,7 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::pools::PriorityPool;
 use crate::spool::Spool;
-use crate::transport::{CachedBroadcast, FragmentId, Request, Task, plan_bytes};
+use crate::transport::{CachedBroadcast, Copies, FragmentId, Request, Task, plan_bytes};
 
 /// How long a task runs before its worker is probed, and how long the worker then has to answer.
 /// Both are shorter if other tasks have shown that no more is needed.
@@ -242,6 +242,14 @@ impl<W: Work> Scatter<W> {
             .err_into::<datafusion::common::DataFusionError>()
             .try_flatten()
             .boxed()
+    }
+
+    /// The same for an intermediate aggregator, which chooses among the copies that it is given.
+    pub fn among(caller: Caller, job: W, copies: Copies) -> BoxStream<'static, Result<W::Answer>> {
+        let retry_state = RetryState::knowing(&copies);
+        let slices = copies.roles.iter().map(|(&slice, roles)| (slice, roles));
+        let assignments = retry_state.choose_copies(&caller.node, slices);
+        Scatter::start(caller, job, Some(copies.roles), assignments, &retry_state)
     }
 
     /// Gets the first pages for one request's slices, from its worker or else from the other

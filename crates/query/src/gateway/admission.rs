@@ -38,7 +38,7 @@ use understudy_values::{SqlError, SqlState};
 
 use super::Usage;
 use crate::UserId;
-use crate::memory::MemoryMode;
+use crate::memory::{MemoryMode, Round};
 
 /// A commit's every message waits behind the short tasks that share its worker's core.
 const SHORT_TASKS_PER_CORE: f64 = 32.0;
@@ -207,7 +207,7 @@ impl Admission {
         let queues = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
         let one = Claim::Slots(1);
         let (wanted, claim) = match (memory_mode, demand) {
-            (MemoryMode::Exclusive { .. }, _) => {
+            (MemoryMode::Exclusive(_), _) => {
                 let both = [&self.for_readers, &self.for_lock_holders];
                 (both.iter().flat_map(|all| all.large.values().rev()).collect(), Claim::Exclusive)
             }
@@ -228,7 +228,7 @@ impl Admission {
         for queue in wanted {
             permits.push(queue.acquire(user, claim).await);
         }
-        if let MemoryMode::Exclusive { setbacks, .. } = memory_mode {
+        if let MemoryMode::Exclusive(Round { setbacks, .. }) = memory_mode {
             // Its slots may have expired under it last time, and let in those that crowded it out.
             let more = SLOT_TIMEOUT * (2u32.pow(setbacks.0) - 1);
             permits.iter().for_each(|permit| permit.renew(more));
@@ -308,7 +308,7 @@ mod tests {
         assert_eq!(scans.len(), 4);
         assert!(try_to_enter(Demand::Short(1), MemoryMode::InMemory, false).is_some());
         assert!(try_to_enter(Demand::Scanning, MemoryMode::InMemory, true).is_some());
-        let alone = MemoryMode::Exclusive { setbacks: Setbacks(0), is_frugal: false };
+        let alone = MemoryMode::Exclusive(Round::default());
         assert!(try_to_enter(Demand::Heavy, alone, false).is_none());
     }
 
@@ -319,7 +319,10 @@ mod tests {
             let _alone = admission
                 .enter(
                     Demand::Steady,
-                    MemoryMode::Exclusive { setbacks: Setbacks(setbacks), is_frugal: false },
+                    MemoryMode::Exclusive(Round {
+                        setbacks: Setbacks(setbacks),
+                        ..Round::default()
+                    }),
                     &queueing,
                 )
                 .await;

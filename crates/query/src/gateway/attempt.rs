@@ -17,7 +17,7 @@ use super::subplans::Frame;
 use super::{Gateway, Reuse, direct, explain, stages};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Caller, RetryState};
-use crate::memory::MemoryMode;
+use crate::memory::{MemoryMode, Savings};
 use crate::node::Node;
 use crate::operators::{
     Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, Steps, effects_within,
@@ -82,12 +82,13 @@ impl Attempt {
     ) -> Arc<Attempt> {
         let node = gateway.node.clone();
         let (executes, is_analyzed) = (running != Running::Not, running == Running::Measured);
+        let Savings { is_cautious, is_frugal } = retry_state.memory_mode.savings();
         let query = QueryId {
             gateway: node.host.node,
             number: node.host.random(),
             user: queueing.user,
             is_analyzed,
-            is_frugal: retry_state.memory_mode.is_frugal(),
+            is_frugal,
             holds_locks: view.holds_locks,
         };
         retry_state.note_attempt(query.number);
@@ -104,7 +105,7 @@ impl Attempt {
         let context = PlanContext {
             node: node.clone(),
             layout: node.council.map().layout.clone(),
-            tuning: gateway.tuning.clone(),
+            tuning: if is_cautious { gateway.tuning.cautious() } else { gateway.tuning.clone() },
             snapshot: view.snapshot,
             executes,
             spills_joins: retry_state.memory_mode > MemoryMode::InMemory,

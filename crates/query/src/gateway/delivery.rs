@@ -9,10 +9,12 @@
 //! rest of a result is held too once its hashes no longer fit in memory. The first few thousand
 //! rows of any result are also held, so a short result needs no hashes at all.
 //!
-//! A client that stops reading would keep its query's hash tables and sorted rows on the workers
-//! for ever. Once a worker is short of memory, such an attempt is *suspended*: it is dropped, and
-//! is run again into the spool if the client reads on.
+//! A client that stops reading would keep its query's pages, hash tables and sorted rows for ever,
+//! here and on the workers. Once any of them is short of memory, such an attempt is *suspended*: it
+//! is dropped, and is run again if the client reads on. So that this cannot go on for ever, the
+//! rest of a result that is costly or has often been suspended then goes into the spool.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +30,8 @@ use futures::SinkExt;
 use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
 use tokio::sync::Notify;
-use understudy_budget::Budget;
+use tokio::time::timeout;
+use understudy_budget::{Budget, is_nearly_full};
 use understudy_functions::for_each_encoded_row;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -41,6 +44,8 @@ use crate::spool::Spool;
 const ROWS_HELD_FIRST: usize = 4096;
 const MAX_SENT_HASHES: usize = 16 << 20;
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// A result without joins or sorts is streamed again after so many suspensions.
+const SUSPENSIONS_OF_A_SCAN: usize = 3;
 
 /// The hash, and the count that goes with it after a failure.
 const SENT_HASH_BYTES: usize = size_of::<u128>() + size_of::<u32>();
@@ -51,9 +56,10 @@ pub(super) struct Delivery {
     policy: Policy,
     sent_hashes: Vec<u128>,
     reservation: MemoryReservation,
-    /// Present if the plan holds rows on the workers.
+    /// Present if an attempt can be suspended.
     memory_pressure: Option<Arc<Notify>>,
-    was_suspended: bool,
+    /// How many more suspensions it takes until the rest is held.
+    suspensions_left: usize,
     has_sent: bool,
 }
 
@@ -86,10 +92,9 @@ impl Delivery {
         };
         let reservation =
             MemoryConsumer::new("SentHashes").with_can_spill(true).register(&runtime.memory_pool);
-        let holds_rows =
+        let is_costly =
             plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_) | LogicalPlan::Sort(_))));
-        let may_suspend =
-            matches!((&policy, holds_rows), (Policy::StreamWithReceipts(_), Ok(true)));
+        let may_suspend = matches!(policy, Policy::StreamWithReceipts(_));
         let memory_pressure = may_suspend.then(|| gateway.memory_pressure.clone());
         Delivery {
             client,
@@ -98,7 +103,11 @@ impl Delivery {
             sent_hashes: Vec::new(),
             reservation,
             memory_pressure,
-            was_suspended: false,
+            suspensions_left: if matches!(is_costly, Ok(false)) {
+                SUSPENSIONS_OF_A_SCAN + 1
+            } else {
+                1
+            },
             has_sent: false,
         }
     }
@@ -115,7 +124,7 @@ impl Delivery {
             outstanding: self.sent_hashes.len(),
         };
         let mut held = Spool::new(&self.runtime);
-        let mut streaming = !matches!(self.policy, Policy::Hold) && !self.was_suspended;
+        let mut streaming = !matches!(self.policy, Policy::Hold) && self.suspensions_left > 0;
         let mut unreserved_rows = 0;
         while let Some(mut batch) = batches.try_next().await? {
             if sent_before.outstanding > 0 {
@@ -123,7 +132,14 @@ impl Delivery {
                     sent_before.remove_from(&batch, &self.hashes(&batch)?, &self.sent_hashes)?;
             }
             unreserved_rows += batch.num_rows();
-            held.push(batch)?;
+            match held.push(batch).map_err(Failure::from) {
+                // It did without the disk until it was suspended, and can again.
+                Err(failure) if self.suspensions_left == 0 && failure.is_of_disk() => {
+                    self.suspensions_left = usize::MAX;
+                    return Ok(Progress::Suspended);
+                }
+                outcome => outcome?,
+            }
             let flowing = !self.sent_hashes.is_empty()
                 || held.rows > ROWS_HELD_FIRST
                 || matches!(self.policy, Policy::Stream);
@@ -133,7 +149,7 @@ impl Delivery {
                     attempt.leave_admission();
                     for batch in std::mem::replace(&mut held, Spool::new(&self.runtime)).drain()? {
                         if !self.wait_unless_memory_is_short().await? {
-                            self.was_suspended = true;
+                            self.suspensions_left -= 1;
                             return Ok(Progress::Suspended);
                         }
                         let batch = batch?;
@@ -177,7 +193,8 @@ impl Delivery {
         let Some(memory_pressure) = self.memory_pressure.clone() else { return Ok(true) };
         let is_in_the_way = async {
             tokio::time::sleep(STALLED_AFTER).await;
-            memory_pressure.notified().await;
+            let mut elsewhere = pin!(memory_pressure.notified());
+            while !is_nearly_full() && timeout(STALLED_AFTER, &mut elsewhere).await.is_err() {}
         };
         tokio::select! {
             biased;

@@ -47,7 +47,7 @@ pub(super) fn in_groups<W: Work>(
             return Ok(only.clone().into());
         }
         let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
-        let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
+        let copies = attempt.retry_state.copies(&map, slices.iter().map(|&(slice, _)| slice));
         let (worker, _) = group[turn % group.len()];
         Ok(TaskRequest { assignment: (worker, slices), for_aggregator: Some(instruct(copies)?) })
     };

@@ -22,6 +22,7 @@ use super::subplans::Frame;
 use super::{Attempt, Explanation, Gateway, Queueing, Reuse, explain, small_tables};
 use crate::dispatch::RetryState;
 use crate::failure::Failure;
+use crate::memory::Savings;
 use crate::operators::{Plan, Sink};
 use crate::planner::{
     BoundPlan, Estimator, Materializations, PlanKey, ReusablePlan, arrange, distribute,
@@ -172,18 +173,21 @@ impl Query {
                 LogicalPlan::Join(_) | LogicalPlan::Sort(_) | LogicalPlan::Window(_) => true,
                 _ => false,
             });
-            // Once it has lost workers, each of the others may have several of its tasks.
-            let can_save = can_spill || retry_state.has_failures();
+            let possible = Savings {
+                is_cautious: has(|node| {
+                    use LogicalPlan::{Aggregate, Join, Union, Window};
+                    matches!(node, Aggregate(_) | Join(_) | Union(_) | Window(_))
+                }),
+                // Any scan may have several tasks or threads on one worker.
+                is_frugal: can_spill || !self.plan.reads().is_empty(),
+            };
             retry_state.memory_mode =
-                retry_state.memory_mode.after(error, has_join, can_save).ok_or(failure)?;
+                retry_state.memory_mode.after(error, has_join, possible).ok_or(failure)?;
             return Ok(());
         }
-        if let Failure::Sql(error) = &failure
-            && [SqlState::DISK_FULL, SqlState::IO_ERROR].contains(&error.state)
-            && retry_state.holds_rows()
-            && !std::mem::replace(&mut retry_state.cannot_deposit, true)
-        {
-            // Without deposits it needs less of the gateway's disk, and may yet finish.
+        if failure.is_of_disk() && retry_state.holds_rows() {
+            // It may have needed the gateway's disk only to make further failures cost less.
+            retry_state.cannot_deposit = true;
             return Ok(());
         }
         if matches!(failure, Failure::DamagedAtGateway(_))
@@ -222,7 +226,7 @@ impl Query {
             .filter_map(|((table, _), size)| Some((table.id, size?)))
             .collect();
         let mut retry_state = retry_state.clone();
-        if retry_state.holds_rows() || self.gateway.tuning.always_spools {
+        if retry_state.keeps_failing() || self.gateway.tuning.always_spools {
             if let Some(sink) = &mut sink {
                 sink.local_row_ids = placing_row_id(self.plan.outline(), sink)?;
             }
@@ -232,7 +236,9 @@ impl Query {
                 && !retry_state.cannot_deposit;
             retry_state.deposits_rows = deposits;
             retry_state.deposits_exchanges = deposits && !repeat;
-            retry_state.spools_exchanges = deposits || repeat;
+            // The gateway copies its rows of a spooled exchange, which for a write are only counts.
+            let can_copy = sink.is_some() || !retry_state.cannot_deposit;
+            retry_state.spools_exchanges = deposits || (repeat && can_copy);
         }
         let workers = node.council.map().layout.worker_count();
         let attempt = Attempt::new(

@@ -38,7 +38,8 @@ pub(super) fn gather(
 ) -> Batches {
     // A task is one thread, so a large write has one for each slice.
     let slices: usize = assignments.iter().map(|(_, slices)| slices.len()).sum();
-    if fragment.rows >= attempt.context.tuning.rows_per_task * slices as f64 {
+    let is_large = fragment.rows >= attempt.context.tuning.rows_per_task * slices as f64;
+    if is_large && !attempt.caller.query.is_frugal {
         let singly = |(worker, slices): Assignment| {
             slices.into_iter().map(move |slice| (worker, vec![slice]))
         };

@@ -93,10 +93,8 @@ fn in_passes(
     let values = || passes.iter().map(|(value, _)| value);
     let are_few =
         |value| estimate.combinations(keys.iter().chain([value])) <= FEW_VALUES.min(max_rows);
-    let is_flat = |it: &Expression| it.data_type(&rows.schema()).is_ok_and(|it| !it.is_nested());
     if estimate.rows <= max_rows
         || values().all(are_few)
-        || !keys.iter().chain(values()).all(is_flat)
         || !is_deterministic(node)
         || (!groups.is_single() && keys.len() > MAX_KEYS_OF_SETS)
     {

@@ -18,8 +18,9 @@
 //! one attempt at one snapshot. Most can be made into a [`ReusablePlan`], from which later attempts
 //! with other values get theirs without planning.
 //!
-//! Two invariants hold. Estimates decide only speed, so every choice gives the same rows. And every
-//! node has one partition, because parallelism comes from tasks.
+//! Two invariants hold. Estimates decide only speed: every choice gives the same rows, and a query
+//! that runs out of memory gets a [cautious](Tuning::cautious) plan. And every node has one
+//! partition, because parallelism comes from tasks.
 //!
 //! There is no exhaustive search over join orders, and there are no stored statistics or
 //! histograms: sizes come from samples of a few workers. A plan names no workers either. Its tasks

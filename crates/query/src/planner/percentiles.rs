@@ -6,7 +6,8 @@
 //! pass moves the rows of a percentile. The first pass for a mode counts each distinct value, which
 //! is an ordinary aggregation that can shuffle and spill.
 //!
-//! The bounds hold only if both passes see the same rows, so the input must be repeatable.
+//! The bounds hold only if both passes see the same rows, so the input is either repeatable, or is
+//! [computed once](ReadOften).
 
 use std::sync::Arc;
 
@@ -20,7 +21,8 @@ use understudy_functions::OrderStatistic;
 use super::aggregation::{Call, aggregate, beside_groups, call, group_by};
 use super::estimate::Estimator;
 use super::lineage::{column_of, is_deterministic, is_repeatable};
-use crate::operators::{Expression, Plan};
+use super::materialized::ReadOften;
+use crate::operators::{Expression, Operation, Plan};
 
 /// Adds the first pass wherever a group is expected to have more than `max_values` distinct values.
 pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_values: f64) -> Result<Plan> {
@@ -56,10 +58,14 @@ fn with_bounds(node: &Plan, estimator: &Estimator, max_values: f64) -> Result<Op
     if (percentiles.is_empty() && modes.is_empty())
         || *partial.mode() != AggregateMode::Partial
         || !partial.group_expr().is_single()
-        || !(is_deterministic(node) && is_repeatable(rows))
+        || !is_deterministic(node)
     {
         return Ok(None);
     }
+    let is_read_again = is_repeatable(rows) || ReadOften::of(rows).is_some();
+    let Some(rows) = &is_read_again.then(|| rows.clone()).or_else(|| ReadOften::over(rows)) else {
+        return Ok(None);
+    };
 
     let mut input = rows.clone();
     if !percentiles.is_empty() {

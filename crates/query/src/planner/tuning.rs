@@ -1,7 +1,7 @@
 //! The planner's thresholds.
 
-/// The sizes at which plans change their shape. They decide only speed, and tests lower them to
-/// reach every shape with few rows.
+/// The sizes at which plans change their shape. They decide only speed and the use of memory, and
+/// tests lower them to reach every shape with few rows.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// Up to this many rows are grouped at the gateway, where that takes less time than to set up a
@@ -52,6 +52,9 @@ pub struct Tuning {
     /// disk. Neither the gain nor that cost was measured apart. Turn it on to test spooling without
     /// failures. See `journal/one-exchange.md`.
     pub always_spools: bool,
+    /// Whether the joins that run at the gateway go through its disk, as those on workers do once a
+    /// query has run out of memory. That is left to a [cautious](Self::cautious) plan.
+    pub spills_at_gateway: bool,
     /// Runs even fragments without exchanges as stages. It gains nothing, and is off because short
     /// queries take 1.15 to 1.7 times as long. Turn it on to measure what sending them straight
     /// saves. See `journal/distributing-plans.md`.
@@ -81,6 +84,7 @@ impl Default for Tuning {
             min_streams: 1024,
             rows_per_stream: 20e3,
             always_spools: false,
+            spills_at_gateway: false,
             #[cfg(test)]
             always_staged: false,
         }
@@ -95,6 +99,21 @@ impl Tuning {
             return false;
         }
         true
+    }
+
+    /// For a query that has run out of memory, perhaps because its estimates were wrong. Whatever
+    /// they are, its work is shared among the workers, and takes a form that can spill.
+    pub(crate) fn cautious(&self) -> Tuning {
+        Tuning {
+            gather_rows: 0.0,
+            gather_bytes: 0.0,
+            // A worker holds several copies of these for each task, and can spill none.
+            gateway_broadcast_bytes: self.gateway_broadcast_bytes.min(32e3),
+            exchange_bytes: 0.0,
+            max_percentile_values: 0.0,
+            spills_at_gateway: true,
+            ..self.clone()
+        }
     }
 
     /// Runs every plan as it would be run if it were reused. Of small tables, some workers then

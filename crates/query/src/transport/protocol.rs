@@ -55,7 +55,12 @@ pub(crate) struct Task {
 }
 
 /// Where the copies of some slices are. Only a gateway follows the whole map.
-pub(crate) type Copies = BTreeMap<SliceId, Roles>;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Copies {
+    pub roles: BTreeMap<SliceId, Roles>,
+    /// How often each worker has failed the query.
+    pub failures: BTreeMap<WorkerId, usize>,
+}
 
 /// What is asked of all of a fragment's workers in pushback.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -204,7 +209,7 @@ pub(crate) struct WhichEnded {
     /// cancelled may never send a page.
     pub queries: Vec<(QueryId, Duration)>,
     /// Whether queries hold more than half of the worker's memory for them, or one has just been
-    /// crowded out.
+    /// crowded out, or the whole worker is nearly full.
     pub is_short_of_memory: bool,
 }
 

@@ -12,7 +12,7 @@ use understudy_storage::{Allowance, Few, TableView};
 use understudy_values::held_bytes;
 use understudy_worker::Worker;
 
-use crate::dispatch::{Caller, RetryState, Scatter};
+use crate::dispatch::{Caller, Scatter};
 use crate::failure::Failure;
 use crate::operators::Scan;
 use crate::pools::{PriorityPool, PriorityPools};
@@ -31,10 +31,7 @@ pub(super) async fn from_group(
     read: Read,
     copies: Copies,
 ) -> Result<Vec<Scanned>, Failure> {
-    let retry_state = RetryState::default();
-    let slices = copies.iter().map(|(&slice, roles)| (slice, roles));
-    let assignments = retry_state.choose_copies(&caller.node, slices);
-    Ok(Scatter::start(caller, read, Some(copies), assignments, &retry_state).try_concat().await?)
+    Ok(Scatter::among(caller, read, copies).try_concat().await?)
 }
 
 /// Reads this worker's copies of the slices.

@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
@@ -22,12 +22,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use understudy_values::{held_bytes, reserve};
 
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};
+use crate::memory::is_frugal;
 use crate::node::{Node, provided};
 use crate::operators::{Expression, Operation, Plan};
 
-const USUAL_BATCH_ROWS: usize = 8192;
+pub(super) const USUAL_BATCH_ROWS: usize = 8192;
 /// The rows in each batch of a join that has arrays on either side.
 const ARRAY_JOIN_ROWS: usize = 32;
+/// The same for a frugal hash join that gives texts.
+const FRUGAL_JOIN_ROWS: usize = 16;
 const VALUE_BYTES: usize = size_of::<u128>();
 
 /// Puts a [`Metered`] node over those of `plan`'s inputs that need one. Gives the size of batch
@@ -61,6 +64,21 @@ pub(crate) fn limit_repetition(plan: &Plan, inputs: &mut [Plan]) -> Result<Optio
         *input = Metered { rows, copies }.in_place_of(input, vec![input.clone()]);
     }
     Ok(None)
+}
+
+/// A hash join keeps the rows that it finds until they fill a batch, however wide they are. So in a
+/// frugal attempt this gives a small size of batch for it, and shields its inputs from that.
+pub(crate) fn limit_joined_texts(plan: &Plan, inputs: &mut [Plan]) -> Option<usize> {
+    let is_text =
+        |it: &FieldRef| matches!(it.data_type(), DataType::Utf8View | DataType::BinaryView);
+    if !(plan.is::<HashJoinExec>() && is_frugal() && plan.schema().fields().iter().any(is_text)) {
+        return None;
+    }
+    for input in inputs {
+        let whole = Metered { rows: usize::MAX, copies: Copies::Each(0) };
+        *input = whole.in_place_of(input, vec![input.clone()]);
+    }
+    Some(FRUGAL_JOIN_ROWS)
 }
 
 /// What a node makes of each row that it is given, whatever the row holds.

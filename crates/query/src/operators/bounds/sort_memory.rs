@@ -20,11 +20,11 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
-use understudy_budget::Budget;
 use understudy_values::held_bytes;
 
 use super::kept_values::{array_keys, limit_kept_values};
 use crate::batches::{Batches, copy_rows};
+use crate::memory::is_frugal;
 use crate::node::{Node, provided};
 use crate::operators::packed_sort::sorted;
 use crate::operators::{Given, Operation, Plan, with_like_inputs};
@@ -94,10 +94,6 @@ impl SizedSort {
                 .execute(0, context)
         })
     }
-}
-
-fn is_frugal() -> bool {
-    Budget::current().is_some_and(|budget| budget.is_frugal())
 }
 
 /// Runs a node. A grouping that spills merges its runs as a sort does, so in a frugal attempt its

@@ -170,7 +170,8 @@ impl Location {
     /// Deposits all the rows that `source` gives, and counts them. They are kept for as long as the
     /// result or a clone of it is.
     pub async fn deposit(node: &Node, rows: Batches, source: &Fragment) -> Result<(Self, usize)> {
-        let kept = node.deposits.keep(node.host.random(), &node.spills, rows).await?;
+        let pool = &node.state().runtime_env().memory_pool;
+        let kept = node.deposits.keep(node.host.random(), &node.spills, pool, rows).await?;
         let (number, pages, rows) = (kept.number, kept.pages(), kept.rows);
         if pages == 0 {
             return Ok((Location::Workers(Vec::new()), 0));

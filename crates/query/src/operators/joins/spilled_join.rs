@@ -2,11 +2,12 @@
 //!
 //! If the hashed side proves small after all, nothing changes. Otherwise both sides are partitioned
 //! into files by the hash of their keys, so rows that match are in files of one number. The files
-//! are then joined a few at a time. This is put into a plan on the worker, by a sink or by
+//! are then joined a few at a time. This is put into a plan where it runs, by a sink or by
 //! [`Spilling`].
 //!
 //! A file that is too large is partitioned again. That cannot divide the rows of one key,
-//! or those whose keys are null, so a file with most of the rows goes to a [`LoopJoin`].
+//! or those whose keys are null, so a file with most of the rows goes to a [`LoopJoin`]. So does a
+//! cross join.
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::{SpillFile, TaskContext};
-use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics, Time};
 use datafusion::physical_plan::repartition::BatchPartitioner;
 use datafusion::physical_plan::{ExecutionPlanProperties, SpillManager};
@@ -38,10 +39,12 @@ const PIECE_SHARE: usize = 32;
 
 pub(crate) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
     let replace = |node: Plan| {
-        if divisible_join(&node).is_none() {
+        let (schema, sides) = (node.schema(), node.children().into_iter().cloned().collect());
+        if node.is::<CrossJoinExec>() && node.output_ordering().is_none() {
+            return Ok(Transformed::yes(LoopJoin::standing_in_for(&node, sides)));
+        } else if divisible_join(&node).is_none() {
             return Ok(Transformed::no(node));
         }
-        let (schema, sides) = (node.schema(), node.children().into_iter().cloned().collect());
         Ok(Transformed::yes(SpilledJoin { join: node, depth: 0 }.plan(schema, sides)))
     };
     plan.transform_up(replace).data()

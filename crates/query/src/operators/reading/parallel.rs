@@ -201,6 +201,10 @@ impl Operation for Parallel {
 
 /// The task's share of the worker's cores, of which a priority pool has two threads for each.
 pub(crate) fn threads_for(running: &RunningTask) -> usize {
+    // Each would hold a batch of its own, even if they took turns.
+    if running.caller.query.is_frugal {
+        return 1;
+    }
     let node = &running.caller.node;
     let layout = &node.council.map().layout;
     (node.settings.threads * running.task.slices.len() * layout.worker_count())

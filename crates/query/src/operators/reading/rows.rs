@@ -277,6 +277,14 @@ impl Rows {
         }
     }
 
+    /// Keeps the first `count` rows, and gives any others.
+    pub(super) fn split_off(&mut self, count: usize) -> Option<Rows> {
+        let mut rest = (self.len > count).then(|| self.clone())?;
+        rest.retain(&Chosen::listed(Vec::from_iter(count as u32..self.len as u32)));
+        self.retain(&Chosen::listed(Vec::from_iter(0..count as u32)));
+        Some(rest)
+    }
+
     /// As [`Selection::retain_integers`].
     pub fn retain_integers(
         &mut self,

@@ -27,6 +27,9 @@ use crate::operators::{Operation, Plan, RunningTask, Scan};
 use crate::pools::{processor_time, yielding};
 use crate::transport::Count;
 
+/// A frugal attempt computes from so many rows at a time, since each may give a long value.
+const FRUGAL_ROWS: usize = 1024;
+
 pub(crate) struct Source {
     input: Input,
     steps: Vec<Step>,
@@ -75,6 +78,7 @@ impl Source {
             selector: None,
             slice: None,
             sparse: Concatenator::default(),
+            rest: None,
         };
         Ok(Source { input: Input::Blocks(Box::new(blocks)), steps: Vec::new() })
     }
@@ -204,6 +208,8 @@ struct Blocks {
     /// computed from them has its fixed cost once.
     sparse: Concatenator,
     groups: Option<Groups>,
+    /// What a frugal attempt has yet to take of the last rows.
+    rest: Option<Rows>,
 }
 
 /// What one thread has in hand of a scan that may give the [groups of a view](Grouped).
@@ -255,8 +261,21 @@ impl Blocks {
         Ok(())
     }
 
-    /// Goes on to the next block that has rows, or to the end of a part.
     fn turn(&mut self, settle: &mut dyn FnMut(&Zone<'_>) -> bool) -> Result<Turn> {
+        let mut turn = match self.rest.take() {
+            Some(rest) => Turn::Rows(rest),
+            None => self.advance(settle)?,
+        };
+        if let Turn::Rows(rows) = &mut turn
+            && self.running.caller.query.is_frugal
+        {
+            self.rest = rows.split_off(FRUGAL_ROWS);
+        }
+        Ok(turn)
+    }
+
+    /// Goes on to the next block that has rows, or to the end of a part.
+    fn advance(&mut self, settle: &mut dyn FnMut(&Zone<'_>) -> bool) -> Result<Turn> {
         let next = |it: &mut Groups| it.ready.pop().or_else(|| self.shared.bundles.lock().pop());
         if let Some(batch) = self.groups.as_mut().and_then(next) {
             return Ok(self

@@ -114,7 +114,11 @@ impl Distributor<'_> {
             return Ok(placed);
         }
         let gathered = sides.map(|side| self.gather(side, None).plan);
-        Ok(Placed::at_gateway(rebuild_join(node, gathered, self.is_worth_indexing(node, &join))?))
+        let mut plan = rebuild_join(node, gathered, self.is_worth_indexing(node, &join))?;
+        if self.context.tuning.spills_at_gateway && can_run_first(&plan) {
+            plan = Spilling.plan(plan.schema(), vec![plan]);
+        }
+        Ok(Placed::at_gateway(plan))
     }
 
     /// Both sides on workers, if one is at the gateway, and the other is too large to be brought

@@ -20,8 +20,8 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions, UInt32Array,
-    new_null_array,
+    ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions,
+    UInt32Array, new_null_array,
 };
 use datafusion::arrow::compute::{concat_batches, take};
 use datafusion::arrow::datatypes::{FieldRef, Schema, SchemaRef};
@@ -30,7 +30,7 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_join_schema};
-use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use futures::stream::Peekable;
 use futures::{StreamExt, TryStreamExt, stream};
 use understudy_values::{checkpoint, held_bytes};
@@ -107,7 +107,7 @@ enum Taken<'r> {
 }
 
 impl LoopJoin {
-    /// Does over `inputs` what `join` does, which is DataFusion's hash join or its nested loop.
+    /// Does over `inputs` what `join` does, which is any of DataFusion's three.
     pub fn standing_in_for(join: &Plan, inputs: Vec<Plan>) -> Plan {
         let (mut on, mut nulls) = (Vec::new(), NullEquality::NullEqualsNothing);
         let (kind, filter, projection) = match join.downcast_ref::<HashJoinExec>() {
@@ -115,6 +115,7 @@ impl LoopJoin {
                 (on, nulls) = (join.on().to_vec(), join.null_equality());
                 (*join.join_type(), join.filter(), join.projection.as_deref())
             }
+            None if join.is::<CrossJoinExec>() => (JoinType::Inner, None, None),
             None => {
                 let join = join.downcast_ref::<NestedLoopJoinExec>().expect("it is a join");
                 (*join.join_type(), join.filter(), join.projection().as_deref())
@@ -168,6 +169,15 @@ impl LoopJoin {
         self.output(sides, given.len(), Some(is_matched))
     }
 
+    /// About what the indexes take for the elements of these left rows' arrays.
+    fn element_bytes(&self, rows: &RecordBatch) -> usize {
+        let of_elements = |it: &&Lookup| matches!(it.element, Some((0, _)));
+        let indexes = self.lookups.all.iter().filter(of_elements).count();
+        let arrays = rows.columns().iter().filter_map(|column| column.as_list_opt::<i32>());
+        let elements = arrays.map(|it| (it.offsets()[rows.num_rows()] - it.offsets()[0]) as usize);
+        BYTES_PER_ENTRY * indexes.min(MAX_EXPECTED_INDEXES) * elements.sum::<usize>()
+    }
+
     fn no_rows(&self) -> RecordBatch {
         self.no_rows.clone()
     }
@@ -218,9 +228,18 @@ impl Operation for LoopJoin {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let batch_rows = context.session_config().batch_size();
+        let max_bytes = provided::<Node>(&context)?.settings.memory_bytes / BLOCK_SHARE;
+        let join = self.clone();
+        let within_block = move |rows: RecordBatch| {
+            let blocks = join.element_bytes(&rows).div_ceil(max_bytes).max(1);
+            let each = rows.num_rows().div_ceil(blocks);
+            cut(rows, each)
+        };
+        let left = inputs[0].execute(0, context.clone())?.map_ok(within_block).try_flatten();
         let run = Run {
             join: self,
-            left: inputs[0].execute(0, context.clone())?.boxed().peekable(),
+            max_bytes,
+            left: left.boxed().peekable(),
             left_schema: inputs[0].schema(),
             right: inputs[1].execute(0, context.clone())?,
             context,
@@ -242,6 +261,8 @@ impl Operation for LoopJoin {
 struct Run {
     join: Arc<LoopJoin>,
     context: Arc<TaskContext>,
+    /// The size of a block.
+    max_bytes: usize,
     left: Peekable<Batches>,
     left_schema: SchemaRef,
     /// The right rows that the block has yet to meet.
@@ -293,7 +314,7 @@ impl Run {
     }
 
     async fn start_block(&mut self) -> Result<()> {
-        let max_bytes = provided::<Node>(&self.context)?.settings.memory_bytes / BLOCK_SHARE;
+        let max_bytes = self.max_bytes;
         let memory = MemoryConsumer::new(LoopJoin::NAME).register(self.context.memory_pool());
         let index_bytes = BYTES_PER_ENTRY * self.join.lookups.all.len().min(MAX_EXPECTED_INDEXES);
         let (mut batches, mut rows, mut expanded_bytes) = (Vec::new(), 0, 0);
@@ -309,6 +330,7 @@ impl Run {
                 bytes.min(batch.get_array_memory_size()) + BYTES_PER_ROW * batch.num_rows(),
             )?;
             expanded_bytes += bytes + (BYTES_PER_ROW + index_bytes) * batch.num_rows();
+            expanded_bytes += self.join.element_bytes(&batch);
             rows += batch.num_rows();
             batches.push(batch);
         }

@@ -1,0 +1,151 @@
+//! Work that is larger than its nodes' memory is answered, whatever the planner has expected of it
+//! and however wide its rows are.
+
+use tokio_postgres::Client;
+
+use crate::support::{System, rows};
+
+/// Every row passes it, and the planner expects one in a thousand to.
+const MISJUDGED: &str = "note LIKE '_%' AND note LIKE '__%' AND note LIKE '___%'";
+
+async fn start(worker_memory: &str) -> (System, Client) {
+    let workers = format!("worker_memory={worker_memory}");
+    let system =
+        System::start(&["--workers", "2", "--set", &workers, "--set", "gateway_memory=128MiB"]);
+    let client = system.connect().await;
+    (system, client)
+}
+
+/// The notes are 100 MB in all, and are in the order of their keys.
+async fn start_with_notes() -> (System, Client) {
+    let (system, client) = start("96MiB").await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, note text, tags int[])").await;
+    let values = "n, rpad(lpad(n::text, 6, '0'), 250, 'x'), ARRAY[n % 2]";
+    rows(&client, &format!("INSERT INTO t SELECT {values} FROM generate_series(1, 400000) n"))
+        .await;
+    (system, client)
+}
+
+#[tokio::test]
+async fn distinct_counts_spill_whatever_is_expected_of_their_rows() {
+    let (_system, client) = start_with_notes().await;
+    let counts = "SELECT count(DISTINCT k % 1000), count(DISTINCT note)";
+    let misjudged = format!("{counts} FROM t WHERE {MISJUDGED}");
+    assert_eq!(rows(&client, &misjudged).await, ["1000 400000"]);
+    assert_eq!(rows(&client, &format!("{counts} FROM t GROUP BY tags")).await, ["500 200000"; 2]);
+    let beside_lists = "SELECT sum(n), sum(length(list)) FROM
+        (SELECT count(DISTINCT note) n, string_agg(note, '') list FROM t GROUP BY k % 1000) s";
+    assert_eq!(rows(&client, beside_lists).await, ["400000 100000000"]);
+}
+
+#[tokio::test]
+async fn percentiles_are_bounded_whatever_is_expected_of_their_rows() {
+    let (_system, client) = start_with_notes().await;
+    let median = "left(percentile_disc(0.5) WITHIN GROUP (ORDER BY note), 6)";
+    let popular = "CASE WHEN k > 399000 THEN k END";
+    for (query, answer) in [
+        (format!("{median} FROM t WHERE {MISJUDGED}"), "200000"),
+        (format!("{median}, count(DISTINCT k % 1000) FROM t WHERE k * 2 > 0"), "200000 1000"),
+        (format!("{median} FROM t GROUP BY {popular} ORDER BY 1 LIMIT 1"), "199500"),
+        (format!("{median} FROM (SELECT max(note) note FROM t GROUP BY k) s"), "200000"),
+        ("left(mode() WITHIN GROUP (ORDER BY note), 6) FROM t".to_owned(), "000001"),
+    ] {
+        assert_eq!(rows(&client, &format!("SELECT {query}")).await, [answer]);
+    }
+}
+
+#[tokio::test]
+async fn a_grouping_by_many_small_arrays_of_texts_fits_small_workers() {
+    let (_system, client) = start("128MiB").await;
+    let tags = "ARRAY['long long text ' || n % 50000, 'x'] tags";
+    rows(&client, &format!("CREATE TABLE t AS SELECT {tags} FROM generate_series(1, 300000) n"))
+        .await;
+    assert_eq!(rows(&client, "SELECT count(DISTINCT tags) FROM t").await, ["50000"]);
+}
+
+#[tokio::test]
+async fn a_join_of_wide_rows_takes_a_few_at_a_time() {
+    let (_system, client) = start("128MiB").await;
+    rows(&client, "CREATE TABLE document (id int PRIMARY KEY, owner int, body text)").await;
+    for first in (0..10_000).step_by(250) {
+        let values = format!("{first} + n, 0, repeat(md5(({first} + n)::text), 500)");
+        let insert = format!("INSERT INTO document SELECT {values} FROM generate_series(1, 250) n");
+        rows(&client, &insert).await;
+    }
+    rows(&client, "CREATE TABLE transfer (id int PRIMARY KEY, owner int)").await;
+    rows(&client, "INSERT INTO transfer SELECT n, 7 FROM generate_series(1, 10000) n").await;
+    rows(&client, "UPDATE document d SET owner = t.owner FROM transfer t WHERE t.id = d.id").await;
+    assert_eq!(rows(&client, "SELECT sum(owner) FROM document").await, ["70000"]);
+}
+
+#[tokio::test]
+async fn a_broadcast_that_is_too_large_for_the_workers_is_not_sent_again() {
+    let (_system, client) = start("128MiB").await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, note text)").await;
+    rows(&client, "INSERT INTO t SELECT n, '' FROM generate_series(1, 200000) n").await;
+    let staged = "SELECT n, repeat(md5(n::text), 20) note FROM generate_series(1, 20000) n";
+    rows(&client, &format!("CREATE TABLE staged AS {staged}")).await;
+    let upsert = "INSERT INTO t SELECT * FROM staged ORDER BY n LIMIT 15000
+        ON CONFLICT (k) DO UPDATE SET note = excluded.note";
+    rows(&client, upsert).await;
+    assert_eq!(rows(&client, "SELECT sum(length(note)) FROM t").await, ["9600000"]);
+}
+
+#[tokio::test]
+async fn a_join_at_the_gateway_spills_and_so_does_a_cross_join() {
+    let (_system, client) = start("128MiB").await;
+    let notes = "(SELECT rpad(n::text, 500, 'x') note FROM generate_series(1, 300000) n OFFSET 0)";
+    let join = format!("SELECT count(*) FROM {notes} a JOIN {notes} b USING (note)");
+    assert_eq!(rows(&client, &join).await, ["300000"]);
+    let many = format!("(SELECT * FROM {notes} a WHERE {MISJUDGED})");
+    let cross = format!("SELECT sum(length(note) + n) FROM {many} a, generate_series(1, 2) n");
+    assert_eq!(rows(&client, &cross).await, ["300900000"]);
+}
+
+#[tokio::test]
+async fn a_join_on_the_elements_of_long_arrays_takes_them_in_blocks() {
+    let (_system, client) = start("128MiB").await;
+    let items = "(SELECT array_agg(n * 500 + i) FROM generate_series(0, 499) i)";
+    rows(&client, "CREATE TABLE basket (id int PRIMARY KEY, items int[])").await;
+    for first in (0..6000).step_by(500) {
+        let numbers = format!("generate_series({first}, {first} + 499) n");
+        rows(&client, &format!("INSERT INTO basket SELECT n, {items} FROM {numbers}")).await;
+    }
+    rows(&client, "CREATE TABLE item AS SELECT n * 100 id FROM generate_series(0, 49999) n").await;
+    let join = "SELECT count(*) FROM item LEFT JOIN basket b ON item.id = ANY (items)";
+    assert_eq!(rows(&client, &format!("{join} WHERE b.id IS NULL")).await, ["20000"]);
+}
+
+#[tokio::test]
+async fn a_scan_that_makes_long_values_fits_with_a_worker_down() {
+    let (system, client) = start("128MiB").await;
+    rows(&client, "CREATE TABLE t AS SELECT md5(n::text) note FROM generate_series(1, 100000) n")
+        .await;
+    system.kill("worker-0");
+    // The first run may be the one to find that the worker is dead.
+    for times in [300, 301] {
+        let query = format!("SELECT max(length(repeat(note, {times}))) FROM t");
+        assert_eq!(rows(&client, &query).await, [(32 * times).to_string()]);
+    }
+}
+
+#[tokio::test]
+async fn idle_cursors_of_plain_scans_give_way_and_then_read_on() {
+    let system = System::start(&["--workers", "4", "--set", "gateway_memory=256MiB"]);
+    let client = system.connect().await;
+    let notes = "SELECT n, repeat(md5(n::text), 2) note FROM generate_series(1, 800000) n";
+    rows(&client, &format!("CREATE TABLE t AS {notes}")).await;
+    let mut idle = Vec::new();
+    for _ in 0..24 {
+        let session = system.connect().await;
+        rows(&session, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t").await;
+        let first = rows(&session, "FETCH 10 FROM c").await;
+        idle.push((session, first));
+    }
+    let report = "SELECT count(*) FROM (SELECT DISTINCT note FROM t WHERE n <= 100000) s";
+    assert_eq!(rows(&client, report).await, ["100000"]);
+    let (oldest, mut all) = idle.swap_remove(0);
+    all.extend(rows(&oldest, "FETCH ALL FROM c").await);
+    let different = std::collections::HashSet::<_>::from_iter(&all).len();
+    assert_eq!((all.len(), different), (800_000, 800_000));
+}
