@@ -60,7 +60,8 @@ pub(super) struct Delivery {
     memory_pressure: Option<Arc<Notify>>,
     /// How many more suspensions it takes until the rest is held.
     suspensions_left: usize,
-    has_sent: bool,
+    /// Counted apart from their hashes, which some rows are sent without.
+    sent_rows: usize,
 }
 
 pub(super) enum Progress {
@@ -108,7 +109,7 @@ impl Delivery {
             } else {
                 1
             },
-            has_sent: false,
+            sent_rows: 0,
         }
     }
 
@@ -173,7 +174,7 @@ impl Delivery {
 
     /// Whether another attempt could leave out the rows that have been sent.
     pub fn can_resume(&self) -> bool {
-        !self.has_sent || matches!(self.policy, Policy::StreamWithReceipts(_))
+        self.sent_rows == self.sent_hashes.len()
     }
 
     /// Waits for the client of a suspended query to read on.
@@ -228,7 +229,7 @@ impl Delivery {
         if batch.num_rows() == 0 {
             return Ok(());
         }
-        self.has_sent = true;
+        self.sent_rows += batch.num_rows();
         awaiting_client(self.client.feed(batch)).await.map_err(Failure::internal)
     }
 }

@@ -1,4 +1,4 @@
-//! One node can write no temporary file, while others fail.
+//! One node can write no temporary file, or damages one.
 
 use tokio_postgres::Client;
 
@@ -55,4 +55,28 @@ async fn a_worker_that_cannot_spill_is_not_counted_twice_when_its_peer_restarts(
     let sorted = "SELECT * FROM t ORDER BY note";
     read_through_restarts(&system, &client, sorted, &["worker-0"]).await;
     assert!(system.directory.path().join("worker-0/spill").exists(), "the sort spills");
+}
+
+#[tokio::test]
+async fn damage_to_a_result_that_is_being_sent_repeats_no_row() {
+    let system = System::start(&["--workers", "2", "--set", "gateway_memory=128MiB"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (n int8 PRIMARY KEY)").await;
+    rows(&client, "INSERT INTO t SELECT generate_series(1, 1000000)").await;
+    let query = Vec::from_iter((0..4).map(|nth| format!("SELECT n, n + {nth} FROM t")));
+    rows(&client, &format!("BEGIN; DECLARE c CURSOR FOR {}", query.join(" UNION ALL "))).await;
+    // Once the hashes of the rows no longer fit, the rest is put in a file and sent from there.
+    let spills = system.directory.path().join("gateway-0/spill");
+    let file = loop {
+        assert_eq!(client.execute("MOVE 100000 FROM c", &[]).await.unwrap(), 100_000);
+        if let Some(file) = std::fs::read_dir(&spills).into_iter().flatten().next() {
+            break file.unwrap().path();
+        }
+    };
+    // These come from the held rows, so the file is complete.
+    rows(&client, "MOVE 100000 FROM c").await;
+    let mut bytes = std::fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(file, bytes).unwrap();
+    assert_eq!(refusal(&client, "MOVE ALL FROM c").await.0, "58030");
 }
