@@ -31,5 +31,7 @@ each starts while the workers are still dropping the one before, and would often
 
 ## Cost
 
-A query that can never fit takes up to six attempts, where it took four, and twice as many as before
-while it is also crowded out. Queries that fit at once are unchanged.
+A query that can never fit takes up to six attempts, where it took four. At first every round had
+all four, and eight such queries at once took 1.7 to 2.5 times as long to be refused (a debug build
+against a release). So a round whose first attempt is crowded out now skips to its last. Queries
+that fit at once are unchanged.

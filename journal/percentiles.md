@@ -56,8 +56,8 @@ A test takes all three aggregates of 4 million values with 64 MiB a node.
   scattered outliers around a dense cluster would leave the cluster in one bucket. That is counted
   memory, and ends in `53200`.
 - Two passes need an input that gives the same rows twice, and the planner trusts only scans,
-  filters and joins. Over anything else, and with grouping sets, a group's distinct values must fit,
-  at 16 bytes each for most types.
+  filters and joins. Over anything else, and with grouping sets, a group's distinct values had to
+  fit, until [those got their passes too](bugs/aggregates-miss-their-extra-pass.md).
 - Intervals, and fractions that depend on the group, still use the sorted array.
 - Each fraction of an array has a histogram of its own.
 

@@ -256,7 +256,9 @@ impl MemoryMode {
                 if savings == possible {
                     next_setbacks = setbacks.after(error);
                 }
-                match savings.next(possible) {
+                // With another round to come, those between the first and the last are left to it.
+                let skipping = |next| next_setbacks.map_or(next, |_| Savings::default());
+                match savings.next(possible).map(skipping) {
                     Some(savings) => Some(Exclusive(Round { setbacks, savings, next_setbacks })),
                     None => setbacks.after(error).or(next_setbacks).map(begin),
                 }
@@ -324,7 +326,7 @@ mod tests {
             };
             successors(Some(MemoryMode::InMemory), after).skip(1).count()
         };
-        assert_eq!(["by itself", blame(Crowd::Running)].map(attempts), [4, 32]);
+        assert_eq!(["by itself", blame(Crowd::Running)].map(attempts), [4, 7 * 2 + 4]);
     }
 
     #[test]

@@ -13,6 +13,9 @@ use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use super::lineage::column_of;
 use crate::operators::{Expression, Plan};
 
+/// The id of a grouping set has a bit for each key, and a pass may add a key.
+pub(super) const MAX_KEYS_OF_SETS: usize = 32;
+
 /// An aggregate function with its `FILTER`.
 pub(super) type Call = (Arc<AggregateFunctionExpr>, Option<Expression>);
 

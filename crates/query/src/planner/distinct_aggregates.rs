@@ -21,7 +21,7 @@ use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_functions::COUNT_TEXTS;
 
-use super::aggregation::{Call, aggregate, beside_groups, call, group_by};
+use super::aggregation::{Call, MAX_KEYS_OF_SETS, aggregate, beside_groups, call, group_by};
 use super::estimate::Estimator;
 use super::lineage::{column_of, is_deterministic, is_repeatable};
 use super::materialized::ReadOften;
@@ -31,8 +31,6 @@ use crate::operators::{Expression, Plan};
 const FEW_VALUES: f64 = 200.0;
 /// Each pass makes the plan deeper.
 const MAX_PASSES: usize = 48;
-/// The id of a grouping set has a bit for each key, and a pass adds a key.
-const MAX_KEYS_OF_SETS: usize = 32;
 
 /// Rewrites the aggregations that are expected to take in more than `max_rows`.
 pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_rows: f64) -> Result<Plan> {

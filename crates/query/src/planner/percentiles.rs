@@ -11,18 +11,26 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
+use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::execution_plan::reset_plan_states;
-use understudy_functions::OrderStatistic;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use understudy_functions::{GATHER, OrderStatistic};
 
-use super::aggregation::{Call, aggregate, beside_groups, call, group_by};
+use super::aggregation::{Call, MAX_KEYS_OF_SETS, aggregate, beside_groups, call, group_by};
 use super::estimate::Estimator;
 use super::lineage::{column_of, is_deterministic, is_repeatable};
 use super::materialized::ReadOften;
-use crate::operators::{Expression, Operation, Plan};
+use crate::operators::{Concat, Expression, Operation, Plan, nodes_of};
+
+/// Each grouping set gets passes of its own.
+const MAX_SETS: usize = 16;
 
 /// Adds the first pass wherever a group is expected to have more than `max_values` distinct values.
 pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_values: f64) -> Result<Plan> {
@@ -40,34 +48,54 @@ pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_values: f64) -> Res
 /// Both steps of the aggregation whose first step is `node`, if any of its functions need bounds.
 fn with_bounds(node: &Plan, estimator: &Estimator, max_values: f64) -> Result<Option<Plan>> {
     let Some(partial) = node.downcast_ref::<AggregateExec>() else { return Ok(None) };
-    let (rows, keys) = (partial.input(), partial.group_expr().input_exprs());
-    let mut calls: Vec<Call> =
+    let (rows, groups) = (partial.input(), partial.group_expr());
+    let calls: Vec<Call> =
         partial.aggr_expr().iter().cloned().zip(partial.filter_expr().iter().cloned()).collect();
     let bounds_needed = |(function, _): &Call| {
         let bounds = OrderStatistic::of(function.fun())?.bounds()?;
         let estimate = estimator.of(rows);
-        let group_rows = estimate.rows / estimate.combinations(&keys);
+        let group_rows = estimate.rows / estimate.combinations(&groups.input_exprs());
         let values = estimate.combinations(&function.expressions()[..1]).min(group_rows);
         (values > max_values).then_some(bounds)
     };
-    let needing = |bounds| {
-        Vec::from_iter((0..calls.len()).filter(|&nth| bounds_needed(&calls[nth]) == Some(bounds)))
+    let needed = Vec::from_iter(calls.iter().map(bounds_needed));
+    // Two scans for each set are too costly to be chosen on an estimate.
+    let splits_sets = max_values == 0.0
+        && groups.groups().len() <= MAX_SETS
+        && groups.expr().len() <= MAX_KEYS_OF_SETS;
+    // People rely on a list to keep the order of a sorted subquery, which a join might not.
+    let relies_on_order = || {
+        calls.iter().any(|(it, _)| *it.fun() == **GATHER && it.order_bys().is_empty())
+            && nodes_of(rows).any(|it| it.is::<SortExec>())
     };
-    let (percentiles, modes) =
-        (needing(OrderStatistic::PercentileBounds), needing(OrderStatistic::ModeBounds));
-    if (percentiles.is_empty() && modes.is_empty())
+    if needed.iter().all(Option::is_none)
         || *partial.mode() != AggregateMode::Partial
-        || !partial.group_expr().is_single()
+        || !(groups.is_single() || splits_sets)
         || !is_deterministic(node)
+        || relies_on_order()
     {
         return Ok(None);
     }
     let is_read_again = is_repeatable(rows) || ReadOften::of(rows).is_some();
-    let Some(rows) = &is_read_again.then(|| rows.clone()).or_else(|| ReadOften::over(rows)) else {
+    let Some(rows) = is_read_again.then(|| rows.clone()).or_else(|| ReadOften::over(rows)) else {
         return Ok(None);
     };
+    let by = |groups| in_two_passes(&reset_plan_states(rows.clone())?, groups, &calls, &needed);
+    if groups.is_single() { by(groups.clone()) } else { set_by_set(partial, by) }.map(Some)
+}
 
-    let mut input = rows.clone();
+/// An aggregation, of whose calls each first gets any bounds that are `needed` for it.
+fn in_two_passes(
+    rows: &Plan,
+    groups: PhysicalGroupBy,
+    calls: &[Call],
+    needed: &[Option<OrderStatistic>],
+) -> Result<Plan> {
+    let needing =
+        |bounds| Vec::from_iter((0..calls.len()).filter(|&it| needed[it] == Some(bounds)));
+    let (percentiles, modes) =
+        (needing(OrderStatistic::PercentileBounds), needing(OrderStatistic::ModeBounds));
+    let (mut input, mut calls, keys) = (rows.clone(), calls.to_vec(), groups.input_exprs());
     if !percentiles.is_empty() {
         let bounded = percentiles.iter().map(|&nth| &calls[nth]);
         input = beside_groups(input, percentile_bounds(rows, &keys, bounded)?, &keys)?;
@@ -81,7 +109,37 @@ fn with_bounds(node: &Plan, estimator: &Estimator, max_values: f64) -> Result<Op
         let arguments = [function.expressions(), vec![column_of(&input, column)]].concat();
         calls[nth].0 = call(Arc::new(function.fun().clone()), arguments, function.name(), &input)?;
     }
-    aggregate(input, partial.group_expr().clone(), calls).map(Some)
+    aggregate(input, groups, calls)
+}
+
+/// What the grouping sets of `partial` give in the end, from an aggregation `by` each set's keys.
+fn set_by_set(
+    partial: &AggregateExec,
+    by: impl Fn(PhysicalGroupBy) -> Result<Plan>,
+) -> Result<Plan> {
+    let (sets, states) = (partial.group_expr(), partial.schema());
+    let width = sets.expr().len();
+    let results = partial.aggr_expr().iter().map(|function| function.field());
+    let fields = Vec::from_iter(states.fields()[..=width].iter().cloned().chain(results));
+    let mut branches = Vec::<Plan>::new();
+    for (nth, omitted) in sets.groups().iter().enumerate() {
+        let kept = Vec::from_iter((0..width).filter(|&key| !omitted[key]));
+        let keys = kept.iter().map(|&key| sets.expr()[key].clone());
+        let groups = by(PhysicalGroupBy::new_single(keys.collect()))?;
+        let key = |key| match kept.binary_search(&key) {
+            Ok(column) => column_of(&groups, column),
+            Err(_) => sets.null_expr()[key].0.clone(),
+        };
+        // An id has a bit for each omitted key, and above those how many equal sets came before.
+        let repeats = sets.groups()[..nth].iter().filter(|&earlier| earlier == omitted).count();
+        let id = omitted.iter().fold(repeats as u64, |id, &bit| id << 1 | u64::from(bit));
+        let id = lit(ScalarValue::from(id).cast_to(fields[width].data_type())?);
+        let results = (kept.len()..groups.schema().fields().len()).map(|it| column_of(&groups, it));
+        let columns = (0..width).map(key).chain([id]).chain(results);
+        let named = columns.zip(fields.iter().map(|field| field.name().clone()));
+        branches.push(Arc::new(ProjectionExec::try_new(named, groups.clone())?));
+    }
+    Ok(Concat.plan(Arc::new(Schema::new(fields)), branches))
 }
 
 /// The keys of each group, and then its bounds for each of `calls`.

@@ -33,20 +33,37 @@ async fn distinct_counts_spill_whatever_is_expected_of_their_rows() {
     let misjudged = format!("{counts} FROM t WHERE {MISJUDGED}");
     assert_eq!(rows(&client, &misjudged).await, ["1000 400000"]);
     assert_eq!(rows(&client, &format!("{counts} FROM t GROUP BY tags")).await, ["500 200000"; 2]);
-    let beside_lists = "SELECT sum(n), sum(length(list)) FROM
-        (SELECT count(DISTINCT note) n, string_agg(note, '') list FROM t GROUP BY k % 1000) s";
-    assert_eq!(rows(&client, beside_lists).await, ["400000 100000000"]);
+}
+
+#[tokio::test]
+async fn lists_of_megabytes_fit_beside_a_distinct_count() {
+    let (_system, client) = start("128MiB").await;
+    let notes = "SELECT n, md5(n::text) note FROM generate_series(1, 1000000) n";
+    rows(&client, &format!("CREATE TABLE t AS {notes}")).await;
+    for (length, grouping) in [
+        ("cardinality(array_agg(n))", ""),
+        ("cardinality(array_agg(n))", "GROUP BY n % 2"),
+        ("length(string_agg(note, '' ORDER BY n)) / 32", "GROUP BY n % 30"),
+    ] {
+        let groups = format!("SELECT count(DISTINCT note) a, {length} b FROM t {grouping}");
+        let sums = rows(&client, &format!("SELECT sum(a), sum(b) FROM ({groups}) s")).await;
+        assert_eq!(sums, ["1000000 1000000"]);
+    }
 }
 
 #[tokio::test]
 async fn percentiles_are_bounded_whatever_is_expected_of_their_rows() {
     let (_system, client) = start_with_notes().await;
     let median = "left(percentile_disc(0.5) WITHIN GROUP (ORDER BY note), 6)";
-    let popular = "CASE WHEN k > 399000 THEN k END";
+    let popular = "CASE WHEN k > 300000 THEN k END";
     for (query, answer) in [
         (format!("{median} FROM t WHERE {MISJUDGED}"), "200000"),
-        (format!("{median}, count(DISTINCT k % 1000) FROM t WHERE k * 2 > 0"), "200000 1000"),
-        (format!("{median} FROM t GROUP BY {popular} ORDER BY 1 LIMIT 1"), "199500"),
+        (
+            format!("{median}, count(DISTINCT k % 1000) FROM t WHERE note LIKE '_%' OR k * 2 > 0"),
+            "200000 1000",
+        ),
+        (format!("{median} FROM t GROUP BY {popular} ORDER BY 1 LIMIT 1"), "150000"),
+        (format!("{median} FROM t GROUP BY ROLLUP (k % 2) HAVING grouping(k % 2) = 1"), "200000"),
         (format!("{median} FROM (SELECT max(note) note FROM t GROUP BY k) s"), "200000"),
         ("left(mode() WITHIN GROUP (ORDER BY note), 6) FROM t".to_owned(), "000001"),
     ] {

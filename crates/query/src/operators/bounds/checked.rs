@@ -28,7 +28,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_values::{checkpoint, held_bytes};
 
 use super::kept_values::limit_kept_values;
-use super::repetition::{USUAL_BATCH_ROWS, limit_joined_texts, limit_repetition, with_batch_rows};
+use super::repetition::{USUAL_BATCH_ROWS, limit_frugal_join, limit_repetition, with_batch_rows};
 use super::sort_memory::run_within_share;
 use crate::batches::{Batches, MAX_EXPANDED_BYTES, gathered};
 use crate::operators::joins::loop_join::{Indexing, LoopJoin};
@@ -46,11 +46,10 @@ fn rewrite(plan: &Plan, is_beneath_sink: bool, is_indexed: bool) -> Result<Plan>
         rewrite(input, is_sinks_own || Sink::of(plan).is_some(), Indexing::of(plan).is_some())
     };
     let mut inputs = plan.children().into_iter().map(rewrite_input).collect::<Result<Vec<_>>>()?;
-    let (mut batch_rows, mut gathered_rows) = (limit_repetition(plan, &mut inputs)?, None);
-    if batch_rows.is_none() {
-        batch_rows = limit_joined_texts(plan, &mut inputs);
-        gathered_rows = batch_rows.and(Some(USUAL_BATCH_ROWS));
-    }
+    let (batch_rows, mut gathered_rows) = match limit_frugal_join(plan, &mut inputs)? {
+        Some(rows) => (Some(rows), Some(USUAL_BATCH_ROWS)),
+        None => (limit_repetition(plan, &mut inputs)?, None),
+    };
     let plan = &limit_kept_values(plan, &mut inputs)?;
     let is_unchanged =
         plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));

@@ -29,6 +29,8 @@ use crate::operators::{Expression, Operation, Plan};
 pub(super) const USUAL_BATCH_ROWS: usize = 8192;
 /// The rows in each batch of a join that has arrays on either side.
 const ARRAY_JOIN_ROWS: usize = 32;
+/// The same in a frugal attempt, if only its streamed side has them.
+const FRUGAL_ARRAY_JOIN_ROWS: usize = 2;
 /// The same for a frugal hash join that gives texts.
 const FRUGAL_JOIN_ROWS: usize = 16;
 const VALUE_BYTES: usize = size_of::<u128>();
@@ -36,17 +38,12 @@ const VALUE_BYTES: usize = size_of::<u128>();
 /// Puts a [`Metered`] node over those of `plan`'s inputs that need one. Gives the size of batch
 /// that `plan` must then be run with, if that is not the usual.
 pub(crate) fn limit_repetition(plan: &Plan, inputs: &mut [Plan]) -> Result<Option<usize>> {
-    let has_arrays = |side: &Plan| {
-        side.schema().fields().iter().any(|it| matches!(it.data_type(), DataType::List(_)))
-    };
-    let is_join =
-        plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>();
     let mut rows = (MAX_EXPANDED_BYTES / bytes_per_row(plan)?.max(1)).max(1);
     let copies = match plan.downcast_ref::<UnnestExec>() {
         Some(unnest) => Copies::ForElements(
             unnest.list_column_indices().iter().map(|it| it.index_in_input_schema).collect(),
         ),
-        None if is_join && (inputs.iter().any(has_arrays) || rows < USUAL_BATCH_ROWS) => {
+        None if is_join(plan) && (inputs.iter().any(has_arrays) || rows < USUAL_BATCH_ROWS) => {
             rows = rows.min(ARRAY_JOIN_ROWS);
             // The left side is kept whole, and would be charged for all of a batch with each slice
             // of it.
@@ -66,19 +63,36 @@ pub(crate) fn limit_repetition(plan: &Plan, inputs: &mut [Plan]) -> Result<Optio
     Ok(None)
 }
 
-/// A hash join keeps the rows that it finds until they fill a batch, however wide they are. So in a
-/// frugal attempt this gives a small size of batch for it, and shields its inputs from that.
-pub(crate) fn limit_joined_texts(plan: &Plan, inputs: &mut [Plan]) -> Option<usize> {
+/// A join keeps the rows that it finds until they fill a batch, however wide they are. So in a
+/// frugal attempt this gives a small size of batch for it, and shields its inputs from that. It
+/// leaves to [`limit_repetition`] the joins that may repeat the arrays of their kept side.
+pub(crate) fn limit_frugal_join(plan: &Plan, inputs: &mut [Plan]) -> Result<Option<usize>> {
+    if !(is_join(plan) && is_frugal()) || has_arrays(&inputs[0]) || bytes_per_row(plan)? > 0 {
+        return Ok(None);
+    }
     let is_text =
         |it: &FieldRef| matches!(it.data_type(), DataType::Utf8View | DataType::BinaryView);
-    if !(plan.is::<HashJoinExec>() && is_frugal() && plan.schema().fields().iter().any(is_text)) {
-        return None;
-    }
+    // A nested loop also tests its pairs a batch at a time, and they may be far more than its rows.
+    let rows = if has_arrays(&inputs[1]) && !plan.is::<NestedLoopJoinExec>() {
+        FRUGAL_ARRAY_JOIN_ROWS
+    } else if plan.is::<HashJoinExec>() && plan.schema().fields().iter().any(is_text) {
+        FRUGAL_JOIN_ROWS
+    } else {
+        return Ok(None);
+    };
     for input in inputs {
-        let whole = Metered { rows: usize::MAX, copies: Copies::Each(0) };
+        let whole = Metered { rows: usize::MAX, copies: Copies::Each(rows) };
         *input = whole.in_place_of(input, vec![input.clone()]);
     }
-    Some(FRUGAL_JOIN_ROWS)
+    Ok(Some(rows))
+}
+
+fn is_join(plan: &Plan) -> bool {
+    plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>()
+}
+
+fn has_arrays(side: &Plan) -> bool {
+    side.schema().fields().iter().any(|it| matches!(it.data_type(), DataType::List(_)))
 }
 
 /// What a node makes of each row that it is given, whatever the row holds.

@@ -16,6 +16,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use super::groups::hash_table;
 use super::table::{Aggregation, Output, Table};
 use crate::batches::Batches;
+use crate::memory::is_frugal;
 use crate::operators::reading::source::{Source, Turn, in_turns};
 use crate::spool::Spool;
 
@@ -39,8 +40,11 @@ pub(super) fn aggregate(
                 Turn::Nothing => {}
                 Turn::End => return Poll::Ready(None),
             }
-            if let Some(refusal) = table.lack_of_room()? {
-                if divisions == MAX_DIVISIONS || divisions > 0 && table.len() == 1 {
+            // One group may pass a frugal operator's small share, as far as the statement's budget.
+            let is_one_group = divisions > 0 && table.len() == 1;
+            if let Some(refusal) = table.lack_of_room()?.filter(|_| !(is_one_group && is_frugal()))
+            {
+                if divisions == MAX_DIVISIONS || is_one_group {
                     return Poll::Ready(Some(Err(refusal)));
                 }
                 spill(table.take()?, &mut files, divisions, &context)?;

@@ -8,7 +8,8 @@
 //! is short. A [complete](complete) one must give each once, and spills.
 //!
 //! DataFusion's aggregate remains for functions that gather values, for sorted input, and for
-//! expressions that are volatile, make arrays or [copy long values](keeps_little) many times.
+//! expressions that are volatile, make arrays or [copy long values](keeps_little) many times. A
+//! frugal attempt completes the groups of gathered values here too.
 
 mod complete;
 mod groups;

@@ -15,9 +15,9 @@ use datafusion::functions_aggregate::min_max::{Max, Min};
 use datafusion::functions_aggregate::sum::Sum;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal};
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, AggregateMode};
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
-use understudy_functions::OrderStatistic;
+use understudy_functions::{GATHER, OrderStatistic};
 use understudy_rows::{ColumnType, Value, array_of, value_at};
 use understudy_storage::{Chosen, Codes, Extremes, Narrow, Zone};
 use understudy_values::decimal::within_38_digits;
@@ -25,6 +25,7 @@ use understudy_values::{SqlError, SqlType, held_bytes, reserve};
 
 use super::sums;
 use crate::failure::Failure;
+use crate::memory::is_frugal;
 use crate::operators::reading::best::scanned_as;
 use crate::operators::reading::numerics::as_summand;
 use crate::operators::reading::ranking::{Ranking, is_ranked};
@@ -62,12 +63,22 @@ enum Kind {
 }
 
 impl Function {
-    /// The function as it takes rows, if its state is a few values however many rows there are.
+    /// The function as it takes rows, if its state is a few values however many rows there are, or
+    /// if a frugal attempt is to complete its groups.
     pub fn of(aggregate: &AggregateExec, nth: usize) -> Option<Function> {
         let (call, filter) = (&aggregate.aggr_expr()[nth], aggregate.filter_expr()[nth].clone());
         let (own, input) = (call.fun().inner(), aggregate.input());
         let (keys, mut arguments) = (aggregate.group_expr().expr().len(), call.expressions());
-        if call.is_distinct() || !call.order_bys().is_empty() {
+        let gathers = *call.fun() == **GATHER || OrderStatistic::of(call.fun()).is_some();
+        if gathers {
+            // DataFusion spills in sorted runs, and needs room for a large group in each of them.
+            let suits = is_frugal()
+                && *aggregate.mode() != AggregateMode::Partial
+                && call.groups_accumulator_supported();
+            arguments.extend(call.order_bys().iter().map(|key| key.expr.clone()));
+            let (kind, state) = (Kind::Other, call.state_fields().ok()?);
+            return suits.then(|| Function { kind, call: call.clone(), arguments, filter, state });
+        } else if call.is_distinct() || !call.order_bys().is_empty() {
             return None;
         }
         let counts = own.is::<Count>() && arguments.len() == 1;
@@ -101,7 +112,6 @@ impl Function {
         }
         let state = call.state_fields().ok()?;
         let is_small = state.iter().all(|it| !it.data_type().is_nested())
-            && OrderStatistic::of(call.fun()).is_none()
             && (!matches!(kind, Kind::Other) || call.groups_accumulator_supported());
         is_small.then(|| Function { kind, call: call.clone(), arguments, filter, state })
     }
