@@ -102,6 +102,7 @@ struct Shared {
     /// Whether it is among the large budgets, which a shortage may be blamed on.
     is_listed: AtomicBool,
     is_frugal: AtomicBool,
+    is_kept: AtomicBool,
     holds_locks: AtomicBool,
     times: Times,
     owner: AtomicU64,
@@ -139,6 +140,7 @@ impl Budget {
             is_abandoned,
             is_listed: AtomicBool::new(false),
             is_frugal: AtomicBool::new(false),
+            is_kept: AtomicBool::new(false),
             holds_locks: AtomicBool::new(false),
             times: Times::new(),
             owner: AtomicU64::new(blame::current_owner().unwrap_or(blame::UNNUMBERED)),

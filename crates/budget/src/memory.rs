@@ -122,6 +122,18 @@ impl OutOfMemory {
 }
 
 impl Budget {
+    /// Notes that a session keeps the work open between its statements, as a cursor does.
+    pub fn set_kept(&self) {
+        self.0.is_kept.store(true, Ordering::Relaxed);
+    }
+
+    /// The most that such a session may keep, if this work is [kept](Self::set_kept).
+    pub fn share_of_keeper(&self) -> Option<usize> {
+        limit_bytes()
+            .filter(|_| self.0.is_kept.load(Ordering::Relaxed))
+            .map(|it| ONE_SESSION.of(it))
+    }
+
     /// The others that hold much of the node's memory, for work that has been refused some by a
     /// pool.
     pub fn crowd(&self) -> Option<Crowd> {

@@ -8,7 +8,7 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::common::{DataFusionError, Result};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SpillFile, SpillWriter};
 use futures::stream::BoxStream;
@@ -18,6 +18,8 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 
 const MAX_BYTES_IN_MEMORY: usize = 16 << 20;
+/// Nor does it keep more than this fraction of the pool, so that a session may keep one open.
+const POOL_SHARE: usize = 32;
 
 pub struct Spool {
     runtime: Arc<RuntimeEnv>,
@@ -45,7 +47,10 @@ impl Spool {
     pub fn new(runtime: &Arc<RuntimeEnv>) -> Spool {
         let reservation =
             MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
-        let max_bytes_in_memory = MAX_BYTES_IN_MEMORY;
+        let max_bytes_in_memory = match runtime.memory_pool.memory_limit() {
+            MemoryLimit::Finite(pool) => MAX_BYTES_IN_MEMORY.min(pool / POOL_SHARE),
+            _ => MAX_BYTES_IN_MEMORY,
+        };
         Spool {
             runtime: runtime.clone(),
             reservation,

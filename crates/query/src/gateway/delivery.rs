@@ -205,8 +205,13 @@ impl Delivery {
     }
 
     fn make_room(&self, rows: usize) -> bool {
+        let (count, capacity) = (self.sent_hashes.len() + rows, self.sent_hashes.capacity());
+        // A cursor's hashes must leave its session room, or its other statements would be refused.
+        let bytes_once_grown = 2 * capacity * size_of::<u128>();
+        let share = Budget::current().and_then(|budget| budget.share_of_keeper());
         matches!(self.policy, Policy::Stream)
-            || (self.sent_hashes.len() + rows <= MAX_SENT_HASHES
+            || (count <= MAX_SENT_HASHES
+                && (count <= capacity || share.is_none_or(|share| bytes_once_grown <= share / 2))
                 && self.reservation.try_grow(rows * SENT_HASH_BYTES).is_ok())
     }
 

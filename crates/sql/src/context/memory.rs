@@ -74,6 +74,7 @@ impl Memory {
 
     pub fn count(&mut self) {
         self.queries.retain(|query| !query.is_abandoned());
+        self.queries.iter().for_each(Budget::set_kept);
         let of_statement: usize = self.trees.iter().chain(&self.plan).map(Charge::bytes).sum();
         let of_queries: usize = self.queries.iter().map(Budget::bytes).sum();
         self.kept.set(self.budget.bytes().saturating_sub(of_statement) + of_queries);

@@ -59,7 +59,7 @@ async fn a_worker_that_cannot_spill_is_not_counted_twice_when_its_peer_restarts(
 
 #[tokio::test]
 async fn damage_to_a_result_that_is_being_sent_repeats_no_row() {
-    let system = System::start(&["--workers", "2", "--set", "gateway_memory=128MiB"]);
+    let system = System::start(&["--workers", "2", "--set", "gateway_memory=256MiB"]);
     let client = system.connect().await;
     rows(&client, "CREATE TABLE t (n int8 PRIMARY KEY)").await;
     rows(&client, "INSERT INTO t SELECT generate_series(1, 1000000)").await;
