@@ -82,13 +82,19 @@ impl Scope {
     ) -> Result<binder::Relation> {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
         match &relation.body {
-            Body::View(_) | Body::Table(_) if self.is_outlining() => outline(relation, known),
+            Body::View(_) | Body::Table(_) if self.is_outlining() => {
+                let has_key = self.keyless_table != Some(relation.oid);
+                outline(relation, known, has_key)
+            }
             Body::View(view)
             | Body::Table(TableDefinition { query: Some(view), is_incremental: true, .. }) => {
                 let within = [owners, &[self.owner_of(&relation)?]].concat();
                 // The owners count too: one may have put a function over this view for another user
                 // to run.
                 let is_restricted = !self.could_read_directly(view, owners)?;
+                if is_restricted {
+                    self.ensure_not_replaced(Some(relation.oid), view)?;
+                }
                 let is_barrier =
                     ViewOptions::of(self, relation.oid)?.security_barrier == Some(true);
                 // Such a view may choose its rows by a name in a string, as that of a table in
