@@ -1,10 +1,10 @@
-# A cursor got `54000` after some millions of rows
+# A cursor's session got `54000` after some millions of rows
 
 **Found by** the model that wrote the test for [rows that were sent
 twice](rows-are-sent-twice-after-damage.md).
 
 **How it showed.** A cursor over 12 million rows was read 100,000 at a time, under the default
-settings. Part of the way through, its session was refused for keeping too much.
+settings. After 4.2 million, even `SELECT 1` was refused in its session.
 
 **Cause.** The gateway keeps 16 bytes for each row that it has streamed. Those were limited by what
 a statement may hold, but count against the eighth of the gateway that a session may keep between

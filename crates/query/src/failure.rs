@@ -58,7 +58,8 @@ impl Failure {
 
     /// Whether a disk is full or failing, and no other copy can stand in for it.
     pub fn is_of_disk(&self) -> bool {
-        matches!(self, Failure::Sql(it) if [SqlState::DISK_FULL, SqlState::IO_ERROR].contains(&it.state))
+        let states = [SqlState::DISK_FULL, SqlState::IO_ERROR];
+        matches!(self, Failure::Sql(error) if states.contains(&error.state))
     }
 
     /// An error in reading `worker`'s own copy of a slice.

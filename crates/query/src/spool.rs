@@ -11,8 +11,9 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SpillFile, SpillWriter};
+use futures::executor::block_on;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 
 use crate::batches::Batches;
 use crate::failure::Failure;
@@ -171,7 +172,8 @@ struct Contents {
 impl Read for Contents {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.chunk.is_empty() {
-            let next = self.rest.try_next().now_or_never().expect("a spill is read in place");
+            // A node's own spills are read in place, so this waits only for another kind of file.
+            let next = block_on(tokio::task::unconstrained(self.rest.try_next()));
             let next = next.map_err(|error| io::Error::other(Failure::from(error)))?;
             self.chunk = next.unwrap_or_default();
         }
