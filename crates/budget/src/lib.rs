@@ -52,7 +52,7 @@ pub use crowd::{Crowd, was_crowded_lately};
 pub use fair_queue::{Claim, FairQueue, Permit};
 pub use memory::{
     Charge, KeptBytes, MemoryLimit, OutOfMemory, cache_bytes_now, free_memory_bytes,
-    set_memory_limit,
+    is_nearly_full, set_memory_limit,
 };
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
 use thread_shares::ThreadShare;
@@ -102,6 +102,7 @@ struct Shared {
     /// Whether it is among the large budgets, which a shortage may be blamed on.
     is_listed: AtomicBool,
     is_frugal: AtomicBool,
+    is_kept: AtomicBool,
     holds_locks: AtomicBool,
     times: Times,
     owner: AtomicU64,
@@ -139,6 +140,7 @@ impl Budget {
             is_abandoned,
             is_listed: AtomicBool::new(false),
             is_frugal: AtomicBool::new(false),
+            is_kept: AtomicBool::new(false),
             holds_locks: AtomicBool::new(false),
             times: Times::new(),
             owner: AtomicU64::new(blame::current_owner().unwrap_or(blame::UNNUMBERED)),

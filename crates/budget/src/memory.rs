@@ -86,6 +86,11 @@ pub fn free_memory_bytes() -> usize {
     })
 }
 
+/// Whether less than a quarter of the heap is left, so that what nobody is using should be let go.
+pub fn is_nearly_full() -> bool {
+    limit_bytes().is_some_and(|limit| heap_bytes() > limit / 4 * 3)
+}
+
 /// The size that this worker's cache should have now, if it has a limit. It holds `cached_bytes`.
 pub fn cache_bytes_now(cached_bytes: usize) -> Option<usize> {
     Some(cache_bytes_beside(limit_bytes()?, heap_bytes().saturating_sub(cached_bytes)))
@@ -117,6 +122,18 @@ impl OutOfMemory {
 }
 
 impl Budget {
+    /// Notes that a session keeps the work open between its statements, as a cursor does.
+    pub fn set_kept(&self) {
+        self.0.is_kept.store(true, Ordering::Relaxed);
+    }
+
+    /// The most that such a session may keep, if this work is [kept](Self::set_kept).
+    pub fn share_of_keeper(&self) -> Option<usize> {
+        limit_bytes()
+            .filter(|_| self.0.is_kept.load(Ordering::Relaxed))
+            .map(|it| ONE_SESSION.of(it))
+    }
+
     /// The others that hold much of the node's memory, for work that has been refused some by a
     /// pool.
     pub fn crowd(&self) -> Option<Crowd> {

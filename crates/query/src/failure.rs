@@ -56,6 +56,12 @@ impl Failure {
         }
     }
 
+    /// Whether a disk is full or failing, and no other copy can stand in for it.
+    pub fn is_of_disk(&self) -> bool {
+        let states = [SqlState::DISK_FULL, SqlState::IO_ERROR];
+        matches!(self, Failure::Sql(error) if states.contains(&error.state))
+    }
+
     /// An error in reading `worker`'s own copy of a slice.
     pub fn reading(worker: WorkerId, error: TransactionError) -> Failure {
         if error.try_other_copy() {

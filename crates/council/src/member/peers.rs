@@ -295,7 +295,9 @@ impl Peer {
         let is_electing = |(saved_at, took): (Instant, Duration)| {
             saved_at.elapsed() < took.min(RAFT_TIMEOUT) + pace.allowance()
         };
-        pace.awaits_leader() || pace.awaits_vote_of(self.id) || store.last_vote().is_some_and(is_electing)
+        pace.awaits_leader()
+            || pace.awaits_vote_of(self.id)
+            || store.last_vote().is_some_and(is_electing)
     }
 }
 

@@ -119,7 +119,8 @@ impl Health {
     /// in quarantine, slow or short of room is, since the slice can commit nothing without.
     pub fn fit(&self, worker: WorkerId) -> Option<Member> {
         let WorkerHealth { incarnation, fault, disk_full, .. } = *self.0.get(&worker)?;
-        let is_up = matches!(fault, None | Some(Fault::Quarantined | Fault::DiskFull | Fault::LaggingDisk));
+        let is_up =
+            matches!(fault, None | Some(Fault::Quarantined | Fault::DiskFull | Fault::LaggingDisk));
         (incarnation != Incarnation::default() && is_up && !disk_full)
             .then_some(Member { worker, incarnation })
     }
