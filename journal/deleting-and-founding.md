@@ -52,3 +52,20 @@ kept it out.
 Both are built. Under the second, a new member recovers only from a majority of the others that have
 its list. None of those can go back to the old list without a restart, and so without recovering
 from a majority that has gone back too.
+
+## What a replacement logs
+
+At first it logged a roster, which [ended several procedures](bugs/replaced-member-votes-again.md)
+that rest on the topology.
+
+| option | why, or why not |
+| --- | --- |
+| Log nothing, and rely on the comparison of lists. | It is safe, but a member that was cut off or has an old file stays shut out, and nothing corrects it. |
+| Keep the roster, and let `replace` write one without a majority. | Seats may be learned from anybody only because every list was committed. Edits of gateways would still be ignored. |
+| Log pairs of old and new hosts. | A machine would need no memory of its own. But it changes what the council stores, and a repaired host could not be used again without a majority. |
+| **Log a notice, by which each machine edits its topology once.** | Everybody hears of it, and later edits prevail. The topology remembers the replaced hosts, by which `up` knows an old file. |
+
+A notice does not say which edits came after it. A new machine that it does not list takes its own
+file to be the later. But a machine that missed both the notice and a later edit of addresses, and
+then starts before all the others, goes back to the notice's addresses when it hears of them. The
+comparison of lists keeps that safe, and `down` and `up` there end it.

@@ -15,4 +15,11 @@ starts anything.
 `a_new_machine_with_the_whole_council_waits_for_an_old_one_that_is_stopped` and
 `the_operator_may_found_a_system_without_a_broken_machine`. No test had a file that long.
 
+**What the first fix broke.** A machine with only a gateway, which is stateless, prevented a new
+system on the emptied others, even with `vouch`. An independent review of the fix, by a model, found
+it. `vouch` is now heeded if every machine on which that one knew of data has answered that it is
+empty, and `up` says so. It is still needed, since disks that are not mounted look the same. A
+machine that has the old system's seats must be emptied, or the new nodes would take them. The test
+is `the_operator_may_found_a_system_beside_the_gateway_of_an_earlier_one`.
+
 **Cost.** A first start waits for every machine, or for `vouch`.

@@ -19,6 +19,20 @@ have any member at different addresses.
 `neither_an_old_file_nor_a_join_brings_a_replaced_machine_back`. In the earlier tests every node
 heard of the replacement.
 
-**Cost.** A replacement gives the system a roster, after which edits of the file need `resize` or
-`replace`. An edit of a member's address stops the council until enough of its machines have the new
-file.
+**What the first fix broke.** It logged the replacement as a roster, which ends the authority of the
+topology. An independent review of the fix, by a model, found four procedures that no longer worked.
+Most of the council could not be replaced after any earlier replacement. An added gateway was
+ignored. Machines could not keep their disks under new hosts. And one member that had rebooted with
+the new file stopped `replace`, since a first roster needs the members to agree.
+
+`replace` now logs a [notice](../deleting-and-founding.md#what-a-replacement-logs), which edits each
+machine's topology once. It goes by the hosts that most members have, wherever it is run. Under a
+roster, `up` now takes a directory whose machine was replaced, if its nodes are the new host's. The
+tests are `most_of_the_council_can_be_replaced_after_an_earlier_replacement`,
+`edits_of_the_file_are_taken_after_a_replacement`, `machines_may_keep_their_disks_under_new_hosts`
+and `a_member_that_has_rebooted_with_the_new_file_holds_up_no_replacement_or_join`. No test had gone
+on to another procedure after a replacement.
+
+**Cost.** An edit of a member's address stops the council until enough of its machines have the new
+file. A member whose machine was replaced has a seat, so only `resize` moves it to another of the
+machines. Only `replace` gives a replaced host its old place back.

@@ -23,7 +23,7 @@ use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::settings::{Changes, Settings};
 use crate::system::System;
-use crate::topology::Machine;
+use crate::topology::{Machine, Replacements};
 use crate::usage::Usage;
 use crate::{program, reconfiguration};
 
@@ -74,9 +74,10 @@ pub enum Request {
     Whereabouts,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Whereabouts {
     pub machines: Vec<Machine>,
+    pub replacements: Replacements,
     pub seats: Arc<Seats>,
     /// `None` until the system has been founded.
     pub layout: Option<Layout>,
@@ -203,7 +204,8 @@ pub async fn whereabouts(latest: impl FnOnce() -> System + Send + 'static) -> Re
     let read = move || {
         let system = latest();
         let (layout, seats) = (system.known_layout()?, system.seats);
-        Ok(Whereabouts { machines: system.topology.machines, seats, layout })
+        let (machines, replacements) = (system.topology.machines, system.topology.replacements);
+        Ok(Whereabouts { machines, replacements, seats, layout })
     };
     blocking(read).await.map_or(Reply::Nothing, Reply::Whereabouts)
 }

@@ -167,7 +167,7 @@ impl Attendant {
         let system = self.system().with_seats(seats);
         let saved = system.peers().and_then(|peers| {
             self.addresses.replace(peers);
-            block_in_place(|| system.save_seats())
+            block_in_place(|| system.save_replacements().and_then(|()| system.save_seats()))
         });
         match &saved {
             Ok(()) => _ = self.system.send_replace(system),
@@ -194,7 +194,7 @@ impl Attendant {
             let (own, told) = (&system.topology.machines, heard.as_ref().map(|it| &it.0));
             let told = told.unwrap_or(&saved.machines);
             // Other shares are those of a roster, which comes with the seats.
-            let is_news = system.seats.roster.is_none() && system.has_shares_of(told);
+            let is_news = !system.has_roster() && system.has_shares_of(told);
             let machines = if is_news { told } else { own };
             let mut latest = system.with_machines(machines.clone())?;
             latest.topology.settings = match (&self.heard_settings, &heard) {

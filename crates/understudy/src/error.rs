@@ -100,9 +100,15 @@ pub enum Error {
     NotAllNew(String),
     #[error(
         "the system exists already, as {0} knows, but no member of the council that answers has \
-         its data. Start the members on their latest directories"
+         its data. Start the members on their latest directories. A new system takes an empty \
+         directory on every machine"
     )]
     Exists(String),
+    #[error(
+        "{0} remembers a system of which no machine has any data. Start the others on their latest \
+         directories. If they were emptied for a new system, run `understudy vouch` on one of them"
+    )]
+    Remembered(String),
     #[error(
         "this machine has been replaced, and is ignored. To add it again as a new one, give it an \
          empty directory in place of {}",

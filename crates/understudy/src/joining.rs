@@ -111,6 +111,10 @@ pub async fn ask_council(system: &System, host: &Host) -> Result<Option<Vec<Node
     while let Some((member, reply)) = replies.next().await {
         match reply {
             Some(Reply::Layout { layout, is_known: true }) if shape(&layout) == shape(&own) => {
+                // Once it has the layout, this machine takes any replacement to be news.
+                let asking = admin::ask(host, member, Request::Seats, SILENCE_LIMIT);
+                let Some(Reply::Seats(seats)) = asking.await else { return Ok(Some(Vec::new())) };
+                system.with_seats(seats).save_replacements()?;
                 return system.save_layout(Some(&layout)).map(|()| None);
             }
             Some(Reply::Layout { layout, .. }) if layout == own => agreeing.push(member),

@@ -64,7 +64,7 @@ pub fn pending(running: &System) -> Result<Changes> {
     let mut wanted = saved.topology.settings.clone();
     if let Some((source, mut latest)) = read_source(running)? {
         // The roster has taken the place of every file's machines.
-        if saved.seats.roster.is_some() {
+        if saved.has_roster() {
             latest.machines = saved.topology.machines.clone();
         }
         require_only_settings(&latest, &[&source.applied, &saved.topology], source.path)?;
@@ -90,8 +90,9 @@ fn require_only_settings(edited: &Topology, known: &[&Topology], file: PathBuf) 
         |topology: &Topology| toml::Table::try_from(topology).expect("it was read from TOML");
     let (edited, known) = (table(edited), Vec::from_iter(known.iter().copied().map(table)));
     let mut keys = edited.keys().chain(known.iter().flat_map(toml::Table::keys));
+    let may_differ = |key: &str| ["settings", "replacements"].contains(&key);
     match keys
-        .find(|key| *key != "settings" && known.iter().all(|it| it.get(*key) != edited.get(*key)))
+        .find(|key| !may_differ(key) && known.iter().all(|it| it.get(*key) != edited.get(*key)))
     {
         Some(key) => Err(Error::NotASetting { key: key.clone(), file }),
         None => Ok(()),

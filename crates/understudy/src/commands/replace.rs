@@ -2,8 +2,8 @@
 //! address.
 //!
 //! They cannot be restarted to learn it, because the dead machine's clusters have no worker to
-//! spare. So it goes into the council's roster, where it also shuts out the old processes. Only if
-//! the council has no majority and no roster is each node told instead.
+//! spare. So it goes into the council's log, where it also shuts out the old processes. Only if the
+//! council has no majority and no roster is each node told instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -14,7 +14,7 @@ use understudy_council::{Client, Move, Roster, RosterEntry};
 use understudy_placement::{CouncilId, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
-use crate::enrolment::as_running;
+use crate::enrolment::ask_members;
 use crate::error::{Error, Result};
 use crate::outage::{self, Outage};
 use crate::polling::{Node, State, StatusPoller};
@@ -23,6 +23,7 @@ use crate::topology::{Machine, NodeLocation, Topology, changes};
 
 pub async fn run(old: &System, topology: &Path) -> Result<()> {
     let machines = Topology::read(topology)?.machines;
+    let old = &as_most_members_have_it(old).await?;
     let roster = roster_for(old, &machines)?;
     let host = old.operator()?;
     let poller = StatusPoller::new(old, host.clone())?;
@@ -31,19 +32,39 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
     require_successors(old, &machines, &nodes, &outages)?;
 
     let has_majority = !matches!(outages[..], [Outage::Council(_)]);
-    let (new, untold) = if old.seats.roster.is_some() {
+    let (new, untold) = if old.has_roster() {
         // A new machine that has yet to be started cannot be told from an old one that is down.
         let is_repeated = roster == old.roster();
         let down = nodes.iter().filter(|node| is_repeated && node.state == State::Down).count();
-        (replace_in_roster(old, roster).await?, down)
+        (replace_in_log(old, roster).await?, down)
     } else if has_majority && machines.iter().any(|it| is_new(old, it)) {
-        let old = as_running(old).await?;
-        (replace_in_roster(&old, roster_for(&old, &machines)?).await?, 0)
+        (replace_in_log(old, roster).await?, 0)
     } else {
         tell_each_node(old, machines).await?
     };
     advise(old, &new, topology)?;
     if untold > 0 { Err(Error::NotTold(untold)) } else { Ok(()) }
+}
+
+/// This machine may have started with the new file already, while the old machine still counts.
+async fn as_most_members_have_it(system: &System) -> Result<System> {
+    if system.has_roster() {
+        return Ok(system.clone());
+    }
+    let mut answers = ask_members(system).await?;
+    answers.retain(|it| it.replacements.revision == system.topology.replacements.revision);
+    let mut machines = system.topology.machines.clone();
+    for (place, machine) in machines.iter_mut().enumerate() {
+        let theirs = || answers.iter().filter_map(|it| it.machines.get(place));
+        let is_agreed = |other: &&Machine| {
+            let votes = theirs().filter(|it| it.host == other.host).count();
+            2 * votes > system.topology.council_size() as usize
+        };
+        if let Some(other) = theirs().filter(|it| it.host != machine.host).find(is_agreed) {
+            *machine = other.with_shares_of(machine);
+        }
+    }
+    Ok(System { topology: Topology { machines, ..system.topology.clone() }, ..system.clone() })
 }
 
 fn is_new(old: &System, machine: &Machine) -> bool {
@@ -72,7 +93,7 @@ async fn tell_each_node(old: &System, machines: Vec<Machine>) -> Result<(System,
     Ok((new, failures))
 }
 
-async fn replace_in_roster(old: &System, roster: Roster) -> Result<System> {
+async fn replace_in_log(old: &System, roster: Roster) -> Result<System> {
     let renewal = |NodeLocation { node, machine, place, port, .. }| {
         let successor = Machine::from(&roster.machines[place as usize]);
         let (generation, port) = (old.seats.generation(node), shifted(port, machine, &successor));
@@ -83,7 +104,7 @@ async fn replace_in_roster(old: &System, roster: Roster) -> Result<System> {
     let council = Client::new(&old.operator()?, old.council_config()?);
     council.replace(roster.clone(), renewed).await?;
     let new = old.with_seats(Arc::new(council.healing().await?.0));
-    if new.roster().machines != roster.machines {
+    if new.seats.roster.as_ref().is_none_or(|it| it.machines != roster.machines) {
         return Err(Error::NotAReplacement("the machines have changed meanwhile".into()));
     }
     Ok(new)
@@ -95,12 +116,12 @@ fn shifted(port: u16, machine: &Machine, successor: &Machine) -> u16 {
 }
 
 fn roster_for(old: &System, machines: &[Machine]) -> Result<Roster> {
-    if old.seats.roster.is_some() {
+    if old.has_roster() {
         return replaced(old, machines).map_err(Error::NotAReplacement);
     }
     changes::require_same_places(&old.topology.machines, machines)
         .map_err(|conflict| Error::NotAReplacement(conflict.to_string()))?;
-    Ok(old.with_machines(machines.to_vec())?.roster())
+    Ok(old.with_machines(machines.to_vec())?.to_notice())
 }
 
 /// Each machine that the roster lacks takes the place of one with its shares that `machines` lacks:

@@ -157,8 +157,11 @@ pub async fn prepare(options: &Options) -> Result<System> {
     let (system, heard_layout) = reconcile(wanted, &topology, existing.as_ref(), patience).await?;
     // The nodes may have been moved while this machine was away.
     let system = joining::with_latest_seats(&system, &system.operator()?).await;
+    if system.is_replaced() {
+        return Err(Error::Replaced(system.directory));
+    }
     system.require_own_directories()?;
-    if system.seats.roster.is_none() {
+    if !system.has_roster() {
         require_distinct_ports(&system)?;
     }
     for location in system.local_seats() {
@@ -195,20 +198,32 @@ pub async fn prepare(options: &Options) -> Result<System> {
 /// The system that this machine is to run, given `file`, what it ran last, and what the others say.
 /// It comes with their layout if their machines have taken the place of the file's.
 async fn reconcile(
-    wanted: System,
+    mut wanted: System,
     file: &Topology,
     existing: Option<&System>,
     patience: Duration,
 ) -> Result<(System, Option<Layout>)> {
     existing.map(|it| require_same_layout(it, file)).transpose()?;
+    if !wanted.has_roster() {
+        // The file may be later than the replacements in the saved seats.
+        wanted.machine = file.machine(&wanted.machine.host)?.clone();
+        wanted.topology = file.clone();
+    }
     let is_new = matches!(existing.unwrap_or(&wanted).known_layout(), Ok(None));
-    let found = enrolment::find(&wanted, is_new, patience).await?;
-    if found.is_none() && wanted.seats.roster.is_none() {
-        existing.map(|it| require_same_machines(it, &wanted)).transpose()?;
+    let heard = enrolment::find(&wanted, is_new, patience).await?;
+    let found = heard.clone().and_then(|it| enrolment::in_place_of(&wanted, is_new, it));
+    if found.is_none() && !wanted.has_roster() {
+        if let Some(heard) = heard.as_ref().filter(|it| it.seats.supersedes(&wanted.seats)) {
+            wanted.seats = heard.seats.clone();
+        }
+        let existing = existing.map(|it| it.with_seats(wanted.seats.clone()));
+        let wanted = enrolment::old_files::correct(wanted, existing.as_ref(), heard.as_ref())?;
+        existing.map(|it| require_same_machines(&it, &wanted)).transpose()?;
         return Ok((wanted, None));
     }
     // A roster knows a machine by its host alone.
     if let Some(existing) = existing.filter(|it| !is_new && it.machine.host != wanted.machine.host)
+        && !is_successor(found.as_ref().map_or(&wanted, |it| &it.system), existing)
     {
         return Err(other_machine(existing, &wanted));
     }
@@ -223,6 +238,16 @@ async fn reconcile(
         }
         None => Err(Error::NotAResize(changes::Conflict::Readdressed(wanted.machine.host))),
     }
+}
+
+/// Whether the roster has given this machine the nodes of the one whose directory it has.
+fn is_successor(system: &System, existing: &System) -> bool {
+    let (own, place) = (system.local_nodes(), system.place() as u32);
+    let fits = |node: &NodeId| own.contains(node) || system.has_given_up(*node, place);
+    let found = existing.node_directories();
+    existing.with_seats(system.seats.clone()).is_replaced()
+        && found.iter().any(|node| own.contains(node))
+        && found.iter().all(fits)
 }
 
 /// The system in `directory`, if there is one. It must not be running.
@@ -327,10 +352,16 @@ fn require_same_machines(existing: &System, wanted: &System) -> Result<()> {
     let (old, new) = (&existing.topology, &wanted.topology);
     let unfit = |conflict| Error::Unfit { directory: existing.directory.clone(), conflict };
     changes::require_same_places(&old.machines, &new.machines).map_err(unfit)?;
-    if existing.place() != wanted.place() {
+    if existing.last_place() != wanted.place() {
         return Err(other_machine(existing, wanted));
     }
-    changes::require_survivors(old, new, &existing.layout()?, wanted.place()).map_err(unfit)
+    changes::require_survivors(old, new, &existing.layout()?, wanted.place()).map_err(unfit)?;
+    // A seat prevails over a home, so this edit would move nothing.
+    let mut members = old.homes().into_iter().zip(new.homes()).take(old.council_size() as usize);
+    let stuck = members.find(|(was, is)| {
+        was.place != is.place && wanted.seats.machine(is.node, is.place) == was.place
+    });
+    stuck.map_or(Ok(()), |(member, _)| Err(unfit(changes::Conflict::Seated(member.node))))
 }
 
 /// An edit may give a home the port of a node that has been moved to the same machine.

@@ -48,10 +48,10 @@ async fn found(system: &System, host: &Host, majority: u32) -> Result<bool> {
     let Some(members) = joining::ask_council(system, host).await? else { return Ok(true) };
     if members.len() < majority as usize {
         return Ok(false);
-    } else if let Some((host, _)) =
-        search::ask_around(system, |it| it.latest.is_some()).await?.latest
-    {
-        return Err(Error::Exists(host));
+    }
+    let findings = search::ask_around(system, |it| it.keeper.is_some()).await?;
+    if let Err(exists @ Error::Exists(_)) = findings.require_all_new() {
+        return Err(exists);
     }
     join_all(members.into_iter().map(|it| admin::ask(host, it, Request::Found, SILENCE_LIMIT)))
         .await;

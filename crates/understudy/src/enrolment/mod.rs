@@ -4,6 +4,7 @@
 //! gives only addresses at which to [ask](search) for the rest. A new machine is added to the
 //! roster with no nodes.
 
+pub mod old_files;
 pub mod search;
 pub mod signpost;
 
@@ -18,7 +19,7 @@ use understudy_placement::{CouncilId, Layout};
 use self::search::Findings;
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT, Whereabouts};
 use crate::error::{Error, Result};
-use crate::system::System;
+use crate::system::{System, ruling_roster};
 use crate::topology::changes::{self, Conflict};
 use crate::topology::racks::first_few;
 use crate::topology::{Machine, Topology};
@@ -55,18 +56,22 @@ impl Obstacles {
     }
 }
 
-/// `None` if the topology of `wanted` can be taken as it stands. `is_new` says that this machine
-/// has never been part of a system.
+/// What the other machines of `wanted` know of the system. `is_new` says that this machine has
+/// never been part of one.
 ///
 /// A new machine that finds no system starts nothing, for up to `patience`, while any machine turns
 /// it away or over a quarter are silent. Its file or its network is then likely to be wrong.
-pub async fn find(wanted: &System, is_new: bool, patience: Duration) -> Result<Option<Found>> {
+pub async fn find(
+    wanted: &System,
+    is_new: bool,
+    patience: Duration,
+) -> Result<Option<Whereabouts>> {
     let (began, mut unrefused, mut has_warned) = (Instant::now(), Instant::now(), false);
     loop {
         let Findings { latest, asked, silent, refusing, .. } =
             search::ask_around(wanted, |it| !is_new || it.latest.is_some()).await?;
         if let Some((_, latest)) = latest {
-            return Ok(in_place_of(wanted, is_new, latest));
+            return Ok(Some(latest));
         } else if !is_new || refusing.is_empty() && 4 * silent.len() <= asked {
             return Ok(None);
         } else if refusing.is_empty() {
@@ -107,19 +112,20 @@ pub async fn until_mistaken(system: &System) {
 
 /// One that has a roster follows the seats by itself.
 fn is_mistaken(system: &System, heard: Whereabouts) -> bool {
-    system.seats.roster.is_none() && in_place_of(system, true, heard).is_some()
+    !system.has_roster() && in_place_of(system, true, heard).is_some()
 }
 
-fn in_place_of(wanted: &System, is_new: bool, heard: Whereabouts) -> Option<Found> {
-    let Whereabouts { machines, seats, layout } = heard;
+/// `None` if the topology of `wanted` numbers the nodes.
+pub fn in_place_of(wanted: &System, is_new: bool, heard: Whereabouts) -> Option<Found> {
+    let Whereabouts { machines, replacements, seats, layout } = heard;
     let numbers_alike = machines.iter().any(|machine| machine.host == wanted.machine.host)
         && changes::require_same_places(&machines, &wanted.topology.machines).is_ok();
     // A machine that has run compares the file with its own last one.
-    if seats.roster.is_none() && (numbers_alike || !is_new) {
+    if ruling_roster(&seats).is_none() && (numbers_alike || !is_new) {
         return None;
     }
     let seats = if wanted.seats.supersedes(&seats) { wanted.seats.clone() } else { seats };
-    let topology = Topology { machines, ..wanted.topology.clone() };
+    let topology = Topology { machines, replacements, ..wanted.topology.clone() };
     Some(Found { system: System { topology, ..wanted.clone() }.with_seats(seats), layout: layout? })
 }
 
@@ -130,7 +136,7 @@ pub async fn enrol(
     file: &Topology,
     is_new: bool,
 ) -> Result<System> {
-    if system.seats.roster.is_none() {
+    if !system.has_roster() {
         system = as_running(&system).await?;
     } else if !is_new && system.is_replaced() {
         return Err(Error::Replaced(system.directory));
@@ -162,23 +168,37 @@ pub async fn enrol(
 /// the council's members run with, and not from a file that somebody may have edited, or from the
 /// list of a machine that has been away.
 pub async fn as_running(system: &System) -> Result<System> {
+    let answers = ask_members(system).await?;
+    let (members, running) = (system.topology.council_size(), answers.len());
+    let has_roster = |it: &Whereabouts| ruling_roster(&it.seats).is_some();
+    let racks = |it: &Whereabouts| it.machines.iter().filter(|it| it.rack.is_some()).count();
+    let latest = answers.iter().max_by_key(|it| (it.seats.version, racks(it)));
+    let latest = latest.filter(|it| has_roster(it) || 2 * running > members as usize);
+    let latest = latest.ok_or(Error::NoMajority { running, members })?;
+    let Whereabouts { machines, replacements, seats, .. } = latest.clone();
+    // Racks are no part of a home, and a member that lacks a replacement is about to hear of it.
+    let agrees = |it: &Whereabouts| {
+        it.replacements.revision < replacements.revision
+            || it.machines.len() == machines.len()
+                && it.machines.iter().zip(&machines).all(|(one, other)| one.runs_as(other))
+    };
+    if !has_roster(latest) && !answers.iter().all(agrees) {
+        return Err(Error::NotAResize(Conflict::MembersDisagree));
+    }
+    let topology = Topology { machines, replacements, ..system.topology.clone() };
+    Ok(System { topology, ..system.clone() }.with_seats(seats))
+}
+
+/// The answers of those members of the council that give one.
+pub async fn ask_members(system: &System) -> Result<Vec<Whereabouts>> {
     let host = system.operator()?;
     let ask =
         |number| admin::ask(&host, CouncilId(number).into(), Request::Whereabouts, SILENCE_LIMIT);
     let replies = join_all((0..system.topology.council_size()).map(ask)).await.into_iter();
-    let answers = Vec::from_iter(replies.filter_map(|reply| match reply? {
+    Ok(Vec::from_iter(replies.filter_map(|reply| match reply? {
         Reply::Whereabouts(answer) => Some(answer),
         _ => None,
-    }));
-    let (members, running) = (system.topology.council_size(), answers.len());
-    let latest = answers.iter().max_by_key(|it| it.seats.version);
-    let latest = latest.filter(|it| it.seats.roster.is_some() || 2 * running > members as usize);
-    let latest = latest.ok_or(Error::NoMajority { running, members })?;
-    if latest.seats.roster.is_none() && answers.iter().any(|it| it.machines != latest.machines) {
-        return Err(Error::NotAResize(Conflict::MembersDisagree));
-    }
-    let topology = Topology { machines: latest.machines.clone(), ..system.topology.clone() };
-    Ok(System { topology, ..system.clone() }.with_seats(latest.seats.clone()))
+    })))
 }
 
 /// A node that comes home takes its first port again.

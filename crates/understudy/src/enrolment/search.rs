@@ -31,6 +31,8 @@ const BETWEEN_PORTS: Duration = Duration::from_millis(20);
 pub struct Findings {
     /// The host of a machine that knows the layout, and its answer.
     pub latest: Option<(String, Whereabouts)>,
+    /// The host of one that shows more of a system than a new one could inherit.
+    pub keeper: Option<String>,
     pub asked: usize,
     /// The hosts on which nothing runs.
     pub idle: Vec<String>,
@@ -54,7 +56,10 @@ impl Findings {
     pub fn require_all_new(&self) -> Result<()> {
         let unheard = first_few(self.refusing.iter().chain(&self.silent).chain(&self.idle));
         match &self.latest {
-            Some((host, _)) => Err(Error::Exists(host.clone())),
+            Some((host, _)) if self.keeper.is_none() && unheard.is_empty() => {
+                Err(Error::Remembered(host.clone()))
+            }
+            Some((host, _)) => Err(Error::Exists(self.keeper.as_ref().unwrap_or(host).clone())),
             None if unheard.is_empty() => Ok(()),
             None => Err(Error::NotAllNew(unheard)),
         }
@@ -85,6 +90,9 @@ pub async fn ask_around(
                 Finding::Answer(it) if is_foreign(wanted, &it) => findings.refusing.push(host),
                 Finding::Answer(it) if it.layout.is_none() => {}
                 Finding::Answer(it) => {
+                    if !can_be_inherited(wanted, &host, &it) {
+                        findings.keeper.get_or_insert(host.clone());
+                    }
                     findings.latest.take_if(|(_, latest)| rank(latest) < rank(&it));
                     findings.latest.get_or_insert((host, it));
                 }
@@ -98,6 +106,13 @@ pub async fn ask_around(
         }
     }
     Ok(findings)
+}
+
+/// Whether the machine has no node but gateways, and knows of no other place where data might be.
+fn can_be_inherited(wanted: &System, host: &str, answer: &Whereabouts) -> bool {
+    let mut holders = answer.machines.iter().filter(|it| it.councils > 0 || it.workers > 0);
+    answer.seats.version == 0
+        && holders.all(|it| it.host != host && wanted.topology.machine(&it.host).is_ok())
 }
 
 /// A machine that has data must not take the roster of another system that has the same name.

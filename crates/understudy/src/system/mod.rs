@@ -15,6 +15,7 @@
 //! reused.
 
 mod contents;
+mod replacements;
 mod roster;
 mod seats;
 
@@ -36,6 +37,7 @@ use understudy_host::{Host, SystemId};
 use understudy_placement::NodeId;
 
 pub use self::contents::Contents;
+pub use self::replacements::ruling_roster;
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
 use crate::topology::{Machine, NodeLocation, Topology};
@@ -79,7 +81,7 @@ impl System {
 
     /// The same nodes, some of the other machines' at new addresses.
     pub fn with_machines(&self, machines: Vec<Machine>) -> Result<System> {
-        if self.seats.roster.is_some() && machines != self.topology.machines {
+        if self.has_roster() && machines != self.topology.machines {
             return Err(Error::NotAReplacement("the system has just been resized".into()));
         }
         if !self.has_shares_of(&machines) {
@@ -142,7 +144,7 @@ impl System {
         nodes.retain(|node| {
             let contents = || Contents::of(&self.directory.join(node.to_string()));
             let is_its_own = |it: Contents| !it.own.is_empty() || it.seeds.is_empty();
-            self.seats.roster.is_none() || is_its_own(contents())
+            !self.has_roster() || is_its_own(contents())
         });
         nodes
     }

@@ -6,7 +6,7 @@
 use understudy_council::{Roster, RosterEntry, Standing};
 use understudy_placement::NodeId;
 
-use super::System;
+use super::{System, ruling_roster};
 use crate::topology::{Machine, NodeLocation, Topology};
 
 impl From<&RosterEntry> for Machine {
@@ -41,12 +41,13 @@ impl From<&Machine> for RosterEntry {
 impl System {
     /// The council's roster, or else the one that would change nothing.
     pub fn roster(&self) -> Roster {
-        self.seats.roster.clone().unwrap_or_else(|| {
+        ruling_roster(&self.seats).cloned().unwrap_or_else(|| {
             let mut machines = Vec::from_iter(self.topology.machines.iter().map(RosterEntry::from));
             for home in self.topology.homes() {
                 machines[home.place as usize].homes.push((home.node, home.port));
             }
-            Roster { machines, ..Roster::default() }
+            let revision = self.notice_revision();
+            Roster { revision, machines, is_resizing: false }
         })
     }
 
@@ -83,7 +84,7 @@ impl System {
 
     /// Where each node is unless it has been moved, in the order of the nodes.
     pub(super) fn homes(&self) -> Vec<NodeLocation<'_>> {
-        let Some(roster) = &self.seats.roster else { return self.topology.homes() };
+        let Some(roster) = ruling_roster(&self.seats) else { return self.topology.homes() };
         let machines = (0..).zip(&self.topology.machines).zip(&roster.machines);
         let mut homes = Vec::from_iter(
             machines.flat_map(|((place, it), entry)| it.locate(place, entry.homes.iter().copied())),

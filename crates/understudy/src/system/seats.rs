@@ -15,7 +15,7 @@ use understudy_council::{Fleet, Roster, Seat, Seats, seats_of_member};
 use understudy_host::{SystemId, real};
 use understudy_placement::{Layout, NodeId, Site};
 
-use super::{System, nodes_named_in};
+use super::{System, nodes_named_in, ruling_roster};
 use crate::error::Result;
 use crate::topology::{Machine, NodeLocation, racks};
 
@@ -50,11 +50,12 @@ fn in_file(directory: &Path) -> Option<Seats> {
 impl System {
     pub fn with_seats(&self, seats: Arc<Seats>) -> System {
         let mut system = System { seats, ..self.clone() };
-        if let Some(roster) = &system.seats.roster {
+        if let Some(roster) = ruling_roster(&system.seats) {
             system.topology.machines = roster.machines.iter().map(Machine::from).collect();
-            if let Ok(machine) = system.topology.machine(&system.machine.host) {
-                system.machine = machine.clone();
-            }
+        }
+        system.heed_notice();
+        if let Ok(machine) = system.topology.machine(&system.machine.host) {
+            system.machine = machine.clone();
         }
         system
     }

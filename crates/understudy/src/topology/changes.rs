@@ -26,6 +26,8 @@ pub enum Conflict {
          Move one at a time"
     )]
     CouncilMoved,
+    #[error("the council has seated {0} where it is, so only `understudy resize` can move it")]
+    Seated(NodeId),
     #[error(
         "the host or the directory has changed for {hosts}, which hold {what}. If that is meant, \
          run `understudy replace` with this topology here first"

@@ -9,7 +9,7 @@ mod clusters;
 pub mod racks;
 pub mod risk;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 
@@ -65,6 +65,30 @@ pub struct Topology {
     pub settings: Settings,
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
+    /// Only in the copy that a machine keeps. `up` ignores any that its file has.
+    #[serde(default, skip_serializing_if = "Replacements::is_empty")]
+    pub replacements: Replacements,
+}
+
+/// The logged replacements of which a topology's machines take account.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Replacements {
+    /// That of the latest.
+    pub revision: u64,
+    pub former: BTreeSet<FormerHost>,
+}
+
+impl Replacements {
+    fn is_empty(&self) -> bool {
+        self.revision == 0
+    }
+}
+
+/// A host that has lost this place in the list to another.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormerHost {
+    pub place: usize,
+    pub host: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,8 +183,12 @@ impl Machine {
 
     /// Whether nodes are found on it in the same way, whichever those are.
     pub fn is_found_as(&self, other: &Machine) -> bool {
+        self.with_shares_of(other).runs_as(other)
+    }
+
+    pub fn with_shares_of(&self, other: &Machine) -> Machine {
         let Machine { councils, gateways, workers, .. } = *other;
-        Machine { councils, gateways, workers, ..self.clone() }.runs_as(other)
+        Machine { councils, gateways, workers, ..self.clone() }
     }
 
     /// The locations of all the nodes whose home it is, from their ports.
@@ -211,7 +239,7 @@ fn join(host: &str, port: u16) -> String {
 
 impl Topology {
     pub fn new(name: String, machines: Vec<Machine>) -> Topology {
-        let (spread, settings) = Default::default();
+        let (spread, settings, replacements) = Default::default();
         Topology {
             name,
             cluster_size: DEFAULT_CLUSTER_SIZE,
@@ -219,6 +247,7 @@ impl Topology {
             credentials: None,
             settings,
             machines,
+            replacements,
         }
     }
 

@@ -10,10 +10,10 @@ use crate::fleet::{Entry, Fleet};
 use crate::resizing::{resize, shares};
 use crate::support::{eventually, fail, succeed};
 
-const ANSWER: &str = "CREATE TABLE answer AS SELECT 42";
+pub const ANSWER: &str = "CREATE TABLE answer AS SELECT 42";
 
 /// Runs `up` until it says that it is waiting, and why.
-fn up_until(fleet: &Fleet, host: usize, reason: &str) -> Child {
+pub fn up_until(fleet: &Fleet, host: usize, reason: &str) -> Child {
     let mut up = fleet.up(host).stderr(Stdio::piped()).spawn().unwrap();
     let mut said = BufReader::new(up.stderr.as_mut().unwrap()).lines();
     assert!(said.any(|line| line.unwrap().contains(reason)), "it never said: {reason}");
@@ -53,6 +53,23 @@ fn the_operator_may_found_a_system_without_a_broken_machine() {
     let mut up = up_until(&fleet, 0, "understudy vouch");
     succeed(&mut fleet.disks[0].command("vouch"));
     assert!(up.wait().unwrap().success());
+    fleet.psql(ANSWER);
+}
+
+#[test]
+fn the_operator_may_found_a_system_beside_the_gateway_of_an_earlier_one() {
+    let fleet = Fleet::new(2);
+    fleet.start(&shares(&[(0, 0, 0), (1, 1, 1), (2, 0, 1)]));
+    fleet.psql(ANSWER);
+    fleet.stop([0]);
+    (1..3).for_each(|disk| fleet.destroy(disk));
+    let gateway = fleet.up(0).spawn().unwrap();
+    // The machine that has not answered might have its data.
+    let member = up_until(&fleet, 1, "exists already");
+    assert!(fail(&mut fleet.disks[1].command("vouch")).contains("exists already"));
+    let worker = up_until(&fleet, 2, "127.0.0.1 remembers a system");
+    succeed(&mut fleet.disks[1].command("vouch"));
+    assert!([gateway, member, worker].iter_mut().all(|up| up.wait().unwrap().success()));
     fleet.psql(ANSWER);
 }
 

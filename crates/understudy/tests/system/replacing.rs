@@ -2,8 +2,9 @@
 
 use std::fs;
 
-use crate::fleet::{Fleet, entries};
-use crate::resizing::{resize, shares};
+use crate::fleet::{Fleet, entries, in_racks_of};
+use crate::founding::{ANSWER, up_until};
+use crate::resizing::{edit, resize, shares};
 use crate::support::{eventually, fail, succeed};
 
 #[test]
@@ -52,4 +53,104 @@ fn a_dead_machine_that_a_resize_has_failed_to_remove_can_be_replaced() {
     succeed(&mut fleet.replace(&shares(&[(0, 0, 2), (3, 1, 0), (2, 1, 0), (4, 3, 0)])));
     succeed(&mut fleet.up(3));
     assert_eq!(fleet.nodes_on(3), ["council-0"]);
+}
+
+fn wait_until_saved(fleet: &Fleet, disk: usize, host: &str) {
+    let path = fleet.disks[disk].directory.path().join("seats.json");
+    eventually("it has heard", || fs::read_to_string(&path).is_ok_and(|it| it.contains(host)));
+}
+
+#[test]
+fn most_of_the_council_can_be_replaced_after_an_earlier_replacement() {
+    let fleet = Fleet::new(2);
+    fleet.start(&shares(&[(0, 1, 2), (1, 1, 0), (2, 1, 0)]));
+    fleet.psql(ANSWER);
+    fleet.destroy(2);
+    succeed(&mut fleet.replace(&shares(&[(0, 1, 2), (1, 1, 0), (3, 1, 0)])));
+    succeed(&mut fleet.up(3));
+    // While one member is away, the one that is to survive must have every commit.
+    fleet.destroy(1);
+    fleet.psql("INSERT INTO answer VALUES (42)");
+    fleet.destroy(3);
+    succeed(&mut fleet.replace(&shares(&[(0, 1, 2), (4, 1, 0), (2, 1, 0)])));
+    let mut new = [4, 2].map(|host| fleet.up(host).spawn().unwrap());
+    eventually("the new members serve", || {
+        fleet.disks[0].command("vouch").output().unwrap();
+        new.iter_mut().all(|up| up.try_wait().unwrap().is_some())
+    });
+    assert!(new.iter_mut().all(|up| up.wait().unwrap().success()));
+    assert_eq!(fleet.psql("TABLE answer"), "42\n42\n");
+}
+
+#[test]
+fn edits_of_the_file_are_taken_after_a_replacement() {
+    let fleet = Fleet::new(2);
+    fleet.start(&entries(&[1, 0]));
+    fleet.psql(ANSWER);
+    fleet.destroy(1);
+    succeed(&mut fleet.replace(&shares(&[(0, 1, 1), (2, 0, 1)])));
+    succeed(&mut fleet.up(2));
+    wait_until_saved(&fleet, 0, "127.0.0.3");
+    fleet.stop([0, 2]);
+
+    fleet.write(&shares(&[(0, 1, 1), (3, 0, 1)]));
+    edit(fleet.file.path(), "gateways = 0", "gateways = 1");
+    // It hears of the replacement only once it has started.
+    let mut new = up_until(&fleet, 3, "these have not");
+    succeed(&mut fleet.up(0));
+    assert!(new.wait().unwrap().success());
+    fleet.disks[0].wait_until_serving();
+    assert_eq!(fleet.nodes_on(3), ["gateway-1", "worker-1"]);
+    assert_eq!(fleet.psql("TABLE answer"), "42\n");
+}
+
+#[test]
+fn a_member_that_has_rebooted_with_the_new_file_holds_up_no_replacement_or_join() {
+    let (fleet, mut machines) =
+        (Fleet::new(2), shares(&[(0, 1, 2), (1, 3, 0), (2, 1, 0), (3, 0, 0)]));
+    fleet.start(&machines);
+    // The command runs on the first machine.
+    for (rebooted, dead, new) in [(2, 3, 4), (0, 4, 5)] {
+        fleet.destroy(dead);
+        (machines[3].host, machines[3].disk) = (new, new);
+        fleet.write(&machines);
+        fleet.stop([rebooted]);
+        succeed(&mut fleet.up(rebooted));
+        let host = format!("127.0.0.{}", new + 1);
+        assert!(succeed(&mut fleet.replace(&machines)).contains(&host));
+        (0..3).for_each(|disk| wait_until_saved(&fleet, disk, &host));
+        succeed(&mut fleet.up(new));
+    }
+    fleet.write(&in_racks_of(1, &machines));
+    fleet.stop([2]);
+    succeed(&mut fleet.up(2));
+    machines.extend(shares(&[(6, 0, 0)]));
+    fleet.write(&in_racks_of(1, &machines));
+    succeed(&mut fleet.up(6));
+    wait_until_saved(&fleet, 0, "127.0.0.7");
+}
+
+#[test]
+fn machines_may_keep_their_disks_under_new_hosts() {
+    let (fleet, mut machines) = (Fleet::new(3), entries(&[1, 0, 0]));
+    fleet.start(&machines);
+    fleet.psql("CREATE TABLE sale AS SELECT generate_series(1, 100) AS n");
+    for (has_roster, hosts) in [(false, (3, 4)), (true, (5, 6))] {
+        if has_roster {
+            machines.extend(shares(&[(7, 0, 0)]));
+            fleet.write(&machines);
+            succeed(&mut fleet.up(7));
+        }
+        fleet.stop([1, 2]);
+        (machines[1].host, machines[2].host) = hosts;
+        succeed(&mut fleet.replace(&machines));
+        let mut swapped = machines.clone();
+        (swapped[1].disk, swapped[2].disk) = (2, 1);
+        fleet.write(&swapped);
+        assert!(fail(&mut fleet.up(hosts.0)).contains("has the nodes of"));
+        fleet.write(&machines);
+        let mut starting = [hosts.0, hosts.1].map(|host| fleet.up(host).spawn().unwrap());
+        assert!(starting.iter_mut().all(|up| up.wait().unwrap().success()));
+        assert_eq!(fleet.psql("SELECT count(*) FROM sale"), "100\n");
+    }
 }
