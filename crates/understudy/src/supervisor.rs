@@ -4,6 +4,7 @@
 //! alive so that all nodes stay in one session, because Linux compares thread priorities only
 //! within a session, and one worker's long queries must give way to another's commits.
 
+use std::collections::BTreeMap;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
@@ -27,10 +28,17 @@ const ROUND: Duration = Duration::from_millis(200);
 const IDLE_ROUND: Duration = Duration::from_secs(5);
 const NODES_LIMIT: Duration = Duration::from_secs(60);
 
+/// What a node's process takes from the seats as it starts, and cannot change.
+#[derive(PartialEq)]
+struct Seat {
+    generation: u64,
+    address: String,
+    client_addresses: Option<(String, String)>,
+}
+
 struct Supervised {
     node: NodeId,
-    /// That of its seat.
-    generation: u64,
+    seat: Seat,
     child: Option<Child>,
     launched: Instant,
     /// Doubles while the node keeps dying young, so that a broken one does not spin.
@@ -126,18 +134,22 @@ async fn have_all_died(system: &System, children: &[Supervised]) -> Result<bool>
         return Ok(false);
     }
     let latest = joining::with_latest_seats(system, &system.operator()?).await;
-    let (seated, seats) = (latest.local_nodes(), &latest.seats);
-    Ok(children
-        .iter()
-        .all(|it| seated.contains(&it.node) && it.generation == seats.generation(it.node)))
+    let seated = seated_here(&latest);
+    Ok(children.iter().all(|it| seated.get(&it.node) == Some(&it.seat)))
+}
+
+fn seated_here(system: &System) -> BTreeMap<NodeId, Seat> {
+    let locations = system.local_seats().into_iter();
+    BTreeMap::from_iter(locations.map(|it| {
+        let (address, client_addresses) = (it.address(), it.client_addresses());
+        (it.node, Seat { generation: system.seats.generation(it.node), address, client_addresses })
+    }))
 }
 
 /// Ends the nodes that have lost their seats here, and takes on those that have gained one.
 async fn follow_seats(system: &System, children: &mut Vec<Supervised>) {
-    let seated = system.local_nodes();
-    let has_left = |it: &mut Supervised| {
-        !seated.contains(&it.node) || it.generation != system.seats.generation(it.node)
-    };
+    let seated = seated_here(system);
+    let has_left = |it: &mut Supervised| seated.get(&it.node) != Some(&it.seat);
     for Supervised { node, child, .. } in Vec::from_iter(children.extract_if(.., has_left)) {
         tracing::info!("{node} has lost its seat here");
         if let Some(mut child) = child {
@@ -149,11 +161,11 @@ async fn follow_seats(system: &System, children: &mut Vec<Supervised>) {
         within(IDLE_ROUND, is_gone).await;
         _ = std::fs::remove_file(failure_mark(system, node));
     }
-    for node in seated {
+    for (node, seat) in seated {
         if children.iter().all(|it| it.node != node) {
-            let (generation, launched) = (system.seats.generation(node), Instant::now());
+            let launched = Instant::now();
             let (child, delay, due) = (None, FIRST_DELAY, Some(launched));
-            children.push(Supervised { node, generation, child, launched, delay, due });
+            children.push(Supervised { node, seat, child, launched, delay, due });
         }
     }
 }

@@ -53,10 +53,12 @@ impl Contents {
             || self.has(WORKERS_LOG) && !matches!(node, NodeId::Worker(_))
     }
 
-    /// A node that the council has never admitted leaves only its format's mark, and the layout.
+    /// A node that the council has never admitted leaves only its format's mark, and what it has
+    /// heard of the layout and the seats.
     pub fn has_data(&self) -> bool {
         let mut names = self.own.iter().filter_map(|path| path.file_name()?.to_str());
-        names.any(|name| !name.starts_with(FORMAT_PREFIX) && !name.starts_with("clusters.json"))
+        let hearsay = [FORMAT_PREFIX, "clusters.json", "seats"];
+        names.any(|name| !hearsay.iter().any(|prefix| name.starts_with(prefix)))
     }
 
     fn has(&self, name: &str) -> bool {

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use tempfile::NamedTempFile;
 
 use crate::fleet::{Entry, Fleet};
-use crate::resizing::{resize, shares};
+use crate::resizing::{edit, resize, shares};
 use crate::support::{eventually, fail, succeed};
 
 pub const ANSWER: &str = "CREATE TABLE answer AS SELECT 42";
@@ -130,6 +130,40 @@ fn after_a_resize_a_machine_with_a_new_disk_may_start_first() {
     let others = [0, 2].map(|host| fleet.up(host).spawn().unwrap());
     assert!(others.into_iter().all(|mut up| up.wait().unwrap().success()));
     assert!(up.wait().unwrap().success());
+    fleet.disks[0].wait_until_serving();
+    assert_eq!(fleet.psql("TABLE answer"), "42\n");
+}
+
+#[test]
+fn a_mistaken_member_that_has_saved_the_seats_does_not_stop_the_real_one() {
+    let fleet = Fleet::new(2);
+    fleet.start(&shares(&[(0, 2, 2), (1, 1, 0)]));
+    fleet.write(&shares(&[(1, 1, 0), (0, 2, 2), (2, 0, 0)]));
+    succeed(&mut fleet.up(2));
+    fleet.destroy(1);
+    let [real, mistaken] = [0, 1].map(|disk| fleet.disks[disk].directory.path().join("council-0"));
+    fs::create_dir(&mistaken).unwrap();
+    eventually("it has them", || fs::copy(real.join("seats"), mistaken.join("seats")).is_ok());
+    succeed(&mut fleet.up(1));
+    assert_eq!(fleet.disks[1].node("council-2")["state"], "serving");
+}
+
+#[test]
+fn a_node_that_began_on_the_port_that_its_file_gave_it_moves_to_that_of_the_roster() {
+    let (fleet, machines) = (Fleet::new(2), shares(&[(0, 1, 1), (1, 0, 1)]));
+    fleet.write(&machines);
+    edit(fleet.file.path(), "gateways = 0", "gateways = 1");
+    let starting = [0, 1].map(|host| fleet.up(host).spawn().unwrap());
+    assert!(starting.into_iter().all(|mut up| up.wait().unwrap().success()));
+    fleet.write(&machines);
+    succeed(&mut resize(&fleet));
+    fleet.destroy(1);
+    fleet.psql(ANSWER);
+    fleet.stop([0]);
+    // Without `up`, only the supervisor is left to notice the mistake.
+    let mut up = up_until(&fleet, 1, "these have not");
+    up.kill().and_then(|()| up.wait()).unwrap();
+    succeed(&mut fleet.up(0));
     fleet.disks[0].wait_until_serving();
     assert_eq!(fleet.psql("TABLE answer"), "42\n");
 }

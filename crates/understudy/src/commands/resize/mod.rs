@@ -4,6 +4,7 @@
 //! each step from where the nodes are. So it may be stopped at any point, and run again with the
 //! same file or another.
 
+mod headway;
 mod moving;
 mod plan;
 
@@ -22,6 +23,7 @@ use understudy_council::{
 };
 use understudy_placement::{Layout, NodeId};
 
+use self::headway::Headway;
 use self::moving::Scene;
 use self::plan::{Itinerary, Step};
 use crate::enrolment::as_running;
@@ -180,7 +182,7 @@ impl Resize {
 
     async fn move_nodes(&mut self) -> Result<()> {
         let (mut itinerary, mut reported) = (Itinerary::default(), Instant::now());
-        let (mut progress, mut progressed) = (None, Instant::now());
+        let (mut headway, mut progressed) = (Headway::default(), Instant::now());
         loop {
             let Remainder { awaited, copied_bytes, total_bytes } =
                 self.round(&mut itinerary).await?;
@@ -188,8 +190,8 @@ impl Resize {
             if awaited.is_empty() {
                 return Ok(());
             }
-            let (awaited, now) = (first_few(awaited), (steps.len(), copied_bytes));
-            if progress.replace(now) != Some(now) {
+            let awaited = first_few(awaited);
+            if headway.is_made(steps.len(), copied_bytes, total_bytes) {
                 progressed = Instant::now();
             } else if progressed.elapsed() > STALL_LIMIT {
                 return Err(Error::ResizeStopped(format!("it gave up waiting for {awaited}")));
