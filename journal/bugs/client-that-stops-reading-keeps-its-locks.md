@@ -18,3 +18,6 @@ being idle. That ends a transaction that a savepoint keeps open.
 
 **Rejected.** Counting a slow reader as idle within a statement would end exports into a slow pipe,
 which PostgreSQL lets run.
+
+**What a tester found in the fix.** `Flush` forgot the deadline before it waited, so a client that
+asked for a row at a time kept its locks. That wait now has a deadline of its own.

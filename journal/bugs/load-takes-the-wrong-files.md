@@ -29,3 +29,5 @@ CSV files, whose partitions give no column.
 `_day=1/` hid every partition. Those no longer count, and several such folders beside real files are
 refused. And `in/*` had begun to load `in/done/`, which would double a job's rows. A folder that is
 not named like a file or a partition is now refused instead.
+A second review showed that `done.2024/` passed for a file's name, that an empty `part-0.csv` passed
+for a marker, and that one key could be a partition in one folder and hidden in the next.

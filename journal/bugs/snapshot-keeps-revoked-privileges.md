@@ -27,6 +27,10 @@ gives `40001` to a reader from whom it hides anything. A lone prepared query got
 which now starts the transaction again. And dropping a table that a policy's function reads passed
 for a change of the policy.
 
+**What a second tester found.** Only the functions that a policy had stored were compared, so a
+replaced inner function or helper view still showed its old rows. Now every view and function that
+the statement has bound is compared, and a dropped function counts as replaced.
+
 **Still open.** A `REVOKE` in the very transaction that drops the relation leaves no trace in the
 commit. Ending all access at a drop would fail every report that runs beside dbt's swap of a table.
 The case is `test_revocation_with_a_drop.py`.

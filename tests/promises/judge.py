@@ -177,7 +177,8 @@ def judge_conflict(t, faults):
     """A writer that nobody contends with may still lose its transaction with its gateway, or with
     both copies."""
     writes = any(text.startswith(("INSERT", "UPDATE")) for _, _, text, *_ in t.statements)
-    if not writes and t.kind not in ("rebuild", "write", "resolve"):
+    writes |= t.client.startswith(("twin", "rivals")) and t.kind in ("write", "resolve")
+    if not writes and t.kind != "rebuild":
         return "reader-conflict"
     if any(is_struck(t, fault) or fault["outage"] or fault["down"] for fault in faults):
         return None

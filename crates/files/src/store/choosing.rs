@@ -46,7 +46,7 @@ impl Location {
                 false => Ok(files),
             };
             let mut with_rows = distinct(files.clone())?;
-            with_rows.retain(|file| file.bytes > 0);
+            with_rows.retain(|file| file.bytes > 0 || is_named_like_data(file.location.name()));
             distinct(without_false_partitions(files, &with_rows, depth, is_column)?)
         })?;
         listing.files = files;
@@ -79,6 +79,11 @@ impl Location {
     }
 }
 
+fn is_named_like_data(name: &str) -> bool {
+    let mut extensions = name.split('.').skip(1).map(str::to_ascii_lowercase);
+    extensions.any(|it| ["parquet", "parq", "pq", "csv", "tsv", "txt"].contains(&&*it))
+}
+
 /// The column after which a folder is named, if it looks like a partition.
 fn partition_key(folder_name: &str) -> Option<&str> {
     Some(folder_name.split_once('=')?.0)
@@ -86,7 +91,7 @@ fn partition_key(folder_name: &str) -> Option<&str> {
 
 /// A folder such as `_day=1` may be a partition, or hidden work such as `_attempt=1`. It is a
 /// partition if the table has that column, or if all the files `with_rows` beside it are in such
-/// folders too. Otherwise a single one is hidden, and several are refused.
+/// folders too. Otherwise it is hidden, or refused if others with its key look like partitions.
 fn without_false_partitions(
     files: Vec<StoredFile>,
     with_rows: &[StoredFile],
@@ -111,13 +116,16 @@ fn without_false_partitions(
         key.is_some_and(|key| key.starts_with('_') && !is_column(key))
             && names_in.get(folder).is_some_and(|names| names.keys().any(|other| other != key))
     };
+    let like_partitions = BTreeSet::from_iter(names_in.values().flat_map(|by_key| {
+        by_key.iter().filter(|(_, names)| names.len() > 1 || by_key.len() == 1).map(|it| *it.0)
+    }));
     let mut kept = Vec::new();
     for file in &files {
         let Some((folder, key)) = steps(file, depth).find(is_suspect) else {
             kept.push(file.clone());
             continue;
         };
-        if names_in[folder].get(&key).is_some_and(|names| names.len() > 1) {
+        if like_partitions.contains(&key) {
             let suspect = file.location.prefix(folder.len() + 1);
             let message =
                 format!("\"{suspect}\" looks like a partition, but lies beside other files");
@@ -182,7 +190,8 @@ impl Wanted {
     fn doubtful_folder(&self, file: &Location) -> Option<Location> {
         let names = &file.components[self.depth..];
         let count = matched_prefixes(self.pattern.as_ref()?, names).iter().rposition(|&it| it)?;
-        (count < names.len() && !names[count - 1].contains(['.', '=']))
+        let is_meant = |name: &str| is_named_like_data(name) || partition_key(name).is_some();
+        (count < names.len() && !is_meant(&names[count - 1]))
             .then(|| file.prefix(self.depth + count))
     }
 

@@ -256,13 +256,18 @@ fn partitions_are_never_skipped_in_silence_for_what_lies_beside_them() {
     fs::write(folders.at("DONE").to_string(), "").unwrap();
     folders.link("in/latest", "in/_day=2");
     assert_eq!(folders.names(""), ["DONE", "a", "b"]);
+
+    let folders = Folders::with(&["in/1/_day=1/a", "in/2/_day=1/b", "in/2/part.csv"]);
+    assert!(folders.at("").files(|_| false).is_err());
+    fs::write(folders.at("2/part.csv").to_string(), "").unwrap();
+    assert_eq!(folders.names("2"), ["part.csv"]);
 }
 
 #[test]
 fn a_pattern_neither_takes_nor_skips_a_folder_that_may_be_an_archive() {
-    let folders = Folders::with(&["in/a.csv", "in/done/b.csv"]);
+    let folders = Folders::with(&["in/a.csv", "in/done.2026/b.csv"]);
     let refusal = folders.at("*").files(|_| false).map(drop).unwrap_err();
-    assert!(refusal.message.ends_with("in/done\""), "{refusal}");
+    assert!(refusal.message.ends_with("in/done.2026\""), "{refusal}");
     assert_eq!(folders.names("*.csv"), ["a.csv"]);
     assert_eq!(folders.names("*/"), ["b.csv"]);
     assert_eq!(folders.names("**"), ["a.csv", "b.csv"]);

@@ -249,8 +249,13 @@ impl Connection<'_> {
             (_, Message::Execute(execute)) => self.execute(execute).await,
             (_, Message::Close(close)) => self.close(close),
             (_, Message::Flush(_)) => {
+                // No statement is running, but the request keeps its locks. So if the client does
+                // not read, the wait gets a timeout of its own.
                 self.session.await_client();
-                self.flush().await
+                let flushing = unless_idle(self.idle_limit(), self.outbox.flush());
+                let flushed = self.session.unless_interrupted(flushing).await;
+                self.session.await_client();
+                flushed?
             }
             // The rest of a copy that has already failed.
             (_, Message::CopyData(_) | Message::CopyDone(_) | Message::CopyFail(_)) => Ok(()),

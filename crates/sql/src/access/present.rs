@@ -9,7 +9,9 @@ use understudy_council::CatalogChange;
 use understudy_formats::Encoded;
 
 use super::{Object, Role, RoleId, RowSecurity};
-use crate::catalog::{Entries, ViewOptions, oid_in_key, relation_key, schema_key};
+use crate::catalog::{
+    Entries, ViewOptions, is_name_of_function, oid_in_key, relation_key, schema_key,
+};
 
 /// A transaction's entries, with the rules of access that others have committed since.
 pub struct Present<'c, E>(&'c E);
@@ -34,7 +36,12 @@ pub fn changes_of_rules(commit: &[CatalogChange]) -> Vec<&CatalogChange> {
     let removals = commit.iter().filter(|change| change.entry.is_none());
     let removed = HashSet::from_iter(removals.map(|change| &change.key));
     let any_owner = RoleId::administrator();
+    // Another function may take a dropped one's place in the body of a policy's function.
+    let drops_function = removed.iter().any(|key| is_name_of_function(key));
     let counts = |key: &str| {
+        if drops_function && oid_in_key(key).is_some() {
+            return true;
+        }
         let table = RowSecurity::table_in_key(key).map(Object::Relation);
         let view = ViewOptions::view_in_key(key).or(oid_in_key(key)).map(Object::Relation);
         match table.or(view).or_else(|| Object::with_key(key, &any_owner)) {

@@ -108,6 +108,10 @@ pub fn relation_key(oid: Oid) -> String {
 }
 
 /// The relation whose entry has this key, if it is the key of one.
+pub fn is_name_of_function(key: &str) -> bool {
+    key.starts_with("function/")
+}
+
 pub fn oid_in_key(key: &str) -> Option<Oid> {
     key.strip_prefix("relation/")?.parse().ok().map(Oid)
 }

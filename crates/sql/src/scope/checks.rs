@@ -11,7 +11,7 @@ use super::Scope;
 use crate::access::{Actor, Object, Present, Role, RoleId, denied};
 use crate::catalog::{
     BUILT_IN_SCHEMAS, Body, Entries, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
-    relation_key,
+    oid_in_key, relation_key,
 };
 use crate::syntax::{Definition, Kind, Privileges};
 
@@ -56,16 +56,14 @@ impl Scope {
         }
     }
 
-    /// For a view or a policy that hides something from its reader. It fails if the view, or one of
-    /// the functions, has been replaced since the snapshot, and so may hide more by now.
-    pub(super) fn ensure_not_replaced(
-        &self,
-        oid: Option<Oid>,
-        view: &ViewDefinition,
-    ) -> Result<()> {
+    /// Call it once a view or a policy that hides something from its reader has been bound. It
+    /// fails if any view or function that was used has been replaced since the snapshot, and so may
+    /// hide more by now.
+    pub(super) fn ensure_none_replaced(&self) -> Result<()> {
         let Some(present) = Present::of(self) else { return Ok(()) };
-        let calls = view.bindings.iter().filter(|binding| binding.called_name().is_some());
-        for oid in calls.map(|binding| binding.oid).chain(oid) {
+        let used: Vec<_> =
+            self.notes.lock().dependencies.entries.keys().filter_map(|it| oid_in_key(it)).collect();
+        for oid in used {
             if meaning_of(self, oid)? != meaning_of(&present, oid)? {
                 let old = self.relation_of(oid)?;
                 let message = format!("{} {} has been replaced", old.kind(), old.name);
@@ -297,10 +295,11 @@ impl Scope {
     }
 }
 
-/// The text of a view or a function, what a view reads, and whether it does so as its reader.
+/// The text of a view or a function, and what a view reads. The flag tells a strict function, or a
+/// view that reads as its reader.
 fn meaning_of(catalog: &impl Entries, oid: Oid) -> Result<Option<(SqlText, Vec<Oid>, bool)>> {
     Ok(match catalog.decoded::<Relation>(relation_key(oid))?.map(|relation| relation.body) {
-        Some(Body::Function(function)) => Some((function.body, Vec::new(), true)),
+        Some(Body::Function(function)) => Some((function.body, Vec::new(), function.is_strict)),
         Some(Body::View(view)) => {
             let is_invoker = ViewOptions::of(catalog, oid)?.security_invoker == Some(true);
             Some((view.query.clone(), view.own_reads()?, is_invoker))

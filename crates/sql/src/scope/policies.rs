@@ -173,7 +173,6 @@ impl Policies {
                 return Ok(bound.clone());
             }
             let (own, condition) = parts_of(view)?;
-            scope.ensure_not_replaced(None, view)?;
             for other in view.own_reads()?.into_iter().filter(|&oid| oid != table.oid) {
                 scope.may_use_as(&self.actor, &scope.relation_of(other)?, Privileges::SELECT)?;
             }
@@ -195,6 +194,7 @@ impl Policies {
                 false => required[nth].push(bound),
             }
         }
+        scope.ensure_none_replaced()?;
         scope.notes.lock().dependencies.is_single_use |= binder.is_momentary();
         let verdicts = permitted
             .into_iter()

@@ -111,6 +111,8 @@ impl Scope {
             let count =
                 if let Returns::Rows(columns) = &function.returns { columns.len() } else { 1 };
             function.body = build::select(vec![build::null(); count], Vec::new(), None);
+            // That keeps the arguments in the query, for the test of its grouping.
+            function.is_strict |= self.keyless_table.is_some();
         }
         Ok(Some(SqlFunction { precedes_built_ins, ..function }))
     }

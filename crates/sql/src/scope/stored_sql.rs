@@ -209,11 +209,13 @@ fn list_as_array(tokens: &[TokenWithSpan], first: usize) -> Option<[(Span, SqlTe
     if !is_word(word, &["in"]) || opening.token != Token::LParen {
         return None;
     }
-    let mut depth = 1;
-    let closing = tokens[first..].iter().find(|it| {
-        depth += i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen);
-        depth == 0
-    })?;
+    // PostgreSQL too makes one only of constants.
+    let items = tokens[first..].as_chunks::<2>().0.iter();
+    let is_constant =
+        |it: &TokenWithSpan| !matches!(it.token, Token::Word(_)) || is_word(it, &["null"]);
+    let mut separators = items.take_while(|[item, _]| is_constant(item)).map(|[_, next]| next);
+    let closing =
+        separators.find(|it| it.token != Token::Comma).filter(|it| it.token == Token::RParen)?;
     let (start, comparison) = match is_word(before, &["not"]) {
         true => (before, SqlText::of("<> ALL (ARRAY[")),
         false => (word, SqlText::of("= ANY (ARRAY[")),

@@ -92,9 +92,6 @@ impl Scope {
                 // The owners count too: one may have put a function over this view for another user
                 // to run.
                 let is_restricted = !self.could_read_directly(view, owners)?;
-                if is_restricted {
-                    self.ensure_not_replaced(Some(relation.oid), view)?;
-                }
                 let is_barrier =
                     ViewOptions::of(self, relation.oid)?.security_barrier == Some(true);
                 // Such a view may choose its rows by a name in a string, as that of a table in
@@ -108,6 +105,9 @@ impl Scope {
                     &within,
                     reading,
                 )?;
+                if is_restricted {
+                    self.ensure_none_replaced()?;
+                }
                 if is_barrier || (is_restricted && may_drop_rows(&plan)?) {
                     plan = Barrier::over(plan);
                     if !self.could_read_directly(view, &[])? {

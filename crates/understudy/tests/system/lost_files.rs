@@ -31,8 +31,10 @@ async fn read_through_recovery(system: &System, client: &Client, test: &str, sec
     let (start, sql) = (Instant::now(), format!("SELECT count(*), sum(k) FROM t WHERE {test}"));
     loop {
         let has_recovered = system.nodes().iter().all(|node| node["state"] == "serving");
-        let waited = start.elapsed().as_secs();
-        match client.query_one(&sql, &[]).await {
+        let answer =
+            tokio::time::timeout(Duration::from_secs(seconds), client.query_one(&sql, &[]));
+        let (answer, waited) = (answer.await.expect("an answer"), start.elapsed().as_secs());
+        match answer {
             Ok(row) => assert_eq!((row.get(0), row.get(1)), (200_000i64, 20_000_100_000i64)),
             Err(error) => {
                 let code = error.code().map_or("", |state| state.code());

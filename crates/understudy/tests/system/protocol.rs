@@ -438,3 +438,25 @@ async fn a_client_that_reads_nothing_loses_its_locks() {
         }
     }
 }
+
+#[tokio::test]
+async fn so_does_one_that_asks_for_a_row_at_a_time() {
+    let system = System::start(&["--workers", "2"]);
+    let other = system.connect().await;
+    rows(&other, "CREATE TABLE t AS SELECT generate_series(1, 3000) AS n").await;
+    let start = [
+        message(b'Q', b"SET statement_timeout = '5s'\0"),
+        message(b'P', b"\0UPDATE t SET n = -n RETURNING repeat('~', 8000)\0\0\0"),
+        message(b'B', &[0; 8]),
+    ];
+    let steps = [message(b'E', &[0, 0, 0, 0, 1]), message(b'H', b"")].concat().repeat(3000);
+    let mut socket = TcpStream::connect(("127.0.0.1", system.port)).unwrap();
+    socket.write_all(&[STARTUP, &start.concat(), &steps].concat()).unwrap();
+    // The first row, or on a very slow machine the timeout.
+    let mut reply = Vec::new();
+    while !reply.ends_with(b"~~~~~~") && !reply.ends_with(b"C57014") {
+        assert_eq!((&socket).take(1).read_to_end(&mut reply).unwrap(), 1);
+    }
+    let least = "SET lock_timeout = '60s'; LOCK t; SELECT min(n) FROM t";
+    assert_eq!(rows(&other, least).await, ["1"]);
+}

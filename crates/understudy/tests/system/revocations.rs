@@ -210,3 +210,26 @@ async fn preparing_starts_an_unseen_transaction_again_under_new_policies() {
     rows(&system.connect().await, "ALTER TABLE shop.sale ENABLE ROW LEVEL SECURITY").await;
     assert!(ann.query("SELECT card FROM shop.sale", &[]).await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn nor_is_anything_that_it_uses() {
+    let (_system, root, ann) = shop().await;
+    let inner = "FUNCTION few(n int) RETURNS bool LANGUAGE sql AS 'SELECT n IN (TABLE allowed)'";
+    let outer = "CREATE OR REPLACE FUNCTION shown(n int) RETURNS bool LANGUAGE sql AS";
+    let setup = format!(
+        "CREATE VIEW allowed AS VALUES (1); GRANT SELECT ON allowed, shop.sale TO ann;
+        {outer} 'SELECT true'; ALTER TABLE shop.sale ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY few ON shop.sale USING (shown(id)); CREATE {inner}; {outer} 'SELECT few(n)'"
+    );
+    rows(&root, &setup).await;
+    for change in [
+        "CREATE OR REPLACE VIEW allowed AS VALUES (2)",
+        &format!("CREATE OR REPLACE {inner} STRICT"),
+        &format!("DROP FUNCTION few; CREATE {inner}"),
+    ] {
+        rows(&ann, "BEGIN; TABLE shop.sale").await;
+        rows(&root, change).await;
+        assert_eq!(refusal(&ann, "TABLE shop.sale").await.0, "40001", "{change}");
+        rows(&ann, "ROLLBACK").await;
+    }
+}

@@ -1,4 +1,5 @@
-//! What is kept for the next backup takes no room from the rest, and is not crowded out for nothing.
+//! What is kept for the next backup takes no room from the rest, and is not crowded out for
+//! nothing.
 
 use super::*;
 
