@@ -183,8 +183,7 @@ pub async fn run_query(
     if let Some((mode, Dependencies { locked_tables, .. })) = lock {
         for (table, filter) in query.reads().iter().filter(|it| locked_tables.contains(&it.0.id)) {
             // Through a view, the user may lock a table that it may not write.
-            context.transaction.allow_locks_on(table.id);
-            context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
+            context.transaction.lock_as_asked(table, filter, mode).await.map_err(failed)?;
         }
     }
     let view = context.transaction.view(query.reads()).await.map_err(failed)?;

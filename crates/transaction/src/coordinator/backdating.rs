@@ -93,11 +93,6 @@ impl Transaction {
         }
     }
 
-    /// Exempts a table from the policy, for a lock that a statement may ask for, and has.
-    pub fn allow_locks_on(&mut self, table: TableId) {
-        self.backdating.may_lock.insert(table, true);
-    }
-
     /// Declares the catalog entries that have been looked up since the last read of rows. Call it
     /// before showing the client anything that depends on them, even an error, or that it has a
     /// lock.

@@ -307,6 +307,27 @@ impl Transaction {
         filter: &Filter,
         mode: LockMode,
     ) -> Result<()> {
+        self.lock_rows(table, filter, mode, false).await
+    }
+
+    /// The same for a lock that the client has asked for, and may have. The policy can then only
+    /// keep it from being escalated.
+    pub async fn lock_as_asked(
+        &mut self,
+        table: &Arc<TableShape>,
+        filter: &Filter,
+        mode: LockMode,
+    ) -> Result<()> {
+        self.lock_rows(table, filter, mode, true).await
+    }
+
+    async fn lock_rows(
+        &mut self,
+        table: &Arc<TableShape>,
+        filter: &Filter,
+        mode: LockMode,
+        is_asked_for: bool,
+    ) -> Result<()> {
         if table.as_of.is_none() && !self.sources.are_checked() {
             self.claim(table.id).await?;
         }
@@ -315,6 +336,9 @@ impl Transaction {
         // Otherwise the range would deadlock with each of those who are queued for these rows.
         if table.as_of.is_none() {
             Box::pin(self.lock_added_rows(table, filter)).await?;
+        }
+        if mode == LockMode::Shared && !is_asked_for && !self.may_lock(table.id) {
+            return self.require_snapshot();
         }
         match self.lock_range(table, filter, mode).await {
             Err(TransactionError::LockBudget(_)) if self.may_lock(table.id) => {
@@ -337,10 +361,7 @@ impl Transaction {
         mode: LockMode,
     ) -> Result<()> {
         self.require_snapshot()?;
-        if table.as_of.is_some()
-            || self.is_guarded(table.id, filter, mode)
-            || (mode == LockMode::Shared && !self.may_lock(table.id))
-        {
+        if table.as_of.is_some() || self.is_guarded(table.id, filter, mode) {
             return Ok(());
         }
         let id = self.ensure_id();
