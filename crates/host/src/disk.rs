@@ -11,6 +11,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+/// Whether a call failed for lack of file descriptors or memory, which says nothing about the file
+/// or the disk.
+pub fn is_exhaustion(error: &io::Error) -> bool {
+    use nix::libc::{EMFILE, ENFILE};
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
+}
+
 /// Paths are relative to the node's directory, and at most one directory deep, as in `log/000017`.
 #[async_trait]
 pub trait Disk: Send + Sync {
@@ -49,6 +57,11 @@ pub trait Disk: Send + Sync {
         }
     }
 
+    /// Has the next reads of a file come from the device. Any error is left for those to meet.
+    fn forget_cached(&self, path: &str) {
+        self.open(path).iter().for_each(|file| file.forget_cached());
+    }
+
     /// Durably replaces a whole file: after a crash it holds the old bytes or the new. A crash may
     /// also leave a file named `path` + `.new`.
     async fn replace(&self, path: &str, bytes: Bytes) -> io::Result<()> {
@@ -71,6 +84,9 @@ pub trait File: Send + Sync {
 
     /// A hint that reads through this handle should fetch only what they ask for.
     fn forgo_read_ahead(&self) {}
+
+    /// Drops what has been synced from the page cache.
+    fn forget_cached(&self) {}
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 

@@ -143,7 +143,10 @@ async fn an_upgrade_that_stopped_at_any_step_is_finished_and_leaves_only_the_new
         marks.iter().for_each(|mark| std::fs::create_dir(directory.path().join(mark)).unwrap());
         assert_eq!(real::awaits_upgrade(directory.path()), marks == ["format-8"]);
         let host = real::open(WORKER, directory.path(), &address, peers(1, &address)).await;
-        assert_eq!(host.unwrap().disk.list("").unwrap(), [new.as_str()]);
+        assert_eq!(real::awaits_upgrade(directory.path()), marks == ["format-8"]);
+        let disk = host.unwrap().disk.clone();
+        disk.create("written").unwrap();
+        assert_eq!(disk.list("").unwrap(), [new.as_str(), "written"]);
     }
 }
 
@@ -176,6 +179,20 @@ async fn a_node_that_has_been_replaced_is_no_longer_heard() {
     assert!(is_heard(&before).await && !is_heard(&after).await);
     book.replace(peers(&new));
     assert!(is_heard(&after).await && !is_heard(&before).await);
+}
+
+#[tokio::test]
+async fn the_first_call_after_a_move_goes_to_the_new_address() {
+    let (directory, [old, new]) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| free_address()));
+    let _silent = TcpListener::bind(&old).await.unwrap();
+    let worker = real::open(WORKER, directory.path(), &new, peers(1, &new)).await.unwrap();
+    worker.serve(Service::Admin, |_, ()| async {});
+    let book = AddressBook::from(peers(1, &old));
+    let caller = real::operator(directory.path(), book.clone()).unwrap();
+    let call = || caller.call::<_, ()>(WORKER, Service::Admin, &());
+    assert!(timeout(Duration::from_millis(50), call()).await.is_err());
+    book.replace(peers(1, &new));
+    assert_eq!(call().await, Ok(()));
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ use super::expression::{Matching, negated_if, unparenthesized};
 use super::long_lists::any_of;
 use super::overloads::no_operator;
 use super::volatility::for_each_copy;
+use super::written_keys::{labelled, split_label};
 use super::{Binder, Typed};
 
 /// An ordering of rows nests once for each field.
@@ -328,6 +329,12 @@ impl Binder<'_> {
                     call(&format!("date_{}_timestamp", neighbour(operator)), [right.expr]),
                 ));
             }
+            (Date, Timestamp | TimestampTz) => {
+                return Ok((self.date_compared_with(left, theirs)?, right.expr));
+            }
+            (Timestamp | TimestampTz, Date) => {
+                return Ok((left.expr, self.date_compared_with(right, ours)?));
+            }
             _ => match (digits(ours), digits(theirs)) {
                 (Some((whole, scale)), known)
                     if theirs == Numeric || (constant && known.is_some()) =>
@@ -353,6 +360,14 @@ impl Binder<'_> {
         let has_own_order = common.element().is_some() || common == SqlType::Letter;
         let key = if has_own_order && neighbour(operator) != "equal" { sort_key } else { key };
         Ok((key(&self.coerce(left, common)?)?, key(&self.coerce(right, common)?)?))
+    }
+
+    /// Unlike a cast, this cannot fail.
+    fn date_compared_with(&mut self, date: Typed, other: SqlType) -> Result<Expr> {
+        let is_local = other == SqlType::Timestamp;
+        Ok(self
+            .call(if is_local { "compared_midnight " } else { "compared_instant " }, &[date])?
+            .expr)
     }
 
     /// An exact literal as an integer of that type, if it is one.
@@ -551,6 +566,10 @@ impl Binder<'_> {
 /// integer.
 fn admitting_infinity(value: Typed, other: SqlType) -> Typed {
     use understudy_functions::{EXTRACT, EXTRACT_TO_COMPARE};
+    if let Some((inner, label)) = split_label(&value.expr) {
+        let inner = admitting_infinity(Typed::new(inner.clone(), value.sql_type), other);
+        return Typed::new(labelled(inner.expr, label), value.sql_type);
+    }
     match (value.expr, other) {
         (Expr::ScalarFunction(it), SqlType::Int2 | SqlType::Int4) if it.name() == EXTRACT => {
             Typed::new(understudy_functions::call(EXTRACT_TO_COMPARE, it.args), value.sql_type)

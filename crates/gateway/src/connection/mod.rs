@@ -22,6 +22,7 @@ use crate::failures::{self, Excerpt};
 use crate::inbox::{Inbox, Unreadable, has_hung_up, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};
+use crate::vanishing::until_vanished;
 use crate::{Arrival, Gateway, Interruption, Result, Socket};
 
 /// A client that does not read its last error must not keep what is still unsent.
@@ -93,6 +94,7 @@ pub async fn converse(
                 ended,
             // It may be in the middle of a message, in either direction, so nothing less will do.
             reason = budget.until_in_the_way() => Err(Interruption::Fatal(reason.into())),
+            () = until_vanished(descriptor) => Ok(()),
         };
         if let Err(Interruption::Fatal(error)) = &mut ended {
             if may_have_committed() {
@@ -111,6 +113,17 @@ pub async fn converse(
     ended
 }
 
+async fn unless_idle<T>(
+    limit: Option<Duration>,
+    wait: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let Some(limit) = limit else { return wait.await };
+    timeout(limit, wait).await.map_err(|_| {
+        let reason = "terminating connection due to idle-in-transaction timeout";
+        Interruption::Fatal(SqlState::new("25P03").error(reason))
+    })?
+}
+
 impl Connection<'_> {
     async fn run(mut self, inbox: &mut Inbox, descriptor: Option<RawFd>) -> Result {
         self.ready().await?;
@@ -126,14 +139,19 @@ impl Connection<'_> {
                 }
                 self.session.recount_memory();
             }
-            let length =
-                budget.awaiting_client(self.unless_idle(inbox.next_request_length())).await?;
+            let length = budget
+                .awaiting_client(unless_idle(self.idle_limit(), inbox.next_request_length()))
+                .await?;
+            let mut refusal = None;
             if length >= MessageTurn::MIN_BYTES {
                 self.turn = None;
-                self.turn = self.session.turn_for_message(length).await;
+                match self.session.turn_for_message(length).await {
+                    Ok(turn) => self.turn = turn,
+                    Err(error) => refusal = Some(error),
+                }
             }
-            let request = inbox.request(length, self.session.encoding());
-            let message = budget.awaiting_client(self.unless_idle(request)).await?;
+            let request = inbox.request(length, self.session.encoding(), refusal);
+            let message = budget.awaiting_client(unless_idle(self.idle_limit(), request)).await?;
             if matches!(message, Ok(Message::Terminate(_))) {
                 return Ok(());
             }
@@ -155,19 +173,9 @@ impl Connection<'_> {
         }
     }
 
-    /// Applies the limit on how long a transaction may wait for its client.
-    fn unless_idle<T, Reading: Future<Output = Result<T>>>(
-        &self,
-        reading: Reading,
-    ) -> impl Future<Output = Result<T>> + use<T, Reading> {
-        let limit = self.session.idle_timeout().filter(|_| self.expecting != Expecting::CopyData);
-        async move {
-            let Some(limit) = limit else { return reading.await };
-            timeout(limit, reading).await.map_err(|_| {
-                let reason = "terminating connection due to idle-in-transaction timeout";
-                Interruption::Fatal(SqlState::new("25P03").error(reason))
-            })?
-        }
+    /// How long the transaction may wait for its client.
+    fn idle_limit(&self) -> Option<Duration> {
+        self.session.idle_timeout().filter(|_| self.expecting != Expecting::CopyData)
     }
 
     async fn handle(&mut self, message: std::result::Result<Message, Unreadable>) -> Result {
@@ -192,6 +200,7 @@ impl Connection<'_> {
             Err(Interruption::Statement(error)) => {
                 // Some statements, such as `CREATE TABLE .. AS`, are bound only when executed.
                 let error = error.located_in(self.current.whole().unwrap_or_default());
+                let error = self.session.qualify(error);
                 failures::record(self.user, &self.current, &error);
                 let (text, reason) = self.current.shown_with(&error);
                 self.session.note_failure(&error, (&text, reason.unwrap_or_default()));
@@ -202,10 +211,16 @@ impl Connection<'_> {
                     return self.ready().await;
                 }
                 self.expecting = Expecting::Sync;
-                self.outbox.flush().await
+                self.flush().await
             }
-            handled => handled.and(self.outbox.flush_if_full().await),
+            Ok(()) if self.outbox.is_full() => self.flush().await,
+            handled => handled,
         }
+    }
+
+    /// Between statements, a client that does not read is as idle as one that does not write.
+    async fn flush(&mut self) -> Result {
+        unless_idle(self.idle_limit(), self.outbox.flush()).await
     }
 
     async fn dispatch(&mut self, message: Message) -> Result {
@@ -235,7 +250,7 @@ impl Connection<'_> {
             (_, Message::Close(close)) => self.close(close),
             (_, Message::Flush(_)) => {
                 self.session.await_client();
-                self.outbox.flush().await
+                self.flush().await
             }
             // The rest of a copy that has already failed.
             (_, Message::CopyData(_) | Message::CopyDone(_) | Message::CopyFail(_)) => Ok(()),
@@ -278,7 +293,7 @@ impl Connection<'_> {
         };
         self.session.become_idle();
         self.outbox.put(ReadyForQuery::new(status))?;
-        self.outbox.flush().await
+        self.flush().await
     }
 
     fn put_notices(&mut self) -> Result {

@@ -1,7 +1,9 @@
 //! The planner's thresholds.
 
-/// The sizes at which plans change their shape. They decide only speed, and tests lower them to
-/// reach every shape with few rows.
+use understudy_host::miniature::scaled;
+
+/// The sizes at which plans change their shape. They decide only speed and the use of memory, and
+/// tests lower them to reach every shape with few rows.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// Up to this many rows are grouped at the gateway, where that takes less time than to set up a
@@ -52,6 +54,9 @@ pub struct Tuning {
     /// disk. Neither the gain nor that cost was measured apart. Turn it on to test spooling without
     /// failures. See `journal/one-exchange.md`.
     pub always_spools: bool,
+    /// Whether the joins that run at the gateway go through its disk, as those on workers do once a
+    /// query has run out of memory. That is left to a [cautious](Self::cautious) plan.
+    pub spills_at_gateway: bool,
     /// Runs even fragments without exchanges as stages. It gains nothing, and is off because short
     /// queries take 1.15 to 1.7 times as long. Turn it on to measure what sending them straight
     /// saves. See `journal/distributing-plans.md`.
@@ -62,25 +67,26 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            gather_rows: 200e3,
-            gather_bytes: 256e3,
-            gateway_broadcast_bytes: 4e6,
-            round_bytes: 2e6,
-            exchange_bytes: 8e6,
-            rows_per_task: 50e3,
-            large_scan_rows: 100e3,
+            gather_rows: scaled(200e3),
+            gather_bytes: scaled(256e3),
+            gateway_broadcast_bytes: scaled(4e6),
+            round_bytes: scaled(2e6),
+            exchange_bytes: scaled(8e6),
+            rows_per_task: scaled(50e3),
+            large_scan_rows: scaled(100e3),
             passing: 0.5,
             read_twice: 0.8,
-            max_percentile_values: 100e3,
-            max_recomputed_rows: 500e3,
-            pushback_rows: 2048,
+            max_percentile_values: scaled(100e3),
+            max_recomputed_rows: scaled(500e3),
+            pushback_rows: scaled(2048),
             compiles_at_once: false,
             max_direct_tasks: 128,
             max_workers_for_small_tables: 32,
-            min_cached_broadcast_bytes: 2048,
+            min_cached_broadcast_bytes: scaled(2048),
             min_streams: 1024,
             rows_per_stream: 20e3,
             always_spools: false,
+            spills_at_gateway: false,
             #[cfg(test)]
             always_staged: false,
         }
@@ -95,6 +101,21 @@ impl Tuning {
             return false;
         }
         true
+    }
+
+    /// For a query that has run out of memory, perhaps because its estimates were wrong. Whatever
+    /// they are, its work is shared among the workers, and takes a form that can spill.
+    pub(crate) fn cautious(&self) -> Tuning {
+        Tuning {
+            gather_rows: 0.0,
+            gather_bytes: 0.0,
+            // A worker holds several copies of these for each task, and can spill none.
+            gateway_broadcast_bytes: self.gateway_broadcast_bytes.min(32e3),
+            exchange_bytes: 0.0,
+            max_percentile_values: 0.0,
+            spills_at_gateway: true,
+            ..self.clone()
+        }
     }
 
     /// Runs every plan as it would be run if it were reused. Of small tables, some workers then

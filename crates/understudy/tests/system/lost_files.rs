@@ -3,7 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use tokio_postgres::Client;
 
 use crate::backup::{backup, warnings_of};
 use crate::faults::{SUMMARY, all, load};
@@ -20,6 +23,28 @@ fn flip_bit(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 1;
     fs::write(path, bytes).unwrap();
+}
+
+/// Asks from the start of a recovery until every node serves. Each answer must be right, and may be
+/// a refusal only for the first `seconds`.
+async fn read_through_recovery(system: &System, client: &Client, test: &str, seconds: u64) {
+    let (start, sql) = (Instant::now(), format!("SELECT count(*), sum(k) FROM t WHERE {test}"));
+    loop {
+        let has_recovered = system.nodes().iter().all(|node| node["state"] == "serving");
+        let waited = start.elapsed().as_secs();
+        match client.query_one(&sql, &[]).await {
+            Ok(row) => assert_eq!((row.get(0), row.get(1)), (200_000i64, 20_000_100_000i64)),
+            Err(error) => {
+                let code = error.code().map_or("", |state| state.code());
+                assert!(["58000", "XX001"].contains(&code), "{error:?}");
+                assert!(waited < seconds && !has_recovered, "after {waited} s: {error:?}");
+            }
+        }
+        if has_recovered {
+            return;
+        }
+        assert!(waited < 180, "some nodes still do not serve");
+    }
 }
 
 impl System {
@@ -65,16 +90,16 @@ async fn a_copy_that_lacks_files_does_not_replace_the_good_one() {
 
     // Everything stops. The worker whose log is damaged is the first to be back.
     let workers = ["worker-0", "worker-1", "worker-2", "worker-3"];
-    workers.iter().for_each(|name| system.signal(name, nix::sys::signal::Signal::SIGKILL));
+    workers.iter().for_each(|name| system.signal(name, Signal::SIGKILL));
     eventually("they have gone", || workers.iter().all(|name| system.node(name)["pid"].is_null()));
     let (log, offset) = system.last_log_batch("worker-0");
     flip_bit(&log, offset + 33);
     system.launch("worker-0");
     sleep(Duration::from_secs(8));
+    assert_ne!(system.node("worker-0")["state"], "serving");
     workers[1..].iter().for_each(|name| system.launch(name));
-    system.wait_until_serving();
+    read_through_recovery(&system, &client, "v = 1", 20).await;
     assert_eq!(rows(&client, SUMMARY).await, all(1));
-    assert_eq!(rows(&client, "SELECT sum(k) FROM t WHERE v = 1").await, ["20000100000"]);
 }
 
 #[tokio::test]
@@ -88,7 +113,7 @@ async fn a_file_that_is_damaged_on_the_survivor_is_taken_from_the_third_worker()
     assert!(kept.concat().iter().any(|path| path.to_str().unwrap().contains("/slice-0.")));
     system.first_segments().iter().for_each(|path| flip_bit(path, 100));
     system.launch("worker-1");
-    system.wait_until_serving();
+    read_through_recovery(&system, &client, "note = md5(k::text)", 16).await;
     let every_value = format!("{SUMMARY} WHERE note = md5(k::text)");
     assert_eq!(rows(&client, &every_value).await, all(0));
     system.kill("worker-0");
@@ -101,14 +126,28 @@ async fn truncating_a_table_that_lacks_a_file_lets_the_peer_catch_up() {
     let client = system.connect().await;
     load(&client).await;
     system.destroy("worker-1");
-    system.first_segments().iter().for_each(|path| _ = fs::remove_file(path));
+    // No merge may replace a file between the listing and its deletion.
+    system.signal("worker-0", Signal::SIGSTOP);
+    system.first_segments().iter().for_each(|path| fs::remove_file(path).unwrap());
+    system.signal("worker-0", Signal::SIGCONT);
     system.launch("worker-1");
     rows(&client, "TRUNCATE t").await;
+    let truncated = Instant::now();
     system.wait_until_serving();
+    assert!(truncated.elapsed() < Duration::from_secs(30));
 }
 
 #[tokio::test]
 async fn an_incremental_backup_does_without_the_history_that_lacks_a_file_and_says_so() {
+    backs_up_after("TRUNCATE t").await;
+}
+
+#[tokio::test]
+async fn an_incremental_backup_does_without_a_dropped_table_that_lacks_a_file() {
+    backs_up_after("DROP TABLE t").await;
+}
+
+async fn backs_up_after(cure: &str) {
     let (system, series) = (System::start(&["--workers", "2"]), tempfile::tempdir().unwrap());
     let (client, mut add) = (system.connect().await, backup(&system, series.path()));
     succeed(add.arg("--incremental"));
@@ -117,9 +156,29 @@ async fn an_incremental_backup_does_without_the_history_that_lacks_a_file_and_sa
     for path in system.first_segments() {
         _ = fs::metadata(&path).and_then(|it| fs::write(&path, vec![0; it.len() as usize]));
     }
-    rows(&client, "TRUNCATE t").await;
+    rows(&client, cure).await;
     let said = warnings_of(&mut add).concat();
     assert!(said.contains("not covered, because the history of public.t"), "{said}");
+}
+
+#[tokio::test]
+async fn a_converted_segment_loads_back_into_its_table() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = format!("file_locations={}", folder.path().display());
+    let system = System::start(&["--workers", "2", "--set", &files]);
+    let client = system.connect().await;
+    let table = "CREATE TABLE t (k int PRIMARY KEY, amount numeric, span interval, scan bytea);
+        INSERT INTO t SELECT k, (k - 9) / 8.0, k * interval '1 mon 1 s', k::text::bytea
+        FROM generate_series(1, 100000) k; CREATE TABLE copy (LIKE t)";
+    rows(&client, table).await;
+    succeed(
+        understudy().arg("convert").args(system.first_segments()).arg("--to").arg(folder.path()),
+    );
+    let load = format!("COPY copy (k, amount, span, scan) FROM '{}/'", folder.path().display());
+    rows(&client, &format!("{load} (FORMAT parquet)")).await;
+    let counts =
+        "SELECT count(*) > 0 FROM copy; SELECT count(*) FROM (TABLE copy EXCEPT TABLE t) x";
+    assert_eq!(rows(&client, counts).await, ["t", "0"]);
 }
 
 #[tokio::test]

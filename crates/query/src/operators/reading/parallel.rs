@@ -23,6 +23,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryStreamExt, stream};
+use understudy_host::miniature::scaled;
 
 use super::best::Best;
 use super::queue::Shared;
@@ -146,7 +147,7 @@ impl Parallel {
         let pace = used.as_secs_f64() / queue.rows_taken.max(1) as f64;
         // Such a task would be leaving the quick pool in any case.
         let is_long = used >= TRIAL
-            && queue.rows_left >= MIN_ROWS_LEFT
+            && queue.rows_left >= scaled(MIN_ROWS_LEFT)
             && pace * queue.rows_left as f64 > QUICK_FOR_A_TASK.as_secs_f64();
         (is_long || Scan::of(&self.scan)?.is_long_in(running)).then(|| {
             queue.sort_for_threads();
@@ -201,6 +202,10 @@ impl Operation for Parallel {
 
 /// The task's share of the worker's cores, of which a priority pool has two threads for each.
 pub(crate) fn threads_for(running: &RunningTask) -> usize {
+    // Each would hold a batch of its own, even if they took turns.
+    if running.caller.query.is_frugal {
+        return 1;
+    }
     let node = &running.caller.node;
     let layout = &node.council.map().layout;
     (node.settings.threads * running.task.slices.len() * layout.worker_count())

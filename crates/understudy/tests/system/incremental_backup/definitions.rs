@@ -77,3 +77,16 @@ async fn history_and_dropped_tables_are_held_for_the_next_backup_and_no_longer()
     succeed(without_system("--prune", series.path()).args(["--keep", "1"]));
     assert!(fail(restore(&system, series.path()).args(["--at", &time])).contains(" cover 20"));
 }
+
+#[tokio::test]
+async fn a_restore_names_the_views_that_came_after_its_time() {
+    let (system, series) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (n int)").await;
+    let time = now(&client).await;
+    rows(&client, "CREATE VIEW v AS SELECT n FROM t").await;
+    succeed(&mut add(&system, &series));
+    rows(&client, "DROP TABLE t CASCADE").await;
+    let said = warnings_of(restore(&system, series.path()).args(["--at", &time]));
+    assert!(matches!(&said[..], [only] if only.ends_with("not restored: public.v")), "{said:?}");
+}
