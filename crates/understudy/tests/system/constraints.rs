@@ -428,7 +428,8 @@ async fn a_new_reference_conflicts_only_over_what_its_transaction_has_learned_of
         CREATE TABLE sale (store int REFERENCES store, item int REFERENCES item, rate numeric,
             FOREIGN KEY (store, rate) REFERENCES store (id, rate));
         INSERT INTO store VALUES (1, 1); INSERT INTO item VALUES (1, 1)";
-    let (rate, price) = ("UPDATE store SET rate = 2 WHERE id = 1", "UPDATE item SET price = 2 WHERE id = 1");
+    let (rate, price) =
+        ("UPDATE store SET rate = 2 WHERE id = 1", "UPDATE item SET price = 2 WHERE id = 1");
     for (also, change, commits) in [
         ("", format!("{rate}; {price}"), true),
         ("", format!("{rate}; DELETE FROM item WHERE id = 1"), false),
