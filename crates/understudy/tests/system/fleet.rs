@@ -97,6 +97,12 @@ impl Fleet {
         fs::remove_dir_all(directory).and_then(|()| fs::create_dir(directory)).unwrap();
     }
 
+    /// Makes the directory of the host's worker look as if it had been in use in format 8.
+    pub fn make_old_worker(&self, host: usize) {
+        let worker = self.disks[host].directory.path().join(format!("worker-{host}"));
+        ["format-8", "log"].iter().for_each(|name| fs::create_dir_all(worker.join(name)).unwrap());
+    }
+
     /// The names of the nodes that are seated on the host.
     pub fn nodes_on(&self, host: usize) -> Vec<String> {
         let nodes = self.disks[0].nodes().into_iter();

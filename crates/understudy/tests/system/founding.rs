@@ -120,11 +120,7 @@ fn after_a_resize_a_machine_with_a_new_disk_may_start_first() {
 #[test]
 fn a_machine_that_missed_the_upgrade_keeps_its_layout_under_other_shares() {
     let fleet = Fleet::new(2);
-    let make_old = |host: usize| {
-        let worker = fleet.disks[host].directory.path().join(format!("worker-{host}"));
-        ["format-8", "log"].iter().for_each(|name| fs::create_dir_all(worker.join(name)).unwrap());
-    };
-    (0..4).for_each(make_old);
+    (0..4).for_each(|host| fleet.make_old_worker(host));
     fleet.start(&shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 1), (3, 0, 1)]));
     assert_eq!(fleet.clusters(0), [0, 0, 1, 1]);
     assert!(fleet.disks[0].status()["rack_warnings"].to_string().contains("Name the racks"));
@@ -132,7 +128,7 @@ fn a_machine_that_missed_the_upgrade_keeps_its_layout_under_other_shares() {
     succeed(&mut resize(&fleet));
     assert_eq!(fleet.nodes_on(2), ["worker-2"]);
     fleet.destroy(2);
-    make_old(2);
+    fleet.make_old_worker(2);
     succeed(&mut fleet.up(2));
     assert_eq!(fleet.clusters(2), [0, 0, 1, 1]);
     // An earlier release stops unless this file holds just a host.

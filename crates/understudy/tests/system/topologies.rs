@@ -41,7 +41,7 @@ fn a_system_keeps_its_layout_when_racks_are_named_and_a_new_machine_learns_it() 
         let directory = disk.directory.path();
         fs::copy(&fleet.file, directory.join("topology.toml")).unwrap();
         fs::write(directory.join("machine"), format!("127.0.0.{}\n", host + 1)).unwrap();
-        fs::create_dir_all(directory.join(format!("worker-{host}/format-8"))).unwrap();
+        fleet.make_old_worker(host);
     }
     fleet.start(&plain);
     fleet.psql(SALES);
@@ -90,9 +90,7 @@ fn the_nodes_directories_are_all_that_a_system_needs_to_keep_its_layout() {
 #[test]
 fn directories_of_format_8_keep_their_layout_on_machines_that_have_nothing_else() {
     let fleet = Fleet::new(2);
-    for (host, disk) in fleet.disks[..4].iter().enumerate() {
-        fs::create_dir_all(disk.directory.path().join(format!("worker-{host}/format-8"))).unwrap();
-    }
+    (0..4).for_each(|host| fleet.make_old_worker(host));
     fleet.start(&entries(&[1, 1, 1, 0]));
     assert_eq!(fleet.clusters(0), [0, 0, 1, 1]);
 }
