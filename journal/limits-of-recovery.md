@@ -12,8 +12,9 @@ copy and a majority of the council are put back to that moment, while every node
 stays away. The nodes that run have the same bytes in both, and hear the same messages. They must
 serve in the first run, since the others are only a tolerated failure. So they serve in the second.
 
-Only a witness that did not go back can tell, and [each node is one](bugs/council-that-has-gone-back.md)
-as soon as it returns. Nodes save their marks up to 250 ms after a commit. Syncing the gateway's
+Only a witness that did not go back can tell, and [each node is
+one](bugs/council-that-has-gone-back.md) as soon as it returns.
+Nodes save their marks up to 250 ms after a commit. Syncing the gateway's
 mark before each acknowledgement would close that window, at a further sync in every commit, and
 would have a gateway's disk hold up commits. It would restore no commit, and only turn the loss into
 a refusal, and only if the council's disks went back by less than 250 ms. That was not built.

@@ -15,6 +15,9 @@ and not just after it. `AS OF` already repeats the conversions.
 **What was rejected.** Copying the old rows of the lost slices is wrong for a table without a key,
 whose rewrite places each row anew.
 
+**What failed.** The first version refused a table whose parent had yet to be refilled, one with a
+`json` and no key, and one whose last load the copy had not settled. The test now has all three.
+
 **Test.** `a_salvage_keeps_the_rows_of_the_tables_that_were_only_rewritten`.
 
 **What is left.** The rows are missing for the moment between the salvage and the insert. They are

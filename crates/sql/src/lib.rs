@@ -53,7 +53,7 @@ pub use activity::{
     CancelKey, CopyReport, Histogram, LatencyHistograms, PastStatement, Report, SessionReport,
     TransactionStatus, gateway_of,
 };
-pub use database::{Database, Login, Reach, Settings, TableChoice, table_in_entry};
+pub use database::{Database, Login, Settings, TableChoice, table_in_entry};
 pub use interrupt::HANG_UP_GRACE;
 pub use monitor::{Signal, SystemMonitor, Viewer};
 pub use old_formats::entry_of_unnumbered_backup;

@@ -17,7 +17,7 @@ use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
 use understudy_values::SqlError;
-use understudy_worker::{SalvageOffer, Worker};
+use understudy_worker::{Reach, SalvageOffer, Worker};
 
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
@@ -60,7 +60,7 @@ pub enum Request {
     /// With the format from which the system has been upgraded.
     ReviewUpgrade(understudy_formats::Format),
     /// With the copies that have been salvaged.
-    Refill(Vec<understudy_sql::Reach>),
+    Refill(Vec<Reach>),
     Report(Actor),
     Plan(i32, Actor),
     /// With the most statements that are wanted of each class.
@@ -108,7 +108,7 @@ pub enum Reply {
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
     CurrentCopies(Vec<SliceId>),
     Assessed(Result<SalvageOffer, String>),
-    Reach(Option<understudy_sql::Reach>),
+    Reach(Option<Reach>),
     TableSizes(BTreeMap<TableId, TableSize>),
 
     Gateway {

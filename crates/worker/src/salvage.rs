@@ -1,6 +1,6 @@
 //! A worker's part in salvaging a slice that has no current copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{Assessment, Loss, Role, SalvageError};
@@ -17,6 +17,17 @@ pub struct SalvageOffer {
     pub assessment: Assessment,
     /// The committed rows in it, of all tables.
     pub rows: u64,
+}
+
+/// What such a copy has of each table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reach {
+    /// It has every commit up to this.
+    pub whole_until: Timestamp,
+    /// Those in which it has committed rows.
+    pub tables: BTreeSet<TableId>,
+    /// These count the rows whose outcome it has yet to learn too.
+    pub most_rows: BTreeMap<TableId, u64>,
 }
 
 impl Worker {
@@ -36,12 +47,15 @@ impl Worker {
         Ok(SalvageOffer { assessment, rows })
     }
 
-    /// A timestamp up to which this worker's copy has every commit, and its rows in each table that
-    /// has any.
-    pub fn reach_of(&self, slice: SliceId) -> Option<(Timestamp, BTreeMap<TableId, u64>)> {
+    pub fn reach_of(&self, slice: SliceId) -> Option<Reach> {
         let state = self.fallback.copy(slice)?.inspect();
-        let sizes = state.rows().tables().into_iter().map(|it| (it, state.rows().size(it).rows));
-        Some((state.rows().horizon(), sizes.filter(|(_, rows)| *rows > 0).collect()))
+        let mut reach = Reach { whole_until: state.rows().horizon(), ..Reach::default() };
+        for table in state.rows().tables() {
+            let rows = state.rows().size(table).rows;
+            reach.tables.extend((rows > 0).then_some(table));
+            reach.most_rows.insert(table, rows + state.rows().unresolved_rows(table));
+        }
+        Some(reach)
     }
 
     /// See [`understudy_fallback::salvage`]. Earlier snapshots may have shown what is lost, so the

@@ -22,7 +22,6 @@ use understudy_values::{Result, SqlState};
 
 pub use one_table::TableChoice;
 pub use point_in_time::table_in_entry;
-pub use refilling::Reach;
 
 use crate::access::{Account, Actor, RoleId};
 use crate::activity::{CancelKey, Report, SessionRegistry, process_id};

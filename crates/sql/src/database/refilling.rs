@@ -7,22 +7,18 @@
 //! That holds only if the rewriting transaction changed no rows. The table is left alone if it has
 //! gained a row by the rewrite, or has lost more than the salvaged copies can account for.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_council::{CatalogView, Past};
 use understudy_jobs::backup::show_time;
 use understudy_placement::Timestamp;
-use understudy_rows::TableId;
-use understudy_values::{Result, SqlError, SqlState, quote_identifier};
+use understudy_values::{Result, SqlError, SqlState, SqlType, quote_identifier};
+use understudy_worker::Reach;
 
 use super::{DATABASE_NAME, Database, Login};
 use crate::access::ADMINISTRATOR;
 use crate::catalog::{self, Conversion, Table};
 use crate::error::failed;
-
-/// A timestamp up to which a copy has every commit, and its rows in each table that has any.
-pub type Reach = (Timestamp, BTreeMap<TableId, u64>);
 
 /// The latest rewrites of a table, which some salvaged copy has missed.
 #[derive(Default)]
@@ -38,26 +34,37 @@ struct Rewrites {
 impl Database {
     /// Call it once these `copies` have been salvaged. Gives a sentence for each such table.
     pub async fn refill_rewritten(&self, copies: &[Reach]) -> Result<Vec<String>> {
-        let whole_until = copies.iter().map(|(until, _)| *until).min().unwrap_or_default();
+        let whole_until = copies.iter().map(|it| it.whole_until).min().unwrap_or_default();
         let relations = catalog::relations(self.begin_reading().await?.catalog())?;
         let past = self.council().past(whole_until).await.map_err(failed)?;
-        let (latest, mut report) = (self.council().latest_catalog(), Vec::new());
+        let (latest, mut due) = (self.council().latest_catalog(), Vec::new());
         for relation in relations.into_iter().filter(|it| it.table().is_some()) {
             let table = Table::new(relation)?;
             let rewrites = Rewrites::of(&table, &latest, &past, copies)?;
-            let Some(first) = rewrites.times.first() else { continue };
-            let name = name_of(&table).escape_debug().to_string();
-            report.push(match self.refill(&table, &rewrites).await {
-                Ok(rows) => format!("{name} has got back {rows} rows from before its rewrite."),
-                Err(error) => format!(
-                    "{name} may lack rows that it had before its rewrite: {}. Read them FOR \
-                     SYSTEM_TIME AS OF '{}'.",
-                    error.message,
-                    show_time(first - 1)
-                ),
-            });
+            due.extend((!rewrites.times.is_empty()).then_some((table, rewrites)));
         }
-        Ok(report)
+        let mut report = Vec::new();
+        // A table's rows may refer to those of another that has yet to get its own back.
+        loop {
+            let (refilled, mut failures) = (report.len(), Vec::new());
+            for (table, rewrites) in std::mem::take(&mut due) {
+                let name = name_of(&table).escape_debug().to_string();
+                match self.refill(&table, &rewrites).await {
+                    Ok(rows) => report.push(format!("{name} has got back {rows} earlier rows.")),
+                    Err(error) => {
+                        let (message, time) = (&error.message, show_time(rewrites.times[0] - 1));
+                        failures.push(format!(
+                            "{name} may lack rows that it had before its rewrite: {message}. Read \
+                             them FOR SYSTEM_TIME AS OF '{time}'."
+                        ));
+                        due.push((table, rewrites));
+                    }
+                }
+            }
+            if report.len() == refilled {
+                return Ok([report, failures].concat());
+            }
+        }
     }
 
     /// Gives the number of rows.
@@ -87,8 +94,8 @@ impl Database {
 impl Rewrites {
     fn of(table: &Arc<Table>, latest: &CatalogView, past: &Past, copies: &[Reach]) -> Result<Self> {
         let (key, mut later) = (catalog::relation_key(table.oid), table.clone());
-        let mut behind = Vec::from_iter(copies.iter().map(|(_, rows)| rows));
-        behind.retain(|rows| !rows.contains_key(&table.shape.id));
+        let mut behind = Vec::from_iter(copies);
+        behind.retain(|copy| !copy.tables.contains(&table.shape.id));
         let mut found = Rewrites::default();
         for change in past.superseded.iter().rev().filter(|it| it.key == key) {
             let Some(entry) = change.entry.as_ref().filter(|_| !behind.is_empty()) else { break };
@@ -115,8 +122,9 @@ impl Rewrites {
             found.moves_rows |= is_redistributed
                 || later.row_id().is_some_and(|it| later.shape.distribution.contains(&it))
                 || converted.any(|(column, _)| new.distribution.contains(&column.id));
-            found.kept_rows += behind.iter().filter_map(|rows| rows.get(&old.id)).sum::<u64>();
-            behind.retain(|rows| !rows.contains_key(&old.id));
+            found.kept_rows +=
+                behind.iter().filter_map(|it| it.most_rows.get(&old.id)).sum::<u64>();
+            behind.retain(|copy| !copy.tables.contains(&old.id));
         }
         Ok(found)
     }
@@ -131,7 +139,18 @@ impl Rewrites {
         let (name, quoted) =
             (name_of(table), |at: usize| quote_identifier(&table.columns[at].name));
         let visible = (0..table.columns.len()).filter(|&at| !table.columns[at].hidden);
-        let columns = Vec::from_iter(visible.map(quoted)).join(", ");
+        let columns = Vec::from_iter(visible.clone().map(quoted)).join(", ");
+        // A `json` cannot be compared, but its text can.
+        let with_json_as = |other: &str| {
+            let value = |at: usize| match (quoted(at), table.columns[at].sql_type) {
+                (name, SqlType::Json) => format!("{name}::{other} AS {name}"),
+                (name, it) if it.element() == Some(SqlType::Json) => {
+                    format!("{name}::{other}[] AS {name}")
+                }
+                (name, _) => name.to_string(),
+            };
+            Vec::from_iter(visible.clone().map(value)).join(", ")
+        };
         let same_key = table.shape.key.iter().map(|&at| format!("a.{0} = b.{0}", quoted(at)));
         let same_key = Vec::from_iter(same_key).join(" AND ");
         let without = |a: &str, b: &str| match table.row_id() {
@@ -140,7 +159,7 @@ impl Rewrites {
                 "(SELECT * FROM ({a}) a WHERE NOT EXISTS (SELECT FROM ({b}) b WHERE {same_key}))"
             ),
         };
-        let now = format!("SELECT {columns} FROM {name}");
+        let now = format!("SELECT {} FROM {name}", with_json_as("text"));
         let at = |time| format!("{now} FOR SYSTEM_TIME AS OF '{}'", show_time(time));
         let (mut missing, mut gains) = (format!("{now} WHERE false"), Vec::new());
         for &time in &self.times {
@@ -152,11 +171,10 @@ impl Rewrites {
             // A client may have used a key again since the salvage.
             missing = without(&missing, &now);
         }
+        let rows = format!("SELECT {} FROM {missing} missing", with_json_as("json"));
         (
             format!("SELECT 1 FROM ({}) gains LIMIT 1", gains.join(" UNION ALL ")),
-            format!(
-                "INSERT INTO {name} ({columns}) OVERRIDING SYSTEM VALUE SELECT * FROM {missing} m"
-            ),
+            format!("INSERT INTO {name} ({columns}) OVERRIDING SYSTEM VALUE {rows}"),
         )
     }
 }

@@ -16,8 +16,8 @@ use understudy_council::Client;
 use understudy_fallback::Assessment;
 use understudy_host::Host;
 use understudy_placement::{Map, NodeId, Slice, SliceId, WorkerId};
-use understudy_sql::{Reach, table_in_entry};
-use understudy_worker::SalvageOffer;
+use understudy_sql::table_in_entry;
+use understudy_worker::{Reach, SalvageOffer};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Context, Error, Result};
@@ -145,7 +145,9 @@ async fn refill(system: &System, host: &Host, reaches: Vec<Reach>) -> Vec<String
 
 /// Names the tables that have been written since one of these copies was whole.
 async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<String>> {
-    let Some(whole_until) = reaches.iter().map(|it| it.0).min() else { return Ok(Vec::new()) };
+    let Some(whole_until) = reaches.iter().map(|it| it.whole_until).min() else {
+        return Ok(Vec::new());
+    };
     let (now, catalog) = (council.timestamp().await?.timestamp, council.latest_catalog());
     let (mut changed, mut absent) = (Vec::new(), Vec::new());
     for (_, entry) in catalog.scan("") {
@@ -153,7 +155,7 @@ async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<Strin
             && let Ok(table) = table_in_entry(&entry.value)
             && council.last_changed(id, now).await? > whole_until
         {
-            let is_in_all = reaches.iter().all(|(_, tables)| tables.contains_key(&id));
+            let is_in_all = reaches.iter().all(|it| it.tables.contains(&id));
             let list = if is_in_all { &mut changed } else { &mut absent };
             list.push(format!("{}.{}", table.schema, table.name).escape_debug().to_string());
         }

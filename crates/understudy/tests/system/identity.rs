@@ -134,11 +134,18 @@ async fn a_salvage_keeps_the_rows_of_the_tables_that_were_only_rewritten() {
     let peers = Vec::from_iter(peers.map(|node| node["name"].as_str().unwrap()));
     let numbers = "SELECT n % 7 AS n FROM generate_series(1, 2000) n";
     let keyed = "k int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n int";
-    for (table, columns) in [("a", keyed), ("heap", "n int"), ("purged", keyed), ("emptied", keyed)]
-    {
+    for (table, columns) in [
+        ("a", keyed),
+        ("heap", "n int, j json DEFAULT '{ }'"),
+        ("purged", keyed),
+        ("emptied", keyed),
+    ] {
         rows(&client, &format!("CREATE TABLE {table} ({columns})")).await;
         rows(&client, &format!("INSERT INTO {table} (n) {numbers}")).await;
     }
+    let later_parent = "CREATE TABLE parent (k int PRIMARY KEY, n int);
+        INSERT INTO parent SELECT * FROM a; ALTER TABLE a ADD FOREIGN KEY (k) REFERENCES parent";
+    rows(&client, later_parent).await;
     succeed(&mut system.command("down"));
     copy(&peers, system.directory.path(), old.path());
     succeed(&mut up(&system));
@@ -147,7 +154,7 @@ async fn a_salvage_keeps_the_rows_of_the_tables_that_were_only_rewritten() {
         "ALTER TABLE a ALTER n TYPE bigint USING n * 10",
         "ALTER TABLE a RENAME TO \"B c\"",
         "ALTER TABLE \"B c\" ALTER n TYPE text",
-        "ALTER TABLE heap ALTER n TYPE bigint",
+        "ALTER TABLE heap ALTER n TYPE bigint; ALTER TABLE parent ALTER n TYPE bigint",
         "ALTER TABLE purged ALTER n TYPE bigint; DELETE FROM purged WHERE k > 100",
         "TRUNCATE emptied",
     ] {

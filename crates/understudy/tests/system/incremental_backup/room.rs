@@ -1,4 +1,4 @@
-//! What is kept for the next backup takes no room from the rest, and is not crowded out for nothing.
+//! What is kept for the next backup takes no room from the rest, and is not crowded out.
 
 use super::*;
 
