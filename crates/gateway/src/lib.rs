@@ -5,6 +5,7 @@
 //! statement at once.
 
 mod access;
+mod allowances;
 mod cancel;
 mod connection;
 mod encoding;
@@ -15,6 +16,7 @@ mod outbox;
 mod scram;
 mod startup;
 mod throttle;
+mod vanishing;
 
 use std::io;
 use std::net::Ipv4Addr;

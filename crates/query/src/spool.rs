@@ -8,16 +8,19 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::common::{DataFusionError, Result};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SpillFile, SpillWriter};
+use futures::executor::block_on;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 
 use crate::batches::Batches;
 use crate::failure::Failure;
 
 const MAX_BYTES_IN_MEMORY: usize = 16 << 20;
+/// Nor does it keep more than this fraction of the pool, so that a session may keep one open.
+const POOL_SHARE: usize = 32;
 
 pub struct Spool {
     runtime: Arc<RuntimeEnv>,
@@ -45,7 +48,10 @@ impl Spool {
     pub fn new(runtime: &Arc<RuntimeEnv>) -> Spool {
         let reservation =
             MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
-        let max_bytes_in_memory = MAX_BYTES_IN_MEMORY;
+        let max_bytes_in_memory = match runtime.memory_pool.memory_limit() {
+            MemoryLimit::Finite(pool) => MAX_BYTES_IN_MEMORY.min(pool / POOL_SHARE),
+            _ => MAX_BYTES_IN_MEMORY,
+        };
         Spool {
             runtime: runtime.clone(),
             reservation,
@@ -166,7 +172,8 @@ struct Contents {
 impl Read for Contents {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.chunk.is_empty() {
-            let next = self.rest.try_next().now_or_never().expect("a spill is read in place");
+            // A node's own spills are read in place, so this waits only for another kind of file.
+            let next = block_on(tokio::task::unconstrained(self.rest.try_next()));
             let next = next.map_err(|error| io::Error::other(Failure::from(error)))?;
             self.chunk = next.unwrap_or_default();
         }

@@ -143,8 +143,8 @@ impl LeaderState {
         }
         let (proposals, members) =
             (Arc::new(proposals), context.remote_members().map(NodeId::from).collect());
-        let detector =
-            Detector::new(&context.host, context.machine.clone(), proposals.clone(), members);
+        let (machine, pace) = (context.machine.clone(), context.pace.clone());
+        let detector = Detector::new(&context.host, machine, pace, proposals.clone(), members);
         let issued_to = {
             let state = context.machine.state();
             let processes =
@@ -294,6 +294,11 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().history.time_of(timestamp)))
             }
+            Question::HidesCommitsAt(ref tables, at) => {
+                self.confirmations.call(()).await?;
+                let history = &machine.state().history;
+                Some(encode(&tables.iter().any(|&it| history.before_backdated(it, at).is_some())))
+            }
             Question::TableEntryAt(ref key, timestamp, seen_at) => {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().table_entry_at(key, timestamp, seen_at)))
@@ -326,6 +331,11 @@ impl LeaderState {
             Question::Healing => {
                 self.confirmations.call(()).await?;
                 Some(encode(&self.healer.report()))
+            }
+            Question::LimitReplacedTables { ref sizes, room } => {
+                let horizon = machine.state().catalog.horizon_to_fit(sizes, room);
+                self.gateways.lock().give_up_snapshots_before(horizon);
+                Some(encode(&()))
             }
             Question::MakeRoom => {
                 self.gateways.lock().make_room();
@@ -394,7 +404,7 @@ impl LeaderState {
         let last_commit = state.history.time_of(first).unwrap_or(i64::MIN);
         let issued = TimestampReply {
             first,
-            now: now.max(last_commit),
+            now: state.history.time_to_tell(now),
             time: before_next_commit.max(last_commit),
             update: state.update(Subscription::MapAndCatalog, wanted.known),
             last_changed,
@@ -485,7 +495,8 @@ impl LeaderState {
     /// Whether the gateway refuses connections, from here and from elsewhere.
     async fn is_dead(&self, gateway: NodeId) -> bool {
         let MemberContext { host, members, .. } = &*self.context;
-        let reply = timeout(PING_TIMEOUT, host.network.call(gateway, Service::Ping, Bytes::new()));
+        let limit = PING_TIMEOUT + self.context.pace.allowance();
+        let reply = timeout(limit, host.network.call(gateway, Service::Ping, Bytes::new()));
         if !matches!(reply.await, Ok(Err(NetworkError::Refused(_)))) {
             return false;
         }
@@ -553,7 +564,7 @@ async fn append(
 /// Gives back the callers if a majority, this member included, still accepts `vote`.
 async fn confirm(context: Arc<MemberContext>, vote: Vote, callers: Vec<()>) -> Vec<()> {
     let sender = context.sender();
-    let ask = |member| sender.send::<bool>(member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
+    let ask = |member| sender.ask::<bool>(member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
     let mut answers: FuturesUnordered<_> = context.others().map(ask).collect();
     let mut needed = context.members / 2;
     while needed > 0 {

@@ -38,6 +38,7 @@ pub(super) struct Statement {
     privileges: Vec<(Oid, Privileges)>,
     /// Those that it reads, each with the table that was changed.
     transitions: Vec<(TransitionName, Transition, Arc<Table>)>,
+    purpose: ReadsFor,
 }
 
 #[derive(Default)]
@@ -112,6 +113,7 @@ pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Resul
         table: table.oid,
         privileges: vec![(table.oid, Privileges::SELECT)],
         transitions: Vec::new(),
+        purpose: ReadsFor::Constraint,
     })
 }
 
@@ -134,6 +136,7 @@ pub(super) fn distinct(table: &Table, column: ColumnId, bounds: &Bounds) -> Resu
         table: table.oid,
         privileges: vec![(table.oid, Privileges::SELECT)],
         transitions: Vec::new(),
+        purpose: ReadsFor::Constraint,
     })
 }
 
@@ -143,6 +146,14 @@ pub(super) struct Cascade {
     pub key: ForeignKey,
     pub parent: Arc<Table>,
     pub transition: Transition,
+}
+
+/// What a statement has done before the change whose actions are now due.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub cascades: Vec<Cascade>,
+    /// The columns that the changes before that one have assigned, with their tables.
+    pub assigned: Vec<(Oid, ColumnId)>,
 }
 
 /// The rows of `child` that refer to `parent` by `key`, as far as they are within `bounds`.
@@ -261,12 +272,20 @@ impl References<'_> {
 
     /// Whether a child still refers to what it did before the cascade of another key, which may
     /// have changed a column that the two share. `None` if that holds for every child.
-    fn was_not_moved_by(&self, cascade: &Cascade, name: TransitionName) -> Option<Expr> {
+    fn was_not_moved_by(
+        &self,
+        cascade: &Cascade,
+        progress: &Progress,
+        name: TransitionName,
+    ) -> Option<Expr> {
         if cascade.child != self.child.oid || cascade.key.name == self.key.name {
             return None;
         }
         let other = References { key: &cascade.key, parent: &cascade.parent, ..*self };
-        let shared = other.pairs().filter(|pair| self.key.columns.contains(&pair.0));
+        // Where the parent's own column has moved already, its old keys match the moved children.
+        let lags = |(_, theirs): &(_, _)| !progress.assigned.contains(&(self.parent.oid, *theirs));
+        let shared =
+            other.pairs().filter(|pair| self.pairs().filter(lags).any(|it| it.0 == pair.0));
         let differs = any_differs(name, &Vec::from_iter(shared.map(|pair| pair.1)))?;
         let same =
             |pair| build::binary(other.referring(pair), BinaryOperator::Eq, name.new_value(pair.1));
@@ -289,7 +308,14 @@ impl References<'_> {
         if written.is_some() {
             tests.extend(self.is_newly_written());
         }
+        let is_by_key = self.child.oid != self.parent.oid
+            && self.key.referenced.iter().all(|id| self.parent.definition.key.contains(id));
         Ok(Statement {
+            purpose: if is_by_key {
+                ReadsFor::KeysOf(self.parent.shape.id)
+            } else {
+                ReadsFor::Constraint
+            },
             command: self.first(written.map(|_| WRITTEN.reference()), tests),
             parameters,
             table: self.child.oid,
@@ -305,12 +331,12 @@ impl References<'_> {
 
     /// Finds the references to keys that `event` took away. With `RESTRICT` the statement gives the
     /// text of one, and otherwise it carries out the action. It passes over those of `written` that
-    /// are not [within reach](Self::is_within_reach), and those that `cascades` have moved.
+    /// are not [within reach](Self::is_within_reach), and those that other keys have moved.
     pub fn affected(
         &self,
         transition: &Transition,
         written: Option<&NewReferences>,
-        cascades: &[Cascade],
+        progress: &Progress,
         event: Event,
         reaction: ReferentialAction,
     ) -> Result<Statement> {
@@ -332,9 +358,9 @@ impl References<'_> {
             tests.push(self.is_within_reach(written, event, &mut parameters)?);
             transitions.push((WRITTEN, written.rows.clone(), self.child.clone()));
         }
-        for (nth, cascade) in cascades.iter().enumerate() {
+        for (nth, cascade) in progress.cascades.iter().enumerate() {
             let name = TransitionName::followed(nth);
-            if let Some(test) = self.was_not_moved_by(cascade, name) {
+            if let Some(test) = self.was_not_moved_by(cascade, progress, name) {
                 tests.push(test);
                 transitions.push((name, cascade.transition.clone(), cascade.parent.clone()));
             }
@@ -377,6 +403,7 @@ impl References<'_> {
             parameters,
             table: self.child.oid,
             transitions,
+            purpose: ReadsFor::Constraint,
         })
     }
 }
@@ -398,6 +425,7 @@ async fn plan_internal(
         table,
         privileges,
         transitions,
+        ..
     } = statement;
     context.next_statement().await?;
     let scope = context.scope();
@@ -418,10 +446,11 @@ pub(super) async fn all_values(
     context: &mut StatementContext<'_>,
     statement: Statement,
 ) -> Result<Vec<Value>> {
+    let purpose = statement.purpose;
     let (_, Some(ExecutionPath::Query(query))) = plan_internal(context, statement).await? else {
         return Err(SqlError::internal("a search for violations is not a query"));
     };
-    let purpose = context.transaction.read_for(ReadsFor::Constraint);
+    let purpose = context.transaction.read_for(purpose);
     let batches: Vec<_> = run_query(context, query.as_custom(), None).await?.try_collect().await?;
     context.transaction.read_for(purpose);
     let values = batches.iter().map(|batch| values_of(batch.column(0)));
