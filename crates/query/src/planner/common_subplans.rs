@@ -24,8 +24,8 @@ use super::lineage::{Join, origin, substitute};
 use crate::operators::{Barrier, Concat, Expression, Operation, Plan, Scan, effects_of, nodes_of};
 
 /// One copy of each repeated grouping whose scans give more than `min_rows`. What is repeated only
-/// because it is part of such a grouping is left out. So is one that may well fail, as by a division,
-/// since it would be computed before it is known whether any row needs it.
+/// because it is part of such a grouping is left out. So is one that may well fail, as by a
+/// division, since it would be computed before it is known whether any row needs it.
 pub(super) fn repeated_in(plan: &Plan, estimator: &Estimator, min_rows: f64) -> Vec<Plan> {
     let (mut seen, mut unvisited) = (Vec::<(&Plan, bool)>::new(), vec![plan]);
     while let Some(node) = unvisited.pop() {
