@@ -1,0 +1,51 @@
+# How does the fuzzer reach the caches?
+
+**The problem.** Independent reviews, by models, found three bugs in plain reports: a `max` that
+ignored its `WHERE`, a view's totals that missed updates, and a `CASE` that did not guard another.
+[The fuzzer](differential-fuzzer.md) passed all three. Its tables were too small for an adaptive
+index or a cached aggregate, it seldom repeated a query, and it excused any number of errors.
+
+| option | for | against |
+| --- | --- | --- |
+| larger tables | It tests the thresholds that users have, and any release. | Bundles and stretches take millions of rows. Random joins of large tables never end on PostgreSQL. |
+| a setting for each threshold | Each could be varied. | There are about fifty, in three crates. |
+| one scale for the process | Every random statement takes the paths of large tables. | A new constant is scaled only if somebody remembers to. |
+
+The first is `--reports`, and the last `--miniature`, which divides the thresholds by 256. Limits on
+memory and on time are not scaled, nor are DataFusion's batches of 8,192 rows. So spills are still
+left to `--little-memory`, and a scan gets more threads only if it happens to be slow.
+
+**Counting shortcuts.** A miniature counts 25 caches and shortcuts, and a run fails if one stays at
+zero. Counters in `/metrics` would die with a killed worker, and the simulator's probes would write
+a line for every block. So each node logs a count whenever it has doubled.
+
+## Does it find those bugs?
+
+`--reports --seed 1 --statements 2000 --sessions 2` was pointed at the release build of `1edc6bb1`.
+
+| generator | workers | wrong extremes | wrong totals of a view | needless `22012` |
+| --- | --- | --- | --- | --- |
+| first version | 2 | 14 | 0 | 0 |
+| as committed | 4 | 3 | 5 | 73 |
+
+The first version drew each report's form at random, and changed a refund in one repeat of eight or
+fewer. Now the forms come in turn, and a refund changes in one repeat of four. The view's bug never
+showed on two workers, even in a script that was written for it.
+
+## The excuses
+
+Each kind now has a usual count, and a run fails at six standard deviations above it. The counts
+were chosen from the excuses of about 8,000 statements with seed 4901, and from the earlier runs.
+
+| excuse | in 10,000 | what they were |
+| --- | --- | --- |
+| `0A000` of PostgreSQL | 170 | a full join without an equality |
+| `0A000` of ours, for a listed reason | 60 | a subquery of both sides of an outer join; an outer reference beneath grouping sets; a `RANGE` that ends before it starts |
+| `0A000` of ours, for another | 1 | none was seen |
+| another spelling of an equal value | 30 | `1.0` or `1.00` as a group's key; `0` or `-0` at the edge of a limit |
+| an error in a value, only in PostgreSQL | 6 | a division by zero that it makes before the test that guards it |
+| an error in a value, only here | 1 | none was seen |
+| two different errors in values | 1 | none was seen |
+
+A round of reports is allowed no excuse at all. Elsewhere, a bug that is rarer than its kind's
+margin still passes, so read the excuses of a long run, which `--verbose` prints.
