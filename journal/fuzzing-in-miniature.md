@@ -47,5 +47,8 @@ were chosen from the excuses of about 8,000 statements with seed 4901, and from 
 | an error in a value, only here | 1 | none was seen |
 | two different errors in values | 1 | none was seen |
 
+Seed 4902 then had 20,690 statements with `--miniature --kill`, on four workers that were killed 195
+times. None differed. PostgreSQL refused 203 and we refused 93, and 8 had another spelling.
+
 A round of reports is allowed no excuse at all. Elsewhere, a bug that is rarer than its kind's
 margin still passes, so read the excuses of a long run, which `--verbose` prints.

@@ -57,12 +57,10 @@ const TESTS: &[&str] = &[
 
 /// It changes groups of a row or two, whose totals are mostly null.
 const REFUND: &str = "UPDATE {} SET refund = {k} WHERE id % 60000 = 5000 + {k}";
-/// Both sides of its join are stored in the order of a key.
-const COPY_NOTES: &str = "UPDATE {} a SET note = b.note FROM {} b \
-    WHERE a.day = b.day AND a.id = b.id AND a.id % 499 = b.product + {k}";
 
 const CHANGES: &[&str] = &[
-    COPY_NOTES,
+    "UPDATE {} a SET note = b.note FROM {} b \
+     WHERE a.day = b.day AND a.id = b.id AND a.id % 499 = b.product + {k}",
     "UPDATE {} SET refund = {k} WHERE id = 5000 + {k}",
     "UPDATE {} SET quantity = {k} % 3, amount = {k} WHERE id % 997 = {k}",
     "DELETE FROM {} WHERE store = 5 + {k}",
@@ -121,13 +119,21 @@ impl Generator {
                 }
             }
         }
-        steps.push(defines(self.with_numbers(&COPY_NOTES.replace("{}", &table))));
+        // A change joins two tables range by range if both are stored in the order of the key.
+        let notes = format!("{table}_note");
+        steps.push(defines(format!("CREATE TABLE {notes} (id bigint PRIMARY KEY, note text)")));
+        for change in [
+            format!("INSERT INTO {notes} SELECT id, note FROM {table} WHERE id % 7 = 0"),
+            format!("UPDATE {notes} a SET note = b.note || '!' FROM {notes} b WHERE a.id = b.id"),
+        ] {
+            steps.push(Statement { effect: Effect::Changes(notes.clone()), ..defines(change) });
+        }
         steps.push(defines(format!("DELETE FROM {table} WHERE day < '2024-01-02'")));
         for form in 0..FORMS {
             let report = self.report(form, &table, key, &totals);
             steps.push(Statement::query(self.with_numbers(&report)));
         }
-        steps.push(defines(format!("DROP TABLE {table}, {table}_store CASCADE")));
+        steps.push(defines(format!("DROP TABLE {table}, {table}_store, {notes} CASCADE")));
         steps
     }
 
