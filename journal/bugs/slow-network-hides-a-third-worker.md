@@ -27,9 +27,9 @@ restarted while one copy was away. About a quarter had every message delayed, by
 write was lost or hung for good. On the slow networks, 41 had a write that waited from 40 s to 3
 minutes for its answer or its refusal. So did 40 without the fix, so that is not its cost.
 
-**What was left open.** Those waits need no fault of a third worker. The delays and one dead worker are
-enough, because the council is slow to evict it. Writes took up to 6 s with delays of up to 0.3 s,
-up to 20 s with 0.5 s, and minutes with 0.7 s. With 0.9 s, 19 of 240 got `58000`, as a write does
+**What was left open.** Those waits need no fault of a third worker. The delays and one dead worker
+are enough, because the council is slow to evict it. Writes took up to 6 s with delays of up to 0.3
+s, up to 20 s with 0.5 s, and minutes with 0.7 s. With 0.9 s, 19 of 240 got `58000`, as a write does
 after two minutes, and 9 got `40003`. No wait outlasted the delays: each of 193 waiting writes was
 answered within 4 s of their end.
 

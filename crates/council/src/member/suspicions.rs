@@ -112,8 +112,8 @@ impl Suspicions {
         }
     }
 
-    /// Takes the allowance for a slow network. Between two hearings of a suspicion come the leader's
-    /// own ping, which may use all of it, and then the answer and the next request.
+    /// Takes the allowance for a slow network. Between two hearings of a suspicion come the
+    /// leader's own ping, which may use all of it, and then the answer and the next request.
     pub fn allow(&mut self, allowance: Duration) {
         self.delay = 2 * allowance;
     }

@@ -33,8 +33,6 @@ fn a_transaction_waits_for_one_sync_once_its_shape_is_known() {
         system.open(0..10).await;
         let (history, mut syncs) = (StatementHistory::default(), Vec::new());
         for statements in [4, 4, 2, 2] {
-            // The upkeep after the last transaction has syncs of its own, some seconds later.
-            sleep(Duration::from_secs(5)).await;
             let run = async {
                 let mut adder = system.begin(0).await;
                 for id in 0..statements {
