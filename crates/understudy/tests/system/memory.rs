@@ -265,10 +265,9 @@ async fn a_huge_array_under_rollup_keeps_to_the_memory() {
         format!("SELECT cardinality(array_agg((a % 100)::int2)) FROM {source} ORDER BY 1")
     };
     assert_eq!(rows(&client, &gather(2_000_000)).await, ["1000000", "1000000", "2000000"]);
-    for sql in [5_000_000, 10_000_000].map(gather) {
-        assert_eq!(refusal(&client, &sql).await.0, "53200");
-        system.assert_within_memory(&sql);
-    }
+    assert_eq!(rows(&client, &gather(5_000_000)).await, ["2500000", "2500000", "5000000"]);
+    assert_eq!(refusal(&client, &gather(10_000_000)).await.0, "53200");
+    system.assert_within_memory("a huge array");
 }
 
 #[tokio::test]

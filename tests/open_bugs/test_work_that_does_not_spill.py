@@ -1,0 +1,27 @@
+"""Some work gets 53200 where it could spill."""
+
+import pytest
+from lab import System, outcome
+
+
+@pytest.fixture(scope="module")
+def system():
+    with System(workers=2, worker_memory="64MiB", gateway_memory="128MiB") as system:
+        values = "n, rpad(n::text || '0', 300, '1') || n AS digits"
+        system.connect().execute(
+            f"CREATE TABLE t AS SELECT {values} FROM generate_series(1, 400000) n"
+        )
+        yield system
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="53200")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT bool_or(digits = last) FROM (SELECT digits, max(digits) OVER () AS last FROM t) s",
+        "SELECT count(DISTINCT digits || random()) = count(*) FROM t",
+        "SELECT sum(DISTINCT digits::numeric) > 0 FROM t",
+    ],
+)
+def test_the_work_spills(system, query):
+    assert outcome(system.connect(), query) == [(True,)]
