@@ -3,11 +3,9 @@
 use std::collections::BTreeSet;
 
 use nix::libc;
-use nix::sched::{CpuSet, sched_getcpu, sched_setaffinity};
-use nix::unistd::Pid;
 
 use crate::roles::url_for;
-use crate::support::{System, connect, eventually, rows, until};
+use crate::support::{System, connect, eventually, keep_to_one_core, rows, until};
 
 /// The name and niceness of each kind of thread that the nodes in a role have.
 fn threads_of(system: &System, role: &str) -> BTreeSet<(String, i32)> {
@@ -67,9 +65,7 @@ async fn every_thread_has_its_share_without_privileges() {
 #[tokio::test]
 #[allow(unsafe_code)]
 async fn with_many_workers_on_a_core_all_queries_have_one_share() {
-    let mut core = CpuSet::new();
-    core.set(sched_getcpu().unwrap()).unwrap();
-    sched_setaffinity(Pid::from_raw(0), &core).unwrap();
+    keep_to_one_core();
     let system = System::start(&["--workers=6"]);
     let work = "CREATE TABLE r AS SELECT i AS n FROM generate_series(1, 300000) i";
     let client = system.connect().await;

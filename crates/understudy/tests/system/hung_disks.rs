@@ -5,13 +5,12 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::time::timeout;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, NoTls};
 
 use crate::faults::{SUMMARY, all, load};
-use crate::support::{System, eventually, fail, refusal, rows, succeed};
+use crate::support::{System, eventually, fail, keep_to_one_core, refusal, rows, succeed};
 
 /// Blocks a kind of call to one node's files for as long as a file of that name is in `SWITCHES`.
 /// One named `failure` fails worker 0's next write to its log. Some other writes are only retried.
@@ -130,19 +129,21 @@ async fn a_load_outlives_a_disk_whose_writes_hang() {
     assert_eq!(setup.rows(SUMMARY).await, all(0));
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_query_that_waits_for_its_gateways_disk_can_be_stopped_and_holds_up_no_other() {
+    // Each pool then has few threads.
+    keep_to_one_core();
     let setup = Setup::start().await;
     setup.hang("gateway");
-    let large = "SELECT k, repeat(note, 20) FROM t LIMIT 190000";
-    let waiting = async || {
+    let spills = setup.system.directory.path().join("gateway-0/spill");
+    for files in 1..=3 {
         let session = setup.system.connect().await;
-        rows(&session, "SET statement_timeout = '3s'").await;
-        assert_eq!(refusal(&session, large).await.0, "57014");
-    };
-    let threads = 2 * std::thread::available_parallelism().unwrap().get();
-    for _ in 0..2 {
-        join_all((0..threads).map(|_| waiting())).await;
+        let token = session.cancel_token();
+        let large = "SELECT repeat(note, 20) FROM t LIMIT 100000";
+        let waiting = tokio::spawn(async move { refusal(&session, large).await.0 });
+        eventually("it writes", || fs::read_dir(&spills).is_ok_and(|it| it.count() == files));
+        token.cancel_query(NoTls).await.unwrap();
+        assert_eq!(waiting.await.unwrap(), "57014");
     }
     let grouping = "SELECT count(*) FROM (SELECT DISTINCT k % 50000 FROM t) s";
     assert_eq!(setup.rows(grouping).await, ["50000"]);
