@@ -6,6 +6,9 @@
 //! fails with "snapshot too old". Snapshots of the last few seconds are never passed, so that short
 //! queries do not pay for a long one.
 //!
+//! Tables that are truncated, rewritten or dropped stay until the council's horizon passes that. If
+//! those that were also made since the horizon fill the budget, the council is asked to move it.
+//!
 //! A silent gateway may never return, so its snapshots must fail nobody else. A worker asks the
 //! council to release them well before the budget, the disk or a quota is used up.
 //!
@@ -13,6 +16,7 @@
 //! that has too much asks the council to cut the history of [those who have most](fair_cuts), and
 //! each cut holds on every worker. That history is never counted against a transaction. Since the
 //! step cannot be undone, only current copies ask for it, and never for one disk's passing trouble.
+//! A dropped table is the exception, since it may have been dropped to make that room.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -35,6 +39,7 @@ const DERIVED_SWEEP_INTERVAL: Duration = Duration::from_secs(20);
 const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 /// A horizon that nobody holds moves several times in this time.
 const HORIZON_IS_HELD_AFTER: Duration = Duration::from_secs(10);
+const REPLACED_TABLES_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SAMPLES: usize = 64;
 /// Each file of history takes memory too, so it is charged at least this fraction of the budget.
 const MAX_HISTORY_FILES: u64 = 16_384;
@@ -76,11 +81,18 @@ struct LastMove {
     room: u64,
 }
 
+/// How much history a disk may keep, if it has `bytes` of that now. Files are deleted a little
+/// later, so a writer that is filling the disk needs a head start.
+fn share_of_disk(free: u64, bytes: u64, reserve: u64) -> u64 {
+    free.saturating_add(bytes).saturating_sub(4 * reserve) / 2
+}
+
 impl Worker {
     pub(crate) async fn trim_history(self, store: Arc<Store>, budgets: Budgets, disk_reserve: u64) {
         let Budgets { undo_bytes: undo_budget, journal_memory, .. } = budgets;
         let (mut samples, mut horizon) = (TimestampSamples::default(), Timestamp::default());
         let (mut short_since, mut last_move, mut swept_at) = (None, None, Instant::now());
+        let mut last_limited = (Instant::now(), self.council.horizon());
         let memory_per_copy = store.settings().summary_bytes as u64 / SHARE_OF_SUMMARIES;
         loop {
             self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
@@ -105,7 +117,14 @@ impl Worker {
                 self.fallback.copies().map(|copy| copy.inspect().rows().history_memory()).sum();
             let is_short = used > undo_budget / 2 || in_memory > journal_memory / 2;
             self.ask_for_room(is_short, disk_reserve, &mut last_move).await;
+            self.free_dropped_tables(disk_reserve).await;
             self.limit_history(undo_budget, memory_per_copy, disk_reserve, &mut short_since).await;
+            if last_limited.0.elapsed() >= REPLACED_TABLES_INTERVAL {
+                if last_limited.1 == self.council.horizon() {
+                    self.limit_replaced_tables(undo_budget.saturating_sub(used)).await;
+                }
+                last_limited = (Instant::now(), self.council.horizon());
+            }
             let is_full = used > undo_budget && self.participant.enforce_undo_budget().is_none();
             if (is_full || in_memory > journal_memory)
                 && let Some(forced) = samples.take_after(horizon)
@@ -143,6 +162,20 @@ impl Worker {
         }
     }
 
+    /// Only the council knows which tables have been replaced since its horizon.
+    async fn limit_replaced_tables(&self, room: u64) {
+        let (horizon, mut sizes) = (self.council.horizon(), BTreeMap::<TableId, u64>::new());
+        for copy in self.copies_in_service() {
+            let state = copy.inspect();
+            for table in state.rows().tables_changed_after(horizon) {
+                *sizes.entry(table).or_default() += state.rows().size(table).bytes;
+            }
+        }
+        if sizes.values().sum::<u64>() > room {
+            _ = self.council.limit_replaced_tables(sizes, room).await;
+        }
+    }
+
     pub(crate) fn history(&self, copy: &SliceCopy<SliceState>) -> Vec<HistoryPiece> {
         let state = copy.inspect();
         let former =
@@ -156,6 +189,21 @@ impl Worker {
         self.fallback.copies().filter(|copy| *copy.role().borrow() != Role::Stale)
     }
 
+    /// Gives up the dropped tables that are kept for a backup, if this disk is short of room.
+    async fn free_dropped_tables(&self, reserve: u64) {
+        let dropped = self.council.kept_after_drop();
+        if dropped.is_empty() {
+            return;
+        }
+        let history = self.fallback.copies().flat_map(|copy| self.history(copy));
+        let bytes = history.map(|piece| piece.bytes).sum();
+        let free = self.host.disk.free_bytes().unwrap_or(u64::MAX);
+        // With no history here, it may be a copy that has no room to catch up with those tables.
+        if share_of_disk(free, bytes, reserve) <= bytes {
+            _ = self.council.cut_history(dropped).await;
+        }
+    }
+
     /// How many of its `bytes` of history the worker may keep for the sake of its disk.
     async fn disk_allowance(
         &self,
@@ -163,9 +211,7 @@ impl Worker {
         reserve: u64,
         short_since: &mut Option<Instant>,
     ) -> u64 {
-        // Files are deleted a little later, so a writer that is filling the disk needs a head
-        // start.
-        let allowance = |free: u64| free.saturating_add(bytes).saturating_sub(4 * reserve) / 2;
+        let allowance = |free| share_of_disk(free, bytes, reserve);
         let free = self.host.disk.free_bytes().unwrap_or(u64::MAX);
         let would_make_room = allowance(free) > 0
             || [reserve, 2 * reserve].iter().any(|level| (free..free + bytes).contains(level));

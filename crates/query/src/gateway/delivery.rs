@@ -33,6 +33,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use understudy_budget::{Budget, is_nearly_full};
 use understudy_functions::for_each_encoded_row;
+use understudy_host::miniature::scaled;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Attempt, Gateway};
@@ -142,7 +143,7 @@ impl Delivery {
                 outcome => outcome?,
             }
             let flowing = !self.sent_hashes.is_empty()
-                || held.rows > ROWS_HELD_FIRST
+                || held.rows > scaled(ROWS_HELD_FIRST)
                 || matches!(self.policy, Policy::Stream);
             if streaming && flowing {
                 streaming = self.make_room(std::mem::take(&mut unreserved_rows));

@@ -139,6 +139,15 @@ async fn truncating_a_table_that_lacks_a_file_lets_the_peer_catch_up() {
 
 #[tokio::test]
 async fn an_incremental_backup_does_without_the_history_that_lacks_a_file_and_says_so() {
+    backs_up_after("TRUNCATE t").await;
+}
+
+#[tokio::test]
+async fn an_incremental_backup_does_without_a_dropped_table_that_lacks_a_file() {
+    backs_up_after("DROP TABLE t").await;
+}
+
+async fn backs_up_after(cure: &str) {
     let (system, series) = (System::start(&["--workers", "2"]), tempfile::tempdir().unwrap());
     let (client, mut add) = (system.connect().await, backup(&system, series.path()));
     succeed(add.arg("--incremental"));
@@ -147,9 +156,29 @@ async fn an_incremental_backup_does_without_the_history_that_lacks_a_file_and_sa
     for path in system.first_segments() {
         _ = fs::metadata(&path).and_then(|it| fs::write(&path, vec![0; it.len() as usize]));
     }
-    rows(&client, "TRUNCATE t").await;
+    rows(&client, cure).await;
     let said = warnings_of(&mut add).concat();
     assert!(said.contains("not covered, because the history of public.t"), "{said}");
+}
+
+#[tokio::test]
+async fn a_converted_segment_loads_back_into_its_table() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = format!("file_locations={}", folder.path().display());
+    let system = System::start(&["--workers", "2", "--set", &files]);
+    let client = system.connect().await;
+    let table = "CREATE TABLE t (k int PRIMARY KEY, amount numeric, span interval, scan bytea);
+        INSERT INTO t SELECT k, (k - 9) / 8.0, k * interval '1 mon 1 s', k::text::bytea
+        FROM generate_series(1, 100000) k; CREATE TABLE copy (LIKE t)";
+    rows(&client, table).await;
+    succeed(
+        understudy().arg("convert").args(system.first_segments()).arg("--to").arg(folder.path()),
+    );
+    let load = format!("COPY copy (k, amount, span, scan) FROM '{}/'", folder.path().display());
+    rows(&client, &format!("{load} (FORMAT parquet)")).await;
+    let counts =
+        "SELECT count(*) > 0 FROM copy; SELECT count(*) FROM (TABLE copy EXCEPT TABLE t) x";
+    assert_eq!(rows(&client, counts).await, ["t", "0"]);
 }
 
 #[tokio::test]
