@@ -9,6 +9,13 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A purge after a refresh deleted a row that the view lacked](purge-after-a-refresh-loses-a-row.md) |
+| [A salvage lost the rows of a table that had only been rewritten](salvage-empties-a-rewritten-table.md) |
+| [The chain after a salvage answered for earlier times without the lost rows](new-chain-covers-times-before-a-salvage.md) |
+| [After a resize the old program served an empty database](old-program-serves-a-resized-machine.md) |
+| [The scrub did not see damage beneath the page cache](scrub-reads-the-page-cache.md) |
+| [Dropped tables took the room of other history, and freed no disk](dropped-tables-take-the-room.md) |
+| [Temporary views pushed everything else out of the catalog's history](temporary-views-flush-the-history.md) |
 | [An incremental backup gave rows each other's lifetimes](backup-swaps-lifetimes.md) |
 | [A backup read its files back from the page cache](backup-reads-back-from-memory.md) |
 | [A backup under a fast clock answered for later times](backup-under-a-fast-clock.md) |
@@ -82,6 +89,12 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [Some statements could still draw a number twice](draws-escape-their-check.md) |
+| [An importer saw older rows than its exporter had locked](importer-misses-locked-rows.md) |
+| [A lock failed for another table, and was granted after a savepoint](lock-checks-the-wrong-tables.md) |
+| [A view that was made anew still made a cycle with a writer](rebuilt-view-makes-a-cycle.md) |
+| [`now()` stood still after the clocks were set back](time-stands-still-after-a-step-back.md) |
+| [`rows_as_of` was before a fill that the view had](view-is-dated-before-a-fill.md) |
 | [A dump beside a restart of a sequence saved it behind its rows](dump-reads-a-swept-sequence.md) |
 | [An exported snapshot moved, gained rows, or lacked earlier commits](exported-snapshot-changes.md) |
 | [After a dump, a `serial` that had become an identity repeated its numbers](identity-takes-the-wrong-sequence.md) |
@@ -149,6 +162,8 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [`convert` wrote values that nothing could read](convert-writes-private-bytes.md) |
+| [An upgrade in place did not say what had changed its meaning](upgrade-in-place-has-no-review.md) |
 | [A dump lost the views that group by a primary key](dump-loses-a-view-that-groups-by-a-key.md) |
 | [Stray quotes joined the elements of an array](array-text-joins-elements.md) |
 | [Other tools could not read a plain `numeric` in a full backup](backup-hides-plain-numerics.md) |
@@ -203,6 +218,13 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |
+| [A result missed the key of `GROUP BY` that it used](a-result-misses-its-key.md) |
+| [A list lost the order of its rows when its grouping spilled](a-spilled-list-loses-its-order.md) |
+| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) |
+| [Four functions differed from PostgreSQL on extreme values](corners-of-powers-paths-and-far-dates.md) |
+| [Rows were sent twice after damage to a temporary file](rows-are-sent-twice-after-damage.md) |
+| [Five valid forms were refused](some-rare-forms-are-refused.md) |
 | [`min` and `max` of a repeated search were those of other rows](a-bound-is-taken-for-a-value.md) |
 | [`char 'abc'` was cut to one character](a-char-literal-is-cut.md) |
 | [An outer condition spared a derived table's calls of `nextval`](a-condition-spares-calls-of-nextval.md) |
@@ -308,6 +330,9 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A user who had only a view could lock its whole table](view-lets-locks-escalate.md) |
+| [One user's idle cursors filled a node, and others got `53200`](idle-scans-fill-a-node.md) |
+| [Compaction gathered wide rows into ever larger segments](compaction-gathers-wide-rows.md) |
 | [Wrong passwords could fill the disk that has the data](wrong-passwords-fill-the-disk.md) |
 | [In a pipeline, a statement ran with the last tenant's settings](bind-ignores-set-config.md) |
 | [An upsert and a `MERGE` applied the wrong policies](changes-apply-the-wrong-policies.md) |
@@ -379,6 +404,38 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A subquery waited for all the rows of an endless recursion](a-join-waits-for-an-endless-recursion.md) |
+| [A subquery on a fixed key needed every slice](a-subquery-on-a-fixed-key-needs-every-slice.md) |
+| [Some distinct counts and percentiles never got their extra pass](aggregates-miss-their-extra-pass.md) |
+| [A collector of logs could not read them](collector-cannot-read-the-logs.md) |
+| [A gateway that was cut off said that healthy nodes were down](cut-off-gateway-blames-the-others.md) |
+| [A node upgraded its directory before it knew that it should](directory-is-upgraded-too-early.md) |
+| [A grouping by small arrays of texts got `53200`](each-array-takes-a-buffer.md) |
+| [The old mark on an empty directory decided a machine's clusters](empty-directory-decides-the-layout.md) |
+| [The first call to a node that had moved went to its old address](first-call-after-a-move-fails.md) |
+| [One full disk failed writes unless its peer had much room](full-disk-needs-a-roomy-peer.md) |
+| [The history of queries waited 5 s for a silent gateway](history-waits-for-a-silent-gateway.md) |
+| [A join on `= ANY` of long arrays got `53200`](index-of-elements-outgrows-its-block.md) |
+| [A join of rows of some kilobytes got `53200`](join-gathers-wide-rows.md) |
+| [A worker without file descriptors failed writes as corrupt](lack-of-descriptors-is-taken-for-damage.md) |
+| [A group of a few megabytes got `53200` among many, or beside a distinct count](large-group-cannot-be-merged.md) |
+| [A cursor's session got `54000` after some millions of rows](long-cursor-outgrows-its-session.md) |
+| [A scan that made long values got `53200` with one worker down](long-values-do-not-fit-with-a-worker-down.md) |
+| [A low estimate gave `53200` for work that could have spilled](low-estimate-ends-in-a-refusal.md) |
+| [An old sample made a purge outgrow the undo budget](old-sample-fails-a-purge.md) |
+| [One worker that could not spill was counted as two](one-bad-disk-is-counted-twice.md) |
+| [One slow disk made small writes wait 3.6 s](one-slow-disk-sets-the-pace.md) |
+| [A new reference failed for a change to any column of its parent](reference-conflicts-with-any-column.md) |
+| [Beside an idle transaction, reloads filled the disk](reloads-outgrow-the-undo-budget.md) |
+| [A resize that could not copy a file never stopped](resize-takes-repeated-copying-for-progress.md) |
+| [Two members of three serve nothing once one of them has restarted](restart-beside-a-dead-member.md) (open) |
+| [A scratch table that was given up kept everything else from being restored](scratch-table-blocks-a-restore.md) |
+| [A slow network, or slow disks under the council, stopped every write](slow-council-commits-nothing.md) |
+| [A stalled disk at a gateway hung the queries that needed no disk](stalled-gateway-disk-takes-every-thread.md) |
+| [After two failures, a streamed result needed its gateway's disk](two-failures-need-the-gateways-disk.md) |
+| [A bulk insert that was undone was validated on every slice](undone-insert-needs-every-slice.md) |
+| [`mode` without `GROUP BY` reserved ever more memory](ungrouped-mode-reserves-without-end.md) |
+| [A client that vanished during a reply kept its locks](vanished-client-keeps-its-locks.md) |
 | [A client that stopped reading outlasted every timeout](client-that-stops-reading-keeps-its-locks.md) |
 | [Any command kept an abandoned restore alive](abandoned-restore-goes-on.md) |
 | [A gateway that was added got the port of a healed worker](added-gateway-takes-a-healed-port.md) |
