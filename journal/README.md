@@ -53,6 +53,8 @@ the chosen option was built, so that no measurement decided it.
 | [How is a dead worker noticed?](failure-detection.md) | Long-polled heartbeats, on a thread of their own | Failover 5 to 6 ms after a kill | In part: the council's single ping was replaced by the next row |
 | [Why do faults that come together take so long?](faults-together.md) | The detectors ran one after another, and now run side by side | The leader's machine is cut off: 5.3 s before, 2.7 after | Yes |
 | [Who is evicted when a machine loses packets?](failure-detection.md#a-lossy-machine) | The leader measures the links, and quarantines the machine | Rounds that evicted a healthy copy: 362 of 749, then 0 of 825 | Yes |
+| [How do timeouts allow for a slow network?](slow-networks.md) | An allowance from the node's best link | No write was answered with 0.3 s between members, and now all are | Yes |
+| [What can no recovery give back?](limits-of-recovery.md) | Five compound faults, and why each stays | Reasoned | Yes |
 | [What happens when one disk is full?](failure-detection.md#a-full-disk) | Its slices fail over | No error but conflicts in 28,496 transactions | Yes |
 | [Can a council member trust its own disk?](council-recovery.md) | No: it recovers from a majority of the others before it votes | Without that, seed 8 makes a timestamp go back | Yes |
 | [How large is a cluster?](cluster-size.md) | Four workers, with the same machines as peers | 33% extra load, and a 16% yearly chance of refused rows against 74% if scattered | Yes |
@@ -114,6 +116,7 @@ the chosen option was built, so that no measurement decided it.
 | [Who decides the threads, the memory and the turns?](resources.md) | One table of threads, with short queries at niceness 3 and long ones at 14; one plan for memory | Dashboard p99 at `box`: 107 to 157 ms before, 39 to 72 after | Yes |
 | [How do dashboards find a core beside long queries?](core-leases.md) | A machine's long threads share expiring leases in a page of memory | Dashboard p99 at `box`: 60 ms before, 16 to 20 after; ad hoc p99 two fifths longer | Yes |
 | [What does the late day cost?](late-day.md) | Covering copies for adaptive indexes; aggregates cached for stretches, and shared between ranges | One product among 90 million lines: 127 processor ms before, 15 after | Yes, on two workers; the whole day was not run |
+| [What does a query try after `53200`?](attempts-that-save-memory.md) | A round of attempts, of which the first trusts no estimate | Reasoned | Yes |
 | [Can a worker live in 64 MiB?](little-memory.md) | With admission for scans, and the C library's allocator | A batch's peak: 78 MiB before, 49 after | Yes; it holds for the batch, and not for `bench day` |
 | [What memory escaped the pool?](memory-of-queries.md) | Count or bound each case that was found | A worker at 20 GB before, 550 MB after | In part: the next row counts all memory |
 | [How is any statement stopped, and its memory counted?](statement-budgets.md) | Checkpoints, and an allocator that tags each block with its owner | An allocation: about 5 ns uncounted, 12 to 14 counted | Yes |
@@ -184,6 +187,7 @@ These four entries were written after the fact.
 | [Does the new commit path keep them?](audit-of-the-new-commit-path.md) | An independent audit on ten machines, with 21 lossy ones that then died | No loss or wrong answer in 1.1 million transactions; a full disk ends all history, and one seed in 103,000 failed | Only for the commits that it names |
 | [How does the benchmark check live answers?](bench-answer-checks.md) | It finds a snapshot that explains each one | 18,000 answers checked in 4.5 s | Yes |
 | [What do the optimizer's rules assume?](optimizer-rules.md) | Run only those that have been read, and guard their false premises | 16 of 25 run; reading them found four more bugs | Yes |
+| [How does the fuzzer reach the caches?](fuzzing-in-miniature.md) | Repeated reports, and thresholds divided by 256 | It finds three bugs of `1edc6bb1` that it had passed | Yes |
 | [Are the answers PostgreSQL's?](differential-fuzzer.md) | Random statements on both, with distributed plans forced | 4 differences in 100,000 unforced, and 98 in 150,000 forced; now none in 441,340 | Yes, with more kinds of SQL and 40 workers |
 | [What is the reference for TPC-DS and TPC-H?](standard-queries.md) | DuckDB | All 99 and all 22 agreed | Yes |
 | [Can any input crash a node?](fuzzing.md) | libFuzzer on our own crates, around a whole system | Eight findings, by this and other means | Yes |

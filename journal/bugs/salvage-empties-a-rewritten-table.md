@@ -9,22 +9,19 @@ The salvaged slice had none of the table's rows, although they had been committe
 **Cause.** A rewrite copies the rows to a new stored table. The copy had them in the old one, and
 the catalog named the new.
 
-**Fix.** `salvage` then has a gateway insert the rows that `AS OF` shows just before each rewrite,
-and not just after it. `AS OF` already repeats the conversions.
+**It is open.** `salvage` names the table, and `AS OF` still reads the rows. The case is in
+`tests/open_bugs/test_old_disks.py`.
 
-**What was rejected.** Copying the old rows of the lost slices is wrong for a table without a key,
-whose rewrite places each row anew.
+**The attempt.** After the salvage, a gateway [inserted the
+rows](../trials/refill-after-a-salvage.patch) that `AS OF` showed just before each rewrite, and not
+just after it. It went by counts to tell whether the rewriting transaction had also deleted rows.
+Copying the old rows of the lost slices would be wrong for a table without a key, whose rewrite
+places each row anew.
 
-**What failed.** The first version refused a table whose parent had yet to be refilled, one with a
-`json` and no key, and one whose last load the copy had not settled. The test now has all three.
+**Why it was undone.** An independent review of the fix, by a model, made it answer wrongly in four
+ways. It undid a `TRUNCATE` that every copy had, brought back 2,000 rows that had been deleted on
+healthy slices, and doubled rows at a second salvage. In a table without a key it replaced `1 mon`
+by the equal `30 days`. A loss that is announced, and that the operator can mend, is less bad.
 
-**Test.** `a_salvage_keeps_the_rows_of_the_tables_that_were_only_rewritten`.
-
-**What is left.** The rows are missing for the moment between the salvage and the insert. They are
-not put back if their history has gone, if a value cannot be computed again, as after a new `serial`
-column, or if another slice is still down. Nor are they if the rewrite seems to have added rows, or
-to have lost more than the copies had. Where rows may have changed slices that count has some slack,
-so a few rows that the rewriting transaction itself deleted can come back, as those of any lost
-`DELETE` do.
-
-**Cost.** `salvage` reads such a table several times, and writes the missing rows.
+**What might work.** The rewrite would have to record whether its transaction changed any row, and
+the refill would have to record that it has been done, slice by slice. Both are new stored state.

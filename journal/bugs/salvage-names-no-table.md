@@ -13,8 +13,8 @@ rows under a table that only `AS OF` reads.
 lists apart those of which the copy has nothing, and says how to read their earlier rows.
 
 The loss itself stays. The lost halves of those transactions are on no disk, and later commits rest
-on the halves that are left, so those cannot be undone either. A rewritten table [now gets its
-rows back](salvage-empties-a-rewritten-table.md).
+on the halves that are left, so those cannot be undone either. An attempt to give a rewritten
+table its rows back [failed](salvage-empties-a-rewritten-table.md).
 
 **Tests.** `a_salvage_of_old_directories_names_the_tables_that_lose_rows`. The earlier tests asked
 only that a loss be announced.

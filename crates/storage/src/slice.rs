@@ -427,12 +427,6 @@ impl SliceRows {
             .unwrap_or_default()
     }
 
-    /// How many versions of rows those transactions have made.
-    pub fn unresolved_rows(&self, table: TableId) -> u64 {
-        let journals = self.tablet(table).into_iter().flat_map(|tablet| tablet.journals.values());
-        journals.flat_map(|it| it.parts.values()).map(|part| part.total.created.len()).sum()
-    }
-
     /// Measures a table from what is in memory. A table that was never written here has size zero.
     pub fn size(&self, table: TableId) -> TableSize {
         let mut size = TableSize::default();

@@ -12,12 +12,12 @@ use understudy_council::Seats;
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
 use understudy_jobs::backup::{JobId, Progress};
-use understudy_placement::{Layout, NodeId, SliceId};
+use understudy_placement::{Layout, NodeId, SliceId, Timestamp};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
 use understudy_values::SqlError;
-use understudy_worker::{Reach, SalvageOffer, Worker};
+use understudy_worker::{SalvageOffer, Worker};
 
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
@@ -59,8 +59,6 @@ pub enum Request {
     Progress(JobId),
     /// With the format from which the system has been upgraded.
     ReviewUpgrade(understudy_formats::Format),
-    /// With the copies that have been salvaged.
-    Refill(Vec<Reach>),
     Report(Actor),
     Plan(i32, Actor),
     /// With the most statements that are wanted of each class.
@@ -109,7 +107,7 @@ pub enum Reply {
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
     CurrentCopies(Vec<SliceId>),
     Assessed(Result<SalvageOffer, String>),
-    Reach(Option<Reach>),
+    Reach(Option<(Timestamp, Vec<TableId>)>),
     TableSizes(BTreeMap<TableId, TableSize>),
 
     Gateway {
@@ -280,9 +278,6 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
                 }
                 Request::ReviewUpgrade(from) => {
                     Reply::Sentences(database.review_upgrade(from).await)
-                }
-                Request::Refill(copies) => {
-                    Reply::Sentences(database.refill_rewritten(&copies).await)
                 }
                 Request::History(viewer, most) => Reply::History(database.history(&viewer, most)),
                 Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),

@@ -28,7 +28,7 @@ use understudy_transaction::{
     Budgets, BulkGrant, BulkWriter, Participant, ReadView, SliceState, TransactionError,
 };
 
-pub use salvage::{Reach, SalvageOffer};
+pub use salvage::SalvageOffer;
 pub use settings::Settings;
 pub use status::Status;
 pub use understudy_fallback::{FormerDirectory, Seeder};

@@ -1,7 +1,5 @@
 //! A worker's part in salvaging a slice that has no current copy.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{Assessment, Loss, Role, SalvageError};
 use understudy_placement::{SliceId, Timestamp};
@@ -17,17 +15,6 @@ pub struct SalvageOffer {
     pub assessment: Assessment,
     /// The committed rows in it, of all tables.
     pub rows: u64,
-}
-
-/// What such a copy has of each table.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Reach {
-    /// It has every commit up to this.
-    pub whole_until: Timestamp,
-    /// Those in which it has committed rows.
-    pub tables: BTreeSet<TableId>,
-    /// These count the rows whose outcome it has yet to learn too.
-    pub most_rows: BTreeMap<TableId, u64>,
 }
 
 impl Worker {
@@ -47,15 +34,10 @@ impl Worker {
         Ok(SalvageOffer { assessment, rows })
     }
 
-    pub fn reach_of(&self, slice: SliceId) -> Option<Reach> {
+    /// A timestamp up to which this worker's copy has every commit, and the tables that are in it.
+    pub fn reach_of(&self, slice: SliceId) -> Option<(Timestamp, Vec<TableId>)> {
         let state = self.fallback.copy(slice)?.inspect();
-        let mut reach = Reach { whole_until: state.rows().horizon(), ..Reach::default() };
-        for table in state.rows().tables() {
-            let rows = state.rows().size(table).rows;
-            reach.tables.extend((rows > 0).then_some(table));
-            reach.most_rows.insert(table, rows + state.rows().unresolved_rows(table));
-        }
-        Some(reach)
+        Some((state.rows().horizon(), state.rows().tables()))
     }
 
     /// See [`understudy_fallback::salvage`]. Earlier snapshots may have shown what is lost, so the

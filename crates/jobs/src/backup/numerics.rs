@@ -55,7 +55,8 @@ pub fn for_other_programs(rows: RecordBatch) -> Result<RecordBatch, ArrowError> 
         if let DataType::Interval(_) = column.data_type() {
             return split_intervals(column).map(|parts| (name, parts, true));
         }
-        let stored = column.as_binary_view_opt().filter(|it| it.null_count() < it.len());
+        // One of only nulls becomes text too, which can be loaded into either type.
+        let stored = column.as_binary_view_opt();
         let texts = stored.map(|it| it.iter().map(|value| value.map(text).transpose()));
         Ok(match texts.map(Result::<StringViewArray, ()>::from_iter) {
             Some(Ok(texts)) => {

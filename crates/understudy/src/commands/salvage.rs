@@ -17,7 +17,7 @@ use understudy_fallback::Assessment;
 use understudy_host::Host;
 use understudy_placement::{Map, NodeId, Slice, SliceId, WorkerId};
 use understudy_sql::table_in_entry;
-use understudy_worker::{Reach, SalvageOffer};
+use understudy_worker::SalvageOffer;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Context, Error, Result};
@@ -69,8 +69,8 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
         return Err(Error::NotSalvaged(stranded.len()));
     }
     let lossy = plan.iter().filter(|(_, assessment, _)| assessment.missing_entries() > 0);
-    let reaches = join_all(lossy.map(|(worker, it, _)| reach_of(&host, *worker, it.slice))).await;
-    tables_at_risk(&council, &reaches).await?.iter().for_each(|line| println!("{line}"));
+    let lossy = Vec::from_iter(lossy.map(|(worker, assessment, _)| (*worker, assessment.slice)));
+    tables_at_risk(&host, &council, &lossy).await?.iter().for_each(|line| println!("{line}"));
     println!(
         "What is lost stays lost, even if a newer disk comes back: that disk is then overwritten.\n\
          A lost transaction keeps its changes to other slices, so totals, indexes and foreign \
@@ -103,9 +103,6 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
             _ => println!("{slice} may not have been salvaged: {worker} does not answer."),
         }
     }
-    if left < stranded.len() && !reaches.is_empty() {
-        refill(system, &host, reaches).await.iter().for_each(|line| println!("{line}"));
-    }
     if left == 0 { Ok(()) } else { Err(Error::NotSalvaged(left)) }
 }
 
@@ -122,32 +119,25 @@ async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
     }
 }
 
-async fn reach_of(host: &Host, worker: WorkerId, slice: SliceId) -> Reach {
-    match admin::ask(host, worker.into(), Request::Reach(slice), SILENCE_LIMIT).await {
-        Some(Reply::Reach(Some(reach))) => reach,
-        _ => Reach::default(),
-    }
-}
-
-/// Has a gateway put back the rows of the tables that were rewritten since the copies were whole.
-async fn refill(system: &System, host: &Host, reaches: Vec<Reach>) -> Vec<String> {
-    let reply = match admin::a_gateway(system, host, false).await {
-        Some(gateway) => admin::ask_while_alive(host, gateway, Request::Refill(reaches)).await,
-        None => None,
-    };
-    let reason = match reply {
-        Some(Reply::Sentences(Ok(report))) => return report,
-        Some(Reply::Sentences(Err(error))) => error.message,
-        _ => "no gateway answers".to_owned(),
-    };
-    vec![format!("Any rewritten table has its earlier rows only in its history: {reason}.")]
-}
-
 /// Names the tables that have been written since one of these copies was whole.
-async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<String>> {
-    let Some(whole_until) = reaches.iter().map(|it| it.whole_until).min() else {
-        return Ok(Vec::new());
+async fn tables_at_risk(
+    host: &Host,
+    council: &Client,
+    copies: &[(WorkerId, SliceId)],
+) -> Result<Vec<String>> {
+    let reach = async |&(worker, slice): &(WorkerId, SliceId)| match admin::ask(
+        host,
+        worker.into(),
+        Request::Reach(slice),
+        SILENCE_LIMIT,
+    )
+    .await
+    {
+        Some(Reply::Reach(Some(reach))) => reach,
+        _ => Default::default(),
     };
+    let reaches = join_all(copies.iter().map(reach)).await;
+    let Some(whole_until) = reaches.iter().map(|it| it.0).min() else { return Ok(Vec::new()) };
     let (now, catalog) = (council.timestamp().await?.timestamp, council.latest_catalog());
     let (mut changed, mut absent) = (Vec::new(), Vec::new());
     for (_, entry) in catalog.scan("") {
@@ -155,7 +145,7 @@ async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<Strin
             && let Ok(table) = table_in_entry(&entry.value)
             && council.last_changed(id, now).await? > whole_until
         {
-            let is_in_all = reaches.iter().all(|it| it.tables.contains(&id));
+            let is_in_all = reaches.iter().all(|(_, tables)| tables.binary_search(&id).is_ok());
             let list = if is_in_all { &mut changed } else { &mut absent };
             list.push(format!("{}.{}", table.schema, table.name).escape_debug().to_string());
         }
@@ -165,8 +155,8 @@ async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<Strin
     let absent = (!absent.is_empty()).then(|| {
         format!(
             "These tables may lose ALL their rows in such a slice: {}.\n  They have been filled \
-             or rewritten since, as by ALTER TABLE. Those that were only\n  rewritten get their \
-             earlier rows back, if their history still has them.",
+             or rewritten since, as by ALTER TABLE. While their history lasts, AS OF\n  a time \
+             before a rewrite still gives the earlier rows.",
             absent.join(", ")
         )
     });

@@ -183,7 +183,9 @@ impl System {
     /// start empty ones beside them, so the machine is closed too as soon as any of its nodes is.
     pub fn save_host(&self) -> Result<()> {
         let is_closed = |node: &NodeId| {
-            real::format_of(&self.directory.join(node.to_string())) == Some(Format::CURRENT)
+            let directory = self.directory.join(node.to_string());
+            real::format_of(&directory) == Some(Format::CURRENT)
+                && Contents::of(&directory).has_data()
         };
         let saved = fs::read_to_string(self.directory.join("machine")).unwrap_or_default();
         let closes = self.seats.version > 0
