@@ -1,8 +1,7 @@
 """Rare queries whose outcome differs from that in PostgreSQL 15, or from the promised refusal."""
 
-import pytest
-
 import lab
+import pytest
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
