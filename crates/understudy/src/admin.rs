@@ -17,13 +17,13 @@ use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
 use understudy_values::SqlError;
-use understudy_worker::{SalvageOffer, Worker};
+use understudy_worker::{Reach, SalvageOffer, Worker};
 
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::settings::{Changes, Settings};
 use crate::system::System;
-use crate::topology::Machine;
+use crate::topology::{Machine, Replacements};
 use crate::usage::Usage;
 use crate::{program, reconfiguration};
 
@@ -60,7 +60,7 @@ pub enum Request {
     /// With the format from which the system has been upgraded.
     ReviewUpgrade(understudy_formats::Format),
     /// With the copies that have been salvaged.
-    Refill(Vec<understudy_sql::Reach>),
+    Refill(Vec<Reach>),
     Report(Actor),
     Plan(i32, Actor),
     /// With the most statements that are wanted of each class.
@@ -79,9 +79,10 @@ pub enum Request {
     Whereabouts,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Whereabouts {
     pub machines: Vec<Machine>,
+    pub replacements: Replacements,
     pub seats: Arc<Seats>,
     /// `None` until the system has been founded.
     pub layout: Option<Layout>,
@@ -108,7 +109,7 @@ pub enum Reply {
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
     CurrentCopies(Vec<SliceId>),
     Assessed(Result<SalvageOffer, String>),
-    Reach(Option<understudy_sql::Reach>),
+    Reach(Option<Reach>),
     TableSizes(BTreeMap<TableId, TableSize>),
 
     Gateway {
@@ -233,7 +234,8 @@ pub async fn whereabouts(latest: impl FnOnce() -> System + Send + 'static) -> Re
     let read = move || {
         let system = latest();
         let (layout, seats) = (system.known_layout()?, system.seats);
-        Ok(Whereabouts { machines: system.topology.machines, seats, layout })
+        let (machines, replacements) = (system.topology.machines, system.topology.replacements);
+        Ok(Whereabouts { machines, replacements, seats, layout })
     };
     blocking(read).await.map_or(Reply::Nothing, Reply::Whereabouts)
 }

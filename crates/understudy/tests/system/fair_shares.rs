@@ -3,11 +3,9 @@
 use std::collections::BTreeSet;
 
 use nix::libc;
-use nix::sched::{CpuSet, sched_getcpu, sched_setaffinity};
-use nix::unistd::Pid;
 
 use crate::roles::url_for;
-use crate::support::{System, connect, eventually, rows, until};
+use crate::support::{System, connect, eventually, keep_to_one_core, rows, until};
 
 /// The name and niceness of each kind of thread that the nodes in a role have.
 fn threads_of(system: &System, role: &str) -> BTreeSet<(String, i32)> {
@@ -50,10 +48,14 @@ async fn every_thread_has_its_share_without_privileges() {
     rows(&client, "SELECT count(*) FROM r WHERE n < 5").await;
     assert!(has("quick-pool") && (has("steady-pool") || has("heavy-pool")));
 
+    let threads = threads_of(&system, "worker");
+    let of_quick = threads.iter().filter(|(name, _)| name == "quick-pool").map(|it| it.1).max();
+    let smaller = Vec::from_iter(threads.iter().filter(|(_, it)| Some(*it) > of_quick));
+    assert!(smaller.is_empty(), "short queries can starve {smaller:?}");
+
     let niceness = |name: &str| match name {
-        "quick-pool" | "streams" | "transfers" => 3,
+        "quick-pool" | "streams" | "transfers" | "steady-pool" | "heavy-pool" => 7,
         "locking-pool" | "bulk-pool" | "bulk" | "compute" => 7,
-        "steady-pool" | "heavy-pool" => 14,
         _ => 0,
     };
     // SAFETY: it takes no pointer. Whoever runs the tests may have lowered them all.
@@ -67,9 +69,7 @@ async fn every_thread_has_its_share_without_privileges() {
 #[tokio::test]
 #[allow(unsafe_code)]
 async fn with_many_workers_on_a_core_all_queries_have_one_share() {
-    let mut core = CpuSet::new();
-    core.set(sched_getcpu().unwrap()).unwrap();
-    sched_setaffinity(Pid::from_raw(0), &core).unwrap();
+    keep_to_one_core();
     let system = System::start(&["--workers=6"]);
     let work = "CREATE TABLE r AS SELECT i AS n FROM generate_series(1, 300000) i";
     let client = system.connect().await;
