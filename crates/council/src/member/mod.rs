@@ -56,6 +56,8 @@ const LEADER_WAIT: Duration = Duration::from_secs(3);
 const RECOVERY_WAIT: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(75);
+/// For how long a leader that no majority answers sends nothing.
+const QUIET_PERIOD: Duration = Duration::from_millis(1_500);
 const MIN_ELECTION_PAUSE: Duration = Duration::from_millis(250);
 const MAX_ELECTION_PAUSE: Duration = Duration::from_secs(4);
 
@@ -104,7 +106,7 @@ fn raft_config() -> openraft::Config {
         // A member that alone cannot hear the leader must not depose it.
         enable_pre_vote: Some(true),
         // A leader that can be heard but cannot hear falls silent, so that the others replace it.
-        quorum_loss_probe_interval: Some(1_500),
+        quorum_loss_probe_interval: Some(QUIET_PERIOD.as_millis() as u64),
         // Recovery may swap uncommitted entries for those of a better log.
         allow_log_reversion: Some(true),
         backoff: Some("20ms 40ms ...200ms".to_owned()),

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep};
 use understudy_host::{DOWN_AFTER, Host, allowance_for};
 use understudy_placement::CouncilId;
 
+use super::QUIET_PERIOD;
 use super::peers::{Message, Sender};
 
 const MEASURING_PAUSE: Duration = Duration::from_millis(250);
@@ -58,9 +59,14 @@ impl Pace {
 
     /// Whether the network's slowness explains why `member` has yet to answer a heartbeat.
     pub fn excuses(&self, member: CouncilId) -> bool {
+        self.host.has_heard_within(member.into(), self.excusable_silence())
+    }
+
+    /// Where delays vary, the best link's median may be far below the longest. And a leader whose
+    /// lease has lapsed once says nothing for a while, which must not cost it its place.
+    fn excusable_silence(&self) -> Duration {
         let allowance = self.allowance();
-        !allowance.is_zero()
-            && self.host.has_heard_within(member.into(), MEASURING_PAUSE + allowance)
+        if allowance.is_zero() { allowance } else { QUIET_PERIOD + allowance }
     }
 
     /// Awaits the vote of `member`.
@@ -82,7 +88,7 @@ impl Pace {
     /// Whether the leader's next message may still be on its way.
     pub fn awaits_leader(&self) -> bool {
         let led_at = *self.led_at.lock();
-        led_at.is_some_and(|at| at.elapsed() < self.allowance())
+        led_at.is_some_and(|at| at.elapsed() < self.excusable_silence())
     }
 }
 

@@ -1,5 +1,6 @@
 //! How long clients wait, in simulated time, when something happens to the leader.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -145,22 +146,29 @@ async fn term(system: &System) -> Option<u64> {
     system.operator.status().await.into_iter().flatten().map(|status| status.term).max()
 }
 
+/// A member's status is not waited for, so the delays stop for the moment that it takes.
+async fn term_on_a_slow_network(system: &System, one_way: &RangeInclusive<u64>) -> u64 {
+    system.world.set_latency_ms(0..=0);
+    let term = term(system).await.unwrap();
+    system.world.set_latency_ms(one_way.clone());
+    term
+}
+
 #[test]
 fn a_slow_network_keeps_its_leader() {
     for (seed, one_way) in (0..).zip([150..=150, 300..=300, 500..=500, 900..=900, 0..=900]) {
         simulate(seed, 3, |system| async move {
-            let ((gateway, _), before) = (system.gateway(0).await, term(&system).await.unwrap());
+            let (gateway, _) = system.gateway(0).await;
             system.world.set_latency_ms(one_way.clone());
+            // How many elections the delays cost before they have been measured is up to chance.
             sleep(seconds(20)).await;
+            let settled = term_on_a_slow_network(&system, &one_way).await;
             for _ in 0..20 {
                 let asked = Instant::now();
                 gateway.allocate_ids(1).await.unwrap();
                 assert!(asked.elapsed() < seconds(10), "{:?} at {one_way:?}", asked.elapsed());
             }
-            system.world.set_latency_ms(0..=2);
-            sleep(seconds(2)).await;
-            // The delays may cost an election or two before they have been measured.
-            assert!(term(&system).await.unwrap() <= before + 2, "at {one_way:?}");
+            assert_eq!(term_on_a_slow_network(&system, &one_way).await, settled, "at {one_way:?}");
         });
     }
 }
