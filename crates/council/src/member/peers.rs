@@ -66,6 +66,8 @@ pub(super) enum Message {
     TimeOfDay,
     /// Gives the usual round trip of the member's best link.
     BestRoundTrip,
+    /// Gives whether the member has recovered. Unlike a ping, its predecessor cannot answer this.
+    HasRecovered,
 }
 
 /// An [`AppendResult`] on the wire.
@@ -166,6 +168,7 @@ pub(super) async fn answer(
         Message::Inspect { absent, .. } => encode(&context.fences.summarize(&context, &absent)),
         Message::TimeOfDay => encode(&context.host.time_of_day()),
         Message::BestRoundTrip => encode(&context.host.best_round_trip()),
+        Message::HasRecovered => encode(&context.has_recovered()),
         Message::Fetch => encode(&*context.store.image()),
         Message::HasSteadyLink => {
             let members = Vec::from_iter(context.remote_members().map(NodeId::from));

@@ -128,6 +128,42 @@ fn the_last_machine_to_start_after_a_long_outage_is_given_time() {
     });
 }
 
+/// The next member may move once this one is whole, and two empty ones cannot recover.
+#[test]
+fn a_moved_member_is_not_whole_because_its_old_process_answers_pings() {
+    simulate(1, 3, |system| async move {
+        let fleet = watch::Sender::new(Arc::new(Fleet {
+            machines: (0..2).map(|it| (it, (it.to_string(), Site::on_machine(it)))).collect(),
+            homes: system.members().map(|member| (member.into(), 0)).collect(),
+            heal_after: Duration::ZERO,
+        }));
+        let start = |member: CouncilId, seats| {
+            let seating = Seating { seats, fleet: fleet.clone(), ..Seating::default() };
+            let host = system.world.boot(member);
+            serve_seated(&host, system.config.clone(), Duration::ZERO, seating);
+        };
+        system.members().for_each(|member| start(member, Default::default()));
+        let [_, _, moved] = system.ranks().await;
+        sleep(seconds(3)).await;
+        let node = NodeId::from(moved);
+        system.world.filter_calls(move |from, to, service, _| {
+            service != Service::Raft || from != node && to != node
+        });
+        reseat(&system, node).await;
+        let seats_soon = async || {
+            sleep(seconds(15)).await;
+            system.operator.healing().await.unwrap().0
+        };
+        let seats = seats_soon().await;
+        assert!(system.states().await[moved.0 as usize].is_some() && seats.is_rebuilding(node));
+
+        let _former = system.world.leave_behind(node);
+        system.world.filter_calls(|_, _, _, _| true);
+        start(moved, watch::Sender::new(Arc::new(seats)));
+        assert!(!seats_soon().await.is_rebuilding(node));
+    });
+}
+
 /// Starts the member with a topology that has the first member at this address.
 fn start_with_first_at(system: &System, member: CouncilId, address: u64) {
     let at = |hash| MemberAddress { generation: 0, hash };

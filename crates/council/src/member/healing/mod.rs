@@ -28,6 +28,7 @@ use understudy_placement::{CouncilId, NodeId};
 
 use self::policy::{Plan, Survey};
 use super::MemberContext;
+use super::peers::Message;
 use crate::batcher::Batcher;
 use crate::protocol::ATTENDANCE_HOLD;
 use crate::state::Command;
@@ -216,7 +217,7 @@ impl Healer {
         for node in troubled {
             concerned.extend(policy::group_of(fleet, &self.context.machine.state(), node));
         }
-        let if_ready = async |node| (self.ping(node).await == Answer::Ready).then_some(node);
+        let if_ready = async |node| self.is_ready(node, seats).await.then_some(node);
         let ready = join_all(concerned.into_iter().map(if_ready)).await;
         survey.ready = ready.into_iter().flatten().collect();
 
@@ -224,6 +225,20 @@ impl Healer {
         attendance.retain(|_, (at, _)| at.elapsed() < ABSENT_AFTER);
         survey.attending = attendance.iter().map(|(&on, (_, it))| (on, it.room.clone())).collect();
         survey
+    }
+
+    /// A ping may reach a moved node's old process, through any address book that lags. A worker's
+    /// incarnation shows that, but a member must answer under the generation of its new seat.
+    async fn is_ready(&self, node: NodeId, seats: &Seats) -> bool {
+        match node {
+            NodeId::Council(member) if seats.is_rebuilding(node) => {
+                let ask =
+                    || self.context.sender().ask(member, &Message::HasRecovered, PING_TIMEOUT);
+                self.context.seats.get().generation(node) == seats.generation(node)
+                    && (member == self.context.id || ask().await == Some(true))
+            }
+            _ => self.ping(node).await == Answer::Ready,
+        }
     }
 
     /// A machine that is well costs one ping.

@@ -1,31 +1,36 @@
 //! Tells progress from copying the same bytes again and again, as with a damaged file.
 
-/// A copier may begin again so many times, as after a restart, and still count as progressing.
-const MAX_SETBACKS: u32 = 3;
+use std::time::Duration;
 
-#[derive(Default)]
+use tokio::time::Instant;
+
 pub struct Headway {
-    /// The moves that are left, and the bytes that are to be copied. The rest is counted afresh
-    /// when these change.
-    work: (usize, u64),
-    last_bytes: u64,
-    most_bytes: u64,
-    /// How often the count has fallen since it was highest.
-    setbacks: u32,
+    moves: usize,
+    copied_bytes: u64,
+    progressed: Instant,
+    /// How many bytes were lacking when the count last fell, and when it first fell to that.
+    setback: Option<(u64, Instant)>,
 }
 
 impl Headway {
-    /// Whether this round shows progress since the last.
-    pub fn is_made(&mut self, moves: usize, copied_bytes: u64, total_bytes: u64) -> bool {
-        let (work, last_bytes) = ((moves, total_bytes), self.last_bytes);
-        let has_changed = (moves, copied_bytes) != (self.work.0, last_bytes);
-        if work != self.work || copied_bytes > self.most_bytes {
-            (self.work, self.most_bytes, self.setbacks) = (work, copied_bytes, 0);
-        } else if copied_bytes < last_bytes {
-            self.setbacks += 1;
+    pub fn new(now: Instant) -> Headway {
+        Headway { moves: 0, copied_bytes: 0, progressed: now, setback: None }
+    }
+
+    /// Takes what is left after a round, and gives for how long there has been no progress.
+    pub fn note(&mut self, now: Instant, moves: usize, copied: u64, total: u64) -> Duration {
+        let lacking = total.saturating_sub(copied);
+        if moves != self.moves {
+            (self.progressed, self.setback) = (now, None);
+        } else if copied < self.copied_bytes && lacking > 0 {
+            // Whatever was copied between two falls to the same point was in vain.
+            self.setback.take_if(|(before, _)| *before != lacking);
+            self.progressed = self.setback.get_or_insert((lacking, now)).1;
+        } else if copied != self.copied_bytes {
+            self.progressed = now;
         }
-        self.last_bytes = copied_bytes;
-        has_changed && self.setbacks <= MAX_SETBACKS
+        (self.moves, self.copied_bytes) = (moves, copied);
+        now - self.progressed
     }
 }
 
@@ -33,14 +38,20 @@ impl Headway {
 mod tests {
     use super::*;
 
+    /// The seconds without progress after each count, of which there is one a second.
+    fn stalls<const N: usize>(counts: [u64; N]) -> [u64; N] {
+        let mut now = Instant::now();
+        let mut headway = Headway::new(now);
+        counts.map(|copied| {
+            now += Duration::from_secs(1);
+            headway.note(now, 1, copied, 100).as_secs()
+        })
+    }
+
     #[test]
     fn bytes_that_are_taken_back_again_and_again_are_no_progress() {
-        let mut headway = Headway::default();
-        let mut pass = || [50, 40].map(|copied| headway.is_made(1, copied, 100));
-        (0..MAX_SETBACKS).for_each(|_| assert_eq!(pass(), [true, true]));
-        assert_eq!([pass(), pass()], [[true, false], [false, false]]);
-        assert!(headway.is_made(1, 51, 100));
-        assert!(!headway.is_made(1, 51, 100));
-        assert!(headway.is_made(0, 51, 100));
+        assert_eq!(stalls([50, 40, 40, 45, 40, 50, 40]), [0, 0, 1, 0, 3, 0, 5]);
+        // A destination may begin again, and a file may be compacted away as it is copied.
+        assert_eq!(stalls([50, 0, 20, 10, 30, 25, 60]), [0; 7]);
     }
 }

@@ -182,7 +182,7 @@ impl Resize {
 
     async fn move_nodes(&mut self) -> Result<()> {
         let (mut itinerary, mut reported) = (Itinerary::default(), Instant::now());
-        let (mut headway, mut progressed) = (Headway::default(), Instant::now());
+        let mut headway = Headway::new(Instant::now());
         loop {
             let Remainder { awaited, copied_bytes, total_bytes } =
                 self.round(&mut itinerary).await?;
@@ -191,9 +191,7 @@ impl Resize {
                 return Ok(());
             }
             let awaited = first_few(awaited);
-            if headway.is_made(steps.len(), copied_bytes, total_bytes) {
-                progressed = Instant::now();
-            } else if progressed.elapsed() > STALL_LIMIT {
+            if headway.note(Instant::now(), steps.len(), copied_bytes, total_bytes) > STALL_LIMIT {
                 return Err(Error::ResizeStopped(format!("it gave up waiting for {awaited}")));
             }
             if reported.elapsed() > REPORT_PERIOD {
