@@ -73,6 +73,11 @@ since the upsert could move a row out of its reach. The test is
 A change that scans its table twice now makes the passes over its source for each scan, unless it
 has locked the whole table. One that sets a deferred reference also reads its old value.
 
+A review of that fix, by a model, found that it broke a change whose `WITH RECURSIVE` walks its own
+table. The scan in the recursive term took the last round's rows as its source of keys, and reading
+those outside the recursion gave `XX000`. They no longer count as a source. The test is at the end
+of `tests/sql/subqueries_in_recursion.slt`.
+
 ## What is left
 
 A change is still refused in these ways. Each has a case in `tests/open_bugs`.

@@ -10,7 +10,9 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, Join, JoinType, LogicalPlan, TableScan};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, Join, JoinType, LogicalPlan, TableScan, TableType,
+};
 use understudy_query::{StoredTable, required_value};
 use understudy_rewrite::{is_repeatable, is_repeatable_expression};
 use understudy_rows::TableId;
@@ -157,11 +159,17 @@ fn bare<'e>(plan: &LogicalPlan, expr: &'e Expr) -> &'e Expr {
 }
 
 fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::{Aggregate, Join, RecursiveQuery, Sort, Window};
+    use LogicalPlan::{Aggregate, Join, RecursiveQuery, Sort, TableScan, Window};
     let is_costly = |node: &_| {
         Ok(matches!(node, Aggregate(_) | Join(_) | RecursiveQuery(_) | Sort(_) | Window(_)))
     };
-    matches!(plan.exists(is_costly), Ok(false)) && is_repeatable(plan)
+    // The rows of a recursion's last round exist only within that recursion.
+    let is_last_round = |node: &_| {
+        Ok(matches!(node, TableScan(scan) if scan.source.table_type() == TableType::Temporary))
+    };
+    matches!(plan.exists(is_costly), Ok(false))
+        && matches!(plan.exists(is_last_round), Ok(false))
+        && is_repeatable(plan)
 }
 
 /// Whether joins, `min` and `max`, and storage all compare values of this type alike. Floats have
