@@ -18,3 +18,11 @@ query is.
 
 **Cost.** One round trip for each batch with new numbers, in place of one for the query. Not
 measured.
+
+## A cursor failed for other statements' draws
+
+A review of that fix, by a model, found that an open query's record took in all of its session's
+draws. So a cursor got `40001` when a sequence that it never used was set back. A call of `nextval`
+now names its plan, and a query records only its own. A change whose rows are still being fetched
+records them all, since it makes more plans as it runs. The test is
+`a_cursor_does_not_answer_for_the_draws_of_later_statements`.

@@ -86,6 +86,18 @@ pub struct Draws {
     count: u64,
     /// Those of the queries that are still open, and that may draw during later statements.
     followers: Vec<Weak<Mutex<Draws>>>,
+    /// If it is set, draws that other plans make are left out.
+    only: Option<Drawer>,
+}
+
+/// Tells one plan's calls of `nextval` from those of other plans.
+#[derive(Clone, Debug, Default)]
+pub struct Drawer(Arc<()>);
+
+impl PartialEq for Drawer {
+    fn eq(&self, other: &Drawer) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
 }
 
 impl Draws {
@@ -98,9 +110,10 @@ impl Draws {
         self.count = 0;
     }
 
-    /// A copy that is told of all later draws, and that later statements do not clear.
-    pub fn follow(&mut self) -> Arc<Mutex<Draws>> {
-        let copy = Draws { last: self.last.clone(), count: self.count, followers: Vec::new() };
+    /// A copy that is told of later draws, and that later statements do not clear.
+    pub fn follow(&mut self, only: Option<Drawer>) -> Arc<Mutex<Draws>> {
+        let copy =
+            Draws { last: self.last.clone(), count: self.count, followers: Vec::new(), only };
         let copy = Arc::new(Mutex::new(copy));
         self.followers.retain(|follower| follower.strong_count() > 0);
         self.followers.push(Arc::downgrade(&copy));
@@ -261,6 +274,7 @@ impl Counters {
         sequence: &Sequence,
         asked: Instant,
         draws: &Mutex<Draws>,
+        drawer: Option<&Drawer>,
     ) -> Result<i64> {
         let (counter, mut lease) = self.current(sequence, asked).await?;
         if lease.left.is_empty() {
@@ -272,8 +286,10 @@ impl Counters {
         if !lease.is_private {
             let drawn = (value, sequence.definition.increment);
             draws.lock().change(|draws| {
-                draws.last.insert((counter, lease.origin.settings), drawn);
-                draws.count += 1;
+                if draws.only.is_none() || draws.only.as_ref() == drawer {
+                    draws.last.insert((counter, lease.origin.settings), drawn);
+                    draws.count += 1;
+                }
             });
         }
         Ok(value)

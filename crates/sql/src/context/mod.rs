@@ -28,7 +28,7 @@ use crate::plan::PlanCache;
 use crate::query::Query;
 use crate::results::Batches;
 use crate::scope::{Dependencies, Scope};
-use crate::sequences::DrawnFor;
+use crate::sequences::{Drawer, DrawnFor};
 use crate::services::Services;
 use crate::syntax::Parsed;
 
@@ -173,9 +173,10 @@ impl StatementContext<'_> {
     }
 
     /// Fails a query in place of any batch with numbers that a sequence will give again. A cursor
-    /// may never be read to its end, so one check there would not do.
-    pub fn with_draws_checked(&self, rows: Batches) -> Batches {
-        let draws = self.client.moments.draws.lock().follow();
+    /// may never be read to its end, so one check there would not do. Without `only`, it
+    /// answers for all that the session draws while it is open.
+    pub fn with_draws_checked(&self, rows: Batches, only: Option<Drawer>) -> Batches {
+        let draws = self.client.moments.draws.lock().follow(only);
         let query = (rows, self.services.counters().clone(), draws);
         futures::stream::try_unfold(query, |(mut rows, counters, draws)| async move {
             let batch = rows.next().await.transpose()?;

@@ -73,7 +73,7 @@ impl SerialSource<'_> {
                 checkpoint()?;
                 let asked = *self.moments.last_request.lock();
                 let value =
-                    self.counters.next(&serial.sequence, asked, &self.moments.draws).await?;
+                    self.counters.next(&serial.sequence, asked, &self.moments.draws, None).await?;
                 self.identity.last_values.lock().note(serial.sequence.oid, value);
                 row[serial.position] =
                     assign_value(Value::Integer(value), SqlType::Int8, serial.sql_type, context)?;

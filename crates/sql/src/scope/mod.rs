@@ -63,7 +63,7 @@ use crate::catalog::{
     self, BUILT_IN_SCHEMAS, Binding, Body, Entries, ForeignKey, Oid, Relation, TEMPORARY_PREFIX,
     Table, decode,
 };
-use crate::sequences::Draws;
+use crate::sequences::{Drawer, Draws};
 use crate::services::Services;
 use crate::syntax::Privileges;
 use crate::variables::{PendingSettings, Variables};
@@ -127,8 +127,8 @@ pub struct Dependencies {
     /// Whether it makes a call that must come at its proper time, such as one of `setval`. For
     /// `nextval` any time will do, since sequences promise no order.
     pub has_effects: bool,
-    /// Whether it calls `nextval`.
-    pub draws_numbers: bool,
+    /// Present if it calls `nextval`.
+    pub drawer: Option<Drawer>,
     pub volatile_reads: VolatileReads,
     /// The most that any view in it hides from its user.
     pub concealment: Concealment,

@@ -19,7 +19,7 @@ use understudy_values::{Result, SqlError, SqlState};
 
 use super::Scope;
 use crate::catalog::{Oid, Relation, relation_key};
-use crate::sequences::{Sequence, wait_for};
+use crate::sequences::{Drawer, Sequence, wait_for};
 use crate::syntax::{Kind, Privileges};
 
 /// What `nextval` last gave a session.
@@ -86,6 +86,7 @@ struct Caller {
     scope: Scope,
     /// As the scope's [notes](super::Notes::drawn_early) had them when the call was bound.
     drawn_early: Vec<LastDraw>,
+    drawer: Option<Drawer>,
     found: Mutex<HashMap<String, Arc<Sequence>>>,
 }
 
@@ -101,14 +102,15 @@ impl Scope {
             return Err(SqlError::unsupported(format!("{name} here")));
         }
         self.notes.lock().uses_sequences = true;
-        self.notes.lock().dependencies.draws_numbers |= name == "nextval";
+        let drawer = (name == "nextval")
+            .then(|| self.notes.lock().dependencies.drawer.get_or_insert_default().clone());
         self.notes.lock().sequence_reads += usize::from(matches!(name, "currval" | "lastval"));
         let drawn_early = self.notes.lock().drawn_early.clone();
         let catalog = self.notes.lock().present_catalog.clone();
         let scope =
             Scope { catalog: catalog.unwrap_or_else(|| self.catalog.clone()), ..self.fork() };
         let effects = effects_of_call(scope.fork(), name);
-        let caller = Caller { scope, drawn_early, found: Mutex::default() };
+        let caller = Caller { scope, drawn_early, drawer, found: Mutex::default() };
         let undefined = |what| {
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
                 .error(format!("{what} is not yet defined in this session"))
@@ -273,7 +275,8 @@ impl Caller {
     fn next(&self, text: &str) -> Result<i64> {
         let sequence = self.find(text, Privileges::INSERT)?;
         let (asked, draws) = (*self.scope.moments.last_request.lock(), &self.scope.moments.draws);
-        let value = wait_for(self.scope.services.counters().next(&sequence, asked, draws))?;
+        let (counters, drawer) = (self.scope.services.counters(), self.drawer.as_ref());
+        let value = wait_for(counters.next(&sequence, asked, draws, drawer))?;
         self.scope.identity.last_values.lock().note(sequence.oid, value);
         Ok(value)
     }

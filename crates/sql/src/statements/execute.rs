@@ -149,13 +149,14 @@ pub async fn run_candidate(
         }
     };
     let Some((count, batches)) = done else { return Ok(None) };
-    let may_yet_draw = match path {
-        ExecutionPath::Keyed(_) => false,
-        ExecutionPath::Query(_) | ExecutionPath::Bulk(_) => plan.dependencies.draws_numbers,
-        // Its parts have plans of their own.
-        ExecutionPath::ModifyingWith(_) => true,
-    };
-    let batches = batches.map(|it| if may_yet_draw { context.with_draws_checked(it) } else { it });
+    let batches = batches.map(|rows| match (path, &plan.dependencies.drawer) {
+        (ExecutionPath::Query(_), Some(own)) => context.with_draws_checked(rows, Some(own.clone())),
+        // A change makes more plans as it runs.
+        (ExecutionPath::Bulk(_), Some(_)) | (ExecutionPath::ModifyingWith(_), _) => {
+            context.with_draws_checked(rows, None)
+        }
+        (ExecutionPath::Keyed(_), _) | (_, None) => rows,
+    });
     // The zero is where PostgreSQL once gave the new row's oid.
     let tag =
         verb.map(|verb| format!("{verb} {}{count}", if verb == "INSERT" { "0 " } else { "" }));

@@ -688,3 +688,16 @@ async fn a_lock_fails_whenever_its_own_table_has_been_replaced_and_for_no_other(
         assert_eq!(answer(&locker, lock).await, "40001", "{lock}");
     }
 }
+
+#[tokio::test]
+async fn a_cursor_does_not_answer_for_the_draws_of_later_statements() {
+    let (system, reader, _) = start().await;
+    let setter = system.connect().await;
+    rows(&setter, "CREATE SEQUENCE own; CREATE SEQUENCE other").await;
+    rows(&reader, "BEGIN; DECLARE c CURSOR FOR SELECT nextval('own') FROM generate_series(1, 3)")
+        .await;
+    assert_eq!(rows(&reader, "FETCH 1 c").await, ["1"]);
+    rows(&reader, "SELECT nextval('other')").await;
+    rows(&setter, "SELECT setval('other', 1, false)").await;
+    assert_eq!(rows(&reader, "FETCH ALL c").await, ["2", "3"]);
+}
