@@ -15,3 +15,9 @@ the copies that it keeps.
 
 **Cost.** A transaction that makes one view, and drops or alters an unrelated one that a writer is
 using, has its sources validated too.
+
+## Through a plain view
+
+A later review found the cycle again where the job kept the old copy, and pointed a plain view at
+the new one. Every plain view that the transaction changes now counts as replaced too, at the
+same cost. The test is `a_plain_view_that_is_pointed_at_a_new_copy_makes_no_cycle`.

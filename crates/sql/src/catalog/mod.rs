@@ -398,6 +398,8 @@ fn change(
     if relation.is_temporary() {
         transaction.note_temporary(&key);
         audience = Audience::OwnSession;
+    } else if relation.view().is_some() && matches!(audience, Audience::Everybody) {
+        transaction.note_changed_view(&key);
     }
     transaction.change_catalog_for(audience, key, entry);
 }

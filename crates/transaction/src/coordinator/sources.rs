@@ -65,6 +65,8 @@ pub(super) struct Sources {
     checked: BTreeSet<TableId>,
     /// The committed copies that it has locked, as it does before it replaces or renames one.
     old_copies: BTreeSet<TableId>,
+    /// The keys of the plain views that it has changed, perhaps to show one of its copies.
+    changed_views: BTreeSet<String>,
     /// The rows that it has locked for a change since it began its first copy.
     locked: Reads,
     /// Its snapshot after the latest lock, and so the newest that those rows can be.
@@ -221,6 +223,12 @@ impl Transaction {
     /// Says that this table is a copy, whose place one of the transaction's own may take.
     pub fn note_old_copy(&mut self, table: TableId) {
         self.sources.old_copies.insert(table);
+    }
+
+    /// Says that the transaction changes this entry of a plain view, through which others may have
+    /// read a copy that one of its own replaces.
+    pub fn note_changed_view(&mut self, key: &str) {
+        self.sources.changed_views.insert(key.to_owned());
     }
 
     /// Fails if a copy's catalog entry has changed since the sources were as they are now read. To
@@ -384,7 +392,11 @@ impl Transaction {
         let reads = self.copied_reads().filter(|(it, _)| !it.is_as_of_start);
         let Some(read_at) = reads.map(|(it, _)| it.at).min() else { return Vec::new() };
         let replaced = self.sources.old_copies.iter().filter(|&&old| self.redefines(old));
-        replaced.map(|&old| (Resource::table(old), read_at)).collect()
+        let views = self.catalog.changed_keys().filter(|&key| {
+            self.sources.changed_views.contains(key) && self.catalog.committed.get(key).is_some()
+        });
+        let all = replaced.copied().map(Resource::table).chain(views.map(Resource::catalog_key));
+        all.map(|old| (old, read_at)).collect()
     }
 
     /// For invariant 6. The sources may go on changing after those rows, as beside any copy.

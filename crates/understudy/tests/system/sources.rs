@@ -402,3 +402,20 @@ async fn a_view_of_a_backdated_fill_is_not_dated_before_that_committed() {
     // No time has the fill without the sale.
     assert_eq!(rows(&job, &format!("SELECT rows_as_of IS NULL {}", dated("mixed"))).await, ["t"]);
 }
+
+#[tokio::test]
+async fn a_plain_view_that_is_pointed_at_a_new_copy_makes_no_cycle() {
+    let (_system, job, feed) = start().await;
+    rows(&job, "CREATE VIEW shown AS SELECT * FROM summary").await;
+    for pointing in ["CREATE OR REPLACE VIEW shown", "DROP VIEW shown; CREATE VIEW shown"] {
+        rows(&job, &format!("BEGIN; CREATE MATERIALIZED VIEW next (total) AS {TOTAL}")).await;
+        rows(&job, &format!("{pointing} AS SELECT * FROM next")).await;
+        rows(&feed, &format!("SELECT * FROM shown; {SALE}")).await;
+        conflict(&job, "COMMIT").await;
+    }
+    // A writer that has not used the view may come after the job.
+    rows(&job, &format!("BEGIN; CREATE MATERIALIZED VIEW next (total) AS {TOTAL}")).await;
+    rows(&job, "CREATE OR REPLACE VIEW shown AS SELECT * FROM next").await;
+    rows(&feed, SALE).await;
+    rows(&job, "COMMIT").await;
+}
