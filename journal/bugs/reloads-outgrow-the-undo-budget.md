@@ -21,3 +21,17 @@ checkpoints now moves its horizon past the load, so that its segments are exempt
 
 **Cost.** An old snapshot, a backup's too, now gets `72000` in these cases. A worker can be over its
 budget for about 15 s. `undo_bytes` does not include replaced tables.
+
+## The wrong transactions paid for it
+
+A review of that fix, by a model, found two regressions.
+
+A batch that had used 79% of the budget got `53400` when another job loaded and purged a staging
+table. The purged segments had entered the total by which a transaction is rolled back. They are now
+kept apart, and count only towards giving up snapshots, of which the batch's may be one. The test is
+`a_batch_within_the_budget_is_not_rolled_back_for_anothers_purge`.
+
+A reader that began after the load got `72000` together with an older one. The horizon was moved to
+the removal, although the rows are exempt as soon as it passes the load. It now stops where the
+segments were filled, or where the table was made. The test is
+`a_reader_that_began_after_a_load_is_not_given_up_with_an_older_one`.

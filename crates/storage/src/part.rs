@@ -225,10 +225,11 @@ impl Part {
         self.segment().is_some_and(|segment| segment.newest_stamp > snapshot)
     }
 
-    /// False if all its versions were created by `horizon`.
-    pub fn may_have_rows_after(&self, horizon: Timestamp) -> bool {
-        self.has_stamps_after(horizon)
-            || self.history.commits.iter().any(|commit| !commit.effect.created.is_empty())
+    /// A timestamp by which all its versions were created. Trimmed commits may be left out.
+    pub fn filled_by(&self) -> Timestamp {
+        let creating = self.history.commits.iter().filter(|it| !it.effect.created.is_empty());
+        let stamped = self.segment().map(|segment| segment.newest_stamp);
+        creating.map(|commit| commit.at).chain(stamped).max().unwrap_or_default()
     }
 
     /// Whether finding what `snapshot` sees of it may take much longer than opening it does.

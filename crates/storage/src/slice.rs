@@ -491,14 +491,13 @@ impl SliceRows {
         })
     }
 
-    /// The part of [`undo_bytes`](Self::undo_bytes) that is in segments which were deleted whole.
-    /// Those that are older than the horizon took that space before, so it is no reason to give up
-    /// a snapshot. Only they are included, since later ones could pile up without end.
-    pub fn emptied_bytes(&self) -> u64 {
+    /// For each segment that was deleted whole: a timestamp by which it had all its rows, and its
+    /// part of [`undo_bytes`](Self::undo_bytes).
+    pub fn emptied_segments(&self) -> impl Iterator<Item = (Timestamp, u64)> {
         let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.active());
-        let emptied =
-            parts.filter(|(_, part)| part.was_emptied && !part.may_have_rows_after(self.horizon()));
-        emptied.map(|(_, part)| part.bytes_of(part.retained_before_images(self.horizon()))).sum()
+        parts.filter(|(_, part)| part.was_emptied).map(|(_, part)| {
+            (part.filled_by(), part.bytes_of(part.retained_before_images(self.horizon())))
+        })
     }
 
     /// The part of [`undo_bytes`](Self::undo_bytes) that old snapshots keep in memory.

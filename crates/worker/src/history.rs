@@ -65,12 +65,16 @@ impl TimestampSamples {
     }
 
     /// The next step past `horizon`: the oldest snapshots are given up first, and no more than need
-    /// be.
-    fn take_after(&mut self, horizon: Timestamp) -> Option<Timestamp> {
+    /// be. So it stops short of a sample at `may_suffice`.
+    fn step_after(
+        &mut self,
+        horizon: Timestamp,
+        may_suffice: Option<Timestamp>,
+    ) -> Option<Timestamp> {
         self.0.retain(|(_, timestamp)| *timestamp > horizon);
-        self.0
-            .pop_front_if(|(noted, _)| noted.elapsed() >= SAFE_SNAPSHOT_AGE)
-            .map(|(_, timestamp)| timestamp)
+        let &(_, safe) =
+            self.0.front().filter(|(noted, _)| noted.elapsed() >= SAFE_SNAPSHOT_AGE)?;
+        Some(may_suffice.filter(|&it| horizon < it && it < safe).unwrap_or(safe))
     }
 }
 
@@ -112,7 +116,9 @@ impl Worker {
                 let store = store.clone();
                 self.host.compute(move || store.fit_cache()).await;
             }
-            let used = self.participant.undo_usage().total_bytes;
+            // A standby hears of a forced horizon later, which must not cause a second step.
+            let usage = self.participant.undo_usage();
+            let used = usage.bytes_at(horizon);
             let in_memory: u64 =
                 self.fallback.copies().map(|copy| copy.inspect().rows().history_memory()).sum();
             let is_short = used > undo_budget / 2 || in_memory > journal_memory / 2;
@@ -127,7 +133,7 @@ impl Worker {
             }
             let is_full = used > undo_budget && self.participant.enforce_undo_budget().is_none();
             if (is_full || in_memory > journal_memory)
-                && let Some(forced) = samples.take_after(horizon)
+                && let Some(forced) = samples.step_after(horizon, usage.horizon_to_fit(undo_budget))
             {
                 probe!("worker: an old snapshot is given up");
                 horizon = forced;

@@ -313,14 +313,21 @@ impl Catalog {
     pub fn horizon_to_fit(&self, sizes: &BTreeMap<TableId, u64>, room: u64) -> Timestamp {
         let is_new =
             |it: &Replacement| self.base.get(&it.key).and_then(|old| old.table) != Some(it.table);
-        let sized = |it: Replacement| Some((it.decided, *sizes.get(&it.table)?));
-        let replaced = Vec::from_iter(self.replacements().filter(is_new).filter_map(sized));
+        let mut made = BTreeMap::new();
+        for commit in &self.recent {
+            for table in commit.changes.iter().filter_map(|change| change.entry.as_ref()?.table) {
+                made.entry(table).or_insert(commit.timestamp);
+            }
+        }
+        let sized = |it: Replacement| Some((*made.get(&it.table)?, *sizes.get(&it.table)?));
+        let mut replaced = Vec::from_iter(self.replacements().filter(is_new).filter_map(sized));
+        replaced.sort_unstable();
         let mut total = 0;
         let excess = replaced.into_iter().rfind(|(_, bytes)| {
             total += bytes;
             total > room
         });
-        excess.map(|(decided, _)| decided).unwrap_or_default()
+        excess.map(|(made, _)| made).unwrap_or_default()
     }
 
     /// Installs the changes of a transaction that is decided at `timestamp`.

@@ -18,11 +18,12 @@ fn a_checkpoint_keeps_which_segments_are_outside_the_undo_budget() {
     let planned = sales.rows.plan_segment_deletes(&sales.shape, &first_day, writer, Timestamp(1));
     sales.rows.apply(&planned.unwrap().change);
     sales.commit();
-    let (emptied, all) = (sales.rows.emptied_bytes(), sales.rows.undo_bytes());
+    let emptied_bytes = |sales: &Sales| sales.rows.emptied_segments().map(|it| it.1).sum::<u64>();
+    let (emptied, all) = (emptied_bytes(&sales), sales.rows.undo_bytes());
     assert!(0 < emptied && emptied < all / 2, "{emptied} of {all}");
 
     let checkpoint = sales.rows.snapshot().encode();
     sales.rows = SliceRows::restore(sales.store.clone(), SLICE, &checkpoint).unwrap();
-    assert_eq!((sales.rows.emptied_bytes(), sales.rows.undo_bytes()), (emptied, all));
+    assert_eq!((emptied_bytes(&sales), sales.rows.undo_bytes()), (emptied, all));
     assert_eq!(sales.all(1).unwrap(), before);
 }

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use understudy_host::probe;
-use understudy_placement::{Epoch, SliceId, TransactionId};
+use understudy_placement::{Epoch, SliceId, Timestamp, TransactionId};
 
 use super::slice_request::SliceRequest;
 use super::{BackgroundJob, Participant};
@@ -29,13 +29,34 @@ const FREE_JOURNAL_BYTES: u64 = 64 << 10;
 /// The undo journals of all of a worker's copies.
 #[derive(Clone, Debug, Default)]
 pub struct UndoUsage {
-    /// All of it, including the before-images that are kept only for old snapshots.
+    /// Includes the before-images that are kept only for old snapshots, but not the segments that
+    /// were deleted whole, for which no transaction is rolled back.
     pub total_bytes: u64,
+    /// Those segments' bytes, by when they were filled. Any that are older than the horizon took
+    /// their space before, and are left out. Later ones could pile up without end.
+    purged: BTreeMap<Timestamp, u64>,
     /// The part that each open transaction would need for its rollback.
     pub by_transaction: BTreeMap<TransactionId, u64>,
 }
 
 impl UndoUsage {
+    /// What counts against the budget once the snapshots before `horizon` are given up, at most.
+    pub fn bytes_at(&self, horizon: Timestamp) -> u64 {
+        let newer = self.purged.iter().filter(|(filled, _)| **filled > horizon);
+        self.total_bytes + newer.map(|(_, bytes)| bytes).sum::<u64>()
+    }
+
+    /// The least horizon after which the segments that were both filled and deleted fit in what is
+    /// left of the budget. There is none if they all do.
+    pub fn horizon_to_fit(&self, budget: u64) -> Option<Timestamp> {
+        let mut total = self.total_bytes;
+        let excess = self.purged.iter().rfind(|(_, bytes)| {
+            total += **bytes;
+            total > budget
+        });
+        excess.map(|(&filled, _)| filled)
+    }
+
     /// The transaction to abort, if it is open transactions that have filled the budget.
     pub fn victim(&self, budget: u64) -> Option<TransactionId> {
         let (&largest, &bytes) = self.by_transaction.iter().max_by_key(|(_, bytes)| **bytes)?;
@@ -51,7 +72,13 @@ impl Participant {
         let mut usage = UndoUsage::default();
         for copy in self.0.fallback.copies() {
             let state = copy.inspect();
-            usage.total_bytes += state.rows.undo_bytes() - state.rows.emptied_bytes();
+            usage.total_bytes += state.rows.undo_bytes();
+            for (filled, bytes) in state.rows.emptied_segments() {
+                usage.total_bytes -= bytes;
+                if filled > state.rows.horizon() {
+                    *usage.purged.entry(filled).or_default() += bytes;
+                }
+            }
             for transaction in state.open_transactions() {
                 *usage.by_transaction.entry(transaction).or_default() +=
                     state.rows.undo_bytes_of(transaction);

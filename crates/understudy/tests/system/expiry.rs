@@ -1,7 +1,11 @@
 //! Deleting a table's oldest rows, which fill whole segments.
 
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
 use crate::constraints::on_two_gateways;
-use crate::support::{System, refusal, rows, until};
+use crate::support::{System, eventually, refusal, rows, until};
 
 const LOAD: &str = "CREATE TABLE sale (id int PRIMARY KEY, day int, note text) ORDER BY (day)";
 
@@ -73,4 +77,61 @@ async fn an_idle_reader_is_given_up_for_rows_that_were_both_loaded_and_removed_s
         reload_beside_a_reader("DELETE FROM sale"),
         reload_beside_a_reader("TRUNCATE sale")
     );
+}
+
+#[tokio::test]
+async fn a_reader_that_began_after_a_load_is_not_given_up_with_an_older_one() {
+    let remove_beside_two_readers = async |removal| {
+        let system = System::start(&["--workers=2", "--set=undo_budget=1MiB"]);
+        let (job, older) = (system.connect().await, system.connect().await);
+        let younger = system.connect().await;
+        rows(&job, "CREATE TABLE other AS SELECT 1 AS n").await;
+        rows(&older, "BEGIN; SELECT * FROM other").await;
+        rows(&job, &format!("{LOAD}; UPDATE other SET n = 2")).await;
+        rows(&job, &format!("INSERT INTO sale {}", wide_rows(30_000))).await;
+        rows(&younger, "BEGIN; SELECT count(*) FROM sale").await;
+        rows(&job, removal).await;
+        let given_up = async {
+            loop {
+                match older.simple_query("SELECT n, random() FROM other").await {
+                    Ok(_) => sleep(Duration::from_millis(100)).await,
+                    Err(error) => break error,
+                }
+            }
+        };
+        let error = timeout(Duration::from_secs(120), given_up).await.unwrap();
+        assert_eq!(error.code().unwrap().code(), "72000");
+        // Long enough for the horizon to take another step.
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(rows(&younger, "SELECT sum(id) FROM sale").await, ["450015000"]);
+    };
+    tokio::join!(
+        remove_beside_two_readers("DELETE FROM sale WHERE day < 1"),
+        remove_beside_two_readers("TRUNCATE sale")
+    );
+}
+
+#[tokio::test]
+async fn a_batch_within_the_budget_is_not_rolled_back_for_anothers_purge() {
+    let system = System::start(&["--workers=2", "--set=undo_budget=2MiB"]);
+    let (batch, job) = (system.connect().await, system.connect().await);
+    rows(&job, &format!("{LOAD}; {}", LOAD.replace("sale", "stage"))).await;
+    rows(&job, &format!("INSERT INTO sale {}", wide_rows(40_000))).await;
+    rows(&batch, "BEGIN").await;
+    let has_most = "SELECT max(undo_bytes) > 0.7 * (2 << 20) FROM understudy.journals";
+    for first in (0..40_000).step_by(2_000) {
+        let range = format!("id > {first} AND id <= {}", first + 2_000);
+        rows(&batch, &format!("UPDATE sale SET day = 1 WHERE {range}")).await;
+        if rows(&job, has_most).await == ["t"] {
+            break;
+        }
+    }
+    assert_eq!(rows(&job, has_most).await, ["t"]);
+    rows(&job, &format!("INSERT INTO stage {}", wide_rows(12_000))).await;
+    rows(&job, "DELETE FROM stage").await;
+    eventually("the budget is exceeded", || system.total("undo_bytes") > 2 * (2 << 20));
+    // Long enough for the workers to look at their budgets.
+    sleep(Duration::from_secs(1)).await;
+    rows(&batch, "COMMIT").await;
+    assert_eq!(rows(&job, "SELECT day FROM sale WHERE id = 1").await, ["1"]);
 }
