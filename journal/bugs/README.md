@@ -404,6 +404,8 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A resize left two members of the council empty at once](resize-empties-two-members.md) |
+| [A supervisor could panic as it stopped](supervisor-panics-as-it-stops.md) |
 | [A subquery waited for all the rows of an endless recursion](a-join-waits-for-an-endless-recursion.md) |
 | [A subquery on a fixed key needed every slice](a-subquery-on-a-fixed-key-needs-every-slice.md) |
 | [Some distinct counts and percentiles never got their extra pass](aggregates-miss-their-extra-pass.md) |

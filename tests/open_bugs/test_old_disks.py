@@ -39,11 +39,12 @@ def salvage(system, workers):
 
 
 @is_open
-def test_the_rows_from_before_a_new_serial_column_outlive_a_salvage():
+@pytest.mark.parametrize("rewrite", ["ALTER n TYPE bigint", "ADD id serial"])
+def test_the_rows_from_before_a_rewrite_outlive_a_salvage(rewrite):
     workers = ["worker-0", "worker-1"]
     with lab.System(workers=2) as system:
         with undone_on(system, workers) as session:
-            session.execute("ALTER TABLE stock ADD id serial")
+            session.execute(f"ALTER TABLE stock {rewrite}")
         salvage(system, workers)
         assert lab.outcome(system.connect(), "SELECT count(*) FROM stock") == [(1000,)]
 

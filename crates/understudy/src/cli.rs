@@ -196,7 +196,7 @@ impl Cli {
         }
         match self.command {
             Command::Demo(options) => block_on(demo::run(options)),
-            Command::Up(options) => block_on(up::run(options)),
+            Command::Up(options) => supervise(up::run(options)),
             Command::Status { directory, json } => {
                 block_on(async { status::run(&open_latest(&directory).await?, json).await })
             }
@@ -244,7 +244,7 @@ impl Cli {
             Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),
             Command::Node { directory, node } => node::run(&directory.open()?, node),
             Command::Supervise { directory, no_restart } => {
-                block_on(supervisor::run_detached(&directory.open()?, !no_restart))
+                supervise(supervisor::run_detached(&directory.open()?, !no_restart))
             }
         }
     }
@@ -288,6 +288,13 @@ async fn open_latest(directory: &Directory) -> Result<System> {
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Runtime::new().doing("start threads")?.block_on(command)
+}
+
+/// As [`block_on`], but the runtime ends only with the process. A supervisor's tasks block in
+/// place, and one that came back to a runtime that had been shut down would panic.
+fn supervise(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new().doing("start threads")?;
+    std::mem::ManuallyDrop::new(runtime).block_on(command)
 }
 
 /// Every client, peer and open segment takes a descriptor, and the usual soft limit is 1,024.

@@ -37,9 +37,9 @@ pub fn changes_of_rules(commit: &[CatalogChange]) -> Vec<&CatalogChange> {
     let removed = HashSet::from_iter(removals.map(|change| &change.key));
     let any_owner = RoleId::administrator();
     // Another function may take a dropped one's place in the body of a policy's function.
-    let drops_function = removed.iter().any(|key| is_name_of_function(key));
+    let may_drop_function = commit.iter().any(|change| is_name_of_function(&change.key));
     let counts = |key: &str| {
-        if drops_function && oid_in_key(key).is_some() {
+        if may_drop_function && oid_in_key(key).is_some() {
             return true;
         }
         let table = RowSecurity::table_in_key(key).map(Object::Relation);

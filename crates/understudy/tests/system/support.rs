@@ -218,13 +218,15 @@ impl Drop for System {
             std::fs::read_dir(self.directory.path().join("logs")).into_iter().flatten().flatten();
         let text: String =
             logs.map(|log| std::fs::read_to_string(log.path()).unwrap_or_default()).collect();
-        if std::thread::panicking() {
+        let panic_at = text.find("panicked at");
+        if std::thread::panicking() || panic_at.is_some() {
             self.directory.disable_cleanup(true);
             eprintln!(
                 "the system's files and logs are kept in {}",
                 self.directory.path().display()
             );
-        } else if let Some(start) = text.find("panicked at") {
+        }
+        if let Some(start) = panic_at.filter(|_| !std::thread::panicking()) {
             panic!("a node {}", text[start..].lines().take(3).collect::<Vec<_>>().join("\n"));
         }
     }
