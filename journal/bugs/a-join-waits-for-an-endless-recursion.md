@@ -21,3 +21,6 @@ row.
 **Still open.** A recursion with a join or a condition may be endless too, as over a cycle in a
 graph. Running all of those row by row would make the walk of a hierarchy for each row of a large
 table take hours.
+
+**What an independent review of the fix, by a model, found.** A recursion that its own `LIMIT` had
+ended was run again for each outer row: over 20 s, for 8 ms. It is joined again.

@@ -8,8 +8,9 @@ for each row.
 **Cause.** A view is bound as a query of its own, and so missed the step that keeps the effects of a
 derived table.
 
-**Fix.** Views take that step too.
+**It is open.** Views were made to take that step too. An independent review of that fix, by a
+model, showed that a limit does not pass it. `LIMIT 2` over a view then drew 8,192 numbers, and used
+up a small sequence. That is the commoner query, so the fix was undone. A derived table has always
+drawn a whole batch in that way. Both need a limit that can pass the step.
 
-**Test.** `tests/sql/conditions_over_draws.slt`, which had only derived tables.
-
-**Cost.** None is known.
+**Cases.** `tests/open_bugs/test_rare_corners_of_queries.py`.

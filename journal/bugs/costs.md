@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Each bug's page says what its fix costs in availability, formats and limits. This page has the speed
-of all of them together. It was measured four times. Each time `e762e96` and a later commit ran
+of all of them together. In the first four measurements `e762e96` and a later commit ran
 alternately, three times each, on a 32-core machine that ran nothing else. No answer was wrong, no
 request failed, and no slice failed over. Nothing was measured with a worker down.
 
@@ -98,3 +98,24 @@ The dashboards' p99 is three to four times what it was, and the baskets' two to 
 quiet runs. Reports wait a quarter as long. That is what [leaving the idle class](starved-batch.md)
 was expected to do, though the fixes were not measured one by one. The baskets' worst wait grew
 sevenfold, and its cause has not been looked for. TPC-H is about 4% slower.
+
+## From `1edc6bb1` to `94ba5f2b`
+
+The two ran alternately on 32 otherwise idle cores, with the commands of [the
+benchmarks](../../docs/benchmarks.md#current-figures) and the seeds 91 and 92. No answer was wrong
+and no request failed. The host was short of cores during the first run of each.
+
+| each of the three runs | `1edc6bb1` | `94ba5f2b` |
+| --- | --- | --- |
+| dashboard, p50 in ms | 4.8, 3.6, 3.5 | 4.6, 3.5, 3.3 |
+| dashboard, p99 in ms | 28, 16, 15 | 27, 16, 17 |
+| basket, p99 in ms | 113, 40, 28 | 64, 28, 28 |
+| upload, p99 in ms | 84, 53, 41 | 62, 41, 41 |
+| report, p99 in ms | 170, 140, 104 | 191, 130, 130 |
+| ad hoc query, p99 in ms | 1,402, 841, 852 | 944, 798, 821 |
+| changes a second | 49,117, 49,106, 49,168 | 49,158, 49,186, 49,163 |
+| nightly batch, millions of rows a second | 23.1, 27.6, 25.3 | 22.7, 26.5, 26.1 |
+| a worker's peak memory in the batch, in MB | 574, 572, 540 | 598, 599, 600 |
+
+Only the memory differs by more than the runs do, by about 5%. Giving up the levels of niceness did
+not show at this load. A saturated machine was not measured.

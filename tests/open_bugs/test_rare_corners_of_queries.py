@@ -41,3 +41,34 @@ def test_a_with_query_that_is_named_twice_protects_a_cast(client):
 
 def test_a_table_as_a_type_is_called_unsupported(client):
     assert lab.outcome(client, "CREATE TABLE u (whole t)") == "0A000"
+
+
+@pytest.mark.parametrize(
+    ("query", "draws"),
+    [
+        ("SELECT count(*) FROM numbered", 20),
+        ("SELECT z FROM (SELECT n, nextval('ticket') z FROM t) z LIMIT 2", 2),
+    ],
+)
+def test_a_number_is_drawn_for_just_the_rows_that_are_read(client, query, draws):
+    client.execute("DROP SEQUENCE IF EXISTS ticket CASCADE; CREATE SEQUENCE ticket")
+    client.execute("CREATE VIEW numbered AS SELECT n, nextval('ticket') FROM t")
+    client.execute(query)
+    assert lab.outcome(client, "SELECT nextval('ticket')") == [(draws + 1,)]
+
+
+def test_grouping_sets_may_have_a_column_both_bare_and_cast(client):
+    query = "SELECT n, n::numeric FROM t GROUP BY ROLLUP (n, n::numeric) HAVING n > 19 ORDER BY 2"
+    assert lab.outcome(client, query) == [(20, 20), (20, None)]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is near the limit of memory")
+def test_a_list_beside_a_distinct_count_over_a_sorted_subquery_spills():
+    with lab.System(workers=2, gateway_memory="128MiB") as system, system.connect() as client:
+        notes = "SELECT k, rpad(md5(k::text), 250, 'x') note FROM generate_series(1, 400000) k"
+        client.execute(f"CREATE TABLE t AS {notes}")
+        query = (
+            "SELECT cardinality(array_agg(k)), count(DISTINCT note)"
+            " FROM (SELECT * FROM t ORDER BY k) s GROUP BY mod(k, 1000)"
+        )
+        assert lab.outcome(client, query) == [(400, 400)] * 1000

@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::Field;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::functions::core::expr_fn::{get_field, r#struct};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -195,16 +195,24 @@ pub fn calls_for_each_row(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> 
 }
 
 /// Whether it has a recursive query whose step drops no row, so that only its reader can end it. A
-/// join would wait for all its rows.
+/// join would wait for all its rows. An uncorrelated limit above it has ended it already.
 pub fn has_endless_recursion(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::{Projection, RecursiveQuery, SubqueryAlias, TableScan};
+    use LogicalPlan::{Limit, Projection, RecursiveQuery, SubqueryAlias, TableScan};
     let may_drop_rows =
         |node: &LogicalPlan| Ok(!matches!(node, Projection(_) | SubqueryAlias(_) | TableScan(_)));
-    let is_endless = |node: &LogicalPlan| match node {
-        RecursiveQuery(it) => Ok(!it.recursive_term.exists(may_drop_rows)?),
-        _ => Ok(false),
+    let mut is_endless = false;
+    let visit = |node: &LogicalPlan| {
+        match node {
+            RecursiveQuery(it) => is_endless |= !it.recursive_term.exists(may_drop_rows)?,
+            Limit(it) if it.fetch.is_some() && nodes::outer_references(node).is_empty() => {
+                return Ok(TreeNodeRecursion::Jump);
+            }
+            _ => {}
+        }
+        Ok(TreeNodeRecursion::Continue)
     };
-    plan.exists(is_endless).expect("the visitor does not fail")
+    plan.apply(visit).expect("the visitor does not fail");
+    is_endless
 }
 
 /// Whether a join cannot carry the outer row's tag through this step.

@@ -33,6 +33,9 @@ async fn distinct_counts_spill_whatever_is_expected_of_their_rows() {
     let misjudged = format!("{counts} FROM t WHERE {MISJUDGED}");
     assert_eq!(rows(&client, &misjudged).await, ["1000 400000"]);
     assert_eq!(rows(&client, &format!("{counts} FROM t GROUP BY tags")).await, ["500 200000"; 2]);
+    let beside_lists = "SELECT sum(n), sum(length(list)) FROM
+        (SELECT count(DISTINCT note) n, string_agg(note, '') list FROM t GROUP BY k % 1000) s";
+    assert_eq!(rows(&client, beside_lists).await, ["400000 100000000"]);
 }
 
 #[tokio::test]
@@ -55,6 +58,7 @@ async fn lists_of_megabytes_fit_beside_a_distinct_count() {
 async fn percentiles_are_bounded_whatever_is_expected_of_their_rows() {
     let (_system, client) = start_with_notes().await;
     let median = "left(percentile_disc(0.5) WITHIN GROUP (ORDER BY note), 6)";
+    let most_popular = "CASE WHEN k > 399000 THEN k END";
     let popular = "CASE WHEN k > 300000 THEN k END";
     for (query, answer) in [
         (format!("{median} FROM t WHERE {MISJUDGED}"), "200000"),
@@ -62,6 +66,8 @@ async fn percentiles_are_bounded_whatever_is_expected_of_their_rows() {
             format!("{median}, count(DISTINCT k % 1000) FROM t WHERE note LIKE '_%' OR k * 2 > 0"),
             "200000 1000",
         ),
+        (format!("{median}, count(DISTINCT k % 1000) FROM t WHERE k * 2 > 0"), "200000 1000"),
+        (format!("{median} FROM t GROUP BY {most_popular} ORDER BY 1 LIMIT 1"), "199500"),
         (format!("{median} FROM t GROUP BY {popular} ORDER BY 1 LIMIT 1"), "150000"),
         (format!("{median} FROM t GROUP BY ROLLUP (k % 2) HAVING grouping(k % 2) = 1"), "200000"),
         (format!("{median} FROM (SELECT max(note) note FROM t GROUP BY k) s"), "200000"),
