@@ -123,6 +123,7 @@ impl Detector {
         }
         let mut suspicions = self.suspicions.lock();
         let is_accepted = suspicions.should_evict(from, suspicion, evidence, Instant::now());
+        tracing::debug!(?evidence, is_accepted, "{reporter} suspects {suspect}");
         if is_accepted && suspicions.is_flapping(suspect) && !self.is_quarantined(suspect) {
             probe!("council: a flapping worker is quarantined");
             let detector = self.clone();
@@ -197,7 +198,11 @@ impl Detector {
         nodes.retain(|&node| self.host.network.machine_of(node) == machine);
         // Each link stalls by itself, so the first of several to show it does so sooner.
         let tested = &nodes[..nodes.len().min(MAX_LINKS_TESTED)];
-        if self.host.has_any_lossy_link(tested).await && self.has_sound_network().await {
+        // Finding a link lossy takes seconds, and its last stall may outlast the loss itself.
+        if self.host.has_any_lossy_link(tested).await
+            && !self.host.has_any_steady_link(tested).await
+            && self.has_sound_network().await
+        {
             probe!("council: a lossy machine is quarantined");
             let workers = self.machine.state().slices.layout().workers();
             self.quarantine(
