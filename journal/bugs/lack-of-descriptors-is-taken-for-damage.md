@@ -17,3 +17,8 @@ short, so its peers carry on without it. If they lack descriptors too, nobody is
 refused single files only.
 
 **Cost.** One system call for each tick, and a catch-up after each shortage.
+
+**A regression.** A second review by a model found that with the peer dead, a write was tried again
+for two minutes. A worker whose shortage lasts now answers no plain ping, like a stuck one, so the
+rows of a last copy get `58000`. The test is
+`the_rows_of_a_last_copy_without_file_descriptors_are_refused_until_it_has_some`.

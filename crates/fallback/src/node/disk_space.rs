@@ -50,6 +50,8 @@ struct Found {
     refused: Option<(u64, Instant)>,
     /// The last trial file could not be written.
     refuses_files: bool,
+    /// Since when every tick has found the worker without the means to open a file.
+    exhausted_since: Option<Instant>,
 }
 
 impl DiskSpace {
@@ -108,10 +110,21 @@ impl Node {
     pub fn review_disk(&self) {
         // Without a descriptor it can read no file and take no connection, so no write may show it.
         let is_exhausted = self.host.disk.open(TRIAL_FILE).is_err_and(|it| is_exhaustion(&it));
-        if is_exhausted || self.disk_space.found.lock().refuses_files {
+        let refuses_files = {
+            let mut found = self.disk_space.found.lock();
+            let since = found.exhausted_since.unwrap_or_else(Instant::now);
+            found.exhausted_since = is_exhausted.then_some(since);
+            found.refuses_files
+        };
+        if is_exhausted || refuses_files {
             self.try_a_file();
         }
         self.measure_disk();
+    }
+
+    /// For how long the worker has been without the means to open a file.
+    pub fn exhausted_for(&self) -> Duration {
+        self.disk_space.found.lock().exhausted_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// As of the last measurement, which is at most a tick old.

@@ -254,8 +254,10 @@ impl Node {
                     // An empty request is a plain ping, which a stuck worker stops answering. Peers
                     // evict such a worker sooner, so this matters only for a last copy, which has
                     // no peer to do so. A slow takeover can hold the thread for as long, and is
-                    // judged by its own progress.
-                    let hangs = node.stall_detector.stuck_for() > 2 * node.settings.stall_timeout();
+                    // judged by its own progress. A worker that can open no file is stuck too.
+                    let limit = node.settings.stall_timeout();
+                    let hangs =
+                        node.stall_detector.stuck_for() > 2 * limit || node.exhausted_for() > limit;
                     let reply = node.ping_reply();
                     return (!hangs || !reply.taking_over.is_empty())
                         .then(|| codec::encode(&reply));

@@ -38,6 +38,27 @@ async fn a_worker_that_is_out_of_file_descriptors_is_left_behind_until_it_has_so
 }
 
 #[tokio::test]
+async fn the_rows_of_a_last_copy_without_file_descriptors_are_refused_until_it_has_some() {
+    let system = System::start(&["--workers=4"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE stock (k int PRIMARY KEY, t text)").await;
+    rows(&client, "INSERT INTO stock SELECT k, md5(k::text) FROM generate_series(1, 300000) k")
+        .await;
+    let process = system.node("worker-1")["pid"].as_i64().unwrap() as i32;
+    system.signal("worker-2", Signal::SIGSTOP);
+    rows(&client, "CREATE TABLE till AS SELECT k FROM generate_series(1, 200) k").await;
+    let usual = limit_descriptors(process, 3);
+    rows(&client, "SET statement_timeout = '60s'").await;
+    let update = "UPDATE stock SET t = t || 'a'";
+    let error = client.batch_execute(update).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::SYSTEM_ERROR), "{error:?}");
+    limit_descriptors(process, usual);
+    system.signal("worker-2", Signal::SIGCONT);
+    system.wait_until_serving();
+    rows(&client, update).await;
+}
+
+#[tokio::test]
 async fn the_history_of_queries_waits_no_longer_for_a_silent_gateway_than_other_tables_do() {
     let system = System::start(&["--workers=2", "--gateways=2"]);
     let client = system.connect().await;
