@@ -404,6 +404,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A machine was quarantined after it had stopped losing packets](recovered-machine-is-quarantined.md) |
 | [A resize left two members of the council empty at once](resize-empties-two-members.md) |
 | [A supervisor could panic as it stopped](supervisor-panics-as-it-stops.md) |
 | [A subquery waited for all the rows of an endless recursion](a-join-waits-for-an-endless-recursion.md) |
@@ -447,7 +448,7 @@ issues](../../docs/known-issues.md).
 | [A damaged chain hid a sound one](damaged-chain-hides-a-sound-one.md) |
 | [One deadlock aborted everybody who waited for a row](deadlock-aborts-a-whole-queue.md) |
 | [A first start that was cut short left a wrong layout](first-start-saves-a-wrong-layout.md) |
-| [A move did not free a disk that was quite full](full-disk-is-not-freed-by-a-move.md) |
+| [A move did not free a disk that was quite full](full-disk-is-not-freed-by-a-move.md) (open) |
 | [A gateway never found a council that had moved while it was paused](gateway-loses-a-council-that-moved.md) |
 | [Backups and restores failed with their gateway](job-ends-with-its-gateway.md) |
 | [A join undid replacements, and a replaced machine joined again](join-undoes-replacements.md) |

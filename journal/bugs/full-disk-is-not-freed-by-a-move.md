@@ -13,3 +13,6 @@ went on waiting for the worker beside it.
 left some bytes free.
 
 **Cost.** None.
+
+**It is open again.** The review's case failed in four runs of four at `45f012af`, and its control
+passed. The cause has not been found.
