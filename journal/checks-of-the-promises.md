@@ -639,3 +639,17 @@ user's check of an upgrade found no difference in 117 comparisons.
 
 `beyond-memory` answered groupings of 0.8 and 1.3 million texts. The one that broke P96 at
 `9c741f77` had 1.6 million, so this pass does not show that failure to be gone.
+
+### At `4547e670`
+
+A release build ran with seed 11201, at full pace, five scenarios at a time on 32 otherwise idle
+cores. **Waits were judged.** These 15 broke nothing: `disks`, `saturated`, `together`,
+`healed-and-back`, `torment`, `leader`, `upgrade`, `partitions`, `half-healed-leader`, `summaries`,
+`half-healed`, `lossy`, `storm`, `beyond-memory`, `everything`. Of 240,939 transactions, 217,962
+committed and 541 were left in doubt. The upgrade was from `1edc6bb1`.
+
+**The other 59 were not run in that way,** so P52 and P53 have no verdict. With `--pace 0.3` and
+waits ignored, a development build passed `workers`, `healed`, `resized` and `series` with seed 1.
+So had `f36f0364` passed `healed`, `series` and `storm-three`, with seed 11001 on a busy machine.
+The user's check of an upgrade found no difference in 117 comparisons, from either `c70c74a5` or
+`1edc6bb1`.
