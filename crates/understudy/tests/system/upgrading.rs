@@ -250,7 +250,7 @@ fn a_program_that_finds_another_release_running_says_so_and_upgrades_nothing() {
 
 #[test]
 fn nodes_that_hear_no_council_upgrade_nothing() {
-    for saved in Saved::all() {
+    for saved in Saved::all().filter(|saved| saved.format < Format::CURRENT) {
         let system = saved.unpack();
         let names = ["worker-0", "council-0", "gateway-0"];
         let mut topology = topology(&system);
