@@ -21,6 +21,7 @@ issues](../../docs/known-issues.md).
 | [A backup under a fast clock answered for later times](backup-under-a-fast-clock.md) |
 | [A binary `COPY` dropped all that followed a trailer](binary-copy-drops-what-follows-a-trailer.md) |
 | [A cancelled export later replaced one that had succeeded](cancelled-export-replaces-a-later-one.md) |
+| [A restore that went on after a salvage succeeded without its rows](restore-goes-on-across-a-salvage.md) |
 | [A backup after a salvage restored what the salvage had given up](chain-goes-on-across-a-salvage.md) |
 | [A council that was founded again served an empty catalog](council-founded-again-is-heeded.md) |
 | [An empty manifest in a store was not seen](empty-manifest-is-not-seen.md) |

@@ -36,6 +36,11 @@ pub fn absent_before_holds<'de, D: Deserializer<'de>, T: Deserialize<'de> + Defa
     changed_in(Format(10), from, |()| T::default())
 }
 
+/// An earlier hold made no more room for former tables.
+pub fn former_bytes<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    changed_in(Format(11), from, |()| 0)
+}
+
 pub fn backdated<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Backdated>, D::Error> {
     let convert = |(table, undecided)| Backdated { table, undecided, is_overtaken: false };
     changed_in(Format(9), from, |old: Vec<(TableId, Range<Timestamp>)>| {

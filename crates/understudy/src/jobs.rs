@@ -208,11 +208,11 @@ impl Restore<'_> {
         plan.check_files().await?;
         // This transaction only shows that the objects can be made, and what their shapes are.
         let tables = database.begin_planned_restore(plan, choice.as_ref()).await?.tables;
-        plan.stage(workers, database.coordinator(), &tables, progress).await.map_err(|error| {
-            match error.hint {
-                Some(_) => error,
-                None => error
-                    .with_hint("Run it again to go on, or free its rows with restore --discard."),
+        let rows = plan.stage(workers, database.coordinator(), &tables, progress).await;
+        let rows = rows.map_err(|error| match error.hint {
+            Some(_) => error,
+            None => {
+                error.with_hint("Run it again to go on, or free its rows with restore --discard.")
             }
         })?;
         let (made, staged) = database.finish_planned_restore(plan, choice.as_ref()).await?;
@@ -223,6 +223,7 @@ impl Restore<'_> {
         }
         // Before the commit, since the gateway may not outlive that.
         database.forget_staging(&staged, None).await?;
+        rows.confirm(workers).await?;
         let committed = database.commit_restore(made.transaction, id.command).await?;
         // Without this, `AS OF` only shows the finished tables a moment early.
         _ = database.forget_staging(&staged, committed).await;

@@ -9,7 +9,7 @@ use understudy_rows::TableId;
 
 use super::Client;
 use crate::protocol::{ClockReading, Question};
-use crate::state::{Command, Unreadable};
+use crate::state::{Command, MAX_HELD_BYTES, Unreadable};
 use crate::{CouncilError, HistoryAccount, Past, PastTable, Resource};
 
 impl Client {
@@ -84,7 +84,8 @@ impl Client {
     /// Keeps the history from a timestamp on, and the tables that are dropped after it, for the
     /// next backup to a series. A hold never moves back, and ends unless it is renewed.
     pub async fn hold_history(&self, series: String, from: Timestamp) -> Result<(), CouncilError> {
-        self.propose(Command::HoldHistory { series, from }).await
+        let former_bytes = MAX_HELD_BYTES as u64;
+        self.propose(Command::HoldHistory { series, from, former_bytes }).await
     }
 
     /// No history below this will be read, as far as this client has heard.

@@ -16,7 +16,7 @@ use crate::{CatalogChange, CatalogEntry};
 /// Every snapshot of the council's state holds all of them, so few are kept unless a backup is
 /// waiting for them.
 const MAX_BYTES: usize = 4 << 20;
-const MAX_HELD_BYTES: usize = 32 << 20;
+pub const MAX_HELD_BYTES: usize = 32 << 20;
 
 /// What a key of the catalog had until a commit changed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -35,7 +35,8 @@ use crate::{CatalogEntry, CouncilError, HistoryAccount, fair_cuts};
 /// The history horizon moves this many times in the period of retention. Each move costs a log
 /// entry on every slice.
 const MOVES_PER_RETENTION: i64 = 32;
-/// The catalog entries of former tables. Past this, whoever has most of them loses the oldest.
+/// The catalog entries of former tables, unless a hold allows more. Past that, whoever has most of
+/// them loses the oldest.
 const MAX_FORMER_BYTES: u64 = 4 << 20;
 /// A hold ends if no backup has renewed it for the retention and this much more, since its series
 /// may have been given up.
@@ -59,6 +60,9 @@ struct Hold {
     from: Timestamp,
     /// The history's `age` when it was last renewed.
     renewed: i64,
+    /// See [`MAX_FORMER_BYTES`].
+    #[serde(deserialize_with = "crate::old_formats::former_bytes")]
+    former_bytes: u64,
 }
 
 /// What a backdated commit did to one table.
@@ -223,10 +227,10 @@ impl History {
 
     /// See [`Client::hold_history`](crate::Client::hold_history). Gives the tables that may be
     /// dropped.
-    pub fn hold(&mut self, series: String, from: Timestamp) -> Vec<TableId> {
+    pub fn hold(&mut self, series: String, from: Timestamp, former_bytes: u64) -> Vec<TableId> {
         if !self.retention.is_zero() {
             let hold = self.holds.entry(series).or_default();
-            *hold = Hold { from: from.max(hold.from), renewed: self.age };
+            *hold = Hold { from: from.max(hold.from), renewed: self.age, former_bytes };
         }
         self.forget_before(self.horizon)
     }
@@ -345,10 +349,11 @@ impl History {
         self.replacements += 1;
         let bytes = |former: &FormerTable| former.entry.value.bytes().len() as u64;
         let mut cuts = Vec::new();
-        if self.former().map(bytes).sum::<u64>() > MAX_FORMER_BYTES {
+        let room = self.holds.values().map(|it| it.former_bytes).fold(MAX_FORMER_BYTES, u64::max);
+        if self.former().map(bytes).sum::<u64>() > room {
             let all = self.former().map(|it| (&it.account, (it.until, &it.account.key), bytes(it)));
             // A little more than need be, so that this is not done for every table.
-            let excess = fair_cuts(all, MAX_FORMER_BYTES - MAX_FORMER_BYTES / 64);
+            let excess = fair_cuts(all, room - room / 64);
             cuts.extend(excess.into_iter().map(|(until, key)| (key.clone(), until)));
         }
         self.cut_keys(cuts)
@@ -425,7 +430,7 @@ mod tests {
         const HOUR: i64 = 3_600_000_000;
         let catalog = Some(CatalogHistory::after(Timestamp(0)));
         let mut history = History { catalog, ..keeping_an_hour() };
-        history.hold("series".to_owned(), Timestamp(1));
+        history.hold("series".to_owned(), Timestamp(1), 0);
         let gone = (1..=3).flat_map(|nth| {
             let (table, until) = (TableId(nth), Timestamp(nth));
             let entry = CatalogEntry { value: Default::default(), table: Some(table) };
@@ -435,7 +440,7 @@ mod tests {
         });
         assert_eq!(Vec::from_iter(gone), [TableId(1)]);
         assert!(history.former_entry("t", Timestamp(0)).is_none());
-        assert_eq!(history.hold("series".to_owned(), Timestamp(2)), [TableId(2)]);
+        assert_eq!(history.hold("series".to_owned(), Timestamp(2), 0), [TableId(2)]);
         let lapsed = (1..200).find(|&hour| {
             assert!(history.horizon <= Timestamp(2));
             let (time, last) = (EntryTime { now: hour * HOUR, elapsed: HOUR }, hour as u64 * 10);

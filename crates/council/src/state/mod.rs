@@ -38,6 +38,7 @@ use understudy_placement::{
 use understudy_rows::TableId;
 
 use self::catalog_history::CatalogHistory;
+pub(crate) use self::catalog_history::MAX_HELD_BYTES;
 pub use self::catalog_history::Superseded;
 use self::changes::Changes;
 pub use self::chronology::Unreadable;
@@ -171,6 +172,9 @@ pub(crate) enum Command {
     HoldHistory {
         series: String,
         from: Timestamp,
+        /// What the catalog entries of former tables may take while it holds.
+        #[serde(deserialize_with = "crate::old_formats::former_bytes")]
+        former_bytes: u64,
     },
     /// A `SetRoster` in which machines take the places of others. It also raises the generation of
     /// each of these seats, which stay at their places.
@@ -356,8 +360,8 @@ impl State {
                     .catalog
                     .get_or_insert(CatalogHistory::after(self.catalog.last_change()));
             }
-            Command::HoldHistory { series, from } => {
-                self.dropped.extend(self.history.hold(series, from))
+            Command::HoldHistory { series, from, former_bytes } => {
+                self.dropped.extend(self.history.hold(series, from, former_bytes))
             }
             Command::CutHistory(cuts) => self.cut_history(cuts),
             Command::ForgetHistory(horizon) => {

@@ -278,20 +278,12 @@ async fn without_history_only_the_backups_own_times_are_covered() {
     assert_eq!(rows(&client, sums).await, ["5050 55"]);
 }
 
-#[tokio::test]
-async fn nothing_from_before_a_salvage_is_built_on() {
-    let system = System::start(&["--workers", "2"]);
-    let (client, [whole, unfinished]) =
-        (system.connect().await, [(); 2].map(|()| TempDir::new().unwrap()));
-    rows(&client, "CREATE TABLE t AS SELECT k, 0 AS n FROM generate_series(1, 100) k").await;
+fn leave_a_copy_behind(system: &System) {
     succeed(system.command("drain").arg("worker-1"));
     eventually("it has stopped", || system.node("worker-1")["pid"].is_null());
-    rows(&client, "UPDATE t SET n = 1").await;
-    let saved = now(&client).await;
-    [&whole, &unfinished].iter().for_each(|series| drop(succeed(&mut add(&system, series))));
-    fs::remove_file(unfinished.path().join("backups/000001.json")).unwrap();
-    rows(&client, "UPDATE t SET n = 2").await;
-    let unsaved = now(&client).await;
+}
+
+fn salvage_the_copy_that_is_behind(system: &System) {
     system.destroy("worker-0");
     system.launch("worker-1");
     eventually("it is salvaged", || {
@@ -300,6 +292,41 @@ async fn nothing_from_before_a_salvage_is_built_on() {
     });
     system.launch("worker-0");
     system.wait_until_serving();
+}
+
+#[tokio::test]
+async fn a_restore_begins_again_after_a_salvage() {
+    let [old, new] = [(); 2].map(|()| System::start(&["--workers", "2"]));
+    let tables = "CREATE TABLE a AS SELECT generate_series(1, 1000) k; CREATE TABLE b AS TABLE a";
+    rows(&old.connect().await, tables).await;
+    let series = TempDir::new().unwrap();
+    succeed(&mut add(&old, &series));
+    leave_a_copy_behind(&new);
+    let of_second_table = files_of(&series, 1).pop().unwrap();
+    flip_a_bit(&of_second_table);
+    assert!(fail(&mut restore(&new, series.path())).contains("Run it again"));
+    flip_a_bit(&of_second_table);
+    assert!(new.total("stored_bytes") > 0);
+    salvage_the_copy_that_is_behind(&new);
+    assert_eq!(warnings_of(&mut restore(&new, series.path())), [""; 0]);
+    let counts = "SELECT count(*) FROM a; SELECT count(*) FROM b";
+    assert_eq!(rows(&new.connect().await, counts).await, ["1000", "1000"]);
+}
+
+#[tokio::test]
+async fn nothing_from_before_a_salvage_is_built_on() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, [whole, unfinished]) =
+        (system.connect().await, [(); 2].map(|()| TempDir::new().unwrap()));
+    rows(&client, "CREATE TABLE t AS SELECT k, 0 AS n FROM generate_series(1, 100) k").await;
+    leave_a_copy_behind(&system);
+    rows(&client, "UPDATE t SET n = 1").await;
+    let saved = now(&client).await;
+    [&whole, &unfinished].iter().for_each(|series| drop(succeed(&mut add(&system, series))));
+    fs::remove_file(unfinished.path().join("backups/000001.json")).unwrap();
+    rows(&client, "UPDATE t SET n = 2").await;
+    let unsaved = now(&client).await;
+    salvage_the_copy_that_is_behind(&system);
     assert_eq!(rows(&client, "SELECT count(*) FROM t WHERE n > 0").await, ["0"]);
 
     assert!(warnings_of(&mut add(&system, &whole)).concat().contains("since a salvage"));

@@ -21,7 +21,9 @@ use understudy_transaction::ReadView;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::tables::tables_of;
-use super::{BACKUPS, Backup, FILES, SavedChange, Series, StoredTable, folder_of, show_time};
+use super::{
+    BACKUPS, Backup, FILES, SavedChange, Series, StoredTable, folder_of, past_of_rows, show_time,
+};
 use crate::backup::files::{Direction, Outcome};
 use crate::backup::image::{Image, NamedTable, Tables};
 use crate::backup::manifest::{self, REQUESTS_AT_ONCE, SavedImage, SavedValue, check_files};
@@ -32,8 +34,6 @@ use crate::{Workers, council_failure};
 
 /// Most tables have few changes, and one after another they would each cost a round trip.
 const TABLES_AT_ONCE: usize = 4;
-/// Asks the council for the past without any changes to the catalog.
-const NO_CHANGES: Timestamp = Timestamp(u64::MAX);
 /// A warning names no more tables than this.
 const MAX_NAMES: usize = 5;
 
@@ -66,7 +66,7 @@ pub async fn add_to_series(
     // The transaction holds the snapshot until the backup ends.
     let (image, Tables { transaction, tables, .. }, view) = snapshot.await?;
     let snapshot = view.snapshot;
-    let salvaged = council.past(NO_CHANGES).await.map_err(council_failure)?.salvaged();
+    let salvaged = past_of_rows(workers).await?.salvaged();
     let parent = previous.as_ref().filter(|_| !begins_chain);
     let objection = parent.and_then(|it| it.objection_to_following(snapshot, salvaged));
     let mut warnings =
@@ -131,8 +131,9 @@ pub async fn add_to_series(
         }
     })
     .await?;
-    // A failure only keeps more history than need be, until the next backup.
-    _ = council.hold_history(to.to_string(), reached).await;
+    // The next backup's layers begin at this snapshot, and its catalog at this time. A failure only
+    // keeps more history than need be.
+    _ = council.hold_history(to.to_string(), reached.min(snapshot)).await;
     Ok((covers, warnings))
 }
 
@@ -263,7 +264,7 @@ impl Attempt<'_> {
         }));
         let mut saved: Vec<_> = stream::iter(saving).buffered(TABLES_AT_ONCE).try_collect().await?;
 
-        let still = self.workers.council.past(NO_CHANGES).await.map_err(council_failure)?;
+        let still = past_of_rows(self.workers).await?;
         if still.salvaged() > salvaged.min(self.view.snapshot) {
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
                 .error("a salvage has changed the rows while they were being backed up")

@@ -33,7 +33,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use understudy_council::PastTimes;
+use understudy_council::{Past, PastTimes};
 use understudy_files::{Location, aside};
 use understudy_host::SystemId;
 use understudy_placement::Timestamp;
@@ -50,6 +50,7 @@ use tables::{Name, StoredTable};
 use super::manifest::{self, SavedImage, SavedValue};
 use super::versions::Layer;
 use super::{At, Result, Summary, damaged};
+use crate::{Workers, council_failure};
 
 const BACKUPS: &str = "backups";
 const FILES: &str = "files";
@@ -267,4 +268,9 @@ pub fn show_coverage(spans: &[(i64, i64)]) -> String {
         true => "no time".to_owned(),
         false => Vec::from_iter(joined.iter().map(show)).join(", and "),
     }
+}
+
+/// What the council knows of the past, without any changes to the catalog.
+async fn past_of_rows(workers: &Workers) -> Result<Past> {
+    workers.council.past(Timestamp(u64::MAX)).await.map_err(council_failure)
 }

@@ -7,15 +7,18 @@
 //! staged tables, and removes the marks.
 //!
 //! A mark's key names the backup, the timestamp and the table that the rows come from. So a restore
-//! can find only rows that it would have loaded itself.
+//! can find only rows that it would have loaded itself. A salvage may give up staged rows and
+//! keep their mark, so a mark counts only until the next salvage.
 
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
+use understudy_placement::Timestamp;
 use understudy_rows::{TableId, TableShape};
 use understudy_transaction::{Audience, CatalogEntry, Coordinator, Transaction};
 use understudy_values::{Result, SqlError, SqlState};
 
+use super::past_of_rows;
 use super::planning::{RestorePlan, TablePlan};
 use crate::backup::manifest::within;
 use crate::backup::restoring::{Loading, grant_for};
@@ -29,12 +32,39 @@ pub const RESTORING: &str = "restoring/";
 struct Mark {
     table: TableId,
     files_applied: usize,
+    /// The last salvage before the first of those files.
+    salvaged: Timestamp,
+}
+
+/// Stands for rows that have all been staged.
+#[must_use]
+pub struct Staged {
+    /// The last salvage before any of them.
+    salvaged: Timestamp,
+}
+
+impl Staged {
+    /// Fails if some of them may have been given up.
+    pub async fn confirm(self, workers: &Workers) -> Result<()> {
+        match past_of_rows(workers).await?.salvaged() == self.salvaged {
+            true => Ok(()),
+            false => Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                .error("a salvage may have given up rows while they were being restored")
+                .with_hint("Run the restore again.")),
+        }
+    }
 }
 
 impl Mark {
     fn of(entry: &CatalogEntry) -> Option<Mark> {
-        let (table, files) = str::from_utf8(entry.value.bytes()).ok()?.split_once(' ')?;
-        Some(Mark { table: TableId(table.parse().ok()?), files_applied: files.parse().ok()? })
+        let words = str::from_utf8(entry.value.bytes()).ok()?.split(' ');
+        let mut numbers = words.map_while(|word| word.parse::<u64>().ok());
+        Some(Mark {
+            table: TableId(numbers.next()?),
+            files_applied: numbers.next()? as usize,
+            // A mark from before format 11 lacks it, and counts only if there has been no salvage.
+            salvaged: Timestamp(numbers.next().unwrap_or(0)),
+        })
     }
 
     fn read(transaction: &Transaction, key: &str) -> Option<Mark> {
@@ -43,7 +73,7 @@ impl Mark {
 
     /// The entry does not own the table, since the council would drop that with it.
     fn write(transaction: &mut Transaction, key: String, mark: Option<Mark>) {
-        let text = mark.map(|mark| format!("{} {}", mark.table.0, mark.files_applied));
+        let text = mark.map(|it| format!("{} {} {}", it.table.0, it.files_applied, it.salvaged.0));
         let entry = text.map(|text| CatalogEntry { value: text.into(), table: None });
         transaction.change_catalog_for(Audience::Users, key, entry);
     }
@@ -72,7 +102,10 @@ impl RestorePlan {
         coordinator: &Coordinator,
         tables: &[NamedTable],
         progress: &Mutex<Progress>,
-    ) -> Result<()> {
+    ) -> Result<Staged> {
+        let (salvaged, own) = (past_of_rows(workers).await?.salvaged(), self.keys());
+        let is_outdated = |key: &str, mark: &Mark| own.contains(key) && mark.salvaged < salvaged;
+        discard(workers, coordinator, is_outdated).await?;
         let total_files = self.tables.values().map(|plan| plan.file_count() as u64).sum();
         *progress.lock() = Progress {
             tables: tables.len(),
@@ -82,10 +115,10 @@ impl RestorePlan {
         };
         for table in tables {
             if self.plan_for(table)?.file_count() > 0 {
-                self.stage_table(workers, coordinator, table, progress).await?;
+                self.stage_table(workers, coordinator, table, salvaged, progress).await?;
             }
         }
-        Ok(())
+        Ok(Staged { salvaged })
     }
 
     async fn stage_table(
@@ -93,6 +126,7 @@ impl RestorePlan {
         workers: &Workers,
         coordinator: &Coordinator,
         table: &NamedTable,
+        salvaged: Timestamp,
         progress: &Mutex<Progress>,
     ) -> Result<()> {
         let (plan, turn) = (self.plan_for(table)?, &tokio::sync::Mutex::new(()));
@@ -101,7 +135,7 @@ impl RestorePlan {
             Some(mark) => mark,
             None => {
                 let ids = workers.council.allocate_ids(1).await.map_err(council_failure)?;
-                Mark { table: TableId(ids.start), files_applied: 0 }
+                Mark { table: TableId(ids.start), files_applied: 0, salvaged }
             }
         };
         progress.lock().files += mark.files_applied as u64;
@@ -157,30 +191,37 @@ impl RestorePlan {
 
     /// Drops the tables that have been staged for it.
     pub async fn discard(&self, workers: &Workers, coordinator: &Coordinator) -> Result<()> {
-        let own = BTreeSet::from_iter(self.tables.values().map(TablePlan::key));
-        discard(workers, coordinator, |key| own.contains(key)).await.map(drop)
+        let own = self.keys();
+        discard(workers, coordinator, |key, _| own.contains(key)).await.map(drop)
+    }
+
+    fn keys(&self) -> BTreeSet<String> {
+        self.tables.values().map(TablePlan::key).collect()
     }
 }
 
 /// Drops the tables that unfinished restores have staged, and gives their number.
 pub async fn discard_unfinished(workers: &Workers, coordinator: &Coordinator) -> Result<usize> {
-    discard(workers, coordinator, |_| true).await
+    discard(workers, coordinator, |_, _| true).await
 }
 
 async fn discard(
     workers: &Workers,
     coordinator: &Coordinator,
-    is_chosen: impl Fn(&str) -> bool,
+    is_chosen: impl Fn(&str, &Mark) -> bool,
 ) -> Result<usize> {
     // First each mark gets a key that no restore looks for. It goes only once its rows have.
     let discarded = |mark: &Mark| format!("{RESTORING}discarded-{}", mark.table.0);
     let mut transaction = begin(coordinator).await?;
     let mut marks = Vec::new();
     for (key, entry) in transaction.catalog().clone().scan(RESTORING) {
-        let Some(mark) = Mark::of(entry).filter(|_| is_chosen(key)) else { continue };
+        let Some(mark) = Mark::of(entry).filter(|mark| is_chosen(key, mark)) else { continue };
         Mark::write(&mut transaction, key.to_owned(), None);
         Mark::write(&mut transaction, discarded(&mark), Some(mark));
         marks.push(mark);
+    }
+    if marks.is_empty() {
+        return Ok(0);
     }
     transaction.commit().await.map_err(task_failure)?;
     let tables = Vec::from_iter(marks.iter().map(|mark| mark.table));

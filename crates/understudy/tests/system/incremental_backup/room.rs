@@ -99,3 +99,49 @@ async fn dropping_a_table_frees_disks_that_are_short_of_room() {
     rows(&system.connect().await, "DROP TABLE t").await;
     eventually("its rows have gone", || system.total("stored_bytes") == 0);
 }
+
+#[tokio::test]
+async fn a_view_that_is_refreshed_very_often_leaves_no_gap() {
+    let (system, series) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let client = system.connect().await;
+    // Each definition takes over 30 KB, so these refreshes replace more than 4 MiB of them.
+    let columns = Vec::from_iter((0..500).map(|nth| format!("n AS c{nth:060}"))).join(", ");
+    rows(&client, "CREATE TABLE t AS SELECT 0 AS n").await;
+    rows(&client, &format!("CREATE MATERIALIZED VIEW m AS SELECT n, {columns} FROM t")).await;
+    succeed(&mut add(&system, &series));
+    rows(&client, "UPDATE t SET n = 1").await;
+    rows(&client, "REFRESH MATERIALIZED VIEW m").await;
+    let time = now(&client).await;
+    for _ in 0..150 {
+        rows(&client, "REFRESH MATERIALIZED VIEW m").await;
+    }
+    assert_eq!(warnings_of(&mut add(&system, &series)), [""; 0]);
+    rows(&client, "DROP TABLE t CASCADE").await;
+    succeed(restore(&system, series.path()).args(["--at", &time]));
+    assert_eq!(rows(&client, "SELECT n FROM m").await, ["1"]);
+}
+
+/// The timestamp of a backup's time can be later than its snapshot, if a commit follows at once.
+#[tokio::test]
+async fn backups_beside_a_feed_store_only_the_changes_however_far_apart_they_are() {
+    let system = System::start(&["--workers", "2", "--set", "history_retention=1s"]);
+    let (client, feeder) = (system.connect().await, system.connect().await);
+    rows(&client, "CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE fed (k int)").await;
+    let (series, has_ended) = (TempDir::new().unwrap(), AtomicBool::new(false));
+    let feed = async {
+        while !has_ended.load(Ordering::Relaxed) {
+            rows(&feeder, "INSERT INTO fed VALUES (1)").await;
+        }
+    };
+    let backups = async {
+        for _ in 0..4 {
+            rows(&client, "UPDATE t SET n = n + 1").await;
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+            let mut command = add(&system, &series);
+            let warnings = tokio::task::spawn_blocking(move || warnings_of(&mut command));
+            assert_eq!(warnings.await.unwrap(), [""; 0]);
+        }
+        has_ended.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(feed, backups);
+}
