@@ -91,6 +91,7 @@ issues](../../docs/known-issues.md).
 | what happened |
 | --- |
 | [Some statements could still draw a number twice](draws-escape-their-check.md) |
+| [After a driver's `prepare`, the next transaction missed commits](preparation-fixes-the-snapshot.md) |
 | [An importer saw older rows than its exporter had locked](importer-misses-locked-rows.md) |
 | [A lock failed for another table, and was granted after a savepoint](lock-checks-the-wrong-tables.md) |
 | [A view that was made anew still made a cycle with a writer](rebuilt-view-makes-a-cycle.md) |
@@ -407,6 +408,7 @@ issues](../../docs/known-issues.md).
 | --- |
 | [A machine was quarantined after it had stopped losing packets](recovered-machine-is-quarantined.md) |
 | [A resize left two members of the council empty at once](resize-empties-two-members.md) |
+| [A lack of file descriptors halted nodes, hung a shuffle and failed loads](lack-of-descriptors-halts-and-hangs.md) |
 | [A supervisor could panic as it stopped](supervisor-panics-as-it-stops.md) |
 | [A subquery waited for all the rows of an endless recursion](a-join-waits-for-an-endless-recursion.md) |
 | [A subquery on a fixed key needed every slice](a-subquery-on-a-fixed-key-needs-every-slice.md) |

@@ -25,6 +25,15 @@ async def main():
     records = [(n, f"item {n}") for n in range(100, 5_000)]
     assert await connection.copy_records_to_table("item", records=records, columns=["id", "name"]) == "COPY 4900"
 
+    # A preparation, which ends in Flush, fixes no snapshot for the statements after it.
+    other = await asyncpg.connect(URL)
+    await other.execute("CREATE TABLE delivery (id int)")
+    await connection.prepare("SELECT $1::int")
+    await other.execute("INSERT INTO delivery VALUES (1)")
+    async with connection.transaction():
+        assert await connection.fetchval("SELECT count(*) FROM delivery") == 1
+    await other.close()
+
     statement = await connection.prepare("SELECT name, price FROM item WHERE id = $1")
     assert [parameter.name for parameter in statement.get_parameters()] == ["int4"]
     assert [column.type.name for column in statement.get_attributes()] == ["text", "numeric"]

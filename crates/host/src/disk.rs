@@ -19,6 +19,19 @@ pub fn is_exhaustion(error: &io::Error) -> bool {
         || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
 }
 
+/// Makes an attempt again for as long as it fails by [exhaustion](is_exhaustion).
+pub async fn outlast_exhaustion<T, Attempt: Future<Output = io::Result<T>>>(
+    attempt: impl Fn() -> Attempt,
+) -> io::Result<T> {
+    const PAUSE: Duration = Duration::from_millis(50);
+    loop {
+        match attempt().await {
+            Err(error) if is_exhaustion(&error) => tokio::time::sleep(PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
+
 /// Paths are relative to the node's directory, and at most one directory deep, as in `log/000017`.
 #[async_trait]
 pub trait Disk: Send + Sync {

@@ -33,7 +33,7 @@ use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
 pub use coarse_time::coarsely;
-pub use disk::{Disk, File, is_exhaustion};
+pub use disk::{Disk, File, is_exhaustion, outlast_exhaustion};
 pub use latency::allowance_for;
 pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};

@@ -35,7 +35,14 @@ impl Workers {
             () = fell_silent => None,
             () = self.council.until_evicted(worker) => None,
         };
-        reply.unwrap_or_else(|| Err(TRY_AGAIN.error(format!("{worker} does not answer"))))
+        match reply {
+            None => Err(TRY_AGAIN.error(format!("{worker} does not answer"))),
+            // It is out of file descriptors or threads, and another worker may have some.
+            Some(Err::<_, SqlError>(error)) if error.state == SqlState::INSUFFICIENT_RESOURCES => {
+                Err(TRY_AGAIN.error(format!("{worker} {}", error.message)))
+            }
+            Some(reply) => reply,
+        }
     }
 }
 

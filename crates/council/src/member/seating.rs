@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use understudy_formats::{Encoded, Format, seal, unseal_any};
-use understudy_host::{Bug, Disk, Host, probe};
+use understudy_host::{Bug, Disk, Host, outlast_exhaustion, probe};
 use understudy_placement::{CouncilId, NodeId};
 
 use crate::{CouncilError, Fleet, Seats};
@@ -106,7 +106,7 @@ impl KnownSeats {
         }
         let mut members = seats.moved.keys().filter(|it| matches!(it, NodeId::Council(_)));
         let has_member_moved = members.any(|&it| seats.generation(it) != known.generation(it));
-        if let Err(error) = host.disk.replace(FILE, seal(&*seats)).await
+        if let Err(error) = outlast_exhaustion(|| host.disk.replace(FILE, seal(&*seats))).await
             && has_member_moved
         {
             return host.halt(format!("cannot save the seats: {error}")).await;

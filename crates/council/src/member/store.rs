@@ -18,7 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 use understudy_formats::Encoded;
-use understudy_host::{Disk, Host};
+use understudy_host::{Disk, Host, outlast_exhaustion};
 
 use super::image::{Image, Record, frame};
 use crate::raft::{Entry, LogId, SnapshotMeta, Types, Vote};
@@ -140,8 +140,12 @@ async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::
         let mut bytes = frame(replacement.map_or(size, |_| 0), needed.collect());
         let length = bytes.len() as u64;
         if replacement.is_some() {
-            disk.replace(FILE, bytes.into()).await?;
-            (file, size, room) = (Some(disk.open(FILE)?), length, length);
+            // Its descriptor may be the only one to be had.
+            drop(file);
+            let bytes = bytes::Bytes::from(bytes);
+            outlast_exhaustion(|| disk.replace(FILE, bytes.clone())).await?;
+            file = Some(outlast_exhaustion(|| std::future::ready(disk.open(FILE))).await?);
+            (size, room) = (length, length);
         } else {
             // Every commit waits for this sync, which is several times cheaper when the file does
             // not grow.

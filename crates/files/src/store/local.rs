@@ -12,6 +12,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 
+use understudy_host::is_exhaustion;
 use understudy_values::{Result, SqlError, SqlState, checkpoint};
 
 use super::{Listing, Readers, StoredFile, Wanted, not_found};
@@ -193,6 +194,7 @@ pub fn failure(location: &Location, error: io::Error) -> SqlError {
         ErrorKind::AlreadyExists => SqlState::DUPLICATE_FILE,
         ErrorKind::PermissionDenied => SqlState::INSUFFICIENT_PRIVILEGE,
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
+        _ if is_exhaustion(&error) => SqlState::INSUFFICIENT_RESOURCES,
         _ => SqlState::IO_ERROR,
     };
     state.error(format!("could not use \"{location}\": {error}"))

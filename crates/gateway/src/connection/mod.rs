@@ -35,6 +35,8 @@ pub struct Connection<'o> {
     pub outbox: &'o mut Outbox,
     pub portals: HashMap<String, Portal>,
     pub expecting: Expecting,
+    /// Whether a statement has been bound since the last `ReadyForQuery`.
+    pub has_bound: bool,
     /// What is left of the simple query being run; `None` in the extended protocol.
     pub script: Option<VecDeque<Parsed>>,
     user: &'o str,
@@ -78,6 +80,7 @@ pub async fn converse(
             outbox: &mut outbox,
             portals,
             expecting: Expecting::Anything,
+            has_bound: false,
             script: None,
             user: &user,
             current: Excerpt::default(),
@@ -244,11 +247,19 @@ impl Connection<'_> {
             (Expecting::Sync, _) => Ok(()),
             (_, Message::Query(query)) => self.simple_query(&query.query).await,
             (_, Message::Parse(parse)) => self.parse(parse).await,
-            (_, Message::Bind(bind)) => self.bind(bind).await,
+            (_, Message::Bind(bind)) => {
+                self.has_bound = true;
+                self.bind(bind).await
+            }
             (_, Message::Describe(describe)) => self.describe(describe),
             (_, Message::Execute(execute)) => self.execute(execute).await,
             (_, Message::Close(close)) => self.close(close),
             (_, Message::Flush(_)) => {
+                // Drivers end a mere preparation in this way. Whatever they send next, however much
+                // later, must not read at its snapshot.
+                if !self.has_bound {
+                    self.session.sync().await?;
+                }
                 // No statement is running, but the request keeps its locks. So if the client does
                 // not read, the wait gets a timeout of its own.
                 self.session.await_client();
@@ -282,7 +293,7 @@ impl Connection<'_> {
     }
 
     pub async fn ready(&mut self) -> Result {
-        self.expecting = Expecting::Anything;
+        (self.expecting, self.has_bound) = (Expecting::Anything, false);
         (self.current, self.turn) = (Excerpt::default(), None);
         self.put_notices()?;
         for (name, value) in self.session.take_parameter_changes() {

@@ -32,7 +32,7 @@ pub struct Directory {
     calls: Arc<DiskCalls>,
     mark: Arc<PendingMark>,
     /// The operating system releases this lock when the process dies, however it dies.
-    _lock: Option<fs::File>,
+    lock: Option<Arc<fs::File>>,
 }
 
 impl Directory {
@@ -48,7 +48,7 @@ impl Directory {
             Err(TryLockError::Error(source)) => return Err(failed(source)),
         }
         let mark = Arc::new(PendingMark::of(root)?);
-        Ok(Directory { mark, _lock: Some(lock), ..Directory::unclaimed(root) })
+        Ok(Directory { mark, lock: Some(Arc::new(lock)), ..Directory::unclaimed(root) })
     }
 
     pub fn unclaimed(root: &Path) -> Directory {
@@ -61,7 +61,7 @@ impl Directory {
             sync_time,
             calls,
             mark: Arc::default(),
-            _lock: None,
+            lock: None,
         }
     }
 
@@ -77,9 +77,11 @@ pub(super) fn create_durably(directory: &Path) -> io::Result<()> {
     match directory.parent() {
         Some(parent) if !directory.is_dir() => {
             create_durably(parent)?;
+            // First, since a directory that exists is taken to be durable.
+            let parent = fs::File::open(parent)?;
             // Privileges would mean little if any user of the machine could read the rows.
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-            fs::File::open(parent)?.sync_all()
+            parent.sync_all()
         }
         _ => Ok(()),
     }
@@ -144,10 +146,15 @@ impl Disk for Directory {
     }
 
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        let path = self.root.join(directory);
-        waiting(&self.calls, move || match fs::File::open(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            opened => opened?.sync_all(),
+        let (path, root) = (self.root.join(directory), self.lock.clone());
+        waiting(&self.calls, move || match (fs::File::open(path), root) {
+            (Err(error), _) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            // A failed sync halts the node. This one is slower, but needs no new descriptor.
+            #[cfg(target_os = "linux")]
+            (Err(error), Some(root)) if crate::is_exhaustion(&error) => {
+                Ok(nix::unistd::syncfs(&*root)?)
+            }
+            (opened, _) => opened?.sync_all(),
         })
         .await
     }

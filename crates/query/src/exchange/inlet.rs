@@ -8,7 +8,7 @@ use datafusion::common::Result;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use understudy_placement::WorkerId;
+use understudy_placement::{NodeId, WorkerId};
 
 use super::parcels::unpack;
 use super::shelf::Shelf;
@@ -22,6 +22,9 @@ use crate::transport::{
 /// The copy of one lane of a spooled exchange keeps at most this fraction of a node's memory for
 /// queries. A task may have hundreds of them.
 const SPOOLED_LANE_SHARE: usize = 4096;
+/// A worker that loses more runs of one task may be unable to call anybody, as when it has no
+/// file descriptors. Its own task is then the one to be replaced.
+const MAX_LOST_RUNS: usize = 3;
 
 /// The tasks of a run of stages, as a gateway or one of those tasks reaches them.
 pub(crate) trait Producers: Send + Sync {
@@ -108,12 +111,19 @@ impl Inlet {
 
     /// Copies a lane of a spooled exchange, so that all its rows come from one run of its task.
     async fn copy(self, mut location: TaskLocation, lane: Lane) -> Result<Pages> {
+        let mut lost_runs = 0;
         loop {
             let mut shelf = Shelf::new(&self.caller.node, SPOOLED_LANE_SHARE);
             let copying = self.read(location, lane, ProbeTurn::ALONE).map(|it| shelf.put(it?));
             match copying.try_collect::<Vec<_>>().await.map_err(Failure::from) {
                 Ok(pages) => return Ok(stream::iter(pages).map(|page| page.read()).boxed()),
                 Err(failure) if failure.failed_worker() == Some(location.worker) => {
+                    lost_runs += usize::from(matches!(failure, Failure::Lost(_)));
+                    if let NodeId::Worker(own) = self.caller.node.host.node
+                        && lost_runs > MAX_LOST_RUNS
+                    {
+                        return Err(Failure::Lost(own).into());
+                    }
                     let (run, task) = (self.run.handle, lane.task);
                     let request = Replace { run, task, lost: location, failure };
                     location = self.producers.clone().replace(request).await?;

@@ -28,7 +28,7 @@ async fn a_worker_that_is_out_of_file_descriptors_is_left_behind_until_it_has_so
     let client = system.connect().await;
     rows(&client, "CREATE TABLE stock (k int PRIMARY KEY, n int)").await;
     rows(&client, "INSERT INTO stock SELECT k, 0 FROM generate_series(1, 60000) k").await;
-    let process = system.node("worker-1")["pid"].as_i64().unwrap() as i32;
+    let process = process_of(&system, "worker-1");
     let usual = limit_descriptors(process, 3);
     rows(&client, "UPDATE stock SET n = n + 1").await;
     assert_eq!(rows(&client, "SELECT sum(n) FROM stock").await, ["60000"]);
@@ -44,7 +44,7 @@ async fn the_rows_of_a_last_copy_without_file_descriptors_are_refused_until_it_h
     rows(&client, "CREATE TABLE stock (k int PRIMARY KEY, t text)").await;
     rows(&client, "INSERT INTO stock SELECT k, md5(k::text) FROM generate_series(1, 300000) k")
         .await;
-    let process = system.node("worker-1")["pid"].as_i64().unwrap() as i32;
+    let process = process_of(&system, "worker-1");
     system.signal("worker-2", Signal::SIGSTOP);
     rows(&client, "CREATE TABLE till AS SELECT k FROM generate_series(1, 200) k").await;
     let usual = limit_descriptors(process, 3);
@@ -56,6 +56,38 @@ async fn the_rows_of_a_last_copy_without_file_descriptors_are_refused_until_it_h
     system.signal("worker-2", Signal::SIGCONT);
     system.wait_until_serving();
     rows(&client, update).await;
+}
+
+fn process_of(system: &System, node: &str) -> i32 {
+    system.node(node)["pid"].as_i64().unwrap() as i32
+}
+
+/// Each statement begins before the worker has been evicted, and needs a descriptor there.
+#[tokio::test]
+async fn shuffles_loads_and_exports_outlive_a_worker_that_has_just_run_out_of_descriptors() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let path = folder.path().display();
+    let locations = format!("--set=file_locations={path}");
+    let system = System::start(&["--workers=4", "--set=worker_memory=128MiB", &locations]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, x text); CREATE TABLE loaded (LIKE t)").await;
+    rows(&client, "INSERT INTO t SELECT k, md5(k::text) FROM generate_series(1, 300000) k").await;
+    rows(&client, "SET statement_timeout = '120s'").await;
+    let process = process_of(&system, "worker-1");
+    for statement in [
+        "SELECT FROM (SELECT repeat(x, 20), count(*) FROM t GROUP BY 1) groups",
+        &format!("COPY t TO '{path}/t/' (FORMAT parquet)"),
+        &format!("COPY loaded FROM '{path}/t/' (FORMAT parquet)"),
+    ] {
+        let usual = limit_descriptors(process, 3);
+        assert_eq!(client.execute(statement, &[]).await.unwrap(), 300_000, "{statement}");
+        limit_descriptors(process, usual);
+        system.wait_until_serving();
+    }
+    assert_eq!(
+        rows(&client, "SELECT count(*), count(DISTINCT k) FROM loaded").await,
+        ["300000 300000"]
+    );
 }
 
 #[tokio::test]
