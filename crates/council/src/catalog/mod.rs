@@ -66,6 +66,14 @@ impl CatalogChange {
     /// its value with the timestamp of its decision, little-endian, which the writer cannot know.
     pub const DATED: &str = "dated/";
 
+    /// A change whose key begins with this is a *notice* to those who follow the recent commits. It
+    /// leaves no entry in the catalog.
+    pub const NOTICE: &str = "notice/";
+
+    fn is_notice(&self) -> bool {
+        self.key.starts_with(Self::NOTICE)
+    }
+
     /// Whether it concerns a reader of `key`. A key that ends in `*` stands for all that begin as
     /// it does.
     pub fn affects(&self, key: &str) -> bool {
@@ -123,8 +131,9 @@ impl CatalogView {
     fn apply(&mut self, commit: &Commit) -> Vec<Option<Stored>> {
         self.commits += 1;
         self.newest = commit.timestamp;
-        let change = |CatalogChange { key, entry, .. }: &CatalogChange| {
-            self.replace(key, entry.clone().map(|entry| (entry, commit.author)))
+        let change = |change: &CatalogChange| {
+            let entry = change.entry.clone().filter(|_| !change.is_notice());
+            self.replace(&change.key, entry.map(|entry| (entry, commit.author)))
         };
         commit.changes.iter().map(change).collect()
     }
@@ -247,7 +256,8 @@ impl Catalog {
     pub fn backdated_changes(&self, snapshot: Timestamp) -> Vec<CatalogChange> {
         let later = self.recent.iter().rev().take_while(|commit| commit.timestamp > snapshot);
         let backdated = later.filter(|commit| commit.visible_from <= snapshot);
-        backdated.flat_map(|commit| commit.changes.iter().cloned()).collect()
+        let changes = backdated.flat_map(|commit| commit.changes.iter());
+        changes.filter(|change| !change.is_notice()).cloned().collect()
     }
 
     /// Fails if a change in `(snapshot, upto]` [affects](CatalogChange::affects) one of the keys.

@@ -35,7 +35,7 @@ use understudy_values::{SqlError, SqlState};
 pub use locks::lock_policy;
 pub use login::Account;
 pub use policies::{Policy, RowSecurity};
-pub use present::{Present, changes_of_rules};
+pub use present::{Present, changes_of_rules, keep_last_rule, keep_last_rules};
 pub use rights::{Grant, Object, Rights};
 pub use roles::{ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, all_roles};
 pub use settings::RoleSettings;

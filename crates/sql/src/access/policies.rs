@@ -60,7 +60,7 @@ impl Policy {
 impl RowSecurity {
     pub const PREFIX: &str = "policies/";
 
-    fn key(table: Oid) -> String {
+    pub(super) fn key(table: Oid) -> String {
         format!("{}{}", RowSecurity::PREFIX, table.0)
     }
 
@@ -115,6 +115,9 @@ impl RowSecurity {
             if transaction.catalog().peek(key).is_some() != entry.is_some() {
                 transaction.change_catalog(key.clone(), entry);
             }
+        }
+        if self.named().any(|named| named != table) {
+            transaction.note_redirection(&RowSecurity::key(table));
         }
         if self.is_enabled || self.is_forced || !self.policies.is_empty() {
             put(transaction, RowSecurity::key(table), self);

@@ -22,6 +22,10 @@ impl FunctionReads {
         format!("reads/{}", function.0)
     }
 
+    pub fn function_in_key(key: &str) -> Option<Oid> {
+        key.strip_prefix("reads/")?.parse().ok().map(Oid)
+    }
+
     pub fn of(catalog: &impl Entries, function: Oid) -> Result<FunctionReads> {
         Ok(catalog.decoded(FunctionReads::key(function))?.unwrap_or_default())
     }
@@ -30,6 +34,7 @@ impl FunctionReads {
     pub fn store(self, transaction: &mut Transaction, function: Oid) -> Result<()> {
         let key = FunctionReads::key(function);
         transaction.catalog().rely_on(&key);
+        transaction.note_redirection(&key);
         let old = FunctionReads::of(transaction.catalog(), function)?;
         let pointers = self.pointers(function);
         for stale in old.pointers(function).difference(&pointers) {

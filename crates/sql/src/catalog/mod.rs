@@ -107,11 +107,12 @@ pub fn relation_key(oid: Oid) -> String {
     format!("relation/{}", oid.0)
 }
 
-/// The relation whose entry has this key, if it is the key of one.
-pub fn is_name_of_function(key: &str) -> bool {
-    key.starts_with("function/")
+/// Whether it is the key of a relation's name, or of a function's.
+pub fn is_name(key: &str) -> bool {
+    key.starts_with("name/") || key.starts_with("function/")
 }
 
+/// The relation whose entry has this key, if it is the key of one.
 pub fn oid_in_key(key: &str) -> Option<Oid> {
     key.strip_prefix("relation/")?.parse().ok().map(Oid)
 }
@@ -355,6 +356,7 @@ pub fn remove(transaction: &mut Transaction, relation: &Relation) {
 fn set_function_name(transaction: &mut Transaction, relation: &Relation, to: Option<CatalogEntry>) {
     if let Some(function) = relation.function() {
         let key = function_key(&relation.schema, &function.name, function.parameters.len());
+        transaction.note_redirection(&key);
         transaction.change_catalog(key, to);
     }
 }
@@ -398,8 +400,10 @@ fn change(
     if relation.is_temporary() {
         transaction.note_temporary(&key);
         audience = Audience::OwnSession;
-    } else if relation.view().is_some() && matches!(audience, Audience::Everybody) {
-        transaction.note_changed_view(&key);
+    } else if audience == Audience::Everybody
+        && (is_name(&key) || relation.view().is_some() || relation.function().is_some())
+    {
+        transaction.note_redirection(&key);
     }
     transaction.change_catalog_for(audience, key, entry);
 }

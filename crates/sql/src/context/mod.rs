@@ -90,7 +90,8 @@ impl StatementContext<'_> {
         self.services.council().timestamp().await.map_err(failed)?;
         self.transaction.follow_catalog(changes_of_rules);
         let newest = self.transaction.catalog();
-        match plan.keys().any(|key| heard.changed_later(key) != newest.changed_later(key)) {
+        match plan.keys_of_rules().any(|key| heard.changed_later(key) != newest.changed_later(key))
+        {
             true => Err(SqlState::SERIALIZATION_FAILURE
                 .error("a concurrent transaction changed the privileges that the statement uses")),
             false => Ok(()),

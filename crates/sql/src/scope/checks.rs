@@ -3,15 +3,13 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_parser::SqlText;
 use understudy_rows::ColumnId;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::Scope;
 use crate::access::{Actor, Object, Present, Role, RoleId, denied};
 use crate::catalog::{
-    BUILT_IN_SCHEMAS, Body, Entries, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
-    oid_in_key, relation_key,
+    BUILT_IN_SCHEMAS, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
 };
 use crate::syntax::{Definition, Kind, Privileges};
 
@@ -54,23 +52,6 @@ impl Scope {
             }
             _ => Ok(owner),
         }
-    }
-
-    /// Call it once a view or a policy that hides something from its reader has been bound. It
-    /// fails if any view or function that was used has been replaced since the snapshot, and so may
-    /// hide more by now.
-    pub(super) fn ensure_none_replaced(&self) -> Result<()> {
-        let Some(present) = Present::of(self) else { return Ok(()) };
-        let used: Vec<_> =
-            self.notes.lock().dependencies.entries.keys().filter_map(|it| oid_in_key(it)).collect();
-        for oid in used {
-            if meaning_of(self, oid)? != meaning_of(&present, oid)? {
-                let old = self.relation_of(oid)?;
-                let message = format!("{} {} has been replaced", old.kind(), old.name);
-                return Err(SqlState::SERIALIZATION_FAILURE.error(message));
-            }
-        }
-        Ok(())
     }
 
     /// A scope with exactly these privileges on tables and views, whatever its role may do.
@@ -293,19 +274,6 @@ impl Scope {
             Definition::Comment { kind, name, .. } => must_own(*kind, name),
         }
     }
-}
-
-/// The text of a view or a function, and what a view reads. The flag tells a strict function, or a
-/// view that reads as its reader.
-fn meaning_of(catalog: &impl Entries, oid: Oid) -> Result<Option<(SqlText, Vec<Oid>, bool)>> {
-    Ok(match catalog.decoded::<Relation>(relation_key(oid))?.map(|relation| relation.body) {
-        Some(Body::Function(function)) => Some((function.body, Vec::new(), function.is_strict)),
-        Some(Body::View(view)) => {
-            let is_invoker = ViewOptions::of(catalog, oid)?.security_invoker == Some(true);
-            Some((view.query.clone(), view.own_reads()?, is_invoker))
-        }
-        _ => None,
-    })
 }
 
 /// What a view itself reads, last first. Its functions read with their caller's privileges.

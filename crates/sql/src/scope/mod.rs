@@ -20,6 +20,7 @@ mod past_columns;
 mod past_privileges;
 mod policies;
 mod policy_text;
+mod restrictions;
 mod sequence_functions;
 mod snapshots;
 mod sql_functions;
@@ -35,7 +36,7 @@ use std::time::Instant;
 
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::LogicalPlan;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use understudy_binder::{self as binder, RelationColumn};
 use understudy_formats::Encoded;
@@ -114,6 +115,8 @@ pub struct Environment {
 #[derive(Clone, Debug, Default)]
 pub struct Dependencies {
     entries: HashMap<String, Option<Encoded>>,
+    /// The keys of the names that a [restriction](restrictions) has looked up.
+    watched_names: HashSet<String>,
     temporary_tables: Vec<TableId>,
     /// Those whose rows `FOR UPDATE` or `FOR SHARE` locks.
     pub locked_tables: Vec<TableId>,
@@ -217,12 +220,13 @@ impl Dependencies {
         let is_outdated = |key: &String| catalog.changed_later(key).is_some();
         !self.is_single_use
             && self.are_unchanged_in(transaction)
-            && !(catalog.has_later_changes() && self.entries.keys().any(is_outdated))
+            && !(catalog.has_later_changes() && self.keys_of_rules().any(is_outdated))
             && self.views.iter().all(has_same_views)
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &String> {
-        self.entries.keys()
+    /// The keys whose changes since the snapshot may forbid the plan.
+    pub fn keys_of_rules(&self) -> impl Iterator<Item = &String> {
+        self.entries.keys().filter(|key| !catalog::is_name(key)).chain(&self.watched_names)
     }
 
     pub fn are_unchanged_in(&self, transaction: &Transaction) -> bool {
@@ -292,6 +296,8 @@ pub struct Notes {
     needed: Needed,
     /// Set if the scope's catalog is an earlier one. A sequence is used as it is now.
     pub present_catalog: Option<Catalog>,
+    /// The innermost one that is being bound.
+    restriction: Option<restrictions::Restriction>,
     /// The functions written in SQL that are called, even within views.
     called: Vec<Oid>,
     /// Whether the body of one of them names a relation.
@@ -430,6 +436,7 @@ impl Scope {
     }
 
     pub fn find_oid(&self, oid: Oid) -> Result<Option<Relation>> {
+        self.watch_object(oid);
         let relation = self
             .entry(catalog::relation_key(oid))
             .map(|value| decode::<Relation>(&value))

@@ -184,17 +184,19 @@ impl Policies {
             known.push((view, row, bound.clone()));
             Ok(bound)
         };
-        for (&(nth, is_permissive, view, _), catalog) in conditions.iter().zip(&names) {
-            let bound = bind(view, &tests[nth].row[..], catalog as &dyn binder::Catalog)?;
-            match is_permissive {
-                true => {
-                    permitted[nth] =
-                        permitted[nth].take().into_iter().chain([bound]).reduce(Expr::or)
+        scope.bind_restriction(None, || {
+            for (&(nth, is_permissive, view, _), catalog) in conditions.iter().zip(&names) {
+                let bound = bind(view, &tests[nth].row[..], catalog as &dyn binder::Catalog)?;
+                match is_permissive {
+                    true => {
+                        permitted[nth] =
+                            permitted[nth].take().into_iter().chain([bound]).reduce(Expr::or)
+                    }
+                    false => required[nth].push(bound),
                 }
-                false => required[nth].push(bound),
             }
-        }
-        scope.ensure_none_replaced()?;
+            Ok(())
+        })?;
         scope.notes.lock().dependencies.is_single_use |= binder.is_momentary();
         let verdicts = permitted
             .into_iter()

@@ -22,7 +22,9 @@ use crate::syntax::{FunctionDefinition, Kind, Privileges, build};
 impl Scope {
     /// A schema has at most one function of a name for each number of arguments.
     pub fn function_in(&self, schema: &str, name: &str, count: usize) -> Result<Option<Relation>> {
-        let oid = self.decoded(catalog::function_key(schema, name, count))?;
+        let key = catalog::function_key(schema, name, count);
+        self.watch_call(name, &key);
+        let oid = self.decoded(key)?;
         oid.map_or(Ok(None), |oid| self.find_oid(oid))
     }
 
@@ -420,6 +422,7 @@ impl BodyScope<'_> {
                 self.is_doubtful(ours.as_slice(), theirs.as_slice(), find_in)
             })?;
             found = self.search(name, stored)?;
+            self.scope.watch_relation(|find| self.search(name, find))?;
         }
         // The view's maker may have had one of these in the path. Their tables leave no binding.
         for schema in ["understudy", "information_schema"] {

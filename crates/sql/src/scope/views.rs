@@ -99,15 +99,13 @@ impl Scope {
                 let guarded = (is_barrier || is_restricted) && !relation.is_temporary();
                 let own = guarded.then(|| self.within_view(view, Some(&relation.schema)));
                 let own = own.transpose()?;
-                let (mut plan, columns) = own.as_ref().unwrap_or(self).read_view(
-                    (relation.oid, &relation.name),
-                    view,
-                    &within,
-                    reading,
-                )?;
-                if is_restricted {
-                    self.ensure_none_replaced()?;
-                }
+                let (scope, named) =
+                    (own.as_ref().unwrap_or(self), (relation.oid, &*relation.name));
+                let read = || scope.read_view(named, view, &within, reading);
+                let (mut plan, columns) = match is_restricted {
+                    true => self.bind_restriction(Some(relation.oid), read)?,
+                    false => read()?,
+                };
                 if is_barrier || (is_restricted && may_drop_rows(&plan)?) {
                     plan = Barrier::over(plan);
                     if !self.could_read_directly(view, &[])? {

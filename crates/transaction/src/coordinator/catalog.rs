@@ -108,8 +108,8 @@ pub(super) fn resources_of(key: &str) -> impl Iterator<Item = Resource> {
 
 pub(super) type OwnChanges = Arc<BTreeMap<String, Option<CatalogEntry>>>;
 
-/// Chooses among the changes of one commit.
-pub(super) type ChangeFilter = fn(&[CatalogChange]) -> Vec<&CatalogChange>;
+/// Gives the entries that a follower takes from one commit, by their keys.
+pub(super) type ChangeFilter = fn(&[CatalogChange]) -> Vec<(&str, Option<&CatalogEntry>)>;
 
 impl Catalog {
     pub(super) fn of(committed: CatalogView, own: OwnChanges) -> Catalog {
@@ -207,6 +207,11 @@ impl Catalog {
         self.own.get(key).map_or_else(|| self.committed.get(key), Option::as_ref)
     }
 
+    /// The same without the transaction's own changes.
+    pub fn committed(&self, key: &str) -> Option<&CatalogEntry> {
+        self.committed.get(key)
+    }
+
     /// What others have made of an entry since the snapshot, if that is something else, and the
     /// transaction [follows](super::Transaction::follow_catalog) it. The read is not recorded.
     pub fn changed_later(&self, key: &str) -> Option<Option<&CatalogEntry>> {
@@ -225,9 +230,9 @@ impl Catalog {
         }
         for (timestamp, commit) in council.catalog_commits(self.later_upto).into_iter().rev() {
             self.later_upto = timestamp;
-            for change in followed(&commit) {
+            for (key, entry) in followed(&commit) {
                 let later = Arc::make_mut(self.later.get_or_insert_default());
-                later.insert(change.key.clone(), change.entry.clone());
+                later.insert(key.to_owned(), entry.cloned());
             }
         }
     }

@@ -95,6 +95,15 @@ impl Transaction {
         self.definitions.temporary.insert(key.to_owned());
     }
 
+    /// Has the commit carry a [notice](CatalogChange::NOTICE) of what an entry held just before the
+    /// transaction removed it.
+    pub fn give_notice(&mut self, key: &str, entry: Option<CatalogEntry>) {
+        assert!(entry.iter().all(|it| it.table.is_none()), "a notice owns no rows");
+        let key = format!("{}{key}", CatalogChange::NOTICE);
+        self.note_temporary(&key);
+        self.change_catalog_for(Audience::Users, key, entry);
+    }
+
     /// Its changes, as the council is told them.
     pub(super) fn catalog_changes(&self) -> Vec<CatalogChange> {
         self.catalog.changes(&self.definitions.listed, &self.definitions.temporary)

@@ -65,8 +65,8 @@ pub(super) struct Sources {
     checked: BTreeSet<TableId>,
     /// The committed copies that it has locked, as it does before it replaces or renames one.
     old_copies: BTreeSet<TableId>,
-    /// The keys of the plain views that it has changed, perhaps to show one of its copies.
-    changed_views: BTreeSet<String>,
+    /// The keys of the entries that it has changed, perhaps to lead to one of its copies.
+    redirections: BTreeSet<String>,
     /// The rows that it has locked for a change since it began its first copy.
     locked: Reads,
     /// Its snapshot after the latest lock, and so the newest that those rows can be.
@@ -225,10 +225,10 @@ impl Transaction {
         self.sources.old_copies.insert(table);
     }
 
-    /// Says that the transaction changes this entry of a plain view, through which others may have
-    /// read a copy that one of its own replaces.
-    pub fn note_changed_view(&mut self, key: &str) {
-        self.sources.changed_views.insert(key.to_owned());
+    /// Says that the transaction changes an entry that decides which tables others read, such as a
+    /// name, a plain view or a function. One of its copies may thereby take another's place.
+    pub fn note_redirection(&mut self, key: &str) {
+        self.sources.redirections.insert(key.to_owned());
     }
 
     /// Fails if a copy's catalog entry has changed since the sources were as they are now read. To
@@ -392,10 +392,8 @@ impl Transaction {
         let reads = self.copied_reads().filter(|(it, _)| !it.is_as_of_start);
         let Some(read_at) = reads.map(|(it, _)| it.at).min() else { return Vec::new() };
         let replaced = self.sources.old_copies.iter().filter(|&&old| self.redefines(old));
-        let views = self.catalog.changed_keys().filter(|&key| {
-            self.sources.changed_views.contains(key) && self.catalog.committed.get(key).is_some()
-        });
-        let all = replaced.copied().map(Resource::table).chain(views.map(Resource::catalog_key));
+        let keys = self.catalog.changed_keys().filter(|&it| self.sources.redirections.contains(it));
+        let all = replaced.copied().map(Resource::table).chain(keys.map(Resource::catalog_key));
         all.map(|old| (old, read_at)).collect()
     }
 

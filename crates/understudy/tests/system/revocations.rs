@@ -233,3 +233,75 @@ async fn nor_is_anything_that_it_uses() {
         rows(&ann, "ROLLBACK").await;
     }
 }
+
+#[tokio::test]
+async fn a_rule_counts_although_its_transaction_drops_the_object() {
+    let (_system, root, ann) = shop().await;
+    let setup = "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO ann;
+        CREATE TABLE s.t AS SELECT 1 AS n; CREATE VIEW s.v AS SELECT min(id) FROM shop.sale;
+        GRANT SELECT ON s.t, s.v TO ann, staff";
+    for (read, change, state) in [
+        ("s.t", "REVOKE SELECT ON s.t FROM ann", Some(DENIED)),
+        ("s.t", "REVOKE SELECT ON s.t FROM ann, staff", Some(DENIED)),
+        ("s.t", "REVOKE USAGE ON SCHEMA s FROM ann", Some(DENIED)),
+        ("s.t", "ALTER TABLE s.t ENABLE ROW LEVEL SECURITY", Some("40001")),
+        ("s.v", "CREATE OR REPLACE VIEW s.v AS SELECT 0 AS min", Some("40001")),
+        ("s.v", "ALTER VIEW s.v SET (security_invoker = true)", Some("40001")),
+        ("s.v", "ALTER VIEW s.v RENAME TO old", None),
+        ("s.t", "REVOKE SELECT ON s.t FROM staff", None),
+        ("s.t", "SAVEPOINT p; REVOKE ALL ON s.t FROM ann; DROP TABLE s.t; ROLLBACK TO p", None),
+    ] {
+        let query = format!("TABLE {read}");
+        rows(&root, setup).await;
+        rows(&ann, &format!("BEGIN; {query}")).await;
+        rows(&root, &format!("BEGIN; {change}; DROP SCHEMA s CASCADE; COMMIT")).await;
+        match state {
+            Some(state) => assert_eq!(refusal(&ann, &query).await.0, state, "{change}"),
+            None => assert_eq!(rows(&ann, &query).await, ["1"], "{change}"),
+        }
+        rows(&ann, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn a_restriction_heeds_just_the_names_and_views_that_it_uses() {
+    let (_system, root, ann) = shop().await;
+    let few = "CREATE FUNCTION few(n int) RETURNS bool LANGUAGE sql AS";
+    let allowed = "CREATE VIEW allowed AS SELECT k FROM list";
+    let setup = format!(
+        "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO ann;
+        CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE list AS SELECT 1 AS k; {allowed};
+        CREATE VIEW plain AS VALUES (1); {few} 'SELECT n IN (TABLE allowed)';
+        CREATE FUNCTION shown(n int) RETURNS bool LANGUAGE sql AS 'SELECT few(n)';
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (shown(n));
+        CREATE VIEW ids AS SELECT id FROM shop.sale WHERE shown(id);
+        GRANT SELECT ON t, list, allowed, plain, ids TO ann"
+    );
+    for client in [&root, &ann] {
+        rows(client, "SET search_path = s").await;
+    }
+    let rename = "ALTER VIEW allowed RENAME TO old";
+    for (change, is_heeded) in [
+        (&*format!("DROP VIEW allowed; {allowed} WHERE k > 1"), true),
+        (&format!("{rename}; COMMIT; {allowed} WHERE k > 1"), true),
+        (&format!("{rename}; CREATE MATERIALIZED VIEW allowed AS SELECT 2"), true),
+        (&format!("DROP FUNCTION few; {few} 'SELECT false'"), true),
+        (&format!("{rename}; {allowed}; COMMIT; DROP VIEW old"), false),
+        (&format!("DROP TABLE list CASCADE; CREATE TABLE list (k int); {allowed}"), false),
+        ("DROP VIEW allowed", false),
+        ("CREATE OR REPLACE VIEW plain AS VALUES (2)", false),
+        ("DROP VIEW plain; CREATE FUNCTION other() RETURNS int RETURN 1", false),
+        ("DROP VIEW allowed; CREATE OR REPLACE VIEW public.allowed AS VALUES (2)", true),
+    ] {
+        for query in ["SELECT * FROM plain, t", "SELECT * FROM plain, ids"] {
+            rows(&root, &setup).await;
+            rows(&ann, &format!("BEGIN; {query}")).await;
+            rows(&root, change).await;
+            match is_heeded {
+                true => assert_eq!(refusal(&ann, query).await.0, "40001", "{change}"),
+                false => assert_eq!(rows(&ann, query).await, ["1 1"], "{change}"),
+            }
+            rows(&ann, "ROLLBACK").await;
+        }
+    }
+}

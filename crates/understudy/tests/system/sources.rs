@@ -5,7 +5,7 @@ use futures::future::join_all;
 use tokio_postgres::Client;
 
 use crate::roles::url_for;
-use crate::support::{System, connect, rows, until};
+use crate::support::{System, connect, refusal, rows, until};
 
 const SALE: &str = "UPDATE sales SET amount = amount + 1 WHERE id = 1";
 const TOTAL: &str = "SELECT sum(amount) FROM sales";
@@ -418,4 +418,33 @@ async fn a_plain_view_that_is_pointed_at_a_new_copy_makes_no_cycle() {
     rows(&job, "CREATE OR REPLACE VIEW shown AS SELECT * FROM next").await;
     rows(&feed, SALE).await;
     rows(&job, "COMMIT").await;
+}
+
+#[tokio::test]
+async fn nor_does_a_function_a_policy_or_a_name() {
+    let (_system, job, feed) = start().await;
+    let function = |name| format!("CREATE OR REPLACE FUNCTION {name}() RETURNS numeric");
+    let [text, bound] = [function("text_total") + " LANGUAGE sql AS", function("bound_total")];
+    let setup = format!(
+        "{text} 'SELECT total FROM summary'; {bound} RETURN (SELECT total FROM summary);
+        CREATE TABLE plain AS TABLE summary; CREATE SCHEMA first; CREATE ROLE till;
+        GRANT SELECT ON plain TO till; ALTER TABLE plain ENABLE ROW LEVEL SECURITY"
+    );
+    rows(&job, &setup).await;
+    rows(&feed, "SET search_path = first, public").await;
+    for (pointing, read) in [
+        (&*format!("{text} 'SELECT total FROM next'"), "SELECT text_total()"),
+        (&format!("{bound} RETURN (SELECT total FROM next)"), "SELECT bound_total()"),
+        ("ALTER TABLE plain RENAME TO old; ALTER TABLE next RENAME TO plain", "TABLE plain"),
+        ("CREATE VIEW first.summary AS TABLE next", "TABLE summary"),
+        (
+            "CREATE POLICY few ON plain USING (total IN (TABLE next))",
+            "SET ROLE till; TABLE plain; RESET ROLE",
+        ),
+    ] {
+        rows(&job, &format!("BEGIN; CREATE MATERIALIZED VIEW next (total) AS {TOTAL}")).await;
+        rows(&job, pointing).await;
+        rows(&feed, &format!("{read}; {SALE}")).await;
+        assert_eq!(refusal(&job, "COMMIT").await.0, "40001", "{pointing}");
+    }
 }

@@ -11,7 +11,7 @@ use super::indexes::{drop_index, drop_reference};
 use super::new_table_id;
 use super::policies::release_from_policies;
 use super::sequences::{drop_defaults_of, restart_sequence, sequences_of};
-use crate::access::{Object, Rights, RoleId, RowSecurity};
+use crate::access::{Object, Rights, RoleId, RowSecurity, keep_last_rule, keep_last_rules};
 use crate::catalog::{self, BUILT_IN_SCHEMAS, FunctionReads, Oid, Relation, Table, ViewOptions};
 use crate::context::StatementContext;
 use crate::error::failed;
@@ -77,6 +77,7 @@ fn drop_schema(
     }
     let oid = context.scope().schema_oid(schema)?;
     catalog::remove_comments(context.transaction, oid);
+    keep_last_rule(context.transaction, &Object::Schema(schema).key());
     Object::Schema(schema).forget(context.transaction);
     let entries = context.transaction.catalog().clone();
     entries.rely_on_all(Object::FUTURE_PREFIX);
@@ -120,6 +121,7 @@ pub async fn drop_relations(
         }
         let owned = sequences_of(context, relation.oid, None)?;
         to_drop.extend(owned.into_iter().filter(|sequence| seen.insert(sequence.oid)));
+        keep_last_rules(context.transaction, &relation);
         if !relation.is_temporary() {
             RowSecurity::default().store(context.transaction, relation.oid);
             dropped.push(relation.clone());
