@@ -54,13 +54,10 @@ its unique indexes, so every job that had read the view by name still failed.
 
 ## What remains
 
-- By default, beside a feed, a model still fails now and then. None did in six runs with four
-  threads, or in six without the incremental and materialized models, which query the catalog. The
-  cause is that a listing spares at most four reservations, since it is run again for each
-  combination of them. `test_many_fills_beside_a_listing.py` shows the fifth fill failing.
+- By default, beside a feed, a model still failed now and then. None did in six runs with four
+  threads, or in six without the incremental and materialized models, which query the catalog. [That
+  has been fixed.](bugs/listing-spares-only-four-fills.md)
 - A transaction that locks a view, to fill another table from it, waits for a refresh.
-- Only a simple query is run again after a conflict at its commit, and not one of the extended
-  protocol.
 
 ## An independent review
 

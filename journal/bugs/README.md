@@ -136,6 +136,8 @@ issues](../../docs/known-issues.md).
 | [One lease could exhaust a sequence](lease-exhausts-a-sequence.md) |
 | [A listing whose order or nulls had changed was taken to hold](changed-listing-looks-the-same.md) |
 | [A query of the catalog conflicted with all DDL](listing-conflicts-with-unrelated-ddl.md) |
+| [DDL in the extended protocol was not run again after a conflict at its commit](extended-ddl-is-not-run-again.md) |
+| [A query of the catalog failed all but four of the fills that were under way](listing-spares-only-four-fills.md) |
 | [A backup's sequence could be behind its rows](backup-reads-counters-too-early.md) |
 | [A short sequence that cycles asked the council for every number](cycling-sequence-leases-one-number.md) |
 | [A listing of the catalog was not validated](listing-not-validated.md) |
@@ -334,6 +336,7 @@ issues](../../docs/known-issues.md).
 | [One user's idle cursors filled a node, and others got `53200`](idle-scans-fill-a-node.md) |
 | [Compaction gathered wide rows into ever larger segments](compaction-gathers-wide-rows.md) |
 | [Wrong passwords could fill the disk that has the data](wrong-passwords-fill-the-disk.md) |
+| [Guesses at many users were not slowed, and a flood crowded out the administrator](guesses-at-many-users-are-not-slowed.md) |
 | [In a pipeline, a statement ran with the last tenant's settings](bind-ignores-set-config.md) |
 | [An upsert and a `MERGE` applied the wrong policies](changes-apply-the-wrong-policies.md) |
 | [A later error in its pipeline undid `DISCARD ALL`](discard-all-is-undone.md) |
@@ -346,6 +349,8 @@ issues](../../docs/known-issues.md).
 | [Calls of `set_config` applied in the order of their names](set-config-applies-by-name.md) |
 | [The history showed one user the constants of another's statement](shared-role-shows-constants.md) |
 | [An old snapshot kept privileges that had been revoked](snapshot-keeps-revoked-privileges.md) |
+| [An open transaction missed the swap of a policy's view, and failed for other views](policy-misses-a-swapped-view.md) |
+| [A revocation did not count if its transaction also dropped the object](revocation-is-lost-with-a-drop.md) |
 | [A temporary table belonged to whichever role was set](temporary-tables-have-no-owner.md) |
 | [Whoever could update a table could set its sequence back](update-lets-a-user-set-a-sequence.md) |
 | [A policy's whole row kept its old columns, and was lost by a dump](whole-row-in-a-policy-is-frozen.md) |
@@ -429,6 +434,7 @@ issues](../../docs/known-issues.md).
 | [One worker that could not spill was counted as two](one-bad-disk-is-counted-twice.md) |
 | [One slow disk made small writes wait 3.6 s](one-slow-disk-sets-the-pace.md) |
 | [A new reference failed for a change to any column of its parent](reference-conflicts-with-any-column.md) |
+| [The check of a constraint conflicted with changes that could not fail it](check-conflicts-with-unrelated-rows.md) |
 | [Beside an idle transaction, reloads filled the disk](reloads-outgrow-the-undo-budget.md) |
 | [A resize that could not copy a file never stopped](resize-takes-repeated-copying-for-progress.md) |
 | [Two members of three serve nothing once one of them has restarted](restart-beside-a-dead-member.md) (open) |

@@ -15,6 +15,5 @@ present.
 
 **Cost.** Two more round trips, for a validation that would have failed.
 
-**What is left.** The conflict remains for a reference to another unique key, for over 2,000 keys,
-and for a transaction that also reads or writes the parent's table, or changes the catalog. The
-first has a case in `tests/open_bugs/test_conflicts_over_unused_data.py`.
+**Later.** Most other references were spared by [running the check
+again](check-conflicts-with-unrelated-rows.md).

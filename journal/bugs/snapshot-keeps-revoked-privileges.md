@@ -31,6 +31,5 @@ for a change of the policy.
 replaced inner function or helper view still showed its old rows. Now every view and function that
 the statement has bound is compared, and a dropped function counts as replaced.
 
-**Still open.** A `REVOKE` in the very transaction that drops the relation leaves no trace in the
-commit. Ending all access at a drop would fail every report that runs beside dbt's swap of a table.
-The case is `test_revocation_with_a_drop.py`.
+**Later.** A [revocation with a drop](revocation-is-lost-with-a-drop.md) and a [swapped
+view](policy-misses-a-swapped-view.md) were still missed.

@@ -15,6 +15,4 @@ share their code. The next line says how many were left out.
 
 **Cost.** In a flood, the names that an address has tried are not all logged.
 
-**Rejected.** Slowing all the logins of an address that has many failures would also slow one guess
-at each of many users. But behind a proxy everybody has that address, and 2,048 waiting guesses
-would then outlast anybody's login. So that stays open.
+**Later.** Such guesses are now [slowed too](guesses-at-many-users-are-not-slowed.md).

@@ -16,14 +16,3 @@ def test_a_fill_commits_beside_a_read_of_another_row_of_its_target():
             till.execute("INSERT INTO sale VALUES (1)")
             till.execute("SELECT n FROM total WHERE id = 2")
             assert outcome(job, "COMMIT") == "COMMIT"
-
-
-# Validation compares whole rows, unless the reference is to the primary key.
-def test_a_new_reference_commits_beside_a_change_to_another_column_of_its_parent():
-    with System(workers=2) as system, system.connect() as till, system.connect() as office:
-        till.execute("CREATE TABLE store (id int UNIQUE, name text)")
-        till.execute("CREATE TABLE sale (store int REFERENCES store (id))")
-        till.execute("INSERT INTO store VALUES (1)")
-        till.execute("BEGIN; INSERT INTO sale VALUES (1)")
-        office.execute("UPDATE store SET name = 'North' WHERE id = 1")
-        assert outcome(till, "COMMIT") == "COMMIT"

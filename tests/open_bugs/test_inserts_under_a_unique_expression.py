@@ -3,17 +3,19 @@
 import pytest
 from lab import System, outcome
 
-UNBOUNDED = pytest.mark.xfail(strict=True, raises=AssertionError)
+INSERT = "INSERT INTO customer VALUES (1, 'ann')"
 
 
-# The check of an expression, or of a plain numeric, reads the whole table.
+# Each reads the whole table, and cannot do so again at its commit.
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
-    "key", ["email", *(pytest.param(key, marks=UNBOUNDED) for key in ["lower(email)", "card"])]
+    "ours", [f"{INSERT} ON CONFLICT (lower(email)) DO NOTHING", f"{INSERT}; CREATE TABLE t (n int)"]
 )
-def test_inserts_of_different_unique_values_both_commit(key):
+def test_inserts_of_different_unique_values_both_commit(ours):
     with System(workers=2) as system, system.connect() as one, system.connect() as other:
-        one.execute("CREATE TABLE customer (id int PRIMARY KEY, email text, card numeric)")
-        one.execute(f"CREATE UNIQUE INDEX ON customer ({key})")
-        one.execute("BEGIN; INSERT INTO customer VALUES (1, 'ann', 111)")
-        other.execute("INSERT INTO customer VALUES (2, 'bob', 222)")
+        one.execute("CREATE TABLE customer (id int PRIMARY KEY, email text)")
+        one.execute("CREATE UNIQUE INDEX ON customer (lower(email))")
+        one.execute(f"BEGIN; {ours}")
+        other.execute("SET lock_timeout = 100")
+        assert outcome(other, "INSERT INTO customer VALUES (2, 'bob')") == "INSERT 0 1"
         assert outcome(one, "COMMIT") == "COMMIT"

@@ -13,6 +13,8 @@ use crate::scram::{self, Verifier};
 /// Hashing a password takes milliseconds, and anybody can ask for it, so it gets only so many
 /// cores.
 const MAX_CONCURRENT_HASHES: usize = 2;
+/// The length of the random password that new credentials get.
+const LONG_PASSWORD_BYTES: usize = 32;
 
 /// What a gateway with credentials demands of clients: TLS, and a password. Without, it is on
 /// loopback.
@@ -20,6 +22,7 @@ const MAX_CONCURRENT_HASHES: usize = 2;
 pub struct Access {
     pub tls: Arc<ServerConfig>,
     administrator_verifier: Arc<str>,
+    pub(crate) has_long_password: bool,
     shared_secret: Arc<[u8]>,
     hashers: Arc<Semaphore>,
 }
@@ -36,6 +39,7 @@ impl Access {
         Access {
             tls,
             administrator_verifier: verifier.into(),
+            has_long_password: administrator_password.len() >= LONG_PASSWORD_BYTES,
             shared_secret: shared_secret.into(),
             hashers: Arc::new(Semaphore::new(MAX_CONCURRENT_HASHES)),
         }

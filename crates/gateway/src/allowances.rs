@@ -1,4 +1,4 @@
-//! How many lines of the log each user or address may cause.
+//! How much of something, such as lines of the log, each user or address may cause.
 
 use std::convert::Infallible;
 use std::hash::Hash;
@@ -27,6 +27,12 @@ impl<Holder: Clone + Eq + Hash> Allowances<Holder> {
     /// Each holder may have `burst` lines at once, and then one in each `interval`.
     pub fn new(burst: u32, interval: Duration) -> Self {
         Allowances { held: Cache::new(MAX_HOLDERS), burst, interval }
+    }
+
+    /// Whether [`spend`](Self::spend) would now refuse.
+    pub fn is_spent(&self, holder: &Holder) -> bool {
+        let latest = Instant::now() + self.interval * (self.burst - 1);
+        self.held.get(holder).is_some_and(|allowance| allowance.lock().full_at > latest)
     }
 
     /// If a line may be written, gives the number that were omitted since the holder's last.

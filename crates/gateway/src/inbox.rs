@@ -43,6 +43,11 @@ impl Inbox {
         Inbox { source, buffer: unread.into() }
     }
 
+    /// Whether the next message has arrived, and is `Sync`.
+    pub fn has_sync_next(&self) -> bool {
+        self.buffer.starts_with(b"S\0\0\0\x04")
+    }
+
     /// Waits for a client that has logged in to begin its next message.
     pub async fn next_request_length(&mut self) -> Result<usize> {
         self.next_length(Stage::LoggedIn).await

@@ -5,14 +5,16 @@
 //! oldest one of the address that has most. A real login takes milliseconds, and is long finished
 //! before it becomes the oldest. Sockets that have sent nothing have a pool of their own, so that
 //! no number of them displaces a login that has begun. The SQL port and the console share all this.
+//!
+//! An address's logins are counted apart by their [`Progress`]. So a stranger who shares the
+//! administrator's address displaces that login only with others that have got just as far.
 
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::watch;
 use tokio::time::sleep;
 use understudy_host::real::ConnectionPool;
 
@@ -27,22 +29,38 @@ pub struct LoginLimits {
     pub max_pending: usize,
 }
 
+#[derive(Clone, Copy)]
+enum Progress {
+    Begun,
+    NamedUser,
+    NamedAdministrator,
+    Authenticated,
+}
+
 /// A client whose connection will be closed unless it logs in. Clones share the outcome.
 #[derive(Clone)]
 pub struct Arrival {
     pub address: SocketAddr,
-    authenticated: Arc<Notify>,
+    progress: watch::Sender<Progress>,
 }
 
 impl Arrival {
     /// Nothing limits its login until [`accept_clients`] does.
     pub fn new(address: SocketAddr) -> Arrival {
-        Arrival { address, authenticated: Arc::default() }
+        Arrival { address, progress: watch::Sender::new(Progress::Begun) }
+    }
+
+    /// Notes who the client claims to be.
+    pub(crate) fn note_user(&self, user: &str) {
+        self.progress.send_replace(match user {
+            understudy_sql::ADMINISTRATOR => Progress::NamedAdministrator,
+            _ => Progress::NamedUser,
+        });
     }
 
     /// Frees the connection from the [`LoginLimits`].
     pub fn note_authenticated(&self) {
-        self.authenticated.notify_one();
+        self.progress.send_replace(Progress::Authenticated);
     }
 }
 
@@ -79,14 +97,23 @@ pub async fn accept_clients<Serving: Future<Output = ()> + Send>(
             slot = logging_in.enter(address.ip());
             _ = socket.set_nodelay(true);
             let arrival = Arrival::new(address);
+            let mut progress = arrival.progress.subscribe();
             let mut serving = pin!(serve(socket, arrival.clone()));
-            tokio::select! {
-                biased;
-                () = &mut serving => return,
-                () = arrival.authenticated.notified() => drop(slot),
-                () = slot.evicted() => return,
-                () = deadline => return tracing::debug!(client = %address, "a login timed out"),
+            loop {
+                tokio::select! {
+                    biased;
+                    () = &mut serving => return,
+                    _ = progress.changed() => match *progress.borrow_and_update() {
+                        Progress::Authenticated => break,
+                        reached => slot.set_kind(reached as u8),
+                    },
+                    () = slot.evicted() => return,
+                    () = &mut deadline => {
+                        return tracing::debug!(client = %address, "a login timed out");
+                    }
+                }
             }
+            drop(slot);
             serving.await;
         });
         // Those that were evicted must get to close their sockets before many more are opened.

@@ -1,7 +1,6 @@
 //! The opening of a connection: encryption, the password, and the session.
 
 use std::io;
-use std::net::IpAddr;
 
 use bytes::BytesMut;
 use pgwire::messages::PgWireFrontendMessage as Message;
@@ -17,7 +16,7 @@ use understudy_values::{SqlError, SqlState};
 use crate::inbox::{Inbox, Stage, violation};
 use crate::outbox::Outbox;
 use crate::scram::{MECHANISM, Verifier};
-use crate::{Access, Gateway, Interruption, Result, Socket};
+use crate::{Access, Arrival, Gateway, Interruption, Result, Socket};
 
 const PROTOCOL_3_0: i32 = 3 << 16;
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
@@ -63,7 +62,7 @@ pub struct Newcomer<'c> {
     pub inbox: &'c mut Inbox,
     pub outbox: &'c mut Outbox,
     pub encrypted: bool,
-    pub address: IpAddr,
+    pub arrival: &'c Arrival,
 }
 
 fn refuse<T>(state: SqlState, reason: impl Into<String>) -> Result<T> {
@@ -84,6 +83,7 @@ impl Newcomer<'_> {
             }
             _ => return Err(violation("expected a startup message")),
         };
+        self.arrival.note_user(&login.user);
         let account = self.identify(&login.user, gateway).await?;
         let user = login.user.clone();
         let session =
@@ -111,7 +111,7 @@ impl Newcomer<'_> {
             };
             let proof =
                 self.authenticate(verifier.and_then(Verifier::parse).unwrap_or_else(decoy)).await?;
-            gateway.throttle.delay_verdict(self.address, user, proof.is_some()).await;
+            gateway.throttle.delay_verdict(self.arrival.address.ip(), user, proof.is_some()).await;
             let Some(proof) = proof else {
                 return refuse(
                     SqlState::INVALID_PASSWORD,

@@ -50,8 +50,8 @@ mod sizes;
 
 pub use bulk::{BulkGrant, BulkWriter, MAX_LISTED_VALUES};
 pub use coordinator::{
-    Audience, Catalog, Coordinator, Listing, LockPolicy, OpenTransaction, PreparedTransaction,
-    ReadPoint, ReadsFor, Savepoint, StatementHistory, Transaction,
+    Audience, BegunSearch, Catalog, Coordinator, Listing, LockPolicy, OpenTransaction,
+    PreparedTransaction, ReadPoint, ReadsFor, Savepoint, Search, StatementHistory, Transaction,
 };
 pub use error::{Result, TransactionError};
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};

@@ -408,12 +408,18 @@ pub enum GatewayRequest {
     /// or with the error that is to end the wait.
     Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker>, waited: Duration },
     /// Answered with the changes that a listing would show if the transaction were backdated, or
-    /// with nothing if it is over.
-    ListedChanges(TransactionId),
+    /// with nothing if it is over. With them comes whether it goes on trial with this listing.
+    ListedChanges(TransactionId, Option<ListingId>),
     /// The transaction now has other changes than it showed. Answered with the number of the
     /// gateway's listings that were shown the old ones, and hold with the new ones too.
     SpareAgain(TransactionId),
+    /// The transaction is about to be backdated. Answered with whether the listing spares it.
+    EndTrial(ListingId, TransactionId),
 }
+
+/// Names a listing among those that one gateway has kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListingId(pub(crate) Incarnation, pub(crate) u64);
 
 /// A transaction that is waiting for others.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -165,7 +165,7 @@ async fn start_gateway(
     };
     // The console comes first, because it is most wanted when the council is not answering.
     let monitor = Monitor::new(system, host, lifecycle.seating.seats.subscribe())?;
-    let (chosen, throttle) = (&system.topology.settings, Arc::<Throttle>::default());
+    let (chosen, throttle) = (&system.topology.settings, Arc::new(Throttle::new(access.as_ref())));
     let console = Arc::new(Console {
         monitor: monitor.clone(),
         access: access.clone(),

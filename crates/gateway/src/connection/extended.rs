@@ -173,8 +173,13 @@ impl Connection<'_> {
             Progress::Bound(values, point) => {
                 self.start_queries_before(portal.statement.parsed()).await?;
                 portal.savepoint = self.session.last_savepoint();
-                let response =
+                let parsed = portal.statement.parsed();
+                let is_alone = self.is_sync_next && self.session.is_first_definition(parsed);
+                let mut response =
                     self.session.execute(&portal.statement, &values, point.as_ref()).await?;
+                if is_alone {
+                    response = Box::pin(self.session.commit_definition(parsed, response)).await?;
+                }
                 check_columns(&response, &portal.statement)?;
                 self.respond(response, portal.formats.clone(), limit).await?
             }

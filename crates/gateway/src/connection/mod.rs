@@ -44,6 +44,8 @@ pub struct Connection<'o> {
     excerpts: HashMap<u64, Excerpt>,
     /// For the latest large message. It is kept until the statement has been run.
     turn: Option<MessageTurn>,
+    /// Whether `Sync` is known to follow the message that is being handled.
+    is_sync_next: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,8 +65,7 @@ pub async fn converse(
     let (mut inbox, mut outbox, encrypted) =
         startup::secure(socket, gateway.access.as_ref()).await?;
     let conversation = async {
-        let address = arrival.address.ip();
-        let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, address };
+        let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, arrival };
         let Some((user, session)) = newcomer.greet(gateway).await? else { return Ok(()) };
         arrival.note_authenticated();
         let portals = HashMap::new();
@@ -83,6 +84,7 @@ pub async fn converse(
             current: Excerpt::default(),
             excerpts: HashMap::new(),
             turn: None,
+            is_sync_next: false,
         };
         let mut ended = tokio::select! {
             biased;
@@ -155,6 +157,7 @@ impl Connection<'_> {
             if matches!(message, Ok(Message::Terminate(_))) {
                 return Ok(());
             }
+            self.is_sync_next = inbox.has_sync_next();
             {
                 // The future takes tens of kilobytes, and each wrapper would copy them.
                 let handling = std::pin::pin!(self.handle(message));

@@ -17,12 +17,15 @@ const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct ConnectionPool(Arc<Mutex<Members>>);
 
+/// An address, and a [kind](Slot::set_kind) of connection.
+type Group = (IpAddr, u8);
+
 struct Members {
     description: &'static str,
     capacity: usize,
     count: usize,
-    /// Each address's connections, by order of arrival. Dropping a sender evicts its connection.
-    by_address: BTreeMap<IpAddr, BTreeMap<u64, oneshot::Sender<()>>>,
+    /// Each group's connections, by order of arrival. Dropping a sender evicts its connection.
+    by_group: BTreeMap<Group, BTreeMap<u64, oneshot::Sender<()>>>,
     arrivals: u64,
     last_warning: Option<Instant>,
 }
@@ -30,7 +33,7 @@ struct Members {
 /// One connection's membership of a [`ConnectionPool`], which ends when this is dropped.
 pub struct Slot {
     pool: ConnectionPool,
-    address: IpAddr,
+    group: Group,
     number: u64,
     eviction: oneshot::Receiver<()>,
 }
@@ -39,29 +42,24 @@ impl ConnectionPool {
     /// The `description` completes "too many connections" in the log.
     pub fn new(description: &'static str, capacity: usize) -> ConnectionPool {
         assert!(capacity > 0, "a pool must have room for a newcomer");
-        let by_address = BTreeMap::new();
-        let members = Members {
-            description,
-            capacity,
-            count: 0,
-            by_address,
-            arrivals: 0,
-            last_warning: None,
-        };
+        let by_group = BTreeMap::new();
+        let members =
+            Members { description, capacity, count: 0, by_group, arrivals: 0, last_warning: None };
         ConnectionPool(Arc::new(Mutex::new(members)))
     }
 
-    /// If the pool is full, this evicts the oldest connection of the address that has most.
+    /// If the pool is full, this evicts the oldest connection of the group that has most.
     pub fn enter(&self, address: IpAddr) -> Slot {
         let mut members = self.0.lock();
         while members.count >= members.capacity {
             members.evict_one();
         }
         let ((sender, eviction), number) = (oneshot::channel(), members.arrivals);
-        members.by_address.entry(address).or_default().insert(number, sender);
+        let group = (address, 0);
+        members.by_group.entry(group).or_default().insert(number, sender);
         members.arrivals += 1;
         members.count += 1;
-        Slot { pool: self.clone(), address, number, eviction }
+        Slot { pool: self.clone(), group, number, eviction }
     }
 
     /// It takes effect when the next connection enters.
@@ -78,11 +76,11 @@ impl ConnectionPool {
 
 impl Members {
     fn evict_one(&mut self) {
-        let oldest = self.by_address.iter().filter_map(|(&address, connections)| {
-            Some((connections.len(), Reverse(*connections.first_key_value()?.0), address))
+        let oldest = self.by_group.iter().filter_map(|(&group, connections)| {
+            Some((connections.len(), Reverse(*connections.first_key_value()?.0), group))
         });
-        let Some((_, Reverse(number), address)) = oldest.max() else { return };
-        self.remove(address, number);
+        let Some((_, Reverse(number), group @ (address, _))) = oldest.max() else { return };
+        self.remove(group, number);
         if self.last_warning.is_none_or(|last| last.elapsed() >= MIN_WARNING_INTERVAL) {
             self.last_warning = Some(Instant::now());
             tracing::warn!(most_from = %address, "closing some of too many connections \
@@ -90,16 +88,29 @@ impl Members {
         }
     }
 
-    fn remove(&mut self, address: IpAddr, number: u64) {
-        let Some(connections) = self.by_address.get_mut(&address) else { return };
-        self.count -= usize::from(connections.remove(&number).is_some());
+    fn remove(&mut self, group: Group, number: u64) -> Option<oneshot::Sender<()>> {
+        let connections = self.by_group.get_mut(&group)?;
+        let sender = connections.remove(&number)?;
+        self.count -= 1;
         if connections.is_empty() {
-            self.by_address.remove(&address);
+            self.by_group.remove(&group);
         }
+        Some(sender)
     }
 }
 
 impl Slot {
+    /// From now on it is counted only with its address's connections of this kind, so that a flood
+    /// of another kind does not evict it. Each begins as kind 0.
+    pub fn set_kind(&mut self, kind: u8) {
+        let mut members = self.pool.0.lock();
+        if let Some(sender) = members.remove(self.group, self.number) {
+            self.group.1 = kind;
+            members.by_group.entry(self.group).or_default().insert(self.number, sender);
+            members.count += 1;
+        }
+    }
+
     /// Ends when the connection must close to make way for another.
     pub async fn evicted(&mut self) {
         _ = (&mut self.eviction).await;
@@ -108,7 +119,7 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.pool.0.lock().remove(self.address, self.number);
+        self.pool.0.lock().remove(self.group, self.number);
     }
 }
 

@@ -81,13 +81,31 @@ impl Session {
         self.answer(Execution::of(parsed), Retries::default()).await
     }
 
-    /// Runs the last statement of a simple query. If that is DDL in a transaction of its own it is
-    /// also committed, so that it can run again if other DDL gets in first, or if somebody looks
-    /// for the name of a new table at the last moment.
+    /// Runs the last statement of a simple query, and commits it too if it is DDL by itself.
     pub async fn run_last(&mut self, parsed: &Parsed) -> Result<Response> {
-        let is_alone = self.open.is_none() && matches!(*parsed.command, Command::Define(_));
-        let mut response = self.run(parsed).await?;
-        for _ in (0..MAX_DEFINITION_RESTARTS).filter(|_| is_alone) {
+        let is_alone = self.is_first_definition(parsed);
+        let response = self.run(parsed).await?;
+        if is_alone {
+            Box::pin(self.commit_definition(parsed, response)).await
+        } else {
+            Ok(response)
+        }
+    }
+
+    /// Whether the statement is DDL that will begin a transaction.
+    pub fn is_first_definition(&self, parsed: &Parsed) -> bool {
+        self.open.is_none() && matches!(*parsed.command, Command::Define(_))
+    }
+
+    /// Commits such a statement, which has just given `response` and is all of its transaction. It
+    /// runs again if other DDL gets in first, or if somebody looks for the name of a new table at
+    /// the last moment.
+    pub async fn commit_definition(
+        &mut self,
+        parsed: &Parsed,
+        mut response: Response,
+    ) -> Result<Response> {
+        for _ in 0..MAX_DEFINITION_RESTARTS {
             let locks_sources =
                 self.open.as_ref().is_some_and(|open| open.transaction.is_unlocked_creation());
             match self.sync().await {

@@ -355,7 +355,9 @@ impl Transaction {
                 }
             }
         }
-        Ok(self.council().can_backdate(id, self.snapshot()).await?)
+        Box::pin(self.end_trials()).await;
+        Ok(!self.backdating.is_ruled_out
+            && self.council().can_backdate(id, self.snapshot()).await?)
     }
 }
 

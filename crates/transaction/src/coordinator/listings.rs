@@ -154,7 +154,7 @@ impl Transaction {
             let committed = council.catalog_at(at)?;
             let spared = match is_opaque {
                 true => BTreeSet::new(),
-                false => coordinator.unnoticed(&holders, (queries, bytes), &committed).await,
+                false => coordinator.unnoticed(&holders, (queries, bytes), (&committed, at)).await,
             };
             if spared == holders {
                 self.listings.spared = spared;

@@ -15,6 +15,7 @@ mod participants;
 mod provisional;
 mod reading;
 mod registry;
+mod searches;
 mod settling;
 mod snapshot;
 mod sources;
@@ -41,6 +42,7 @@ pub use commit::PreparedTransaction;
 pub use definitions::Audience;
 pub use listings::Listing;
 pub use registry::OpenTransaction;
+pub use searches::{BegunSearch, Search};
 pub use sources::ReadsFor;
 pub use transaction::Transaction;
 pub use writing::{ReadPoint, Savepoint, StatementHistory};
@@ -70,6 +72,7 @@ struct Shared {
     /// With the moment at which it was asked for.
     newest_timestamp: Mutex<Option<(Timestamp, Instant)>>,
     kept_listings: Mutex<Vec<Arc<sparing::KeptListing>>>,
+    next_listing: AtomicU64,
     last_lock_order: AtomicU64,
     large_reads: tokio::sync::Semaphore,
     max_row_bytes: AtomicUsize,
@@ -86,6 +89,7 @@ impl Coordinator {
             in_doubt: Mutex::default(),
             newest_timestamp: Mutex::default(),
             kept_listings: Mutex::default(),
+            next_listing: AtomicU64::default(),
             last_lock_order: AtomicU64::default(),
             large_reads: tokio::sync::Semaphore::new(reading::MAX_LARGE_READS),
             max_row_bytes: usize::MAX.into(),
@@ -183,8 +187,11 @@ impl Coordinator {
             GatewayRequest::LastRead { incarnation, resources, except } => {
                 codec::encode(&self.last_read_here(incarnation, &resources, except).await)
             }
-            GatewayRequest::ListedChanges(transaction) => {
-                codec::encode(&self.show_changes(transaction, from))
+            GatewayRequest::ListedChanges(transaction, trial) => {
+                codec::encode(&self.show_changes(transaction, from, trial))
+            }
+            GatewayRequest::EndTrial(listing, holder) => {
+                codec::encode(&self.give_place(listing, holder).await)
             }
             GatewayRequest::SpareAgain(holder) => codec::encode(&self.spare_again(holder).await),
             GatewayRequest::Waits(transactions) => {

@@ -9,8 +9,9 @@
 //! phantoms: rows that did not exist when the read was made.
 //!
 //! Validation is conservative. It fails on any change to a row that passes a filter, even if the
-//! columns that were read are unchanged, and it does not search for another serial order. The one
-//! exception is a table in which the transaction has only tested keys, for a foreign key.
+//! columns that were read are unchanged, and it does not search for another serial order. The
+//! exceptions are a table in which the transaction has only tested keys, for a foreign key, and the
+//! reads of [searches](super::searches).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,11 +19,13 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use futures::future::try_join;
 use indexmap::IndexSet;
+use tokio::time::Instant;
 use understudy_host::Bug;
 use understudy_placement::{Layout, SliceId, Statement, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
+use super::searches::MAX_SEARCH_TIME;
 use crate::protocol::{Answer, LockMode, ReadView, Request, TableReads};
 use crate::router::unexpected;
 use crate::{Result, TransactionError, sizes};
@@ -33,7 +36,16 @@ const MAX_FILTERS: usize = 10_000;
 const MAX_TESTED_KEYS: usize = 2_000;
 
 #[derive(Default)]
-pub struct Reads(BTreeMap<TableId, (Arc<TableShape>, IndexSet<Filter>, Learned)>);
+pub struct Reads(BTreeMap<TableId, ReadsOfTable>);
+
+#[derive(Clone)]
+struct ReadsOfTable {
+    shape: Arc<TableShape>,
+    filters: IndexSet<Filter>,
+    learned: Learned,
+    /// The filters of all reads but searches. `None` if there has been no search.
+    besides_searches: Option<IndexSet<Filter>>,
+}
 
 /// How much some reads have shown of the rows that they found.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,18 +87,21 @@ impl Reads {
     }
 
     pub fn merge(&mut self, other: Reads) {
-        for (table, filters, _) in other.0.into_values() {
+        for ReadsOfTable { shape: table, filters, .. } in other.0.into_values() {
             filters.into_iter().for_each(|filter| self.add(&table, filter));
         }
     }
 
     pub fn add(&mut self, table: &Arc<TableShape>, filter: Filter) {
-        self.add_showing(Learned::Rows, table, filter);
+        self.add_showing((Learned::Rows, false), table, filter);
     }
 
     /// The keys of the table, if they are few, and all that was learned of it is which are present.
     fn tested_keys(&self, table: TableId) -> Option<(Arc<TableShape>, Vec<Key>)> {
-        let (shape, filters, Learned::Keys) = self.0.get(&table)? else { return None };
+        let ReadsOfTable { shape, filters, learned: Learned::Keys, .. } = self.0.get(&table)?
+        else {
+            return None;
+        };
         let mut keys = Vec::new();
         for filter in filters {
             keys.extend(filter.combinations(shape, &shape.key, MAX_TESTED_KEYS - keys.len())?);
@@ -94,17 +109,42 @@ impl Reads {
         Some((shape.clone(), keys))
     }
 
-    fn add_showing(&mut self, shown: Learned, table: &Arc<TableShape>, filter: Filter) {
-        let (shape, filters, learned) =
-            self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new(), shown));
-        *learned = shown.max(*learned);
+    /// Those of one table that were not made by searches, if it has been searched.
+    fn besides_searches(&self, table: TableId) -> Option<Reads> {
+        let (ReadsOfTable { shape, besides_searches, .. }, mut rest) =
+            (self.0.get(&table)?, Reads::default());
+        besides_searches.clone()?.into_iter().for_each(|filter| rest.add(shape, filter));
+        Some(rest)
+    }
+
+    fn add_showing(
+        &mut self,
+        (shown, is_search): (Learned, bool),
+        table: &Arc<TableShape>,
+        filter: Filter,
+    ) {
+        let reads = self.0.entry(table.id).or_insert_with(|| ReadsOfTable {
+            shape: table.clone(),
+            filters: IndexSet::new(),
+            learned: shown,
+            besides_searches: None,
+        });
+        reads.learned = shown.max(reads.learned);
         // After a change of columns, no one shape need have all those that the filters name.
-        let whole = filter.passes_all() || filters.len() >= MAX_FILTERS || shape != table;
-        if whole {
-            *filters = IndexSet::from([Filter::default()]);
-        } else if !filters.first().is_some_and(Filter::passes_all) {
-            filters.insert(filter);
+        let is_whole = filter.passes_all() || reads.shape != *table;
+        let add = |filters: &mut IndexSet<Filter>, filter| {
+            if is_whole || filters.len() >= MAX_FILTERS {
+                *filters = IndexSet::from([Filter::default()]);
+            } else if !filters.first().is_some_and(Filter::passes_all) {
+                filters.insert(filter);
+            }
+        };
+        if is_search {
+            reads.besides_searches.get_or_insert_with(|| reads.filters.clone());
+        } else if let Some(others) = &mut reads.besides_searches {
+            add(others, filter.clone());
         }
+        add(&mut reads.filters, filter);
     }
 
     /// A table whose filters would take them all past `max_bytes` counts as read whole.
@@ -114,7 +154,7 @@ impl Reads {
         mut max_bytes: usize,
     ) -> BTreeMap<SliceId, Vec<TableReads>> {
         let mut slices = BTreeMap::<SliceId, Vec<TableReads>>::new();
-        for (shape, filters, _) in self.0.values() {
+        for ReadsOfTable { shape, filters, .. } in self.0.values() {
             let (bytes, whole) = (filters.iter().map(sizes::of_filter).sum(), Filter::default());
             let fits = max_bytes.checked_sub(bytes).inspect(|left| max_bytes = *left).is_some();
             for filter in filters.iter().filter(|_| fits).chain((!fits).then_some(&whole)) {
@@ -259,7 +299,7 @@ impl Transaction {
         keys: &[Key],
     ) -> Result<Vec<Option<Row>>> {
         self.ready_snapshot_for(&[table.id]).await?;
-        keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
+        keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key), false));
         self.fetch(table, keys, |slice| self.view_of(slice, table.id)).await
     }
 
@@ -297,7 +337,7 @@ impl Transaction {
         }
         self.ready_to_scan(table, filter).await?;
         self.ready_snapshot_for(&[table.id]).await?;
-        self.note_read(table, filter);
+        self.note_read(table, filter, false);
         let slices = self.council().map().layout.slices_for_filter(table, filter);
         let scan = |slice| {
             (
@@ -326,12 +366,20 @@ impl Transaction {
     /// Readies a query that reads no more than `reads`. It sees the changes of earlier statements
     /// only.
     pub async fn view(&mut self, reads: &[(Arc<TableShape>, Filter)]) -> Result<ReadView> {
+        self.view_noting(reads, false).await
+    }
+
+    pub(super) async fn view_noting(
+        &mut self,
+        reads: &[(Arc<TableShape>, Filter)],
+        is_search: bool,
+    ) -> Result<ReadView> {
         for (table, filter) in reads {
             self.ready_to_scan(table, filter).await?;
         }
         let tables = Vec::from_iter(reads.iter().map(|(table, _)| table.id));
         self.ready_snapshot_for(&tables).await?;
-        reads.iter().for_each(|(table, filter)| self.note_read(table, filter));
+        reads.iter().for_each(|(table, filter)| self.note_read(table, filter, is_search));
         Ok(self.view_before(self.writes.statement_began(), None, &tables))
     }
 
@@ -412,19 +460,24 @@ impl Transaction {
         ReadView { holds_locks, snapshot: self.snapshot(), own, outcomes, earlier }
     }
 
-    fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
+    fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter, is_search: bool) {
         if table.as_of.is_none() && !self.note_source(table, filter) {
             let shown =
                 if self.sources.tests_keys_of(table.id) { Learned::Keys } else { Learned::Rows };
-            self.note_unless_locked(shown, table, filter);
+            self.note_unless_locked((shown, is_search), table, filter);
         }
     }
 
     pub(super) fn note_plain_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
-        self.note_unless_locked(Learned::Rows, table, filter);
+        self.note_unless_locked((Learned::Rows, false), table, filter);
     }
 
-    fn note_unless_locked(&mut self, shown: Learned, table: &Arc<TableShape>, filter: &Filter) {
+    fn note_unless_locked(
+        &mut self,
+        shown: (Learned, bool),
+        table: &Arc<TableShape>,
+        filter: &Filter,
+    ) {
         // A lock keeps rows as they were when it was taken, which may be after a pinned snapshot.
         let is_safe = match self.snapshot.is_pinned() {
             true => self.definitions.is_private(table.id),
@@ -440,10 +493,12 @@ impl Transaction {
     }
 
     pub(super) async fn check_reads(&mut self, upto: Timestamp) -> Result<()> {
+        let deadline = Instant::now() + MAX_SEARCH_TIME;
         let mut checked = self.check_unchanged(&self.reads, self.snapshot(), upto).await;
         let mut rest = None;
         while let Err(TransactionError::Conflict { table }) = checked
-            && Box::pin(self.has_same_keys(table, upto)).await?
+            && (Box::pin(self.has_same_keys(table, upto)).await?
+                || Box::pin(self.has_same_findings(table, upto, deadline)).await?)
         {
             let rest = rest.get_or_insert_with(|| Reads(self.reads.0.clone()));
             rest.remove(table);
@@ -453,6 +508,22 @@ impl Transaction {
             self.sources.were_overwritten |= self.avoidable_reads().contains(table);
         }
         checked
+    }
+
+    /// Whether only searches have read the table's changed rows, and they still find nothing.
+    async fn has_same_findings(
+        &self,
+        table: TableId,
+        upto: Timestamp,
+        deadline: Instant,
+    ) -> Result<bool> {
+        let others = self.searches.as_ref().and_then(|_| self.reads.besides_searches(table));
+        let Some(others) = others else { return Ok(false) };
+        match self.check_unchanged(&others, self.snapshot(), upto).await {
+            Ok(()) => Ok(self.searches_hold(table, upto, deadline).await),
+            Err(TransactionError::Conflict { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     /// Whether it has only tested keys of the table, and would find the same at `upto`.

@@ -16,7 +16,7 @@ use understudy_placement::{
 };
 use understudy_rows::TableId;
 
-use crate::protocol::{Blocker, Finding, LockOrder, Waiter};
+use crate::protocol::{Blocker, Finding, ListingId, LockOrder, Waiter};
 
 /// A wait that has not been reported again for this long is over, or its bulk writer is dead.
 const WAIT_EXPIRY: Duration = Duration::from_secs(5);
@@ -60,6 +60,8 @@ pub struct ActiveTransaction {
     pub listed_changes: Arc<[CatalogChange]>,
     /// How many listings of each gateway have asked for those, and may be relying on them.
     pub showings: BTreeMap<NodeId, u64>,
+    /// The listings that have it [on trial](super::sparing). `None` once it accepts no more.
+    pub trials: Option<BTreeSet<(NodeId, ListingId)>>,
 }
 
 impl ActiveTransaction {
@@ -140,6 +142,7 @@ impl Registry {
             findings: Vec::new(),
             listed_changes: Arc::default(),
             showings: BTreeMap::new(),
+            trials: Some(BTreeSet::new()),
             bulk_inserts: BTreeMap::new(),
         };
         self.open.insert(sequence, active);

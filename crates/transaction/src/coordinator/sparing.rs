@@ -8,20 +8,27 @@
 //! A holder counts how often it has shown its present changes to each gateway. It can be backdated
 //! with others only if the gateway then finds just as many listings that hold. So a listing that
 //! was not kept, or was lost with its gateway, rules that out.
+//!
+//! Any of the spared holders may commit, so a query must hold for each combination of them. Where
+//! those would be too many, a listing spares them only *on trial*. Such a holder must ask for a
+//! place among the spared when it is about to commit. Few do so at once, and those that have ended
+//! are known either to count or not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use understudy_council::{CatalogChange, CatalogView};
+use understudy_council::{CatalogChange, CatalogView, CouncilError};
 use understudy_host::{Service, probe};
-use understudy_placement::{NodeId, TransactionId};
+use understudy_placement::{NodeId, Timestamp, TransactionId};
 
 use super::listings::{Query, all_hold};
+use super::registry::ActiveTransaction;
 use super::{Coordinator, Transaction};
-use crate::protocol::GatewayRequest;
+use crate::protocol::{GatewayRequest, ListingId};
 
 /// Any of the spared transactions may commit, so a query is run for each combination of them.
 const MAX_SPARED: usize = 4;
@@ -33,25 +40,37 @@ const MAX_WAIT_FOR_LISTINGS: Duration = Duration::from_secs(10);
 const MAX_KEPT: usize = 256;
 const MAX_KEPT_BYTES: usize = 16 << 20;
 const RESERVATION_CHECK_GAP: Duration = Duration::from_secs(1);
+const PLACE_CHECK_GAP: Duration = Duration::from_millis(10);
 
 type Changes = Arc<[CatalogChange]>;
-type Spared = BTreeMap<TransactionId, Changes>;
+
+/// The holders that a listing has left their reservations.
+#[derive(Clone, Default)]
+struct Spared {
+    /// The queries hold whichever of these commit.
+    placed: BTreeMap<TransactionId, Changes>,
+    /// What those that have given up their places have committed before the listing.
+    backdated: Vec<CatalogChange>,
+    on_trial: BTreeSet<TransactionId>,
+}
 
 /// Queries of the catalog that were declared together, while others held reservations.
 pub(super) struct KeptListing {
+    id: ListingId,
     queries: Vec<Query>,
     bytes: usize,
+    at: Timestamp,
     committed: CatalogView,
     holders: BTreeSet<TransactionId>,
-    /// The queries hold whichever of these commit. It is locked from before the holders are asked.
+    /// It is locked from before the holders are asked.
     spared: tokio::sync::Mutex<Spared>,
 }
 
 impl KeptListing {
     /// Whether the queries hold if `changes` are committed, with any of those of `others`.
     async fn holds_with(&self, changes: &[CatalogChange], others: &Spared) -> bool {
-        let mut combinations = vec![changes.to_vec()];
-        for other in others.values() {
+        let mut combinations = vec![[changes, &others.backdated].concat()];
+        for other in others.placed.values() {
             let more = Vec::from_iter(combinations.iter().map(|it| [&it[..], other].concat()));
             combinations.extend(more);
         }
@@ -88,47 +107,77 @@ impl Transaction {
             self.backdating.is_ruled_out = answers.contains(&false);
         }
     }
+
+    /// Asks for its place in each listing that has it on trial. Its changes must be final, and
+    /// published.
+    pub(super) async fn end_trials(&mut self) {
+        let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
+        // It stays so if this is cut short.
+        let was_ruled_out = std::mem::replace(&mut self.backdating.is_ruled_out, true);
+        // The first round may have to wait for places. Listings go on taking it on trial meanwhile.
+        for next in [Some(BTreeSet::new()), None] {
+            let take = |active: &mut ActiveTransaction| std::mem::replace(&mut active.trials, next);
+            let Some(trials) = coordinator.registry().update(id, take) else { return };
+            // All holders ask in one order, lest each wait for a place that another is keeping.
+            for (gateway, listing) in trials.unwrap_or_default() {
+                if !coordinator.ask_for_place(gateway, listing, id).await {
+                    return;
+                }
+            }
+        }
+        self.backdating.is_ruled_out = was_ruled_out;
+    }
 }
 
 impl Coordinator {
-    /// Those of `holders` whose changes alter no query's answer, whichever of them commit. The
-    /// queries take at most `bytes`.
+    /// Those of `holders` that cannot be backdated so as to alter a query's answer. The queries
+    /// take at most `bytes`, and `committed` is the catalog at `at`.
     pub(super) async fn unnoticed(
         &self,
         holders: &BTreeSet<TransactionId>,
         (queries, bytes): (&[Query], usize),
-        committed: &CatalogView,
+        (committed, at): (&CatalogView, Timestamp),
     ) -> BTreeSet<TransactionId> {
         if holders.is_empty() {
             return BTreeSet::new();
         }
+        let number = self.0.next_listing.fetch_add(1, Ordering::Relaxed);
+        let id = ListingId(self.registry().process().1, number);
         let listing = Arc::new(KeptListing {
+            id,
             queries: queries.to_vec(),
             bytes,
+            at,
             committed: committed.clone(),
             holders: holders.clone(),
             spared: Default::default(),
         });
         let mut spared = listing.spared.lock().await;
-        self.keep(listing.clone());
-        let all_changes = join_all(holders.iter().map(|&holder| self.changes_of(holder))).await;
-        for (&holder, changes) in holders.iter().zip(all_changes) {
-            if let Some(changes) = changes.filter(|_| spared.len() < MAX_SPARED)
+        let trial = (self.keep(listing.clone()) && holders.len() > MAX_SPARED).then_some(id);
+        let shown = join_all(holders.iter().map(|&holder| self.changes_of(holder, trial))).await;
+        for (&holder, shown) in holders.iter().zip(shown) {
+            let Some((changes, is_on_trial)) = shown else { continue };
+            if is_on_trial {
+                // One that is noticed even by itself had better learn of that before its commit.
+                if listing.holds_with(&changes, &Spared::default()).await {
+                    spared.on_trial.insert(holder);
+                }
+            } else if spared.placed.len() < MAX_SPARED
                 && listing.holds_with(&changes, &spared).await
             {
                 probe!("transaction: a listing spares a reservation");
-                spared.insert(holder, changes);
+                spared.placed.insert(holder, changes);
             }
         }
-        spared.keys().copied().collect()
+        spared.placed.keys().chain(&spared.on_trial).copied().collect()
     }
 
-    /// Keeps a listing, if there is room, until its holders' reservations have ended.
-    fn keep(&self, listing: Arc<KeptListing>) {
+    /// Keeps a listing until its holders' reservations have ended. False if there is no room.
+    fn keep(&self, listing: Arc<KeptListing>) -> bool {
         let mut kept = self.0.kept_listings.lock();
         let bytes: usize = kept.iter().chain([&listing]).map(|it| it.bytes).sum();
         if kept.len() == MAX_KEPT || bytes > MAX_KEPT_BYTES {
-            return;
+            return false;
         }
         kept.push(listing.clone());
         let coordinator = self.clone();
@@ -138,24 +187,85 @@ impl Coordinator {
             }
             coordinator.0.kept_listings.lock().retain(|it| !Arc::ptr_eq(it, &listing));
         });
+        true
     }
 
-    async fn changes_of(&self, holder: TransactionId) -> Option<Changes> {
+    async fn changes_of(
+        &self,
+        holder: TransactionId,
+        trial: Option<ListingId>,
+    ) -> Option<(Changes, bool)> {
         let gateway = holder.gateway.into();
         if self.host().node == gateway {
-            return self.show_changes(holder, gateway);
+            return self.show_changes(holder, gateway, trial);
         }
-        let question = GatewayRequest::ListedChanges(holder);
+        let question = GatewayRequest::ListedChanges(holder, trial);
         let asking = self.host().call(gateway, Service::Coordinator, &question);
         timeout(MAX_WAIT_FOR_CHANGES, asking).await.ok()?.ok()?
     }
 
-    /// `None` if the transaction is over.
-    pub(super) fn show_changes(&self, holder: TransactionId, to: NodeId) -> Option<Changes> {
+    /// The changes, and whether the trial is accepted. `None` if the transaction is over.
+    pub(super) fn show_changes(
+        &self,
+        holder: TransactionId,
+        to: NodeId,
+        trial: Option<ListingId>,
+    ) -> Option<(Changes, bool)> {
         self.registry().update(holder, |active| {
-            *active.showings.entry(to).or_default() += 1;
-            active.listed_changes.clone()
+            let accepted = active.trials.as_mut().zip(trial).map(|(all, it)| all.insert((to, it)));
+            if accepted.is_none() {
+                *active.showings.entry(to).or_default() += 1;
+            }
+            (active.listed_changes.clone(), accepted.is_some())
         })
+    }
+
+    async fn ask_for_place(&self, gateway: NodeId, id: ListingId, holder: TransactionId) -> bool {
+        let asking = async {
+            if self.host().node == gateway {
+                return self.give_place(id, holder).await;
+            }
+            let question = GatewayRequest::EndTrial(id, holder);
+            self.host().call(gateway, Service::Coordinator, &question).await.unwrap_or(false)
+        };
+        timeout(MAX_WAIT_FOR_LISTINGS, asking).await.unwrap_or(false)
+    }
+
+    /// Ends a holder's trial, and says whether the listing now spares it.
+    pub(super) async fn give_place(&self, id: ListingId, holder: TransactionId) -> bool {
+        let listing = self.0.kept_listings.lock().iter().find(|it| it.id == id).cloned();
+        let Some(listing) = listing else { return false };
+        let placing = async {
+            let mut spared = loop {
+                let mut spared = listing.spared.lock().await;
+                self.free_places(&mut spared, listing.at).await.ok()?;
+                if spared.placed.len() < MAX_SPARED {
+                    break spared;
+                }
+                drop(spared);
+                sleep(PLACE_CHECK_GAP).await;
+            };
+            let (changes, _) = self.changes_of(holder, None).await?;
+            (spared.on_trial.remove(&holder) && listing.holds_with(&changes, &spared).await)
+                .then(|| spared.placed.insert(holder, changes))
+        };
+        matches!(timeout(MAX_WAIT_FOR_LISTINGS, placing).await, Ok(Some(_)))
+    }
+
+    /// Takes out those whose reservations have ended, and keeps what they committed before `at`.
+    async fn free_places(&self, spared: &mut Spared, at: Timestamp) -> Result<(), CouncilError> {
+        let council = self.council();
+        let ended = spared.placed.keys().copied().filter(|&it| !council.has_reservation(it));
+        let ended = Vec::from_iter(ended);
+        if !ended.is_empty() {
+            council.timestamp().await?;
+            let catalog = council.catalog_at(at)?;
+            for changes in ended.iter().filter_map(|holder| spared.placed.remove(holder)) {
+                let made = changes.iter().filter(|it| catalog.get(&it.key) == it.entry.as_ref());
+                spared.backdated.extend(made.cloned());
+            }
+        }
+        Ok(())
     }
 
     async fn ask_to_spare_again(&self, gateway: NodeId, holder: TransactionId) -> Option<u64> {
@@ -176,13 +286,13 @@ impl Coordinator {
         for listing in kept.iter().filter(|it| it.holders.contains(&holder)) {
             let mut spared = listing.spared.lock().await;
             let mut others = spared.clone();
-            let Some(shown) = others.remove(&holder) else { continue };
-            let Some(changes) = self.changes_of(holder).await else { break };
+            let Some(shown) = others.placed.remove(&holder) else { continue };
+            let Some((changes, _)) = self.changes_of(holder, None).await else { break };
             if changes != shown {
                 if !listing.holds_with(&changes, &others).await {
                     break;
                 }
-                spared.insert(holder, changes);
+                spared.placed.insert(holder, changes);
                 count += 1;
             }
         }

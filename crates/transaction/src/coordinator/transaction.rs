@@ -13,6 +13,7 @@ use super::locking::Locks;
 use super::participants::Participants;
 use super::provisional::Provisional;
 use super::reading::Reads;
+use super::searches::Searches;
 use super::snapshot::Snapshot;
 use super::sources::Sources;
 use super::writing::{Findings, Writes};
@@ -41,6 +42,8 @@ pub struct Transaction {
     pub(super) catalog: Catalog,
     pub(super) definitions: Definitions,
     pub(super) listings: Listings,
+    /// `None` once it has made one that cannot be run again.
+    pub(super) searches: Option<Searches>,
     pub(super) backdating: Backdating,
     /// It has asked the council for a timestamp at which to validate its reads.
     pub(super) has_early_stamp: bool,
@@ -64,6 +67,7 @@ impl Transaction {
             catalog: Catalog::default(),
             definitions: Definitions::default(),
             listings: Listings::default(),
+            searches: Some(Searches::default()),
             backdating: Backdating::default(),
             has_early_stamp: false,
         }

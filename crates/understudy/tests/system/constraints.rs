@@ -446,3 +446,47 @@ async fn a_new_reference_conflicts_only_over_what_its_transaction_has_learned_of
         }
     }
 }
+
+#[tokio::test]
+async fn a_check_conflicts_only_with_changes_that_would_have_failed_it() {
+    let system = System::start(&["--workers", "2"]);
+    let (till, office) = (system.connect().await, system.connect().await);
+    let tables = "DROP TABLE IF EXISTS sale, customer;
+        CREATE TABLE customer (id int PRIMARY KEY, email text, card numeric UNIQUE);
+        CREATE UNIQUE INDEX ON customer (lower(email));
+        CREATE TABLE sale (card numeric REFERENCES customer (card));
+        INSERT INTO customer VALUES (0, 'old', 0)";
+    let (ann, bob, namesake) = (
+        "INSERT INTO customer VALUES (1, 'ann', 1)",
+        "INSERT INTO customer VALUES (2, 'bob', 2)",
+        "INSERT INTO customer VALUES (2, 'ANN', 2)",
+    );
+    let sale = "INSERT INTO sale VALUES (0)";
+    for (ours, theirs, commits) in [
+        (ann, bob, true),
+        (ann, namesake, false),
+        (ann, "INSERT INTO customer VALUES (2, 'bob', 1.0)", false),
+        (&format!("{ann}; SELECT FROM customer WHERE id = 3"), bob, true),
+        (&format!("{ann}; SELECT FROM customer WHERE id = 2"), bob, false),
+        (&format!("SELECT FROM customer WHERE id = 2; {ann}"), bob, false),
+        (&format!("{ann}; DELETE FROM customer WHERE id = 1"), namesake, false),
+        (&format!("SAVEPOINT p; {ann}; ROLLBACK TO p; {sale}"), namesake, false),
+        (&format!("{ann}; {sale}"), "UPDATE customer SET email = 'new' WHERE id = 0", true),
+        (sale, "UPDATE customer SET card = 5 WHERE id = 0", false),
+        ("DELETE FROM customer WHERE id = 0", sale, false),
+    ] {
+        // A check that is run again has only a second, which a busy machine may not give it.
+        let mut outcome = Ok(());
+        for _ in 0..if commits { 20 } else { 1 } {
+            rows(&office, tables).await;
+            rows(&till, &format!("BEGIN; {ours}")).await;
+            rows(&office, theirs).await;
+            outcome = till.batch_execute("COMMIT").await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        let state = outcome.err().map(|error| error.code().unwrap().code().to_owned());
+        assert_eq!(state.as_deref(), (!commits).then_some("40001"), "{ours} beside {theirs}");
+    }
+}

@@ -302,3 +302,35 @@ async fn no_listing_shows_another_sessions_temporary_table_appear_out_of_order()
     assert_eq!(rows(&other, listing).await, before);
     assert_eq!(rows(&maker, listing).await, ["scratch"]);
 }
+
+#[tokio::test]
+async fn a_listing_spares_any_number_of_copies_unless_together_they_would_change_it() {
+    let (_system, [other, copiers @ ..]) = start::<11>().await;
+    rows(&other, TABLES).await;
+    let count = "SELECT count(*) = 7 FROM pg_class WHERE relname LIKE 'counted%'";
+    for (name, expected) in [("ignored", 10), ("counted", 6)] {
+        for (nth, copier) in copiers.iter().enumerate() {
+            rows(copier, &format!("BEGIN; CREATE TABLE new{nth} AS TABLE source")).await;
+        }
+        rows(&other, "UPDATE source SET v = v + 1").await;
+        rows(&other, count).await;
+        for (nth, copier) in copiers.iter().enumerate() {
+            rows(copier, &format!("ALTER TABLE new{nth} RENAME TO {name}{nth}")).await;
+        }
+        let told = join_all(copiers.iter().map(|copier| outcome(copier, "COMMIT"))).await;
+        assert_eq!(told.iter().filter(|it| *it == "ok").count(), expected, "{told:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_lone_definition_is_run_again_in_the_extended_protocol_too() {
+    let (_system, clients) = start::<4>().await;
+    rows(&clients[0], TABLES).await;
+    // Each conflict lets another of the four commit, so none runs out of attempts.
+    for _ in 0..20 {
+        let comment = async |(nth, client): (usize, &Client)| {
+            client.execute(&format!("COMMENT ON TABLE source IS '{nth}'"), &[]).await.unwrap()
+        };
+        join_all(clients.iter().enumerate().map(comment)).await;
+    }
+}

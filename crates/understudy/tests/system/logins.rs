@@ -186,6 +186,12 @@ impl Secured {
 
     /// The salt that a gateway offers to somebody who claims to be `user`.
     fn salt(&self, gateway: u16, user: &str) -> String {
+        let challenge = self.begin_login(gateway, user)("p", FIRST_OF_SCRAM);
+        challenge.split_once(",s=").expect(&challenge).1.to_owned()
+    }
+
+    /// Names the user, and gives a function that sends a message and returns the answer.
+    fn begin_login(&self, gateway: u16, user: &str) -> impl FnMut(&str, &str) -> String {
         let mut socket = TcpStream::connect(("127.0.0.1", self.system.port + gateway)).unwrap();
         socket.write_all(&TLS_REQUEST).unwrap();
         socket.read_exact(&mut [0]).unwrap();
@@ -209,7 +215,7 @@ impl Secured {
             "127.0.0.1".try_into().unwrap(),
         );
         let mut stream = rustls::StreamOwned::new(client.unwrap(), socket);
-        let mut exchange = |tag: &str, body: &str| {
+        let mut exchange = move |tag: &str, body: &str| {
             let length = (body.len() as u32 + 4).to_be_bytes();
             stream.write_all(&[tag.as_bytes(), &length, body.as_bytes()].concat()).unwrap();
             let mut head = [0; 5];
@@ -220,11 +226,11 @@ impl Secured {
             String::from_utf8_lossy(&answer).into_owned()
         };
         exchange("", &format!("\0\x03\0\0user\0{user}\0\0"));
-        let challenge = exchange("p", "SCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x");
-        challenge.split_once(",s=").expect(&challenge).1.to_owned()
+        exchange
     }
 }
 
+const FIRST_OF_SCRAM: &str = "SCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x";
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 
 fn open(port: u16, opening: &[u8]) -> TcpStream {
@@ -255,6 +261,18 @@ fn sockets_that_never_log_in_make_way_for_those_that_do() {
             succeed(&mut secured.curl(&format!("understudy:{}", secured.password())));
         }
     }
+}
+
+#[test]
+fn a_flood_from_the_same_address_spares_the_login_of_the_administrator() {
+    crate::support::allow_many_sockets();
+    let secured = Secured::start("--set=login_timeout=1h");
+    let mut login = secured.begin_login(0, "understudy");
+    let flood: Vec<_> = (0..2_048 + 50).map(|_| open(secured.system.port, &[22])).collect();
+    eventually("those past the cap are closed", || {
+        flood.iter().filter(|it| is_closed(it)).count() >= 50
+    });
+    assert!(login("p", FIRST_OF_SCRAM).contains(",s="));
 }
 
 /// All that the other end says before it closes the connection.

@@ -11,6 +11,7 @@
 //! few. While slices are down, a foreign key's is also limited to the references that were written.
 
 mod referred;
+mod repeatable;
 mod search;
 mod table_change;
 

@@ -14,6 +14,7 @@ use understudy_rows::{ColumnId, Value, array_of};
 use understudy_transaction::ReadsFor;
 use understudy_values::{Result, SqlError, SqlType};
 
+use super::repeatable::run_repeatable;
 use super::table_change::{Event, MAX_VALUES, TableChange, can_be_bounded};
 use super::{redact_detail, write_for_checks};
 use crate::catalog::{ForeignKey, Index, Oid, Table};
@@ -446,12 +447,15 @@ pub(super) async fn all_values(
     context: &mut StatementContext<'_>,
     statement: Statement,
 ) -> Result<Vec<Value>> {
-    let purpose = statement.purpose;
+    let (purpose, is_repeatable) = (statement.purpose, statement.transitions.is_empty());
     let (_, Some(ExecutionPath::Query(query))) = plan_internal(context, statement).await? else {
         return Err(SqlError::internal("a search for violations is not a query"));
     };
     let purpose = context.transaction.read_for(purpose);
-    let batches: Vec<_> = run_query(context, query.as_custom(), None).await?.try_collect().await?;
+    let batches: Vec<_> = match is_repeatable {
+        true => run_repeatable(context, query.as_custom()).await?,
+        false => run_query(context, query.as_custom(), None).await?.try_collect().await?,
+    };
     context.transaction.read_for(purpose);
     let values = batches.iter().map(|batch| values_of(batch.column(0)));
     Ok(values.collect::<Result<Vec<_>>>()?.concat())

@@ -274,6 +274,7 @@ impl Transaction {
     pub async fn retry_from(&mut self, savepoint: &Savepoint) -> Result<()> {
         self.definitions.are_fresh |= !Arc::ptr_eq(&self.catalog.own, &savepoint.catalog);
         self.catalog.own = savepoint.catalog.clone();
+        self.forget_searches();
         self.writes.last_changes = savepoint.last_changes.clone();
         self.undo(savepoint.statement, None).await
     }
