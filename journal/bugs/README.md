@@ -90,6 +90,7 @@ issues](../../docs/known-issues.md).
 | what happened |
 | --- |
 | [Some statements could still draw a number twice](draws-escape-their-check.md) |
+| [A query or a cursor gave a number twice after `RESTART` or `setval`](query-draws-past-a-restart.md) |
 | [An importer saw older rows than its exporter had locked](importer-misses-locked-rows.md) |
 | [A lock failed for another table, and was granted after a savepoint](lock-checks-the-wrong-tables.md) |
 | [A view that was made anew still made a cycle with a writer](rebuilt-view-makes-a-cycle.md) |

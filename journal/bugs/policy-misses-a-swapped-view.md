@@ -13,7 +13,7 @@ removed entry was taken for a function's if the commit touched any function's na
 **Fix.** Only what is looked up while a policy or a restricted view is being bound is compared, and
 that includes names. A name may pass to a view of the same text, owner and options, over views that
 are alike too, since that is how dbt builds a model again. A dropped function gives a
-[notice](revocation-is-lost-with-a-drop.md) of its own.
+[remark](revocation-is-lost-with-a-drop.md) of its own.
 
 **Test.** `a_restriction_heeds_just_the_names_and_views_that_it_uses`. The earlier ones replaced
 views only in place.

@@ -9,7 +9,7 @@ reading `t`. So it was for a schema's `USAGE`, a new policy and a narrowed view.
 **Cause.** A dropped object keeps its last committed rules, and a commit has only the final value of
 each entry, which was its removal.
 
-**Fix.** The drop adds a *notice* to the commit for each rule that the transaction had changed.
+**Fix.** The drop adds a *remark* to the commit for each rule that the transaction had changed.
 Followers of the catalog take it as that rule's last value. It leaves no entry, so nothing needs
 sweeping, and no stored type has changed.
 

@@ -11,6 +11,7 @@ use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 use crate::interrupt::Interrupt;
 use crate::open_rows::Watch;
 use crate::plan::Plan;
+use crate::sequences::RowDraws;
 
 pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -33,6 +34,8 @@ pub struct Rows {
     pub(crate) watch: Option<Arc<Watch>>,
     /// Present if the rows are taken from a cursor.
     pub(crate) delivery: Option<Delivery>,
+    /// Present for a query that calls `nextval`.
+    pub(crate) draws: Option<RowDraws>,
 }
 
 /// Tells a cursor if rows that were taken from it are dropped on their way to the client.
@@ -84,6 +87,12 @@ impl Rows {
     /// given them.
     pub fn check(&self, rows: &RecordBatch, count: usize) -> Result<()> {
         self.watch.as_ref().map_or(Ok(()), |watch| watch.check(&rows.slice(0, count)))
+    }
+
+    /// For rows that were left open, before the client is given more of them.
+    pub async fn check_resumed(&mut self) -> Result<()> {
+        let Some(draws) = &self.draws else { return Ok(()) };
+        self.interrupt.guard(draws.check_again()).await
     }
 
     /// Waits for the first rows, and keeps them. An error in their place is kept too, unless the

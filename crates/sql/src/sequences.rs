@@ -28,7 +28,7 @@ use understudy_transaction::{
 };
 use understudy_values::{Result, SqlError, SqlState};
 
-use crate::catalog::{self, Oid, Relation, SequenceDefinition};
+use crate::catalog::{self, Entries, Oid, Relation, SequenceDefinition};
 use crate::error::failed;
 
 pub const COUNTERS: &str = "counter/";
@@ -81,9 +81,11 @@ struct Lease {
 /// What one statement has drawn from leases.
 #[derive(Default)]
 pub struct Draws {
-    /// For each counter and origin, the last value and the increment.
-    last: HashMap<(Oid, u64), (i64, i64)>,
+    /// For each counter and origin, its sequence, the last value and the increment.
+    last: HashMap<(Oid, u64), (Oid, i64, i64)>,
     count: u64,
+    /// The count at the latest check.
+    checked: u64,
     /// Those of the queries that are still open, and that may draw during later statements.
     followers: Vec<Weak<Mutex<Draws>>>,
     /// If it is set, draws that other plans make are left out.
@@ -107,27 +109,52 @@ impl Draws {
 
     pub fn clear(&mut self) {
         self.last.clear();
-        self.count = 0;
+        (self.count, self.checked) = (0, 0);
     }
 
     /// A copy that is told of later draws, and that later statements do not clear.
     pub fn follow(&mut self, only: Option<Drawer>) -> Arc<Mutex<Draws>> {
-        let copy =
-            Draws { last: self.last.clone(), count: self.count, followers: Vec::new(), only };
+        let copy = Draws { last: self.last.clone(), count: self.count, only, ..Draws::default() };
         let copy = Arc::new(Mutex::new(copy));
         self.followers.retain(|follower| follower.strong_count() > 0);
         self.followers.push(Arc::downgrade(&copy));
         copy
     }
 
-    /// For a session that sets the counter itself, and must not fail for that.
-    fn forget(&mut self, counter: Oid) {
-        self.change(|draws| draws.last.retain(|(drawn_from, _), _| *drawn_from != counter));
+    /// For a plan that sets the counter itself, and must not fail for that.
+    fn forget(&mut self, counter: Oid, drawer: Option<&Drawer>) {
+        self.change(drawer, |draws| draws.last.retain(|(from, _), _| *from != counter));
     }
 
-    fn change(&mut self, change: impl Fn(&mut Draws)) {
+    /// Changes each record that answers for the plan's draws.
+    fn change(&mut self, drawer: Option<&Drawer>, change: impl Fn(&mut Draws)) {
         change(self);
-        self.followers.iter().filter_map(Weak::upgrade).for_each(|it| change(&mut it.lock()));
+        for follower in self.followers.iter().filter_map(Weak::upgrade) {
+            let mut follower = follower.lock();
+            if follower.only.is_none() || follower.only.as_ref() == drawer {
+                change(&mut follower);
+            }
+        }
+    }
+}
+
+/// The draws behind some rows. A query draws ahead of the rows that its client has asked for.
+#[derive(Clone)]
+pub struct RowDraws {
+    pub counters: Arc<Counters>,
+    pub draws: Arc<Mutex<Draws>>,
+}
+
+impl RowDraws {
+    /// Call it before new rows are handed on.
+    pub async fn check(&self) -> Result<()> {
+        self.counters.check(&self.draws, DrawnFor::Result).await
+    }
+
+    /// Call it before the first rows of a later request, even if they have been checked.
+    pub async fn check_again(&self) -> Result<()> {
+        self.draws.lock().checked = 0;
+        Box::pin(self.check()).await
     }
 }
 
@@ -150,6 +177,12 @@ pub struct Sequence {
 
 fn key(counter: Oid) -> String {
     format!("{COUNTERS}{}", counter.0)
+}
+
+/// The counter that a `RESTART` has put in the place of this one, if any has.
+fn successor_of(counter: Oid, sequence: Oid, latest: &impl Entries) -> Result<Option<Oid>> {
+    let relation = latest.decoded::<Relation>(catalog::relation_key(sequence))?;
+    Ok(relation.and_then(|it| Some(it.sequence()?.counter)).filter(|&newest| newest != counter))
 }
 
 fn store(transaction: &mut Transaction, counter: Oid, origin: Origin) {
@@ -254,11 +287,7 @@ impl Counters {
                 {
                     lease.left = 0..0;
                 }
-                let entry = latest.get(&catalog::relation_key(sequence.oid));
-                let relation =
-                    entry.map(|it| catalog::decode::<Relation>(&it.value)).transpose()?;
-                let newest = relation.and_then(|it| Some(it.sequence()?.counter));
-                lease.successor = newest.filter(|&newest| newest != counter);
+                lease.successor = successor_of(counter, sequence.oid, &latest)?;
                 lease.checked = Some(latest.version());
             }
             match lease.successor {
@@ -284,33 +313,36 @@ impl Counters {
         let value = sequence.within_bounds(value)?;
         lease.left.start += 1;
         if !lease.is_private {
-            let drawn = (value, sequence.definition.increment);
-            draws.lock().change(|draws| {
-                if draws.only.is_none() || draws.only.as_ref() == drawer {
-                    draws.last.insert((counter, lease.origin.settings), drawn);
-                    draws.count += 1;
-                }
+            let drawn = (sequence.oid, value, sequence.definition.increment);
+            draws.lock().change(drawer, |draws| {
+                draws.last.insert((counter, lease.origin.settings), drawn);
+                draws.count += 1;
             });
         }
         Ok(value)
     }
 
-    /// Fails if a `setval` since the draws may lead to a second use of their numbers, and otherwise
-    /// forgets them. Call it before the client learns of them, since only a new timestamp shows
-    /// that their leases were in force.
+    /// Fails if a `setval` or a `RESTART` since the draws may lead to a second use of their
+    /// numbers. Call it before the client learns of them, since only a new timestamp shows that
+    /// their leases were in force. Only a query remembers them afterwards.
     pub async fn check(&self, draws: &Mutex<Draws>, purpose: DrawnFor) -> Result<()> {
-        let drawn = draws.lock().last.clone();
+        let (drawn, count, checked) = {
+            let draws = draws.lock();
+            (draws.last.clone(), draws.count, draws.checked)
+        };
         // A single number is as good as drawn when its request arrived.
-        if drawn.is_empty() || draws.lock().count <= u64::from(purpose == DrawnFor::Result) {
+        if drawn.is_empty() || count <= checked.max((purpose == DrawnFor::Result).into()) {
             return Ok(());
         }
         self.coordinator.timestamp().await.map_err(failed)?;
         let latest = self.coordinator.council().latest_catalog();
-        for (&(counter, settings), &(last, increment)) in &drawn {
-            let Some(entry) = latest.get(&key(counter)) else { continue };
+        for (&(counter, settings), &(sequence, last, increment)) in &drawn {
+            let successor = successor_of(counter, sequence, &latest)?;
+            let Some(entry) = latest.get(&key(successor.unwrap_or(counter))) else { continue };
             let origin = catalog::decode::<Origin>(&entry.value)?;
             let ahead = (origin.first - i128::from(last)) * i128::from(increment.signum());
-            if origin.settings > settings && (ahead <= 0 || purpose == DrawnFor::Table) {
+            let was_set = successor.is_some() || origin.settings > settings;
+            if was_set && (ahead <= 0 || purpose == DrawnFor::Table) {
                 // The query may still be running, and be in the middle of a `setval` of its own.
                 drop(self.lease(counter).lock_owned().await);
                 if draws.lock().last.contains_key(&(counter, settings)) {
@@ -321,7 +353,11 @@ impl Counters {
                 }
             }
         }
-        draws.lock().last.retain(|origin, last| drawn.get(origin) != Some(last));
+        let mut draws = draws.lock();
+        draws.checked = count;
+        if draws.only.is_none() {
+            draws.last.retain(|origin, last| drawn.get(origin) != Some(last));
+        }
         Ok(())
     }
 
@@ -368,6 +404,7 @@ impl Counters {
         first: i128,
         author: Author,
         draws: &Mutex<Draws>,
+        drawer: Option<&Drawer>,
     ) -> Result<()> {
         let (counter, mut lease) = self.current(sequence, Instant::now()).await?;
         if lease.is_private {
@@ -390,7 +427,7 @@ impl Counters {
                 conflicts += 1;
             }
         });
-        setting.await.map_err(SqlError::internal)?.map(|()| draws.lock().forget(counter))
+        setting.await.map_err(SqlError::internal)?.map(|()| draws.lock().forget(counter, drawer))
     }
 
     /// For a backup: an origin from which the sequence would go on without repeating any value that

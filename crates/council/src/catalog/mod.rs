@@ -66,12 +66,12 @@ impl CatalogChange {
     /// its value with the timestamp of its decision, little-endian, which the writer cannot know.
     pub const DATED: &str = "dated/";
 
-    /// A change whose key begins with this is a *notice* to those who follow the recent commits. It
+    /// A change whose key begins with this is a *remark* to those who follow the recent commits. It
     /// leaves no entry in the catalog.
-    pub const NOTICE: &str = "notice/";
+    pub const REMARK: &str = "remark/";
 
-    fn is_notice(&self) -> bool {
-        self.key.starts_with(Self::NOTICE)
+    fn is_remark(&self) -> bool {
+        self.key.starts_with(Self::REMARK)
     }
 
     /// Whether it concerns a reader of `key`. A key that ends in `*` stands for all that begin as
@@ -132,7 +132,7 @@ impl CatalogView {
         self.commits += 1;
         self.newest = commit.timestamp;
         let change = |change: &CatalogChange| {
-            let entry = change.entry.clone().filter(|_| !change.is_notice());
+            let entry = change.entry.clone().filter(|_| !change.is_remark());
             self.replace(&change.key, entry.map(|entry| (entry, commit.author)))
         };
         commit.changes.iter().map(change).collect()
@@ -257,7 +257,7 @@ impl Catalog {
         let later = self.recent.iter().rev().take_while(|commit| commit.timestamp > snapshot);
         let backdated = later.filter(|commit| commit.visible_from <= snapshot);
         let changes = backdated.flat_map(|commit| commit.changes.iter());
-        changes.filter(|change| !change.is_notice()).cloned().collect()
+        changes.filter(|change| !change.is_remark()).cloned().collect()
     }
 
     /// Fails if a change in `(snapshot, upto]` [affects](CatalogChange::affects) one of the keys.

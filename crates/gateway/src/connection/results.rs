@@ -24,11 +24,12 @@ pub struct Unsent {
     formats: Vec<Format>,
     /// The rest of the batch in which the client's last request ended.
     remainder: Option<RecordBatch>,
+    is_suspended: bool,
 }
 
 impl Unsent {
     pub fn new(rows: Rows, formats: Vec<Format>) -> Unsent {
-        Unsent { rows, formats, remainder: None }
+        Unsent { rows, formats, remainder: None, is_suspended: false }
     }
 }
 
@@ -85,6 +86,9 @@ impl Connection<'_> {
                 return Ok(None);
             };
             let count = (batch.num_rows() as u64).min(limit - sent) as usize;
+            if std::mem::take(&mut unsent.is_suspended) {
+                unsent.rows.check_resumed().await?;
+            }
             unsent.rows.check(&batch, count)?;
             // Arrow's view arrays can repeat one long value in many rows, so a batch may encode to
             // far more than it occupies. Memory is therefore reserved one row at a time.
@@ -112,6 +116,7 @@ impl Connection<'_> {
                 (count < batch.num_rows()).then(|| batch.slice(count, batch.num_rows() - count));
         }
         self.session.leave_open(&mut unsent.rows);
+        unsent.is_suspended = true;
         self.outbox.put(PortalSuspended::new())?;
         Ok(Some(unsent))
     }

@@ -51,8 +51,8 @@ pub fn changes_of_rules(commit: &[CatalogChange]) -> Vec<(&str, Option<&CatalogE
     };
     let has_rows = |change: &CatalogChange| change.entry.iter().any(|it| it.table.is_some());
     let rules = commit.iter().filter_map(|change| {
-        let noticed = change.key.strip_prefix(CatalogChange::NOTICE);
-        let key = noticed.or_else(|| (!has_rows(change) && counts(change)).then_some(&change.key));
+        let remarked = change.key.strip_prefix(CatalogChange::REMARK);
+        let key = remarked.or_else(|| (!has_rows(change) && counts(change)).then_some(&change.key));
         Some((key?, change.entry.as_ref()))
     });
     rules.collect()
@@ -67,7 +67,7 @@ pub fn keep_last_rules(transaction: &mut Transaction, relation: &Relation) {
     }
     if relation.function().is_some() {
         // Its callers may now find another, so it counts as replaced.
-        return transaction.give_notice(&definition, None);
+        return transaction.add_remark(&definition, None);
     }
     let rights = Object::Relation(oid).key();
     for key in [definition, rights, RowSecurity::key(oid), ViewOptions::key(oid)] {
@@ -81,6 +81,6 @@ pub fn keep_last_rule(transaction: &mut Transaction, key: &str) {
     let last = catalog.peek(key);
     if last != catalog.committed(key) && last.is_none_or(|entry| entry.table.is_none()) {
         let last = last.cloned();
-        transaction.give_notice(key, last);
+        transaction.add_remark(key, last);
     }
 }

@@ -131,6 +131,7 @@ impl ClientState {
             to_watch: None,
             watch: None,
             delivery: None,
+            draws: None,
         }
     }
 

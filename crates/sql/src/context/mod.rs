@@ -28,7 +28,7 @@ use crate::plan::PlanCache;
 use crate::query::Query;
 use crate::results::Batches;
 use crate::scope::{Dependencies, Scope};
-use crate::sequences::{Drawer, DrawnFor};
+use crate::sequences::{Drawer, RowDraws};
 use crate::services::Services;
 use crate::syntax::Parsed;
 
@@ -176,15 +176,15 @@ impl StatementContext<'_> {
     /// Fails a query in place of any batch with numbers that a sequence will give again. A cursor
     /// may never be read to its end, so one check there would not do. Without `only`, it
     /// answers for all that the session draws while it is open.
-    pub fn with_draws_checked(&self, rows: Batches, only: Option<Drawer>) -> Batches {
+    pub fn with_draws_checked(&self, rows: Batches, only: Option<Drawer>) -> (Batches, RowDraws) {
         let draws = self.client.moments.draws.lock().follow(only);
-        let query = (rows, self.services.counters().clone(), draws);
-        futures::stream::try_unfold(query, |(mut rows, counters, draws)| async move {
+        let draws = RowDraws { counters: self.services.counters().clone(), draws };
+        let next = |(mut rows, draws): (Batches, RowDraws)| async move {
             let batch = rows.next().await.transpose()?;
-            counters.check(&draws, DrawnFor::Result).await?;
-            Ok(batch.map(|batch| (batch, (rows, counters, draws))))
-        })
-        .boxed()
+            draws.check().await?;
+            Ok(batch.map(|batch| (batch, (rows, draws))))
+        };
+        (futures::stream::try_unfold((rows, draws.clone()), next).boxed(), draws)
     }
 
     /// Locks all of a table's rows. A temporary table needs no lock, since no other session can use

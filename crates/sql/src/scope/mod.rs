@@ -130,7 +130,7 @@ pub struct Dependencies {
     /// Whether it makes a call that must come at its proper time, such as one of `setval`. For
     /// `nextval` any time will do, since sequences promise no order.
     pub has_effects: bool,
-    /// Present if it calls `nextval`.
+    /// Present if it calls `nextval` or `setval`.
     pub drawer: Option<Drawer>,
     pub volatile_reads: VolatileReads,
     /// The most that any view in it hides from its user.

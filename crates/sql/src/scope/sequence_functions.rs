@@ -102,7 +102,7 @@ impl Scope {
             return Err(SqlError::unsupported(format!("{name} here")));
         }
         self.notes.lock().uses_sequences = true;
-        let drawer = (name == "nextval")
+        let drawer = matches!(name, "nextval" | "setval")
             .then(|| self.notes.lock().dependencies.drawer.get_or_insert_default().clone());
         self.notes.lock().sequence_reads += usize::from(matches!(name, "currval" | "lastval"));
         let drawn_early = self.notes.lock().drawn_early.clone();
@@ -291,7 +291,13 @@ impl Caller {
         let next = i128::from(value) + if is_used { definition.increment.into() } else { 0 };
         let author = self.scope.identity.catalog_author();
         let draws = &self.scope.moments.draws;
-        wait_for(self.scope.services.counters().set(&sequence, next, author, draws))?;
+        wait_for(self.scope.services.counters().set(
+            &sequence,
+            next,
+            author,
+            draws,
+            self.drawer.as_ref(),
+        ))?;
         if is_used {
             self.scope.identity.last_values.lock().set(sequence.oid, value);
         }

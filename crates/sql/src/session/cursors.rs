@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::array::RecordBatch;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tokio::sync::Mutex;
 use understudy_budget::Charge;
 use understudy_query::{KeptOnDisk, Spool, UserId};
@@ -14,6 +14,7 @@ use understudy_values::{Result, ResultColumn, SqlError, SqlState, checkpoint};
 use super::Session;
 use crate::open_rows::Watch;
 use crate::results::{Batches, Delivery, Rows, Tag};
+use crate::sequences::RowDraws;
 use crate::statements::Response;
 
 /// Each holds a query open on the workers.
@@ -28,6 +29,7 @@ pub(super) struct Cursor {
     /// Shared with the answers to `FETCH`, which are read after the statement has returned.
     unread: Arc<Mutex<Unread>>,
     has_lost_rows: Arc<AtomicBool>,
+    draws: Option<RowDraws>,
     /// The rows that a held cursor has in memory, and on disk.
     _spooled: Option<(Arc<Charge>, KeptOnDisk)>,
 }
@@ -150,6 +152,7 @@ impl Session {
             columns: rows.columns,
             unread,
             has_lost_rows: Arc::default(),
+            draws: rows.draws.filter(|_| !is_held),
             _spooled: spooled,
         });
         Ok(())
@@ -175,9 +178,19 @@ impl Session {
             }))
         };
         let batches = futures::stream::try_unfold((cursor.unread.clone(), None, count), next);
+        let mut unchecked = cursor.draws.clone();
+        let batches = batches.and_then(move |batch| {
+            let unchecked = unchecked.take();
+            async move {
+                if let Some(draws) = unchecked {
+                    draws.check_again().await?;
+                }
+                Ok(batch)
+            }
+        });
         let rows = self.client.rows(cursor.columns.clone(), batches.boxed(), Tag::Counting(verb));
         let delivery = Some(Delivery::new(cursor.has_lost_rows.clone()));
-        Ok(Response::Rows(Rows { delivery, ..rows }))
+        Ok(Response::Rows(Rows { delivery, draws: cursor.draws.clone(), ..rows }))
     }
 
     /// `None` closes them all.

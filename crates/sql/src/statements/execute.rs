@@ -32,7 +32,7 @@ use crate::error::{failed, no_parameter};
 use crate::expression::Arguments;
 use crate::keyed::SerialSource;
 use crate::plan::{ExecutionPath, Plan, lock_of};
-use crate::results::{Batches, Tag, one_batch};
+use crate::results::{Batches, Rows, Tag, one_batch};
 use crate::scope::Dependencies;
 use crate::syntax::{Change, Command, Parsed};
 
@@ -149,11 +149,16 @@ pub async fn run_candidate(
         }
     };
     let Some((count, batches)) = done else { return Ok(None) };
+    let mut draws = None;
     let batches = batches.map(|rows| match (path, &plan.dependencies.drawer) {
-        (ExecutionPath::Query(_), Some(own)) => context.with_draws_checked(rows, Some(own.clone())),
+        (ExecutionPath::Query(_), Some(own)) => {
+            let (rows, drawn) = context.with_draws_checked(rows, Some(own.clone()));
+            draws = Some(drawn);
+            rows
+        }
         // A change makes more plans as it runs.
         (ExecutionPath::Bulk(_), Some(_)) | (ExecutionPath::ModifyingWith(_), _) => {
-            context.with_draws_checked(rows, None)
+            context.with_draws_checked(rows, None).0
         }
         (ExecutionPath::Keyed(_), _) | (_, None) => rows,
     });
@@ -168,7 +173,7 @@ pub async fn run_candidate(
             if locks || (verb.is_none() && !plan.dependencies.volatile_reads.is_empty()) {
                 rows.to_watch = Some((plan.clone(), locks));
             }
-            Response::Rows(rows)
+            Response::Rows(Rows { draws, ..rows })
         }
         None => Response::Done(tag.unwrap_or_default()),
     }))

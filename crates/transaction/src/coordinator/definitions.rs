@@ -95,11 +95,11 @@ impl Transaction {
         self.definitions.temporary.insert(key.to_owned());
     }
 
-    /// Has the commit carry a [notice](CatalogChange::NOTICE) of what an entry held just before the
+    /// Has the commit carry a [remark](CatalogChange::REMARK) of what an entry held just before the
     /// transaction removed it.
-    pub fn give_notice(&mut self, key: &str, entry: Option<CatalogEntry>) {
-        assert!(entry.iter().all(|it| it.table.is_none()), "a notice owns no rows");
-        let key = format!("{}{key}", CatalogChange::NOTICE);
+    pub fn add_remark(&mut self, key: &str, entry: Option<CatalogEntry>) {
+        assert!(entry.iter().all(|it| it.table.is_none()), "a remark owns no rows");
+        let key = format!("{}{key}", CatalogChange::REMARK);
         self.note_temporary(&key);
         self.change_catalog_for(Audience::Users, key, entry);
     }

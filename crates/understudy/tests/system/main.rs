@@ -53,6 +53,7 @@ mod roles;
 mod saved_files;
 mod scans;
 mod seeing;
+mod sequences;
 mod sessions;
 mod sharing;
 mod sick_nodes;

@@ -1,0 +1,50 @@
+//! A query that is under way gives no number of a sequence that is given again.
+
+use crate::support::{System, refusal, rows, until};
+
+#[tokio::test]
+async fn a_query_fails_if_its_sequence_is_restarted_while_it_draws() {
+    let system = System::start(&["--workers=2"]);
+    let (drawer, setter) = (system.connect().await, system.connect().await);
+    rows(&setter, "CREATE SEQUENCE gate MINVALUE -1000000000 START 1").await;
+    rows(&drawer, "BEGIN; SELECT 1").await;
+    // It runs until the sequence gives a negative number.
+    let query = "SELECT 1 FROM generate_series(1, 1000000000000) WHERE nextval('gate') < 0 LIMIT 1";
+    let restarting = async {
+        until(&setter, "SELECT last_value > 100 FROM gate", &["t"]).await;
+        rows(&setter, "ALTER SEQUENCE gate RESTART WITH -1000000000").await
+    };
+    assert_eq!(tokio::join!(refusal(&drawer, query), restarting).0.0, "40001");
+}
+
+#[tokio::test]
+async fn a_cursor_or_a_portal_gives_no_number_that_it_drew_ahead_of_a_reset() {
+    let system = System::start(&["--workers=2"]);
+    let (mut reader, setter) = (system.connect().await, system.connect().await);
+    let query = "SELECT nextval('s') FROM generate_series(1, 20)";
+    let state = |error: tokio_postgres::Error| error.code().unwrap().code().to_owned();
+    for (theirs, ours, expected) in [
+        ("SELECT setval('s', 10)", "", Some("40001")),
+        ("ALTER SEQUENCE s RESTART 11", "", Some("40001")),
+        ("", "SELECT setval('s', 10)", Some("40001")),
+        ("SELECT setval('s', 100)", "SELECT setval('s', 200)", None),
+    ] {
+        for is_cursor in [true, false] {
+            rows(&setter, "DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s").await;
+            let block = reader.transaction().await.unwrap();
+            let reset = async { (rows(&setter, theirs).await, rows(block.client(), ours).await) };
+            let refused = if is_cursor {
+                rows(block.client(), &format!("DECLARE c CURSOR FOR {query}; FETCH 10 c")).await;
+                reset.await;
+                block.batch_execute("FETCH ALL c").await.err()
+            } else {
+                let portal = block.bind(query, &[]).await.unwrap();
+                block.query_portal(&portal, 10).await.unwrap();
+                reset.await;
+                block.query_portal(&portal, 0).await.err()
+            };
+            assert_eq!(refused.map(state).as_deref(), expected, "{theirs}, {ours}, {is_cursor}");
+            block.rollback().await.unwrap();
+        }
+    }
+}

@@ -1,0 +1,21 @@
+# A query or a cursor gave a number twice after `RESTART` or `setval`
+
+**Found by** an independent review of transactions, by a model.
+
+**How it showed.** A query beside `ALTER SEQUENCE .. RESTART` had 140,368 duplicates. A cursor that
+had given 1 to 10 went on with 11 to 15, although another session had set the sequence to 10 and
+drawn those.
+
+**Cause.** The [check of draws](draws-escape-their-check.md) looked only at the counter that they
+came from, and a restart makes a new one. A batch was checked and forgotten when it was computed,
+and not when its rows were fetched. A session's own `setval` also cleared the records of its
+cursors.
+
+**Fix.** The check follows a restart. A query remembers its draws, which are checked again for each
+`FETCH` and each resumed portal. `setval` clears only the record of its own plan.
+
+**Test.** [`sequences.rs`](../../crates/understudy/tests/system/sequences.rs). The earlier ones set
+the sequence only while a batch was being computed.
+
+**Cost.** One round trip for each `FETCH` of a cursor that calls `nextval`. It gets `40001` where
+PostgreSQL, which does not draw ahead, would go on.
