@@ -54,8 +54,8 @@ impl Machine for Sink {
     fn digest((): &(), (): ()) -> Result<u64, MachineError> {
         Ok(0)
     }
-    fn is_intact((): &(), _: &str, _: &str) -> bool {
-        true
+    fn is_intact((): &(), _: &str, _: &str) -> std::io::Result<bool> {
+        Ok(true)
     }
 }
 

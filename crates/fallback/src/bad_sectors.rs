@@ -10,7 +10,7 @@ const BLOCK_BYTES: usize = 4 << 10;
 const ATTEMPTS: usize = 3;
 
 /// Any other error says nothing of the contents.
-fn is_bad_sector(error: &io::Error) -> bool {
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
     const EIO: i32 = 5;
     error.raw_os_error() == Some(EIO)
 }

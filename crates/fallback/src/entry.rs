@@ -118,8 +118,8 @@ mod tests {
             Ok(0)
         }
 
-        fn is_intact(_: &(), _: &str, _: &str) -> bool {
-            true
+        fn is_intact(_: &(), _: &str, _: &str) -> std::io::Result<bool> {
+            Ok(true)
         }
     }
 

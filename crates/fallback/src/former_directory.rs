@@ -151,8 +151,11 @@ impl Examination {
     async fn give(&self, worker: WorkerId, slice: SliceId, file: &str) -> bool {
         let FormerDirectory { host, disk, .. } = &self.directory;
         let (is_intact, name) = (self.is_intact.clone(), file.to_owned());
-        let find =
-            move || [name.clone(), stored_path(&name)].into_iter().find(|it| is_intact(&name, it));
+        let find = move || {
+            [name.clone(), stored_path(&name)]
+                .into_iter()
+                .find(|it| matches!(is_intact(&name, it), Ok(true)))
+        };
         let Some(path) = host.compute(find).await else { return false };
         for offset in (0..).step_by(CHUNK_BYTES as usize) {
             let (disk, path) = (disk.clone(), path.clone());

@@ -80,8 +80,8 @@ pub trait Machine: Sized + Send + 'static {
     fn digest(context: &Self::Context, snapshot: Self::Snapshot) -> Result<u64, MachineError>;
 
     /// Whether what is stored at `path` is `file`, whole and undamaged. Runs off the lock, and
-    /// reads all of it.
-    fn is_intact(context: &Self::Context, file: &str, path: &str) -> bool;
+    /// reads all of it. It fails if the disk does, which says nothing of the contents.
+    fn is_intact(context: &Self::Context, file: &str, path: &str) -> std::io::Result<bool>;
 
     /// Tells the machine of its new role. It runs under the slice's lock, before anything is served
     /// in that role. A machine starts as stale.

@@ -27,6 +27,7 @@ use crate::third_worker;
 const PLACE: &str = "scrub";
 /// The place is saved this many times in the length of a rest.
 const SAVES_PER_REST: u32 = 10;
+const EXHAUSTION_PAUSE: Duration = Duration::from_secs(1);
 
 enum Scrubbed<'l, M: Machine> {
     Own(&'l SliceCopy<M>),
@@ -93,7 +94,14 @@ async fn scrub_own<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> u64 {
     if !copy.is_complete(&file) && !is_lost() {
         return 0;
     }
-    if !transfer::is_intact(copy, &file).await {
+    let is_intact = loop {
+        match transfer::is_intact(copy, &file).await {
+            Ok(is_intact) => break is_intact,
+            // No other file could be read either, and the next pass may be days away.
+            Err(_) => sleep(EXHAUSTION_PAUSE).await,
+        }
+    };
+    if !is_intact {
         probe!("a scrub finds a damaged file");
         if let Err(error) = repair::repair(copy, &file).await {
             tracing::warn!(%error, "{file} is damaged, and cannot yet be replaced");

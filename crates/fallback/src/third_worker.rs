@@ -204,9 +204,10 @@ pub(crate) async fn scrub_stored<M: Machine>(local: &LocalCopies<M>, file: FileP
         let Some(found) = slice.zip(copies.files.get(&file).copied()) else { return 0 };
         found
     };
+    // A file that cannot be read is put in doubt too, which costs only another look at it.
     let is_intact = match is_snapshot_file(&file) {
         true => files_of_stored_snapshot(node, &file).await.is_some(),
-        false => is_intact(local, &file, &stored_path(&file)).await,
+        false => is_stored_intact(local, &file).await,
     };
     if is_intact || !node.third_copies.lock().files.contains_key(&file) {
         return bytes;
@@ -218,8 +219,16 @@ pub(crate) async fn scrub_stored<M: Machine>(local: &LocalCopies<M>, file: FileP
     bytes
 }
 
-async fn is_intact<M: Machine>(local: &LocalCopies<M>, file: &str, path: &str) -> bool {
-    let Some(copy) = local.copies().next() else { return false };
+async fn is_stored_intact<M: Machine>(local: &LocalCopies<M>, file: &str) -> bool {
+    matches!(is_intact(local, file, &stored_path(file)).await, Ok(true))
+}
+
+async fn is_intact<M: Machine>(
+    local: &LocalCopies<M>,
+    file: &str,
+    path: &str,
+) -> Result<bool, FileError> {
+    let Some(copy) = local.copies().next() else { return Ok(false) };
     transfer::is_intact_at(copy, file, path).await
 }
 
@@ -470,7 +479,7 @@ async fn fetch_for_record<M: Machine>(
     files.retain(|file| is_of(source.slice, file));
     for file in &files {
         if node.third_copies.lock().doubted_files.contains(file) {
-            let is_intact = is_intact(local, file, &stored_path(file)).await;
+            let is_intact = is_stored_intact(local, file).await;
             let copies = &mut *node.third_copies.lock();
             copies.fetched_bytes += copies.files.get(file).copied().unwrap_or(0);
             if is_intact {
@@ -511,7 +520,7 @@ async fn store_file<M: Machine>(
         transfer::download(node, survivor, slice, file, partial, BadSectors::Fail, progress)
             .await?;
         let would_replace = node.third_copies.lock().files.contains_key(file);
-        is_intact_nowhere = would_replace && !is_intact(local, file, partial).await;
+        is_intact_nowhere = would_replace && !is_intact(local, file, partial).await?;
         match is_intact_nowhere {
             true => Err(transfer::source_error(survivor, file, "its copy is damaged")),
             false => Ok(()),

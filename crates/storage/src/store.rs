@@ -171,20 +171,12 @@ impl Store {
         files.iter().map(FileId::to_string).collect()
     }
 
-    /// Reads all that lies at `path`, and checks that it is the file `name`. Fails with
-    /// [`StorageError::Damaged`].
-    pub fn verify(&self, name: &str, path: &str) -> Result<()> {
-        match self.disk.read(path).map_err(|error| unreadable(path, error.into()))? {
-            Some(bytes) if !is_intact(name, &bytes) => {
-                Err(damaged(path, "its checksum does not match"))
-            }
-            // Another system's file can have the same name, and a header that is right for it.
-            Some(bytes) if self.root_of(name).is_some_and(|root| !root.is_in(&bytes)) => {
-                Err(damaged(path, "it is another file of the same name"))
-            }
-            Some(_) => Ok(()),
-            None => Err(damaged(path, "it is missing")),
-        }
+    /// Reads all that lies at `path`, and gives whether it is the file `name`. A missing file is
+    /// not. A failure to read says nothing of the contents.
+    pub fn is_intact(&self, name: &str, path: &str) -> io::Result<bool> {
+        // Another system's file can have the same name, and a header that is right for it.
+        let has_root = |bytes: &[u8]| self.root_of(name).is_none_or(|root| root.is_in(bytes));
+        Ok(self.disk.read(path)?.is_some_and(|bytes| is_intact(name, &bytes) && has_root(&bytes)))
     }
 
     /// It is known only while the file is in use.

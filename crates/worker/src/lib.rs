@@ -60,7 +60,7 @@ pub async fn examine(directory: FormerDirectory) -> Result<Examination, Need> {
 fn file_check(disk: Arc<dyn Disk>, worker: WorkerId) -> FileCheck {
     let (incarnation, settings) = Default::default();
     let store = Store::new(disk, worker, incarnation, settings);
-    Arc::new(move |file, path| store.verify(file, path).is_ok())
+    Arc::new(move |file, path| store.is_intact(file, path))
 }
 
 /// A running worker. Clones share everything.

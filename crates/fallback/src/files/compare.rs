@@ -154,7 +154,7 @@ async fn repair_damaged<M: Machine>(
     let mut damaged = Vec::new();
     for file in files {
         transfer::forget_cached(&copy.node, &file).await;
-        if !transfer::is_intact(copy, &file).await {
+        if !transfer::is_intact(copy, &file).await.map_err(|error| error.to_string())? {
             probe!("a comparison finds a damaged file");
             repair::repair(copy, &file)
                 .await

@@ -63,11 +63,11 @@ pub async fn repair_with_progress<M: Machine>(
     Ok(())
 }
 
-/// Reads the file, repairs it if need be, and gives whether the copy is left without it.
+/// Reads the file, repairs it if need be, and gives whether the copy may be left without it.
 pub(crate) async fn lacks<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
     let _pinned = copy.pin(vec![file.to_owned()]);
     transfer::owns(copy, file)
-        && !transfer::is_intact(copy, file).await
+        && !matches!(transfer::is_intact(copy, file).await, Ok(true))
         && transfer::is_named(copy, file)
         && repair(copy, file).await.is_err()
         && transfer::is_named(copy, file)
@@ -95,7 +95,7 @@ pub(crate) async fn take_given<M: Machine>(
     if !is_written || !is_last {
         return is_written;
     }
-    let is_repaired = transfer::is_intact_at(copy, file, &partial).await
+    let is_repaired = matches!(transfer::is_intact_at(copy, file, &partial).await, Ok(true))
         && transfer::publish(node, &partial, file).await.is_ok();
     if is_repaired {
         copy.files.lock().complete.insert(file.to_owned());
@@ -135,7 +135,7 @@ pub(crate) async fn obtain_for_catch_up<M: Machine>(
     let asked = node.ask::<Option<Defect>>(copy.peer, slice, Request::Defect(file.to_owned()));
     let Ok(Some(defect)) = asked.await else { return Err(error) };
     let _busy = transfer::lock_file(copy, file).await;
-    if copy.is_complete(file) || transfer::is_intact(copy, file).await {
+    if copy.is_complete(file) || transfer::is_intact(copy, file).await? {
         return transfer::keep(copy, file).await;
     }
     match search(copy, third_workers(copy), file, |_| ()).await? {
@@ -147,10 +147,14 @@ pub(crate) async fn obtain_for_catch_up<M: Machine>(
     if matches!(defect, Defect::Unreadable) {
         return Err(error);
     }
+    let own_bytes = match node.host.disk.open(file).and_then(|own| own.size()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+        size => size.map_err(|source| FileError::Disk { path: file.to_owned(), source })?,
+    };
     sweep::spare_unnamed_files(copy).await?;
     match defect {
         // What this copy has of it may be intact where the primary's is not.
-        _ if node.host.disk.open(file).and_then(|own| own.size()).is_ok_and(|size| size > 0) => {}
+        _ if own_bytes > 0 => {}
         Defect::Damaged => {
             // Its undamaged pieces can still be read.
             let partial = transfer::partial_path(file);
@@ -181,9 +185,17 @@ pub(crate) async fn obtain_for_catch_up<M: Machine>(
 /// the state no longer names.
 pub(crate) async fn defect_of<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> Option<Defect> {
     let is_needed = || *copy.role.borrow() == Role::Acting && transfer::is_named(copy, &file);
-    if !is_needed() || transfer::is_intact(copy, &file).await {
-        copy.files.lock().unreadable_since.remove(&file);
-        return None;
+    let verdict =
+        if is_needed() { transfer::is_intact_at(copy, &file, &file).await } else { Ok(true) };
+    match verdict {
+        Ok(true) => {
+            copy.files.lock().unreadable_since.remove(&file);
+            return None;
+        }
+        Err(FileError::Disk { source, .. }) if !bad_sectors::is_bad_sector(&source) => {
+            return Some(Defect::Unreadable);
+        }
+        Ok(false) | Err(_) => {}
     }
     let (disk, path) = (copy.node.host.disk.clone(), file.clone());
     let read = move || bad_sectors::is_partly_readable(&*disk.open(&path)?);

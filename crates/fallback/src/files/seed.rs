@@ -45,7 +45,7 @@ const PACED_PASSES: u32 = 3;
 const MAX_PASSES: u32 = 10;
 
 /// Says whether what is at a path passes the checksums of the file with a name, which comes first.
-pub type FileCheck = Arc<dyn Fn(&str, &str) -> bool + Send + Sync>;
+pub type FileCheck = Arc<dyn Fn(&str, &str) -> io::Result<bool> + Send + Sync>;
 
 /// Copies one worker's files. Only one at a time may run on a directory.
 pub struct Seeder {
@@ -227,7 +227,7 @@ impl Seeder {
             }
         }
         let (is_intact, file, written) = (is_intact.clone(), wanted.file.clone(), partial.clone());
-        if copied == wanted.bytes && self.host.compute(move || is_intact(&file, &written)).await {
+        if copied == wanted.bytes && self.host.compute(move || is_intact(&file, &written)).await? {
             probe!("a file is seeded");
             return self.disk.rename(&partial, path).map(|()| true);
         }

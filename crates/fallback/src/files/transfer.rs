@@ -17,7 +17,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
-use understudy_host::{Disk, NetworkError, probe};
+use understudy_host::{Disk, NetworkError, is_exhaustion, probe};
 use understudy_placement::{Epoch, Member, Roles, SliceId, WorkerId};
 
 use crate::bad_sectors::read_around;
@@ -109,7 +109,7 @@ pub async fn ship<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result
     }
     // A third worker stores what it is given, and the entry may drop the files that these replace.
     for file in files {
-        if !is_intact(copy, file).await {
+        if !is_intact(copy, file).await? {
             probe!("a new file is found damaged");
             let source = io::Error::new(io::ErrorKind::InvalidData, "it is damaged");
             return Err(FileError::Disk { path: file.clone(), source });
@@ -339,7 +339,7 @@ pub(crate) async fn download_if_intact<M: Machine>(
     let partial = partial_path(file);
     let _pinned = copy.pin(vec![partial.clone()]);
     download(&copy.node, source, copy.slice.id, file, &partial, bad_sectors, progress).await?;
-    if !is_intact_at(copy, file, &partial).await {
+    if !is_intact_at(copy, file, &partial).await? {
         probe!("a file arrives damaged", file);
         _ = copy.node.host.disk.remove(&partial);
         return Ok(false);
@@ -349,13 +349,30 @@ pub(crate) async fn download_if_intact<M: Machine>(
     Ok(true)
 }
 
-pub(crate) async fn is_intact<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
-    is_intact_at(copy, file, file).await
+/// Gives false if this copy's file must be replaced, as it must if the disk cannot read it. Fails
+/// if the process lacks the descriptors or the memory to tell.
+pub(crate) async fn is_intact<M: Machine>(
+    copy: &SliceCopy<M>,
+    file: &str,
+) -> Result<bool, FileError> {
+    match is_intact_at(copy, file, file).await {
+        Err(FileError::Disk { source, .. }) if !is_exhaustion(&source) => Ok(false),
+        outcome => outcome,
+    }
 }
 
-pub(crate) async fn is_intact_at<M: Machine>(copy: &SliceCopy<M>, file: &str, path: &str) -> bool {
+/// Gives false only for wrong bytes, or none. So a download that is not intact shows damage at its
+/// source, and one that this disk cannot read back does not.
+pub(crate) async fn is_intact_at<M: Machine>(
+    copy: &SliceCopy<M>,
+    file: &str,
+    path: &str,
+) -> Result<bool, FileError> {
     let (context, file, path) = (copy.context.clone(), file.to_owned(), path.to_owned());
-    copy.node.host.compute(move || M::is_intact(&context, &file, &path)).await
+    let check = move || {
+        M::is_intact(&context, &file, &path).map_err(|source| FileError::Disk { path, source })
+    };
+    copy.node.host.compute(check).await
 }
 
 /// Call it before a search for damage.

@@ -66,7 +66,7 @@ async fn take_next_entries<M: Machine>(
     for file in &files {
         // It was shipped before the entry was written, and the peer's state may have dropped it
         // since.
-        if !copy.is_complete(file) && transfer::is_intact(copy, file).await {
+        if !copy.is_complete(file) && matches!(transfer::is_intact(copy, file).await, Ok(true)) {
             transfer::sync_files(copy, std::slice::from_ref(file)).await.ok()?;
             copy.files.lock().complete.insert(file.clone());
         }

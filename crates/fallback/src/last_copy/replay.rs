@@ -258,7 +258,7 @@ fn stop_following<M: Machine>(copy: &SliceCopy<M>, epoch: Epoch) -> Option<Posit
 async fn adopt_named_files<M: Machine>(copy: &SliceCopy<M>) -> bool {
     for file in transfer::lacking_files(copy) {
         if copy.node.host.disk.open(&file).is_ok()
-            && transfer::is_intact(copy, &file).await
+            && matches!(transfer::is_intact(copy, &file).await, Ok(true))
             && transfer::sync_files(copy, std::slice::from_ref(&file)).await.is_ok()
         {
             copy.files.lock().complete.insert(file);

@@ -616,6 +616,36 @@ fn a_file_that_is_damaged_on_the_third_worker_and_on_the_survivor_holds_up_no_co
     });
 }
 
+#[test]
+fn a_third_worker_keeps_no_damaged_file_because_it_cannot_open_the_replacement_just_then() {
+    idle(3, async |system| {
+        let (_, named) = with_a_folded_record(&system).await;
+        let disk = system.world.disk(C);
+        disk.flip_bit(&stored(&named), 200);
+        disk.refuse_next_opens(&format!("{}.partial", stored(&named)), 1);
+        system.boot(C);
+        system.commit_without_a_file().await;
+        assert_eq!(disk.refusals_left(), 0);
+        assert!(disk.image().0[&stored(&named)] == contents_of(&named));
+        system.assert_survives_loss_of(A, B).await;
+    });
+}
+
+#[test]
+fn the_only_intact_file_is_not_given_up_because_its_download_cannot_be_opened_just_then() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        let files = system.files(A);
+        system.world.disk(A).flip_bit(&files[0], 99);
+        system.world.disk(B).refuse_next_opens(&format!("{}.partial", files[0]), 2);
+        system.boot(B);
+        system.until_serving().await;
+        assert_eq!(system.world.disk(B).refusals_left(), 0);
+        assert!(system.has_intact(B, &files));
+    });
+}
+
 /// The third worker's own slices fill its log, while the record stands still.
 #[test]
 fn damage_is_noticed_when_a_record_is_carried_forward() {

@@ -84,8 +84,8 @@ impl Machine for Ledger {
         Ok(hasher.finalize().into())
     }
 
-    fn is_intact(disk: &Self::Context, file: &str, path: &str) -> bool {
-        let Ok(Some(bytes)) = disk.read(path) else { return false };
-        bytes.get(UNCHECKED_BYTES..) == contents_of(file).get(UNCHECKED_BYTES..)
+    fn is_intact(disk: &Self::Context, file: &str, path: &str) -> std::io::Result<bool> {
+        let Some(bytes) = disk.read(path)? else { return Ok(false) };
+        Ok(bytes.get(UNCHECKED_BYTES..) == contents_of(file).get(UNCHECKED_BYTES..))
     }
 }

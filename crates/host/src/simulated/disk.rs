@@ -58,6 +58,8 @@ struct Device {
     durable_names: BTreeMap<String, Inode>,
     faults: DiskFaults,
     syncs: u64,
+    /// For some paths, how many attempts to open them are yet to fail.
+    refusals: BTreeMap<String, u32>,
 }
 
 type Inode = Arc<Mutex<Contents>>;
@@ -209,6 +211,16 @@ impl SimulatedDisk {
         self.device.lock().names[path].lock().cannot_be_opened = refuses;
     }
 
+    /// The same for the next few attempts to open whatever file has the path, now or later.
+    pub fn refuse_next_opens(&self, path: &str, count: u32) {
+        self.device.lock().refusals.insert(path.to_owned(), count);
+    }
+
+    /// How many of those attempts have yet to be made.
+    pub fn refusals_left(&self) -> u32 {
+        self.device.lock().refusals.values().sum()
+    }
+
     /// Flips one bit, if the file has it.
     pub fn flip_bit(&self, path: &str, offset: usize) {
         let Some(inode) = self.device.lock().names.get(path).cloned() else { return };
@@ -281,13 +293,16 @@ impl Disk for Mount {
         if let Some(kind) = self.device()?.faults.creating_fails {
             return Err(kind.into());
         }
-        self.device()?.names.insert(path.to_owned(), Inode::default());
-        self.open(path)
+        let inode = Inode::default();
+        self.device()?.names.insert(path.to_owned(), inode.clone());
+        Ok(Arc::new(OpenFile { mount: self.clone(), inode }))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let inode = self.device()?.names.get(path).ok_or(io::ErrorKind::NotFound)?.clone();
-        if inode.lock().cannot_be_opened {
+        let refusal =
+            self.device()?.refusals.get_mut(path).filter(|it| **it > 0).map(|it| *it -= 1);
+        if refusal.is_some() || inode.lock().cannot_be_opened {
             return Err(io::Error::from_raw_os_error(EMFILE));
         }
         Ok(Arc::new(OpenFile { mount: self.clone(), inode }))

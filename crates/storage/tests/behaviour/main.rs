@@ -345,7 +345,7 @@ fn damage_to_any_byte_is_named_and_never_gives_a_wrong_row() {
         let mut damaged = intact.clone();
         damaged[offset] ^= 0x10;
         fs::write(&on_disk, damaged).unwrap();
-        assert!(matches!(sales.store.verify(&file, &file), Err(StorageError::Damaged { .. })));
+        assert!(!sales.store.is_intact(&file, &file).unwrap());
         match read() {
             Ok(rows) => assert_eq!(rows, expected),
             Err(StorageError::Damaged { path, .. }) => assert_eq!(path, file),
@@ -353,8 +353,8 @@ fn damage_to_any_byte_is_named_and_never_gives_a_wrong_row() {
         }
     }
     fs::write(&on_disk, intact).unwrap();
-    sales.store.verify(&file, &file).unwrap();
-    assert!(sales.store.verify("slice-0/another.segment", &file).is_err());
+    assert!(sales.store.is_intact(&file, &file).unwrap());
+    assert!(!sales.store.is_intact("slice-0/another.segment", &file).unwrap());
     assert_eq!(read().unwrap(), expected);
 }
 
@@ -367,9 +367,9 @@ fn another_systems_file_of_the_same_name_is_damaged() {
         sales
     });
     let file = ours.rows.files().remove(0);
-    ours.store.verify(&file, &file).unwrap();
+    assert!(ours.store.is_intact(&file, &file).unwrap());
     fs::copy(theirs.directory.path().join(&file), ours.directory.path().join(&file)).unwrap();
-    assert!(matches!(ours.store.verify(&file, &file), Err(StorageError::Damaged { .. })));
+    assert!(!ours.store.is_intact(&file, &file).unwrap());
 }
 
 #[test]

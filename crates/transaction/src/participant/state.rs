@@ -329,8 +329,8 @@ impl Machine for SliceState {
         Ok(xxh3_64(&codec::encode(&(rows.digests(END_OF_TIME)?, locks, transactions.open))))
     }
 
-    fn is_intact(store: &Arc<Store>, file: &str, path: &str) -> bool {
-        store.verify(file, path).is_ok()
+    fn is_intact(store: &Arc<Store>, file: &str, path: &str) -> std::io::Result<bool> {
+        store.is_intact(file, path)
     }
 
     fn role_changed(&mut self, _role: Role) {
