@@ -14,6 +14,7 @@ issues](../../docs/known-issues.md).
 | [The chain after a salvage answered for earlier times without the lost rows](new-chain-covers-times-before-a-salvage.md) |
 | [After a resize the old program served an empty database](old-program-serves-a-resized-machine.md) |
 | [The scrub did not see damage beneath the page cache](scrub-reads-the-page-cache.md) |
+| [A file that could not be opened just then was taken for damaged](unread-file-taken-for-damaged.md) |
 | [Dropped tables took the room of other history, and freed no disk](dropped-tables-take-the-room.md) |
 | [Temporary views pushed everything else out of the catalog's history](temporary-views-flush-the-history.md) |
 | [An incremental backup gave rows each other's lifetimes](backup-swaps-lifetimes.md) |
@@ -409,6 +410,9 @@ issues](../../docs/known-issues.md).
 | [A supervisor could panic as it stopped](supervisor-panics-as-it-stops.md) |
 | [A subquery waited for all the rows of an endless recursion](a-join-waits-for-an-endless-recursion.md) |
 | [A subquery on a fixed key needed every slice](a-subquery-on-a-fixed-key-needs-every-slice.md) |
+| [`restart` passed over a setting that was edited on a spare](restart-ignores-a-spares-file.md) |
+| [Drains that were refused failed a bulk write at once](local-batch-awaits-no-third-worker.md) |
+| [A machine that started first went back to an old replacement's addresses](old-notice-undoes-a-later-edit.md) |
 | [Some distinct counts and percentiles never got their extra pass](aggregates-miss-their-extra-pass.md) |
 | [A collector of logs could not read them](collector-cannot-read-the-logs.md) |
 | [A gateway that was cut off said that healthy nodes were down](cut-off-gateway-blames-the-others.md) |
@@ -448,7 +452,7 @@ issues](../../docs/known-issues.md).
 | [A damaged chain hid a sound one](damaged-chain-hides-a-sound-one.md) |
 | [One deadlock aborted everybody who waited for a row](deadlock-aborts-a-whole-queue.md) |
 | [A first start that was cut short left a wrong layout](first-start-saves-a-wrong-layout.md) |
-| [A move did not free a disk that was quite full](full-disk-is-not-freed-by-a-move.md) (open) |
+| [A move did not free a disk that was quite full](full-disk-is-not-freed-by-a-move.md) |
 | [A gateway never found a council that had moved while it was paused](gateway-loses-a-council-that-moved.md) |
 | [Backups and restores failed with their gateway](job-ends-with-its-gateway.md) |
 | [A join undid replacements, and a replaced machine joined again](join-undoes-replacements.md) |

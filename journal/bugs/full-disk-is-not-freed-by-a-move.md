@@ -14,5 +14,13 @@ left some bytes free.
 
 **Cost.** None.
 
-**It is open again.** The review's case failed in four runs of four at `45f012af`, and its control
-passed. The cause has not been found.
+**It came back.** The review's case failed in four runs of four at `45f012af`, and in two of four at
+`5ecab4d9`. A failing run's log showed the moved worker still running in its old directory, which is
+then not deleted. The other nodes refuse its address as soon as it has moved, so it hears of the
+move only if it wins that race. Its supervisor would otherwise end it, but did so only under seats
+that it had saved.
+
+The supervisor now ends a node under any later seats that it has heard, and starts one only under
+those that it has saved. The test is
+`a_worker_that_has_not_heard_of_its_move_is_ended_although_the_seats_cannot_be_saved`, which pauses
+the worker so that it loses the race.

@@ -524,9 +524,10 @@ impl BatchSender {
     async fn ask(&self, slice: SliceId, request: BulkRequest) -> Result<Answer> {
         if let Some(here) = &self.here {
             match here.write_if_acting(slice, request.clone()).await {
-                // The router knows how to wait for a failover or a repair, and a batch is never
-                // logged twice.
+                // The router knows how to wait for a failover, a repair or a third worker, and a
+                // batch is never logged twice.
                 Err(error) if error.try_other_copy() => {}
+                Err(TransactionError::NoSecondDisk { .. }) => {}
                 answer => return answer,
             }
         }

@@ -22,7 +22,7 @@ use understudy_worker::{SalvageOffer, Worker};
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::settings::{Changes, Settings};
-use crate::system::System;
+use crate::system::{LaterEdits, System};
 use crate::topology::{Machine, Replacements};
 use crate::usage::Usage;
 use crate::{program, reconfiguration};
@@ -75,6 +75,8 @@ pub enum Request {
     CheckInstalled,
     /// Asks any node for all that a machine needs to find the others.
     Whereabouts,
+    /// Asks any node how its topology differs from the notice with this revision.
+    EditsSince(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -127,6 +129,7 @@ pub enum Reply {
     Usage(Usage),
     Version(String),
     Whereabouts(Whereabouts),
+    Edits(LaterEdits),
 }
 
 pub async fn ask(host: &Host, node: NodeId, request: Request, limit: Duration) -> Option<Reply> {
@@ -210,6 +213,10 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                         .map_or(Reply::Nothing, |machines| Reply::Topology(machines, settings))
                 }
                 Request::Whereabouts => whereabouts(move || lifecycle.latest()).await,
+                Request::EditsSince(revision) => {
+                    let edits = blocking(move || Ok(lifecycle.edits_since(revision))).await;
+                    edits.map_or(Reply::Nothing, Reply::Edits)
+                }
                 Request::Version => Reply::Version(program::VERSION.clone()),
                 Request::CheckInstalled => Reply::Done(blocking(program::check_installed).await),
                 Request::Usage => blocking(move || Ok(Usage::measure(&*disk)))

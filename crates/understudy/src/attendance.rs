@@ -35,6 +35,7 @@ const PORTS_TRIED: usize = 1024;
 
 pub struct Attendant {
     system: watch::Sender<System>,
+    heard: watch::Sender<System>,
     host: Host,
     addresses: AddressBook,
     council: Client,
@@ -47,8 +48,9 @@ pub struct Attendant {
 }
 
 impl Attendant {
-    /// It publishes each change of the seats in `latest`, once that has been saved.
-    pub fn new(latest: watch::Sender<System>) -> Result<Attendant> {
+    /// It publishes each change of the seats in `latest`, once that has been saved, and in `heard`
+    /// if it cannot be.
+    pub fn new(latest: watch::Sender<System>, heard: watch::Sender<System>) -> Result<Attendant> {
         let system = latest.borrow().clone();
         let addresses = AddressBook::from(system.peers()?);
         let host = real::operator(&system.directory, addresses.clone())?;
@@ -56,6 +58,7 @@ impl Attendant {
         let (has_layout, tidying, heard_settings, seeding) = Default::default();
         Ok(Attendant {
             system: latest,
+            heard,
             host,
             addresses,
             council,
@@ -164,14 +167,19 @@ impl Attendant {
             return true;
         }
         self.follow_topology().await;
-        let system = self.system().with_seats(seats);
+        let system = joining::with_heard_seats(&self.system(), &self.host, seats).await;
         let saved = system.peers().and_then(|peers| {
             self.addresses.replace(peers);
             block_in_place(|| system.save_replacements().and_then(|()| system.save_seats()))
         });
         match &saved {
             Ok(()) => _ = self.system.send_replace(system),
-            Err(error) => tracing::warn!(%error, "cannot save the seats"),
+            Err(error) => {
+                tracing::warn!(%error, "cannot save the seats");
+                if system.seats.supersedes(&self.heard.borrow().seats) {
+                    self.heard.send_replace(system);
+                }
+            }
         }
         saved.is_ok()
     }
@@ -193,8 +201,10 @@ impl Attendant {
             let saved = System::open(&system.directory)?.topology;
             let (own, told) = (&system.topology.machines, heard.as_ref().map(|it| &it.0));
             let told = told.unwrap_or(&saved.machines);
-            // Other shares are those of a roster, which comes with the seats.
-            let is_news = !system.has_roster() && system.has_shares_of(told);
+            // Other shares are those of a roster, which comes with the seats. So does a notice.
+            let is_news = !system.has_roster()
+                && system.has_shares_of(told)
+                && saved.replacements.revision <= system.topology.replacements.revision;
             let machines = if is_news { told } else { own };
             let mut latest = system.with_machines(machines.clone())?;
             latest.topology.settings = match (&self.heard_settings, &heard) {

@@ -10,13 +10,14 @@
 //! so only if as many members have none as it takes to start a council, they all would choose the
 //! same, and [every machine is new](crate::enrolment::search::Findings::require_all_new).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
-use understudy_council::Client;
+use tokio::time::{Instant, sleep, timeout_at};
+use understudy_council::{Client, Seats};
 use understudy_host::Host;
 use understudy_placement::{CouncilId, Layout, NodeId};
 
@@ -24,7 +25,7 @@ use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::enrolment::{Obstacles, search};
 use crate::error::{Error, Result};
 use crate::settings::Settings;
-use crate::system::System;
+use crate::system::{LaterEdits, System};
 use crate::topology::Machine;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -38,20 +39,51 @@ pub async fn with_latest_seats(system: &System, host: &Host) -> System {
     if system.topology.machines.len() == 1 {
         return system.clone();
     }
-    let nodes = system.locations().into_iter().map(|location| location.node);
-    let (mut asked, others): (Vec<_>, Vec<_>) =
-        nodes.partition(|it| matches!(it, NodeId::Council(_)));
-    asked.extend(others.iter().step_by(others.len().div_ceil(OTHERS_ASKED)));
     let ask = |node| admin::ask(host, node, Request::Seats, SEATS_LIMIT);
     let mut latest = system.seats.clone();
-    for reply in join_all(asked.into_iter().map(ask)).await {
+    for reply in join_all(informants(system).into_iter().map(ask)).await {
         if let Some(Reply::Seats(seats)) = reply
             && seats.supersedes(&latest)
         {
             latest = seats;
         }
     }
-    system.with_seats(latest)
+    with_heard_seats(system, host, latest).await
+}
+
+/// The council's members, and a few other nodes.
+fn informants(system: &System) -> Vec<NodeId> {
+    let nodes = system.locations().into_iter().map(|location| location.node);
+    let (mut asked, others): (Vec<_>, Vec<_>) =
+        nodes.partition(|it| matches!(it, NodeId::Council(_)));
+    asked.extend(others.iter().step_by(others.len().div_ceil(OTHERS_ASKED)));
+    asked
+}
+
+/// The system with seats that another machine has given it.
+pub async fn with_heard_seats(system: &System, host: &Host, seats: Arc<Seats>) -> System {
+    let edits = later_edits(system, host, &seats).await;
+    system.with_seats_and_edits(seats, &edits)
+}
+
+/// What other machines have edited since the notice in `seats`, if that is news to this one.
+pub async fn later_edits(system: &System, host: &Host, seats: &Seats) -> LaterEdits {
+    let Some(revision) = system.unheeded_notice(seats) else { return LaterEdits::new() };
+    let (mut asked, local) = (informants(system), system.local_nodes());
+    // Thousands of nodes may be asking at once, and theirs is news from a member.
+    let may_ask = |it: &NodeId| host.node == NodeId::Operator || matches!(it, NodeId::Council(_));
+    asked.retain(|it| may_ask(it) && !local.contains(it));
+    let ask = |node| admin::ask(host, node, Request::EditsSince(revision), SILENCE_LIMIT);
+    let mut replies = FuturesUnordered::from_iter(asked.into_iter().map(ask));
+    let (mut edits, mut deadline) = (LaterEdits::new(), Instant::now() + SILENCE_LIMIT);
+    while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
+        if let Some(Reply::Edits(more)) = reply {
+            edits.extend(more);
+            // The machine that has been replaced may be among those that are asked.
+            deadline = deadline.min(Instant::now() + SEATS_LIMIT);
+        }
+    }
+    edits
 }
 
 /// The machines and the settings that the council's members have, if all who answer agree.
@@ -114,7 +146,7 @@ pub async fn ask_council(system: &System, host: &Host) -> Result<Option<Vec<Node
                 // Once it has the layout, this machine takes any replacement to be news.
                 let asking = admin::ask(host, member, Request::Seats, SILENCE_LIMIT);
                 let Some(Reply::Seats(seats)) = asking.await else { return Ok(Some(Vec::new())) };
-                system.with_seats(seats).save_replacements()?;
+                with_heard_seats(system, host, seats).await.save_replacements()?;
                 return system.save_layout(Some(&layout)).map(|()| None);
             }
             Some(Reply::Layout { layout, .. }) if layout == own => agreeing.push(member),

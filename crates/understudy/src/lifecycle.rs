@@ -10,11 +10,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use understudy_council::{Client, Fleet, MemberAddress, Seating};
+use understudy_host::Host;
 use understudy_host::real::AddressBook;
 use understudy_placement::{GatewayId, NodeId, Site};
 
 use crate::error::{Context, Result};
-use crate::system::System;
+use crate::joining;
+use crate::system::{LaterEdits, System};
 use crate::topology::{Machine, NodeLocation};
 
 /// How long a node that has agreed to leave waits for a sign that the operator heard it agree.
@@ -94,6 +96,10 @@ impl Lifecycle {
         self.latest.lock().clone()
     }
 
+    pub fn edits_since(&self, revision: u64) -> LaterEdits {
+        self.latest.lock().edits_since(revision)
+    }
+
     pub fn adopt(&self, machines: Vec<Machine>) -> Result<()> {
         let mut latest = self.latest.lock();
         let mut system = latest.with_machines(machines)?;
@@ -137,7 +143,7 @@ impl Lifecycle {
         }
     }
 
-    pub async fn follow_seats(self: Arc<Self>) {
+    pub async fn follow_seats(self: Arc<Self>, host: Host) {
         let mut changes = self.seating.seats.subscribe();
         let mut version = self.system.seats.version;
         while let Ok(seats) =
@@ -149,12 +155,23 @@ impl Lifecycle {
             }
             version = seats.version;
             let lifecycle = self.clone();
+            let Ok(latest) = tokio::task::spawn_blocking(move || lifecycle.latest()).await else {
+                return;
+            };
+            let edits = joining::later_edits(&latest, &host, &seats).await;
+            let lifecycle = self.clone();
             let take = move || {
                 let mut latest = lifecycle.latest.lock();
-                *latest = latest.with_seats(seats);
+                *latest = latest.with_seats_and_edits(seats, &edits);
                 if latest.local_seat(lifecycle.node).is_err() {
                     tracing::info!("leaving, since a resize has removed this node");
                     std::process::exit(0);
+                }
+                // Until the supervisor has saved the seats, nodes start with a member's.
+                if matches!(lifecycle.node, NodeId::Council(_))
+                    && let Err(error) = latest.save_replacements()
+                {
+                    tracing::warn!(%error, "cannot save the machines' new addresses");
                 }
                 lifecycle.publish(&latest)
             };

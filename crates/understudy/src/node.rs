@@ -69,7 +69,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         let host = outwait(open).await?;
         tracing::info!(%node, address, version = *program::VERSION, "starting");
         admin::serve_starting(&host, lifecycle.clone());
-        tokio::spawn(lifecycle.clone().follow_seats());
+        tokio::spawn(lifecycle.clone().follow_seats(host.clone()));
         tokio::spawn(lifecycle.clone().take_saved_seats());
         crashes::serve(system, &host);
         joining::learn_layout(system, &host).await?;

@@ -74,9 +74,10 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     let _claim = system.claim(SUPERVISOR)?;
     let (publisher, mut latest) = watch::channel(system.clone());
     let mut attending = JoinSet::new();
-    attending.spawn(attend(publisher.clone()));
+    let (hearer, mut unsaved) = watch::channel(system.clone());
+    attending.spawn(attend(publisher.clone(), hearer.clone()));
     let (mut system, mut children) = (system.clone(), Vec::new());
-    follow_seats(&system, &mut children).await;
+    follow_seats(&system, &system, &mut children).await;
     let mut memory_kills = crashes::MemoryKills::take_over(&system);
     loop {
         let was_memory_short = memory_kills.is_recent();
@@ -95,9 +96,10 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
             }
             _ = asked.recv() => {}
             _ = child_died.recv() => {}
-            _ = latest.changed() => {
+            () = until_either_changes(&mut latest, &mut unsaved) => {
                 system = latest.borrow_and_update().clone();
-                follow_seats(&system, &mut children).await;
+                let heard = unsaved.borrow_and_update().clone();
+                follow_seats(&system, &heard, &mut children).await;
             }
             () = tokio::time::sleep(if is_any_due { ROUND } else { IDLE_ROUND }) => {}
         }
@@ -111,9 +113,16 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     stop_nodes(&system).await
 }
 
+async fn until_either_changes<T>(one: &mut watch::Receiver<T>, other: &mut watch::Receiver<T>) {
+    tokio::select! {
+        _ = one.changed() => {}
+        _ = other.changed() => {}
+    }
+}
+
 /// A machine that is alone has nothing to hear from the council until another joins. Its own
 /// members then save the roster.
-async fn attend(latest: watch::Sender<System>) -> Result<()> {
+async fn attend(latest: watch::Sender<System>, heard: watch::Sender<System>) -> Result<()> {
     while latest.borrow().topology.machines.len() == 1 {
         tokio::time::sleep(IDLE_ROUND).await;
         let saved = latest.borrow().with_saved_seats();
@@ -123,7 +132,7 @@ async fn attend(latest: watch::Sender<System>) -> Result<()> {
     }
     let mut beside = JoinSet::new();
     beside.spawn(signpost::keep(latest.subscribe()));
-    Attendant::new(latest)?.run().await;
+    Attendant::new(latest, heard)?.run().await;
     Ok(())
 }
 
@@ -146,9 +155,16 @@ fn seated_here(system: &System) -> BTreeMap<NodeId, Seat> {
     }))
 }
 
-/// Ends the nodes that have lost their seats here, and takes on those that have gained one.
-async fn follow_seats(system: &System, children: &mut Vec<Supervised>) {
-    let seated = seated_here(system);
+/// Ends the nodes that have lost their seats here, and takes on those that have gained one. A node
+/// starts from the saved seats of `system`, but later ones that were only `heard` are enough to end
+/// it. Nobody else can tell it, and its directory cannot be deleted while it runs.
+async fn follow_seats(system: &System, heard: &System, children: &mut Vec<Supervised>) {
+    let mut seated = seated_here(system);
+    if heard.seats.supersedes(&system.seats) {
+        let kept = seated_here(heard);
+        seated
+            .retain(|node, seat| kept.get(node).is_some_and(|it| it.generation == seat.generation));
+    }
     let has_left = |it: &mut Supervised| seated.get(&it.node) != Some(&it.seat);
     for Supervised { node, child, .. } in Vec::from_iter(children.extract_if(.., has_left)) {
         tracing::info!("{node} has lost its seat here");

@@ -38,7 +38,7 @@ use understudy_host::{Host, SystemId};
 use understudy_placement::NodeId;
 
 pub use self::contents::Contents;
-pub use self::replacements::ruling_roster;
+pub use self::replacements::{LaterEdits, ruling_roster};
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
 use crate::topology::{Machine, NodeLocation, Topology};

@@ -15,7 +15,7 @@ use understudy_council::{Fleet, Roster, Seat, Seats, seats_of_member};
 use understudy_host::{SystemId, real};
 use understudy_placement::{Layout, NodeId, Site};
 
-use super::{System, nodes_named_in, ruling_roster};
+use super::{LaterEdits, System, nodes_named_in, ruling_roster};
 use crate::error::Result;
 use crate::topology::{Machine, NodeLocation, racks};
 
@@ -49,11 +49,16 @@ fn in_file(directory: &Path) -> Option<Seats> {
 
 impl System {
     pub fn with_seats(&self, seats: Arc<Seats>) -> System {
+        self.with_seats_and_edits(seats, &LaterEdits::new())
+    }
+
+    /// The topology keeps those of `edits` that it has, whatever a notice in the seats says.
+    pub fn with_seats_and_edits(&self, seats: Arc<Seats>, edits: &LaterEdits) -> System {
         let mut system = System { seats, ..self.clone() };
         if let Some(roster) = ruling_roster(&system.seats) {
             system.topology.machines = roster.machines.iter().map(Machine::from).collect();
         }
-        system.heed_notice();
+        system.heed_notice(edits);
         if let Ok(machine) = system.topology.machine(&system.machine.host) {
             system.machine = machine.clone();
         }
@@ -77,7 +82,11 @@ impl System {
         loop {
             tokio::time::sleep(REREAD_PERIOD).await;
             let saved = self.with_saved_seats();
-            if saved.seats.version != self.seats.version {
+            // A member saves the seats before it has asked for the edits since their notice.
+            let is_decided = || {
+                saved.seats_saved_at().is_some() || matches!(saved.has_unsaved_notice(), Ok(false))
+            };
+            if saved.seats.version != self.seats.version && is_decided() {
                 return saved;
             }
         }

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
+use nix::sys::signal::{SIGSTOP, kill};
 use nix::unistd::{Pid, getsid};
 use serde_json::json;
 use tempfile::TempDir;
@@ -92,12 +93,23 @@ fn a_move_keeps_the_files_that_were_set_aside_and_those_of_the_operator() {
 
 #[test]
 fn a_directory_is_deleted_although_the_seats_cannot_be_saved() {
+    move_while_the_seats_cannot_be_saved(|_| {});
+}
+
+/// The others refuse its address as soon as it has moved, so they may never tell it.
+#[test]
+fn a_worker_that_has_not_heard_of_its_move_is_ended_although_the_seats_cannot_be_saved() {
+    move_while_the_seats_cannot_be_saved(|worker| kill(worker, SIGSTOP).unwrap());
+}
+
+fn move_while_the_seats_cannot_be_saved(before_move: fn(Pid)) {
     let fleet = Fleet::new(2);
     fleet.start(&shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 0)]));
     // This is in the way of the supervisor's temporary file, as a full disk would be.
     let worker = Pid::from_raw(fleet.disks[1].node("worker-1")["pid"].as_i64().unwrap() as i32);
     let temporary = format!("seats.json.{}", getsid(Some(worker)).unwrap());
     fs::create_dir(directory_of(&fleet, 1, &temporary)).unwrap();
+    before_move(worker);
     fleet.write(&shares(&[(0, 1, 1), (1, 0, 0), (2, 0, 1)]));
     let mut running = resize(&fleet).spawn().unwrap();
     eventually("the directory is deleted", || !fleet.has_directory(1, "worker-1/log"));
