@@ -16,9 +16,17 @@ one of them has moved in a shared column. The check at the end still finds any t
 
 **Cost.** One more join for each such earlier cascade. Not measured.
 
-**What is left.** If one statement changes both the shared column and the second key's own, the
-second does not follow. The row then gets `23503`, or refers to whichever row has that key.
-PostgreSQL also matches children by their present values.
+**A second fix.** Passing over was not enough if the statement also changed the second key's own
+column, or deleted its parent. The row got `23503`, or referred to whichever row then had that key,
+as it does in PostgreSQL. Now the action is also taken for the moved children, which a join with the
+first cascade's transition table gives their former values. That is one more search for each such
+cascade. A reference that is not yet checked may have been written with the new keys, and would
+pass for a moved one, so beside those the statement gets `0A000`.
+
+**Rejected.** A subquery for the former value, within the one statement, would have joined each
+child with the parents of every store. And a key whose shared column `SET NULL` has cleared still
+takes no action. That is PostgreSQL's outcome if that key's parent is scanned first. Random mixes of
+three keys' actions gave PostgreSQL's rows whenever one parent changed, so that no order was open.
 
 **What failed.** At first a moved child was passed over by every later action. An independent review
 of the fix, by a model, showed a parent that two cascades change in turn. The second change's old

@@ -23,7 +23,7 @@ use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState};
 
 pub use referred::{note_referred, write_for_checks};
-use search::{Cascade, Progress, References, all_values, first_text, run_action};
+use search::{Cascade, Children, Progress, References, all_values, first_text, run_action};
 pub use table_change::TableChange;
 use table_change::{Event, Turn, can_be_bounded, useful_bound};
 
@@ -97,6 +97,11 @@ pub async fn enforce_constraints(
     for table_change in &table_changes {
         enforce_unique(context, table_change).await?;
     }
+    // A reference that is not yet checked may have been written with a parent's new key, and would
+    // then pass for one that a cascade has moved there.
+    let deferred = &context.client.at_commit.foreign_key_checks;
+    let mut unchecked = Vec::from_iter(deferred.iter().map(|check| check.child));
+    unchecked.extend(table_changes.iter().filter(|it| it.may_refer_anew()).map(|it| it.table.oid));
     let (mut moved, mut progress) = (Vec::new(), Progress::default());
     while let Some(table_change) = table_changes.pop_front() {
         let (table, mut immediate) = (&table_change.table, Vec::new());
@@ -129,46 +134,40 @@ pub async fn enforce_constraints(
             };
             for (event, reaction) in table_change.events(&key) {
                 if reaction != ReferentialAction::NoAction {
-                    // Looking first spares the usual case, of no such rows, a write and its locks.
-                    let transition = table_change.transition(&key)?;
-                    let search = references.affected(
-                        &transition,
-                        None,
-                        &progress,
-                        event,
-                        ReferentialAction::Restrict,
-                    )?;
-                    let Some(values) = first_text(context, search).await? else { continue };
-                    if reaction == ReferentialAction::Restrict {
-                        return Err(still_referenced(context, &references, &values));
+                    let (transition, mut has_acted) = (table_change.transition(&key)?, false);
+                    for children in references.groups(&table_change, event, &progress) {
+                        let affected = |written: Option<&_>, reaction| {
+                            let group = (&progress, children);
+                            references.affected(&transition, written, group, event, reaction)
+                        };
+                        // Looking first spares the usual case, of no such rows, a write and locks.
+                        let search = affected(None, ReferentialAction::Restrict)?;
+                        let Some(values) = first_text(context, search).await? else { continue };
+                        if children != Children::Unmoved && unchecked.contains(&child.oid) {
+                            return Err(doubtful_parent(&child));
+                        } else if reaction == ReferentialAction::Restrict {
+                            return Err(still_referenced(context, &references, &values));
+                        }
+                        watch_during_outage(context, &child);
+                        let action = affected(written()?.as_ref(), reaction)?;
+                        let mut action = run_action(context, action).await?;
+                        locate(context, &mut action).await?;
+                        enforce_unique(context, &action).await?;
+                        if action.moves_rows() {
+                            moved.push(child.oid);
+                            // The rows of changes that are still to be checked may be among them.
+                            (table_changes.iter_mut().filter(|it| it.table.oid == child.oid))
+                                .for_each(|it| it.written = Bounds::default());
+                        }
+                        table_changes.push_back(action);
+                        has_acted = true;
                     }
-                    watch_during_outage(context, &child);
-                    let action = references.affected(
-                        &transition,
-                        written()?.as_ref(),
-                        &progress,
-                        event,
-                        reaction,
-                    )?;
-                    let mut action = run_action(context, action).await?;
-                    if (event, reaction) == (Event::Update, ReferentialAction::Cascade) {
-                        let (key, parent) = (key.clone(), table.clone());
-                        progress.cascades.push(Cascade {
-                            child: child.oid,
-                            key,
-                            parent,
-                            transition,
-                        });
+                    if !has_acted {
+                        continue;
+                    } else if (event, reaction) == (Event::Update, ReferentialAction::Cascade) {
+                        let (child, key, parent) = (child.oid, key.clone(), table.clone());
+                        progress.cascades.push(Cascade { child, key, parent, transition });
                     }
-                    locate(context, &mut action).await?;
-                    enforce_unique(context, &action).await?;
-                    if action.moves_rows() {
-                        moved.push(action.table.oid);
-                        // The rows of the changes that are still to be checked may be among them.
-                        (table_changes.iter_mut().filter(|it| it.table.oid == action.table.oid))
-                            .for_each(|it| it.written = Bounds::default());
-                    }
-                    table_changes.push_back(action);
                 }
                 let may_wait = match reaction {
                     ReferentialAction::NoAction => key.is_deferred,
@@ -179,7 +178,7 @@ pub async fn enforce_constraints(
                         let search = references.affected(
                             &transition,
                             written()?.as_ref(),
-                            &progress,
+                            (&progress, Children::Unmoved),
                             event,
                             ReferentialAction::Restrict,
                         )?;
@@ -206,6 +205,14 @@ pub async fn enforce_constraints(
         if may_wait { defer(context, check) } else { check_foreign_key(context, &check).await? }
     }
     Ok(())
+}
+
+fn doubtful_parent(child: &Table) -> SqlError {
+    SqlError::unsupported(format!(
+        "following two foreign keys that share a column, beside new references in table \"{}\",",
+        child.name
+    ))
+    .with_hint("Change the shared column in a statement of its own.")
 }
 
 fn any_calls_for_action(

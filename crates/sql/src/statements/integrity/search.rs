@@ -4,7 +4,7 @@
 //! able to read it, nor the tables that refer to it, so each statement carries the privileges that
 //! it needs on its own one or two tables. It has no others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -156,6 +156,15 @@ pub(super) struct Progress {
     pub assigned: Vec<(Oid, ColumnId)>,
 }
 
+/// Some of the children that an action concerns. No child is in two such groups.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Children {
+    /// Those in which this one of the [`Progress::cascades`] has changed a column of the key. They
+    /// are matched with their parents by the values that they had before.
+    MovedBy(usize),
+    Unmoved,
+}
+
 /// The rows of `child` that refer to `parent` by `key`, as far as they are within `bounds`.
 pub(super) struct References<'r> {
     pub child: &'r Arc<Table>,
@@ -192,7 +201,10 @@ impl References<'_> {
     /// A referring value is compared in the type of the column that it refers to. Converting text
     /// to or from `character(n)` makes its trailing spaces count for nothing.
     fn referring(&self, pair: (ColumnId, ColumnId)) -> Expr {
-        let value = self.ours(pair.0);
+        self.compared(self.ours(pair.0), pair)
+    }
+
+    fn compared(&self, value: Expr, pair: (ColumnId, ColumnId)) -> Expr {
         if self.mixes_padding(pair) { build::call("rtrim", [value]) } else { value }
     }
 
@@ -209,7 +221,11 @@ impl References<'_> {
         self.key.columns.iter().copied().zip(self.key.referenced.iter().copied())
     }
 
-    fn first(&self, other: Option<ast::TableWithJoins>, tests: Vec<Expr>) -> Command {
+    fn first(
+        &self,
+        other: impl IntoIterator<Item = ast::TableWithJoins>,
+        tests: Vec<Expr>,
+    ) -> Command {
         let shown = self.key.columns.iter().map(|&id| self.ours(id)).collect();
         first_row(
             [self.child.reference(CHILD)].into_iter().chain(other).collect(),
@@ -270,29 +286,40 @@ impl References<'_> {
         Ok(build::binary(is_old, BinaryOperator::Or, build::all(follows).expect("there is a test")))
     }
 
-    /// Whether a child still refers to what it did before the cascade of another key, which may
-    /// have changed a column that the two share. `None` if that holds for every child.
-    fn was_not_moved_by(
-        &self,
-        cascade: &Cascade,
-        progress: &Progress,
-        name: TransitionName,
-    ) -> Option<Expr> {
+    /// The columns of the key that another key's cascade may have changed, each with the column of
+    /// that one's parent.
+    fn shared_with(&self, cascade: &Cascade, progress: &Progress) -> BTreeMap<ColumnId, ColumnId> {
         if cascade.child != self.child.oid || cascade.key.name == self.key.name {
-            return None;
+            return BTreeMap::new();
         }
         let other = References { key: &cascade.key, parent: &cascade.parent, ..*self };
         // Where the parent's own column has moved already, its old keys match the moved children.
         let lags = |(_, theirs): &(_, _)| !progress.assigned.contains(&(self.parent.oid, *theirs));
-        let shared =
-            other.pairs().filter(|pair| self.pairs().filter(lags).any(|it| it.0 == pair.0));
-        let differs = any_differs(name, &Vec::from_iter(shared.map(|pair| pair.1)))?;
+        other.pairs().filter(|pair| self.pairs().filter(lags).any(|it| it.0 == pair.0)).collect()
+    }
+
+    /// Whether a row of the `nth` cascade's transition table has changed a child's shared column.
+    /// `None` if the two keys share none.
+    fn was_moved_by(&self, nth: usize, progress: &Progress) -> Option<Expr> {
+        let (cascade, name) = (&progress.cascades[nth], TransitionName::followed(nth));
+        let other = References { key: &cascade.key, parent: &cascade.parent, ..*self };
+        let shared = Vec::from_iter(self.shared_with(cascade, progress).into_values());
         let same =
             |pair| build::binary(other.referring(pair), BinaryOperator::Eq, name.new_value(pair.1));
-        Some(build::not_exists(
-            name.reference(),
-            build::all(other.pairs().map(same).chain([differs])),
-        ))
+        build::all(other.pairs().map(same).chain([any_differs(name, &shared)?]))
+    }
+
+    /// The groups of children that may need the action for an event of `change`, in order. A moved
+    /// child needs none if its parent has changed only in the shared columns.
+    pub fn groups(&self, change: &TableChange, event: Event, progress: &Progress) -> Vec<Children> {
+        let may_lag = |&nth: &usize| {
+            let shared = self.shared_with(&progress.cascades[nth], progress);
+            let mut own = self.pairs().filter(|pair| !shared.contains_key(&pair.0));
+            !shared.is_empty()
+                && (event == Event::Delete || own.any(|pair| change.assigned.contains(&pair.1)))
+        };
+        let moved = (0..progress.cascades.len()).filter(may_lag).map(Children::MovedBy);
+        moved.chain([Children::Unmoved]).collect()
     }
 
     /// Returns the text of one reference to a row that does not exist. With `written`, which is of
@@ -331,66 +358,83 @@ impl References<'_> {
 
     /// Finds the references to keys that `event` took away. With `RESTRICT` the statement gives the
     /// text of one, and otherwise it carries out the action. It passes over those of `written` that
-    /// are not [within reach](Self::is_within_reach), and those that other keys have moved.
+    /// are not [within reach](Self::is_within_reach).
     pub fn affected(
         &self,
         transition: &Transition,
         written: Option<&NewReferences>,
-        progress: &Progress,
+        (progress, children): (&Progress, Children),
         event: Event,
         reaction: ReferentialAction,
     ) -> Result<Statement> {
         let mut parameters = Parameters::default();
-        let same =
-            |pair| build::binary(self.referring(pair), BinaryOperator::Eq, TAKEN.old_value(pair.1));
+        let mover = if let Children::MovedBy(nth) = children { Some(nth) } else { None };
+        let moved = mover.map(|nth| self.shared_with(&progress.cascades[nth], progress));
+        let moved = moved.unwrap_or_default();
+        let unmoved = Vec::from_iter(self.pairs().filter(|pair| !moved.contains_key(&pair.0)));
+        let same = |pair: (ColumnId, ColumnId)| {
+            let former = match mover.zip(moved.get(&pair.0)) {
+                Some((nth, &id)) => TransitionName::followed(nth).old_value(id),
+                None => self.ours(pair.0),
+            };
+            build::binary(self.compared(former, pair), BinaryOperator::Eq, TAKEN.old_value(pair.1))
+        };
         let mut tests: Vec<_> = self.pairs().map(same).collect();
-        for bound in self.usable_bounds() {
+        for bound in self.usable_bounds().filter(|it| !moved.contains_key(&it.column)) {
             tests.push(build::is_in(self.ours(bound.column), parameters.add_all(bound)?));
         }
         if event == Event::Delete {
             tests.push(TAKEN.is_deleted());
         } else {
             tests.push(Expr::IsFalse(Box::new(TAKEN.is_deleted())));
-            tests.extend(any_differs(TAKEN, &self.key.referenced));
+            tests.extend(any_differs(TAKEN, &Vec::from_iter(unmoved.iter().map(|it| it.1))));
         }
         let mut transitions = vec![(TAKEN, transition.clone(), self.parent.clone())];
         if let Some(written) = written {
             tests.push(self.is_within_reach(written, event, &mut parameters)?);
             transitions.push((WRITTEN, written.rows.clone(), self.child.clone()));
         }
+        let mut from = Vec::new();
         for (nth, cascade) in progress.cascades.iter().enumerate() {
-            let name = TransitionName::followed(nth);
-            if let Some(test) = self.was_not_moved_by(cascade, progress, name) {
-                tests.push(test);
-                transitions.push((name, cascade.transition.clone(), cascade.parent.clone()));
+            let Some(was_moved) = self.was_moved_by(nth, progress) else { continue };
+            let (name, shared) =
+                (TransitionName::followed(nth), self.shared_with(cascade, progress));
+            // A child that several have moved goes with the first of those that share most.
+            let yields = shared.keys().all(|id| moved.contains_key(id))
+                && (shared.len() < moved.len() || mover < Some(nth));
+            if mover == Some(nth) {
+                tests.push(was_moved);
+                from.push(name.reference());
+            } else if yields {
+                continue;
+            } else {
+                tests.push(build::not_exists(name.reference(), Some(was_moved)));
             }
+            transitions.push((name, cascade.transition.clone(), cascade.parent.clone()));
         }
-        let assign = |value: fn(ColumnId) -> Expr| {
+        from.push(TAKEN.reference());
+        let assign = |pairs: &[(ColumnId, ColumnId)], value: fn(ColumnId) -> Expr| {
             let column = |id| self.child.definition.name_of(id).to_owned();
-            Effect::Update(
-                self.pairs()
-                    .map(|(id, other)| Assignment { column: column(id), value: value(other) })
-                    .collect(),
-            )
+            let assignment = |&(id, other)| Assignment { column: column(id), value: value(other) };
+            Some(Effect::Update(pairs.iter().map(assignment).collect()))
         };
+        let all = Vec::from_iter(self.pairs());
         let effect = match (reaction, event) {
             (ReferentialAction::NoAction | ReferentialAction::Restrict, _) => None,
             (ReferentialAction::Cascade, Event::Delete) => Some(Effect::Delete),
-            (ReferentialAction::Cascade, Event::Update) => Some(assign(|id| TAKEN.new_value(id))),
-            (ReferentialAction::SetNull, _) => Some(assign(|_| build::null())),
-            (ReferentialAction::SetDefault, _) => Some(assign(|_| build::default())),
+            (ReferentialAction::Cascade, Event::Update) => {
+                assign(&unmoved, |id| TAKEN.new_value(id))
+            }
+            (ReferentialAction::SetNull, _) => assign(&all, |_| build::null()),
+            (ReferentialAction::SetDefault, _) => assign(&all, |_| build::default()),
         };
         let command = match effect {
-            None => self.first(Some(TAKEN.reference()), tests),
+            None => self.first(from, tests),
             Some(effect) => Command::Change(Box::new(Change {
                 with: None,
                 table: self.child.full_name(),
                 alias: CHILD.to_owned(),
-                action: Action::Search {
-                    effect,
-                    from: vec![TAKEN.reference()],
-                    condition: build::all(tests),
-                },
+                action: Action::Search { effect, from, condition: build::all(tests) },
                 returning: Vec::new(),
             })),
         };

@@ -252,7 +252,11 @@ impl TableChange {
             .indexes
             .iter()
             .any(|index| index.is_unique() && self.new_in_index(index).is_some())
-            || definition.foreign_keys.iter().any(|key| self.new_references(key).is_some())
+            || self.may_refer_anew()
+    }
+
+    pub(super) fn may_refer_anew(&self) -> bool {
+        self.table.definition.foreign_keys.iter().any(|key| self.new_references(key).is_some())
     }
 
     pub(super) fn is_bulk(&self) -> bool {
