@@ -23,7 +23,14 @@ unless it lies in another partition. Logs are sought up to the root.
 **Rejected.** Taking `_day=1` only if the table has the column would drop the rows of partitioned
 CSV files, whose partitions give no column.
 
-**What is left.** A log in a folder that the nodes may not list is still not seen.
+**A log that may not be listed** was not seen. The node now asks for the files that a log has under
+fixed names, and knows the names that Iceberg and Hudi give their own. The test is
+`a_table_in_a_lake_is_refused_although_its_log_may_not_be_listed`. It costs up to four requests for
+each such folder above the load, and a plain folder of files with those names is refused there.
+
+**What is left.** Delta Lake's files look like any from Spark, so nothing shows a log that may not
+be read either. Refusing whenever a listing is denied would stop every load by a node whose
+credentials cover one prefix.
 
 **What an independent review of the fix, by a model, found.** An empty marker or a link beside
 `_day=1/` hid every partition. Those no longer count, and several such folders beside real files are

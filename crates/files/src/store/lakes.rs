@@ -6,7 +6,11 @@
 //! A log may lie within the folder that is listed, where the listing passes it, or in any folder
 //! above that. Those include the folders above the location's prefix, of which the user learns only
 //! that one is a table's.
+//!
+//! A node may be allowed to list only the folder that it loads. It then asks for the files that a
+//! log has under fixed names, and looks at the names of those that it is to load.
 
+use glob::Pattern;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Listing, local, s3};
@@ -20,17 +24,65 @@ struct TableFormat {
     log_folder: &'static str,
     /// Whether a folder of that name, which holds these names, is really a log.
     is_log: fn(&[String]) -> bool,
+    /// A log may have these files, and no other folder has.
+    fixed_names: &'static [&'static str],
+    /// A pattern for the paths of rows within a table's folder, if no other files have such paths.
+    own_files: Option<&'static str>,
 }
 
+/// Stands for a UUID in a pattern.
+const UUID: (&str, &str) = ("{uuid}", "????????-????-????-????-????????????");
+
 const FORMATS: [TableFormat; 3] = [
-    TableFormat { name: "a Delta Lake", log_folder: "_delta_log", is_log: |_| true },
-    TableFormat { name: "a Hudi", log_folder: ".hoodie", is_log: |_| true },
+    TableFormat {
+        name: "a Delta Lake",
+        log_folder: "_delta_log",
+        is_log: |_| true,
+        fixed_names: &["00000000000000000000.json", "_last_checkpoint"],
+        own_files: None,
+    },
+    TableFormat {
+        name: "a Hudi",
+        log_folder: ".hoodie",
+        is_log: |_| true,
+        fixed_names: &["hoodie.properties"],
+        own_files: Some("**/{uuid}*_*-*-*_2[0-9][0-9][0-9][01]?[0-3]???????*.parquet"),
+    },
     TableFormat {
         name: "an Iceberg",
         log_folder: "metadata",
         is_log: |names| names.iter().any(|name| is_iceberg_metadata(name)),
+        fixed_names: &["version-hint.text"],
+        own_files: Some("data/**/[0-9][0-9][0-9][0-9][0-9]-[0-9]*-{uuid}*.parquet"),
     },
 ];
+
+impl TableFormat {
+    /// Whether there are signs of a `log` that may not be listed.
+    fn is_evident(&self, log: &Location, listing: &Listing) -> Result<bool> {
+        let exists = listing.possible_logs.contains(log) || unless_denied(log.is_folder())?;
+        let pattern = self.own_files.map(|it| it.replace(UUID.0, UUID.1));
+        let pattern = pattern.map(|it| Pattern::new(&it).expect("the pattern is valid"));
+        let table = log.parent();
+        let is_own = |file: &Location| {
+            let path = || file.components[table.components.len()..].join("/");
+            file.is_within(&table) && pattern.as_ref().is_some_and(|it| it.matches(&path()))
+        };
+        let mut is_evident =
+            (exists && (self.is_log)(&[])) || listing.files.iter().any(|it| is_own(&it.location));
+        for name in self.fixed_names {
+            is_evident = is_evident || unless_denied(log.join(name).size())?.is_some();
+        }
+        Ok(is_evident)
+    }
+}
+
+fn unless_denied<T: Default>(outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => Ok(T::default()),
+        outcome => outcome,
+    }
+}
 
 /// `v3.metadata.json` or `00003-<uuid>.metadata.json`, a list of manifests, or a manifest.
 fn is_iceberg_metadata(name: &str) -> bool {
@@ -65,11 +117,14 @@ pub(super) fn refuse_tables(folder: &Location, listing: &Listing) -> Result<()> 
     };
     for (log, sample) in logs.iter().zip(samples) {
         let format = format_with_log(log.name()).expect("it was chosen by its name");
-        match sample {
-            Ok(Some(names)) if (format.is_log)(&names) => return Err(refusal(format, log)),
-            // A node may be allowed to list only the folder that it loads.
-            Err(error) if error.state != SqlState::INSUFFICIENT_PRIVILEGE => return Err(error),
-            _ => {}
+        let is_table = match sample {
+            Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => {
+                format.is_evident(log, listing)?
+            }
+            names => names?.is_some_and(|names| (format.is_log)(&names)),
+        };
+        if is_table {
+            return Err(refusal(format, log));
         }
     }
     Ok(())

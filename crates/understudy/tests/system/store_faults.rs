@@ -34,6 +34,8 @@ struct Store {
     /// Those that have yet to happen, last first.
     faults: Vec<Fault>,
     refused_parts: usize,
+    /// If there is one, only the folders of this name may be listed.
+    listable: Option<&'static str>,
 }
 
 impl Store {
@@ -49,6 +51,9 @@ impl Store {
         let is_of_upload = query.contains_key("uploadId");
         match (method.as_str(), source) {
             ("GET", _) if query.contains_key("list-type") => {
+                if self.listable.is_some_and(|name| !query["prefix"].contains(name)) {
+                    return StatusCode::FORBIDDEN.into_response();
+                }
                 let is_cut = self.meets(Fault::ListingWithoutToken);
                 let found =
                     self.objects.iter().filter(|(key, _)| key.starts_with(&query["prefix"]));
@@ -179,4 +184,30 @@ async fn an_export_outlasts_the_lost_answer_that_ends_its_upload() {
     rows(&client, &format!("COPY {LARGE} TO 's3://lake/report'")).await;
     let store = store.lock().unwrap();
     assert_eq!((store.objects["report"].len(), store.faults.len()), (20_000 * 1001, 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_in_a_lake_is_refused_although_its_log_may_not_be_listed() {
+    let (_system, client, store) = with_store(&[]).await;
+    let uuid = "0b1c7e52-3f4a-4d6e-9a81-5c2d7f903e14";
+    let signs = [
+        "young/_delta_log/00000000000000000000.json".to_owned(),
+        "old/_delta_log/_last_checkpoint".to_owned(),
+        format!("hudi/data/day=1/{uuid}-0_1-27-34_20240131093000123.parquet"),
+        format!("iceberg/data/day=1/00000-4-{uuid}-00001.parquet"),
+        "plain/metadata/notes".to_owned(),
+    ];
+    store.lock().unwrap().listable = Some("day=1");
+    for sign in signs {
+        let table = sign.split_once('/').unwrap().0.to_owned();
+        let keys = [sign, format!("{table}/data/day=1/part-00000-{uuid}-c000.csv")];
+        store.lock().unwrap().objects.extend(keys.map(|key| (key, Bytes::from("0\n"))));
+        let load = format!("COPY t FROM 's3://lake/{table}/data/day=1/' (FORMAT csv)");
+        if table == "plain" {
+            rows(&client, &load).await;
+        } else {
+            assert_eq!(refusal(&client, &load).await.0, "0A000", "{table}");
+        }
+    }
+    assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["101"]);
 }
