@@ -221,7 +221,8 @@ issues](../../docs/known-issues.md).
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |
 | [A result missed the key of `GROUP BY` that it used](a-result-misses-its-key.md) |
 | [A list lost the order of its rows when its grouping spilled](a-spilled-list-loses-its-order.md) |
-| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (open) |
+| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) |
+| [Some invalid statements were answered](invalid-forms-are-answered.md) |
 | [Four functions differed from PostgreSQL on extreme values](corners-of-powers-paths-and-far-dates.md) |
 | [Rows were sent twice after damage to a temporary file](rows-are-sent-twice-after-damage.md) |
 | [Five valid forms were refused](some-rare-forms-are-refused.md) |

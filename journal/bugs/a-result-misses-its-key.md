@@ -20,4 +20,12 @@ operator.
 **Test.** `tests/sql/written_keys.slt`. Its keys were never compared or summed.
 
 **Cost.** A window's sum of values with mixed scales is computed in plain `numeric`, which is
-slower. The refusal also takes some expressions that were right, such as `id + 1`.
+slower.
+
+**The refusal was too wide,** since `HAVING id > 2` had been right. Each form now notes the types
+that a column meets in it, and only a cast to one of those is in doubt. Comparing about 340 such
+expressions with PostgreSQL also showed the opposite mistake: our own cast of a `smallint` or a
+`real` was taken for a key, where PostgreSQL's operator takes both sizes.
+
+If one key calls an SQL function and another is that body written out, PostgreSQL takes whichever
+comes first in its plan. An expression of either now gets `0A000`.

@@ -8,9 +8,22 @@ for each row.
 **Cause.** A view is bound as a query of its own, and so missed the step that keeps the effects of a
 derived table.
 
-**It is open.** Views were made to take that step too. An independent review of that fix, by a
-model, showed that a limit does not pass it. `LIMIT 2` over a view then drew 8,192 numbers, and used
-up a small sequence. That is the commoner query, so the fix was undone. A derived table has always
-drawn a whole batch in that way. Both need a limit that can pass the step.
+**What failed.** Views were made to take that step too. An independent review of that fix, by a
+model, showed that a limit does not pass it. `LIMIT 2` over a view then drew 8,192 numbers, as it
+always had over a derived table, and so the fix was undone.
 
-**Cases.** `tests/open_bugs/test_rare_corners_of_queries.py`.
+**Fix.** Views take the step, and the gateway works out from the top of its plan how many rows each
+node is asked for. A node that draws gets just those rows, or one at a time if a filter or the like
+lies between it and the limit. Moving the limit in the logical plan was rejected, since a reader's
+condition would then have followed it down, and spared calls.
+
+Two relatives drew too few. The parser dropped `LIMIT ALL`, which keeps conditions out of its query.
+And the optimizer copied a range across a join's key, where PostgreSQL copies only an equality.
+
+At first the limit also cut short a function in `FROM`, which PostgreSQL runs to its end. Such a
+function's rows now pass a sort if it has effects.
+
+**Test.** `tests/sql/draws_under_limits.slt`. No test had counted the draws beneath an outer limit.
+
+**Cost.** Rows are computed singly between a limit and a filter of drawn numbers. A sorted view that
+draws is sorted whole under a limit. A join still takes whole batches.

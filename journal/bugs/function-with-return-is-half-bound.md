@@ -19,8 +19,14 @@ it calls cannot be dropped. Any other call in it is of a built-in function.
 **Cost.** A function's entry has one more field, in format 10. One from an earlier format keeps only
 its tables until it is made again.
 
-**What remains.** A temporary table in such a body is looked up at each call, and the type of a
-column that it reads can be changed.
+**Two relatives.** A temporary table was looked up at each call, and is now kept like any other. A
+dump makes a function before the primary key that it groups by, so its body did not bind, and was
+kept as a string. Its names are now settled by a binder that assumes the key. Both cases are in
+`function_dependencies.slt`.
+
+**What remains.** The type of a column that such a body reads can be changed. When a temporary table
+ends with its session, the function stays and gets `42P01`. PostgreSQL drops it, but a sweep that
+did so could silently take views and policies with it.
 
 **What failed.** At first a function from format 9 was dumped as `RETURN` too. A tester found that
 its bare calls were then bound under the dump's empty path, so it is dumped as a string still.

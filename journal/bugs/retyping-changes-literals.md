@@ -21,3 +21,7 @@ they would no longer be shown as written.
 **What an independent review of the fix, by a model, found.** A list of `IN` is converted to the
 column's new type whatever its casts, so it now becomes an array, as in PostgreSQL. A cast before
 `COLLATE` did not parse. And `text` that became a number had been left out.
+
+**A list with more than plain literals** cannot become an array. The expression is now bound under
+the old and the new types, and where the value sought turns from `char` to `varchar` it gets a cast
+back. That would also trim it against a `text` column in the list, so such a change gets `0A000`.

@@ -13,19 +13,6 @@ def client():
         yield connection
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT * FROM (SELECT n, nextval('s') FROM t LIMIT ALL) z WHERE n > 8",
-        "SELECT * FROM (SELECT n, nextval('s') FROM t) z JOIN t ON t.n = z.n WHERE t.n > 8",
-    ],
-)
-def test_a_derived_table_draws_a_number_for_each_of_its_rows(client, query):
-    client.execute("DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s")
-    client.execute(query)
-    assert lab.outcome(client, "SELECT nextval('s')") == [(21,)]
-
-
 def test_a_key_that_calls_a_function_is_matched_with_its_body(client):
     client.execute("CREATE FUNCTION half(x int) RETURNS int LANGUAGE sql AS 'SELECT x / 2'")
     query = "SELECT n / 2 + 1 FROM t WHERE n = 4 GROUP BY half(n), ROLLUP (n / 2)"
@@ -43,22 +30,8 @@ def test_a_table_as_a_type_is_called_unsupported(client):
     assert lab.outcome(client, "CREATE TABLE u (whole t)") == "0A000"
 
 
-@pytest.mark.parametrize(
-    ("query", "draws"),
-    [
-        ("SELECT count(*) FROM numbered", 20),
-        ("SELECT z FROM (SELECT n, nextval('ticket') z FROM t) z LIMIT 2", 2),
-    ],
-)
-def test_a_number_is_drawn_for_just_the_rows_that_are_read(client, query, draws):
-    client.execute("DROP SEQUENCE IF EXISTS ticket CASCADE; CREATE SEQUENCE ticket")
-    client.execute("CREATE VIEW numbered AS SELECT n, nextval('ticket') FROM t")
-    client.execute(query)
-    assert lab.outcome(client, "SELECT nextval('ticket')") == [(draws + 1,)]
-
-
 def test_grouping_sets_may_have_a_column_both_bare_and_cast(client):
-    query = "SELECT n, n::numeric FROM t GROUP BY ROLLUP (n, n::numeric) HAVING n > 19 ORDER BY 2"
+    query = "SELECT n, n::numeric FROM t GROUP BY ROLLUP (n, n::numeric) HAVING n > 19.5 ORDER BY 2"
     assert lab.outcome(client, query) == [(20, 20), (20, None)]
 
 

@@ -38,9 +38,7 @@ def test_a_valid_statement_is_answered(client, statement):
     "statement",
     [
         "SELECT a year FROM t",
-        "SELECT a = 1 = true FROM t",
-        "SELECT a FROM t GROUP BY ROLLUP ((), a)",
-        "(SELECT a FROM t ORDER BY a LIMIT 1) ORDER BY a DESC",
+        "CREATE VIEW v AS SELECT a = 1 = true FROM t",
     ],
 )
 def test_an_invalid_statement_is_refused(client, statement):

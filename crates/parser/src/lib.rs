@@ -9,6 +9,7 @@ mod effort;
 mod escapes;
 mod expressions;
 mod grammar;
+mod invalid;
 mod left_out;
 mod names;
 mod precedence;
@@ -53,7 +54,9 @@ fn whole<T: ast::VisitMut>(
     sql: &str,
     step: fn(&mut Parser<'static>) -> Result<T, ParserError>,
 ) -> Result<T> {
-    Tokens::new(sql)?.read(|parser| {
+    let mut tokens = Tokens::new(sql)?;
+    tokens.is_kept = true;
+    tokens.read(|parser| {
         let tree = step(parser)?;
         while parser.consume_token(&Token::SemiColon) {}
         parser.expect_token(&Token::EOF).map(|_| tree)

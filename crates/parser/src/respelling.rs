@@ -458,6 +458,8 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                     dropped.push(at);
                     continue;
                 }
+                // It would leave no trace, but keeps a reader's conditions out of its query.
+                ALL if before == Some(Keyword::LIMIT) => "NULL",
                 SOME if matches!(before, Some(LIKE | ILIKE)) => "ANY",
                 // It would be taken for an alias.
                 _ if word.value.eq_ignore_ascii_case("isnull")

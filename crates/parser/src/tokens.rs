@@ -10,7 +10,7 @@ use super::effort::Effort;
 use super::grammar::Grammar;
 use super::respelling::respelled;
 use super::scanning::for_tokenizer;
-use super::{depth, precedence, references, reserved_words, with_position};
+use super::{depth, invalid, precedence, references, reserved_words, with_position};
 use crate::ast;
 
 /// The tokens of one text, which may hold several statements.
@@ -20,6 +20,8 @@ pub struct Tokens<'t> {
     pub parser: Parser<'static>,
     /// The identifiers that were too long, as they were written.
     pub truncated_names: Vec<String>,
+    /// Whether what is read is for the catalog to keep, and so may have a few invalid forms.
+    pub is_kept: bool,
     text: &'t str,
     effort: Effort,
     may_be_deep: bool,
@@ -59,6 +61,7 @@ impl<'t> Tokens<'t> {
         Ok(Tokens {
             parser: parser.with_tokens_with_locations(tokens),
             truncated_names,
+            is_kept: false,
             text,
             effort,
             may_be_deep,
@@ -84,6 +87,9 @@ impl<'t> Tokens<'t> {
         }
         if self.may_misread_names {
             let _ = tree.visit(&mut references::Repair);
+        }
+        if !self.is_kept {
+            tree.visit(&mut invalid::Refusal).break_value().map_or(Ok(()), Err)?;
         }
         Ok(tree)
     }

@@ -3,13 +3,18 @@
 //! From `a.k = b.k AND f(a.k)` DataFusion infers `f(b.k)`, and tests that before the join. But `b`
 //! may have keys that `a` has not, for which `f` fails. And `f` may tell `0` from `-0`, although
 //! they match. So the rule is shown only those keys whose tests are all plain comparisons.
+//!
+//! A copy also spares the calls of the rows that it rejects. Where that shows, only an equality is
+//! copied, as in PostgreSQL.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, Join, LogicalPlan};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator};
+use understudy_functions::Effects;
 
 use crate::barrier::is_leakproof_node;
 
@@ -26,8 +31,12 @@ pub fn copying_only_safe_tests(
     let LogicalPlan::Join(join) = node else { return push_down(plan) };
     tests.extend(join.filter.iter().flat_map(split_conjunction));
     let mut tested = HashSet::<&Column>::new();
+    let has_effects = LazyCell::new(|| Effects::of_plan(node).is_observable());
     for test in tests {
-        if test.exists(|part| Ok(!is_leakproof_node(part, &join.schema)))? {
+        let is_equality = matches!(test, Expr::BinaryExpr(it) if it.op == Operator::Eq);
+        if (!is_equality && *has_effects)
+            || test.exists(|part| Ok(!is_leakproof_node(part, &join.schema)))?
+        {
             test.add_column_refs(&mut tested);
         }
     }

@@ -224,7 +224,10 @@ impl Binder<'_> {
             columns: first.columns.clone(),
         };
         self.common_tables.push(CommonTable { name: name.to_owned(), definition, uses: 0 });
+        // Each round is computed whole.
+        let is_read_in_part = std::mem::take(&mut self.is_read_in_part);
         let next = self.rows_of_body(right, &[])?;
+        self.is_read_in_part = is_read_in_part;
         if next.columns.len() != first.columns.len() {
             return Err(SqlError::syntax("each UNION query must have the same number of columns"));
         }

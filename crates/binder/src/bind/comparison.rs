@@ -412,8 +412,15 @@ impl Binder<'_> {
                             self.subqueries_use(std::slice::from_ref(expr), &known.column)
                         }))
             };
-            let constants: Vec<_> =
-                items.iter_mut().flatten().filter(|item| !varies(&item.expr)).collect();
+            let (others, constants): (Vec<_>, Vec<_>) =
+                items.iter_mut().flatten().partition(|item| varies(&item.expr));
+            if let Some(notes) = self.literal_notes.as_mut().filter(|_| constants.len() > 1) {
+                notes.lists.push(super::ConstantList {
+                    span: ast::Spanned::span(&list[0]),
+                    sought: value.sql_type,
+                    has_varying_text: others.iter().any(|item| item.sql_type == SqlType::Text),
+                });
+            }
             let all = Vec::from_iter(
                 [&*value].into_iter().chain(constants.iter().map(|constant| &**constant)),
             );

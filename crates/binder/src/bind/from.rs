@@ -444,7 +444,7 @@ impl Binder<'_> {
         let has_subquery = conditions.iter().any(understudy_rewrite::markers::has_subquery);
         let is_applied = lateral && !(kind == JoinType::Inner && can_graft(&right)) && {
             let outer = (&**left.schema(), Effects::of_plan(&left).meets(self.statement));
-            has_endless_recursion(&left)
+            has_endless_recursion(&left, self.is_read_in_part)
                 || self.runs_over(&mut right, outer, Usage::Joined)?.is_some()
         };
         if is_applied {

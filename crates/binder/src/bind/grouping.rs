@@ -549,7 +549,7 @@ impl Binder<'_> {
                 loose.contains(&Expr::Column(known.column.clone()))
                     || self.subqueries_use(exprs, &known.column)
             };
-            is_determined(&known.column) && is_used()
+            (self.assumes_keys || is_determined(&known.column)) && is_used()
         });
         let dependent = Vec::from_iter(dependent.map(|known| known.value()));
         // One that is a key already stays null for the sets that lack it.

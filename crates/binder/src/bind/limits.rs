@@ -33,16 +33,14 @@ fn written_order(plan: &LogicalPlan) -> Vec<SortExpr> {
     keys
 }
 
+pub fn has_limit(query: &ast::Query) -> bool {
+    query.fetch.is_some()
+        || matches!(query.limit_clause, Some(ast::LimitClause::LimitOffset { limit: Some(_), .. }))
+}
+
 /// The clauses of a query in parentheses are also those of the query around it, which cannot then
 /// have a second limit.
 fn has_order_by(query: &ast::Query) -> bool {
-    let has_limit = |query: &ast::Query| {
-        query.fetch.is_some()
-            || matches!(
-                query.limit_clause,
-                Some(ast::LimitClause::LimitOffset { limit: Some(_), .. })
-            )
-    };
     query.order_by.is_some()
         || matches!(&*query.body, ast::SetExpr::Query(it) if !has_limit(it) && has_order_by(it))
 }

@@ -22,6 +22,7 @@ mod comparison;
 mod constants;
 mod decorrelate;
 mod dependent_join;
+mod doubtful_keys;
 mod expression;
 mod foreign;
 mod former_columns;
@@ -91,7 +92,7 @@ pub use row_order::has_written_order;
 pub use scope::without_table;
 pub use select::column_name;
 pub use series::is_streamed;
-pub use session_literals::SessionLiteral;
+pub use session_literals::{ConstantList, SessionLiteral};
 pub use sql_functions::{is_built_in, with_built_ins_qualified};
 pub use stored_conditions::StoredCondition;
 pub use table_names::TableMention;
@@ -198,6 +199,10 @@ pub struct Binder<'a> {
     may_pad_scale: bool,
     /// What the outermost select list stands for.
     outermost_list: Clause,
+    /// See [`Binder::assuming_keys`].
+    assumes_keys: bool,
+    /// Whether a limit may stop the query that is being bound before it has given all its rows.
+    is_read_in_part: bool,
 }
 
 impl<'a> Binder<'a> {
@@ -241,6 +246,8 @@ impl<'a> Binder<'a> {
 
             may_pad_scale: false,
             outermost_list: Clause::Results,
+            assumes_keys: false,
+            is_read_in_part: false,
         }
     }
 
@@ -261,6 +268,12 @@ impl<'a> Binder<'a> {
     /// another transaction.
     pub fn leaving_now_open(self) -> Binder<'a> {
         Binder { leaves_now_open: true, ..self }
+    }
+
+    /// Takes each `GROUP BY` to have the primary keys of its tables, which a dump adds only after
+    /// its functions. The plans must not be run.
+    pub fn assuming_keys(self) -> Binder<'a> {
+        Binder { assumes_keys: true, ..self }
     }
 
     /// For a statement that is bound a second time, because it has these effects and the order of

@@ -8,6 +8,7 @@ use understudy_parser::ast;
 use understudy_rewrite::nodes::{self, named};
 use understudy_values::{Result, ResultColumn, SqlError, SqlState};
 
+use super::limits::has_limit;
 use super::listed_rows::{Part, slots_of};
 use super::scope::{Clause, Scope, ScopeColumn};
 use super::volatility::with_effects_for_all_rows;
@@ -122,9 +123,12 @@ impl Binder<'_> {
             return Err(understudy_values::error::too_deep());
         }
         let outer_tables = self.common_tables.len();
+        let was_read_in_part = self.is_read_in_part;
+        self.is_read_in_part = (was_read_in_part || has_limit(query)) && query.order_by.is_none();
         self.query_depth += 1;
         let rows = self.padding_scale(false, |binder| binder.query_with_tables(query, targets));
         self.query_depth -= 1;
+        self.is_read_in_part = was_read_in_part;
         self.common_tables.truncate(outer_tables);
         rows
     }

@@ -123,7 +123,7 @@ impl Binder<'_> {
     ) -> Result<()> {
         let mut inner = std::mem::take(&mut theirs.lateral_order);
         // A subplan keeps the order, and a sort would never end.
-        if has_endless_recursion(left) {
+        if has_endless_recursion(left, self.is_read_in_part) {
             return Ok(());
         }
         // A graft keeps the order by itself, unless its rows are going to be sorted.

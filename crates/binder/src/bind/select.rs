@@ -1,6 +1,8 @@
 //! One `SELECT`, in the order of its meaning: `FROM`, `WHERE`, grouping, `HAVING`, windows,
 //! set-returning functions, `DISTINCT`, `ORDER BY`.
 
+use std::ops::ControlFlow;
+
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, lit};
 use understudy_functions::Effects;
 use understudy_parser::ast;
@@ -9,6 +11,7 @@ use understudy_rewrite::nodes;
 use understudy_rewrite::subplan::is_subplan;
 use understudy_values::{Result, SqlError, SqlState, SqlType, identifier};
 
+use super::calls::function_name;
 use super::comparison::sort_key;
 use super::expression::unparenthesized;
 use super::grouping::Grouping;
@@ -28,6 +31,22 @@ pub fn sort_by(value: &Typed, item: &ast::OrderByExpr) -> Result<SortExpr> {
 
 fn has_group_by(select: &ast::Select) -> bool {
     !matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty())
+}
+
+/// Whether it may need all the rows of its `FROM` before it gives one.
+fn takes_all_rows(select: &ast::Select) -> bool {
+    let find_aggregate = |part: &ast::Expr| match part {
+        ast::Expr::Function(call)
+            if call.over.is_some()
+                || super::aggregates::is_aggregate(&function_name(&call.name)) =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    has_group_by(select)
+        || select.distinct.is_some()
+        || ast::visit_expressions(&select.projection, find_aggregate).is_break()
 }
 
 /// Adds the addresses of the queries that the `EXISTS` of this condition's own tests have.
@@ -185,7 +204,11 @@ impl Binder<'_> {
                 "CLUSTER, DISTRIBUTE or SORT BY",
             ),
         ])?;
-        let (plan, mut scope) = self.from(&select.from)?;
+        let is_read_in_part = self.is_read_in_part;
+        self.is_read_in_part = is_read_in_part && !takes_all_rows(select);
+        let source = self.from(&select.from);
+        self.is_read_in_part = false;
+        let (plan, mut scope) = source?;
         scope.aggregates_for_subqueries = Some(Vec::new());
         scope.is_over_draws =
             self.statement.uses_sequences() && Effects::of_plan(&plan).meets(self.statement);
@@ -196,7 +219,9 @@ impl Binder<'_> {
         scope.written_keys = WrittenKeys::of(select)?;
         scope.windows = select.named_window.clone();
         scope.subqueries = (has_group_by(select) || select.distinct.is_some()).then(Vec::new);
-        Ok(self.within(scope, Clause::Results, |binder| binder.select_from(plan, select, order))?.0)
+        let rows = self.within(scope, Clause::Results, |it| it.select_from(plan, select, order));
+        self.is_read_in_part = is_read_in_part;
+        Ok(rows?.0)
     }
 
     fn select_from(

@@ -26,12 +26,24 @@ pub struct SessionLiteral {
     pub sql_type: SqlType,
 }
 
+/// A list of `IN` with several constants, which take the type that they have in common with the
+/// value that is sought.
+#[derive(Clone, Copy)]
+pub struct ConstantList {
+    /// Within the first item, or empty if the parser has kept no place.
+    pub span: Span,
+    pub sought: SqlType,
+    /// Whether one of its other items is `text`.
+    pub has_varying_text: bool,
+}
+
 #[derive(Default)]
 pub(super) struct LiteralNotes {
     /// Of every string literal, by its label.
     spans: Vec<Span>,
     found: Vec<SessionLiteral>,
     calls: Vec<(Span, String)>,
+    pub lists: Vec<ConstantList>,
 }
 
 impl Binder<'_> {
@@ -71,6 +83,11 @@ impl Binder<'_> {
     /// name is, and the schema in which it was found.
     pub fn noted_calls(&self) -> &[(Span, String)] {
         self.literal_notes.as_ref().map_or(&[], |notes| &notes.calls)
+    }
+
+    /// So is each list of constants that has a `character(n)` or an untyped literal.
+    pub fn noted_lists(self) -> Vec<ConstantList> {
+        self.literal_notes.map(|notes| notes.lists).unwrap_or_default()
     }
 
     /// Whether places in the text are noted, so that it can be edited. An expression that repeats

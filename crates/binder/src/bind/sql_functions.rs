@@ -24,7 +24,7 @@ use super::casts::{Coercion, can_cast};
 use super::catalog::{BuiltInRival, Catalog, Returns, SqlFunction};
 use super::from::Source;
 use super::postgres_signatures::has_signature;
-use super::query::{Output, Rows, refuse};
+use super::query::{Output, Rows, refuse, sorted};
 use super::scope::{Clause, Scope};
 use super::subquery::is_one_aggregated_row;
 use super::volatility::{with_all_effects_kept, with_effects_for_all_rows};
@@ -227,6 +227,11 @@ impl<'a> Binder<'a> {
         } else if rows.is_volatile() {
             rows = self.projected(rows)?;
             rows.plan = with_effects_for_all_rows(rows.plan)?;
+            if nodes::plan_contains(&rows.plan, understudy_functions::has_effect) {
+                // A sort takes in all its rows, so the call is completed even under a limit.
+                let (numbered, place) = self.numbered(rows.plan, Vec::new(), Vec::new())?;
+                rows.plan = sorted(numbered, vec![Expr::Column(place).sort(true, false)])?;
+            }
         }
         let Rows { plan, mut columns } = rows;
         for unnamed in columns.iter_mut().filter(|column| column.name.is_empty()) {

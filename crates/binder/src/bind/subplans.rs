@@ -15,14 +15,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::Field;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::functions::core::expr_fn::{get_field, r#struct};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, Operator, RecursiveQuery, lit};
 use understudy_functions::{Effects, Failure, is_volatile_call};
 use understudy_rewrite::subplan::{effects_outside, is_subplan};
-use understudy_rewrite::{Runs, Shared, Subplan, nodes};
+use understudy_rewrite::{Apply, Runs, Shared, Subplan, nodes};
 use understudy_values::{Result, SqlType};
 
 use super::decorrelate::{is_correlated, refers_to};
@@ -33,6 +33,8 @@ use super::{Binder, Typed};
 
 /// A volatile subquery that is joined reads its outer rows twice, so each one doubles the plan.
 const MAX_VOLATILE_JOINS: usize = 4;
+/// Nobody would wait for so many rounds of a recursion.
+const HUGE_LIMIT: usize = 1_000_000;
 
 /// What the outer query does with a subquery's rows.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,7 +51,7 @@ impl Binder<'_> {
     /// How a subquery of an expression is run, unless it is to become a join.
     pub(super) fn runs(&mut self, rows: &mut Rows, usage: Usage) -> Result<Option<Runs>> {
         let is_over_draws = self.scope().is_over_draws;
-        if !is_over_draws && !rows.is_volatile() && !has_endless_recursion(&rows.plan) {
+        if !is_over_draws && !rows.is_volatile() && !has_endless_recursion(&rows.plan, false) {
             return Ok(None);
         }
         let (mut projected, scope) = (self.projected(rows.clone())?, self.scope());
@@ -106,7 +108,7 @@ impl Binder<'_> {
         if !is_correlated(plan, outer) {
             let has_turn = own.acts || (own.draws & self.statement.draws_twice).any();
             return Ok((is_awaited || has_turn).then_some(Runs::Once));
-        } else if is_awaited || is_over_draws || has_endless_recursion(plan) {
+        } else if is_awaited || is_over_draws || has_endless_recursion(plan, false) {
             return Ok(Some(Runs::EachTime));
         }
         let is_apart = usage != Usage::Joined;
@@ -194,25 +196,62 @@ pub fn calls_for_each_row(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> 
     Ok(plan.exists(|it| Ok(Effects::of_node(it).is_volatile && is_correlated(it, outer)))?)
 }
 
-/// Whether it has a recursive query whose step drops no row, so that only its reader can end it. A
-/// join would wait for all its rows. An uncorrelated limit above it has ended it already.
-pub fn has_endless_recursion(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::{Limit, Projection, RecursiveQuery, SubqueryAlias, TableScan};
-    let may_drop_rows =
-        |node: &LogicalPlan| Ok(!matches!(node, Projection(_) | SubqueryAlias(_) | TableScan(_)));
-    let mut is_endless = false;
-    let visit = |node: &LogicalPlan| {
-        match node {
-            RecursiveQuery(it) => is_endless |= !it.recursive_term.exists(may_drop_rows)?,
-            Limit(it) if it.fetch.is_some() && nodes::outer_references(node).is_empty() => {
-                return Ok(TreeNodeRecursion::Jump);
-            }
-            _ => {}
-        }
-        Ok(TreeNodeRecursion::Continue)
+/// Kinds of recursive query, each of which includes the ones before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Recursion {
+    /// Its step drops no row.
+    Unconditional,
+    /// Its step reads no table, and has no condition that looks like an upper bound.
+    Counting,
+    /// It has `UNION ALL`, and so would go round any cycle in its tables.
+    Walking,
+}
+
+fn kind_of(query: &RecursiveQuery) -> Option<Recursion> {
+    use LogicalPlan::{Filter, Projection, SubqueryAlias, TableScan};
+    let is_bound = |test: &Expr| {
+        matches!(test, Expr::BinaryExpr(it)
+            if matches!(it.op, Operator::Lt | Operator::LtEq | Operator::NotEq))
     };
-    plan.apply(visit).expect("the visitor does not fail");
-    is_endless
+    let (mut kind, mut step) = (Recursion::Unconditional, &*query.recursive_term);
+    loop {
+        match step {
+            TableScan(_) => return Some(kind),
+            Projection(_) | SubqueryAlias(_) => {}
+            Filter(it) if !nodes::contains(&it.predicate, is_bound) => kind = Recursion::Counting,
+            _ => return (!query.is_distinct).then_some(Recursion::Walking),
+        }
+        step = step.inputs()[0];
+    }
+}
+
+/// Whether it has a recursive query that perhaps only its reader can end. A join would wait for all
+/// its rows. One that could end by itself counts only if a limit may stop it, as one above the plan
+/// may if that `is_read_in_part`.
+pub fn has_endless_recursion(plan: &LogicalPlan, is_read_in_part: bool) -> bool {
+    has_recursion(plan, if is_read_in_part { Recursion::Walking } else { Recursion::Unconditional })
+}
+
+#[recursive::recursive]
+fn has_recursion(plan: &LogicalPlan, sought: Recursion) -> bool {
+    use LogicalPlan::{Filter, Limit, Projection, RecursiveQuery, SubqueryAlias, Unnest};
+    let sought = match plan {
+        RecursiveQuery(it) if kind_of(it).is_some_and(|kind| kind <= sought) => return true,
+        // It has ended them already, unless it is only a safeguard beneath another.
+        Limit(it) if it.fetch.is_some() && nodes::outer_references(plan).is_empty() => {
+            let is_huge = matches!(it.get_fetch_type(), Ok(FetchType::Literal(Some(HUGE_LIMIT..))));
+            if !is_huge || sought == Recursion::Unconditional {
+                return false;
+            }
+            sought
+        }
+        // Nothing bounds the outer rows, and a walk of a table for each could take hours.
+        Limit(it) if it.fetch.is_some() => sought.max(Recursion::Counting),
+        Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Unnest(_) => sought,
+        _ if Apply::of(plan).is_some() => sought,
+        _ => Recursion::Unconditional,
+    };
+    plan.inputs().into_iter().any(|input| has_recursion(input, sought))
 }
 
 /// Whether a join cannot carry the outer row's tag through this step.

@@ -16,9 +16,9 @@ use datafusion::logical_expr::Expr;
 use understudy_functions::{EXTRACT, EXTRACT_TO_COMPARE};
 use understudy_parser::ast;
 use understudy_rewrite::nodes::{self, text};
-use understudy_values::{Result, SqlError, SqlType, identifier};
+use understudy_values::{Result, SqlType, identifier};
 
-use super::casts::Coercion;
+use super::doubtful_keys::TypesMet;
 use super::expression::unparenthesized;
 use super::grouping::{GROUP_BY, has_sets, is_aggregate, written_keys};
 use super::scope::Clause;
@@ -26,8 +26,10 @@ use super::{Binder, Typed};
 
 /// PostgreSQL keeps these forms whole, so no part that we spell them out with is one of its keys.
 /// An implicit cast or a half of `BETWEEN` is.
-const KEPT_WHOLE: &str = "case distinct nullif coalesce greatest least concat concat_ws format";
-const CAST: &str = "::";
+pub const KEPT_WHOLE: &str = "case distinct nullif coalesce greatest least concat concat_ws format";
+pub const CAST: &str = "::";
+/// PostgreSQL has these for integers of any two sizes, and likewise for floats.
+pub const MIXES_SIZES: &str = "+ - * / = <> < <= > >= AND OR ANY ALL";
 /// With one argument, each of these functions is the cast to its type.
 const CASTS: &str = "date timestamptz int2 int4 int8 float4 float8 numeric text varchar name bool";
 
@@ -36,6 +38,8 @@ const CASTS: &str = "date timestamptz int2 int4 int8 float4 float8 numeric text 
 pub struct WrittenKeys {
     with_subqueries: Vec<ast::Expr>,
     need_labels: bool,
+    /// Noted only if the keys need labels.
+    pub types_met: TypesMet,
 }
 
 impl WrittenKeys {
@@ -94,7 +98,7 @@ fn named_result<'s>(key: &ast::Expr, select: &'s ast::Select) -> Option<&'s ast:
 }
 
 /// The operator or function at the top of a form, unless it only names a value.
-fn spelling_of(form: &ast::Expr) -> Option<String> {
+pub fn spelling_of(form: &ast::Expr) -> Option<String> {
     use ast::Expr as Form;
     Some(match form {
         Form::Identifier(_) | Form::CompoundIdentifier(_) => return None,
@@ -102,6 +106,8 @@ fn spelling_of(form: &ast::Expr) -> Option<String> {
         Form::BinaryOp { op, .. } => op.to_string(),
         Form::InList { negated, .. } => if *negated { "<>" } else { "=" }.to_owned(),
         Form::Between { negated, .. } => if *negated { "OR" } else { "AND" }.to_owned(),
+        Form::AnyOp { .. } => "ANY".to_owned(),
+        Form::AllOp { .. } => "ALL".to_owned(),
         Form::Function(function) => {
             let name = super::calls::function_name(&function.name);
             let is_cast = CASTS.split(' ').any(|it| it == name)
@@ -148,24 +154,48 @@ pub fn as_key(expr: &Expr) -> Result<Expr> {
     })
 }
 
-/// Puts the `keys`, which are also given without labels, in place of the parts that mean them.
+struct Key<'k> {
+    labelled: &'k Expr,
+    bare: Expr,
+    /// Whether it casts an integer or a float, which is a key too, to another size.
+    is_resized: bool,
+}
+
+impl Key<'_> {
+    fn of<'k>(key: &'k Typed, all: &[Typed]) -> Result<Key<'k>> {
+        let kind = |it: &Typed| (it.sql_type.is_integer(), it.sql_type.is_float());
+        let is_source = |other: &Typed| {
+            kind(other) == kind(key)
+                && other.expr.try_as_col().is_some_and(|it| key.expr.column_refs().contains(it))
+        };
+        let is_resized = kind(key) != (false, false)
+            && split_label(&key.expr).is_some_and(|(_, label)| label[0] == text(CAST))
+            && all.iter().any(is_source);
+        Ok(Key { labelled: &key.expr, bare: without_labels(&key.expr)?, is_resized })
+    }
+}
+
+/// Puts the `keys` in place of the parts that mean them. `form` is the spelling in the nearest
+/// label above `part`.
 #[recursive::recursive]
-fn with_keys(part: Expr, keys: &[(&Expr, Expr)], is_spelled_out: bool) -> Result<Expr> {
+fn with_keys(part: Expr, keys: &[Key], form: Option<&Expr>) -> Result<Expr> {
     understudy_values::checkpoint()?;
     let (whole, bare) = (as_key(&part)?, without_labels(&part)?);
-    let is_key = |part: &Expr| keys.iter().any(|(key, _)| *key == part);
-    let alike = keys.iter().find(|(_, other)| *other == bare).map(|&(key, _)| key);
-    let (value, is_spelled_out) = match (split_label(&part), alike, &part) {
+    let is_key = |part: &Expr| keys.iter().any(|key| key.labelled == part);
+    let is_within = |forms: &str| forms.split(' ').any(|it| form == Some(&text(it)));
+    let is_only_ours = |key: &Key| {
+        is_within(KEPT_WHOLE) || (key.is_resized && (is_within(MIXES_SIZES) || is_within(CAST)))
+    };
+    let alike = keys.iter().find(|key| key.bare == bare);
+    let (value, form) = match (split_label(&part), alike, &part) {
         _ if is_key(&whole) => return Ok(whole),
         (_, _, Expr::AggregateFunction(call)) if call.func.name() != "grouping" => return Ok(bare),
-        (None, Some(key), _) if !is_spelled_out => return Ok(key.clone()),
-        (Some(_), Some(key), _) if *key == bare => return Ok(bare),
-        (None, ..) => (part.clone(), is_spelled_out),
-        (Some((value, label)), ..) => {
-            (value.clone(), KEPT_WHOLE.split(' ').any(|it| text(it) == label[0]))
-        }
+        (None, Some(key), _) if !is_only_ours(key) => return Ok(key.labelled.clone()),
+        (Some(_), Some(key), _) if *key.labelled == bare => return Ok(bare),
+        (None, ..) => (part.clone(), form),
+        (Some((value, label)), ..) => (value.clone(), label.first()),
     };
-    let rewrite = |part| with_keys(part, keys, is_spelled_out);
+    let rewrite = |part| with_keys(part, keys, form);
     let computed = match split_label(&value) {
         Some(_) => rewrite(value)?,
         None => value.map_children(|child| Ok(Transformed::yes(rewrite(child)?)))?.data,
@@ -174,7 +204,7 @@ fn with_keys(part: Expr, keys: &[(&Expr, Expr)], is_spelled_out: bool) -> Result
     let is_leaf = |it: &Expr| is_key(it) || is_aggregate(it) || matches!(it, Expr::Column(_));
     let is_grouped =
         || nodes::find_all([&computed], is_leaf).iter().all(|it| is_key(it) || is_aggregate(it));
-    Ok(alike.filter(|_| !is_grouped()).cloned().unwrap_or(computed))
+    Ok(alike.filter(|_| !is_grouped()).map_or(computed, |key| key.labelled.clone()))
 }
 
 /// An `extract` that is compared with an integer is bound to another function. Where it is one of
@@ -226,10 +256,11 @@ impl Binder<'_> {
             let whole = |binder: &mut Self| binder.with_operands_once(form, bind);
             return self.bound_once(form, |binder| binder.apart_from_form(whole));
         }
-        let Some(spelling) = keys.need_labels.then(|| spelling_of(form)).flatten() else {
+        if !keys.need_labels {
             return bind(self);
-        };
-        let bound = bind(self)?;
+        }
+        let bound = self.noting_types(form, bind)?;
+        let Some(spelling) = spelling_of(form) else { return Ok(bound) };
         let label = [text(spelling.as_str()), text(bound.sql_type.to_string())];
         let has_type = split_label(&bound.expr).is_some_and(|(_, inner)| inner[1] == label[1])
             || self.scope().columns.iter().any(|column| column.value() == bound);
@@ -251,35 +282,9 @@ impl Binder<'_> {
         if !self.scope().written_keys.need_labels {
             return Ok(());
         }
-        let forms = keys.iter().map(|key| Ok((&key.expr, without_labels(&key.expr)?)));
+        let forms = keys.iter().map(|key| Key::of(key, keys));
         let forms = forms.collect::<Result<Vec<_>>>()?;
-        nodes::rewrite_each(exprs.iter_mut(), |expr| with_keys(expr, &forms, false))?;
-        self.refuse_hidden_casts(keys, exprs)
-    }
-
-    /// If both `id` and `id::numeric` are keys, PostgreSQL takes the second for that of `id + 0.5`.
-    /// Our operators need other casts than its do, so which one is meant cannot be told.
-    fn refuse_hidden_casts(&mut self, keys: &[Typed], exprs: &[Expr]) -> Result<()> {
-        let is_leaf = |it: &Expr| is_aggregate(it) || keys.iter().any(|key| key.expr == *it);
-        let operands = nodes::find_all(exprs.iter().filter(|it| !is_leaf(it)), is_leaf);
-        let is_in_doubt = |key: &&Typed| {
-            key.expr.try_as_col().is_some()
-                && operands.contains(&key.expr)
-                && !matches!(key.sql_type, SqlType::Varchar(_) | SqlType::Text)
-        };
-        for column in keys.iter().filter(is_in_doubt) {
-            for other in keys.iter().filter(|it| it.sql_type != column.sql_type) {
-                let cast = self.cast(column.clone(), other.sql_type, Coercion::Implicit);
-                if let (Ok(cast), Some((value, label))) = (cast, split_label(&other.expr))
-                    && (value, &label[0]) == (&cast.expr, &text(CAST))
-                {
-                    return Err(SqlError::unsupported(
-                        "an expression of a column that grouping sets have both bare and cast",
-                    )
-                    .with_hint("Compute the expression in an outer query."));
-                }
-            }
-        }
-        Ok(())
+        nodes::rewrite_each(exprs.iter_mut(), |expr| with_keys(expr, &forms, None))?;
+        self.refuse_doubtful_keys(keys, exprs)
     }
 }

@@ -172,7 +172,18 @@ impl Scope {
         let Some(binding) = reads.into_iter().find(|it| it.written == name) else {
             return Ok(None);
         };
-        let Some(relation) = self.find_oid(binding.oid)? else { return Ok(None) };
+        let Some(relation) = self.find_oid(binding.oid)? else {
+            // A temporary table goes with its session, whatever depends on it.
+            return match self.relation_of(function)?.function().is_some_and(|it| it.keeps_names) {
+                true => Err(SqlState::UNDEFINED_TABLE
+                    .error(format!("the function's relation \"{}\" is gone", name.join(".")))
+                    .with_hint("Make the function again, or give its body as a string.")),
+                false => Ok(None),
+            };
+        };
+        if !self.is_outlining() {
+            self.ensure_reachable(&relation)?;
+        }
         let binding = binding.with_successors(&relation);
         let as_of = time.map(|time| self.timestamp_at(time)).transpose()?.or(as_of);
         // A view that is being made may itself use the name, for what it means today.

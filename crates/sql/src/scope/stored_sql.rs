@@ -14,10 +14,12 @@
 //! For people and dumps, oids and old names are turned into present names, so that the text shown
 //! defines the same object again.
 
+use std::collections::BTreeMap;
+
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use understudy_binder::{Binder, RowTable, SessionLiteral};
 use understudy_parser::SqlText;
-use understudy_values::{ColumnEncoder, Format, Result, SqlType};
+use understudy_values::{ColumnEncoder, Format, Result, SqlError, SqlType};
 
 use super::Scope;
 use crate::catalog::{
@@ -101,6 +103,46 @@ impl Scope {
             }
         }
         text.replace(edits)
+    }
+
+    /// Returns an expression with a cast on each value that is sought in a list of constants, and
+    /// that is a `character(n)` in the `old` table but a `varchar` in the `new`. The constants
+    /// would otherwise follow it to a type in which trailing spaces count.
+    pub fn with_sought_values_cast(
+        &self,
+        text: &SqlText,
+        old: RowTable,
+        new: RowTable,
+    ) -> Result<SqlText> {
+        let (scope, tokens) = (self.fork(), text.tokens()?);
+        let lists = |table| {
+            let mut binder = Binder::new(&scope, self.context, &[]).noting_literals();
+            binder.expression(&text.expression()?, &[table], None).map(|_| binder.noted_lists())
+        };
+        let mut padded = lists(old)?;
+        padded.retain(|list| matches!(list.sought, SqlType::Char(_)));
+        let mut edits = BTreeMap::new();
+        for list in if padded.is_empty() { Vec::new() } else { lists(new)? } {
+            if !matches!(list.sought, SqlType::Varchar(_))
+                || padded.iter().all(|it| it.span != list.span)
+            {
+                continue;
+            }
+            let before = &tokens[..tokens.partition_point(|it| it.span.start < list.span.start)];
+            let word = before.iter().rposition(|token| is_word(token, &["in"]));
+            let Some(at) = word.filter(|_| !list.has_varying_text) else {
+                return Err(SqlError::unsupported("changing char to varchar under this IN list")
+                    .with_detail(format!("The list is in {text}."))
+                    .with_hint("Drop the check or the index, and make it again afterwards."));
+            };
+            let (at, words) = match is_word(&tokens[at - 1], &["not"]) {
+                true => (at - 1, "::bpchar NOT"),
+                false => (at, "::bpchar IN"),
+            };
+            let span = Span::new(tokens[at - 1].span.end, tokens[at].span.end);
+            edits.insert(at, (span, SqlText::of(words)));
+        }
+        text.replace(edits.into_values().collect())
     }
 
     /// What the names in a text have meant, once that has been bound in this scope.

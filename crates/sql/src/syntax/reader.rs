@@ -3,7 +3,7 @@
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
-use understudy_parser::{SqlText, Tokens, ast, parse_query};
+use understudy_parser::{SqlText, Tokens, ast};
 use understudy_values::{Result, SqlError, SqlType, identifier};
 
 use super::Name;
@@ -201,7 +201,6 @@ impl<'t> Reader<'t> {
     /// A query that one of `phrases` may follow. Where a select list comes just before it, the
     /// general parser would take its first word for an alias, so the query is read from its own
     /// text.
-    #[expect(clippy::disallowed_methods, reason = "this is a part of a client's statement")]
     pub fn query_before(&mut self, phrases: &[&str]) -> Result<Box<ast::Query>> {
         if self.sees("VALUES") {
             return self.query();
@@ -219,7 +218,15 @@ impl<'t> Reader<'t> {
         }
         let (before, query) = self.text[..self.offset()].split_at(start);
         let skipped = before.chars().count() as u32;
-        parse_query(query)
+        let read = |mut own: Reader| {
+            own.tokens.is_kept = self.tokens.is_kept;
+            own.tokens.read(|parser| {
+                let query = parser.parse_query()?;
+                parser.expect_token(&Token::EOF).map(|_| query)
+            })
+        };
+        Reader::new(query)
+            .and_then(read)
             .map_err(|error| SqlError { position: error.position.map(|at| at + skipped), ..error })
     }
 
@@ -252,7 +259,10 @@ impl<'t> Reader<'t> {
     /// The text of what `step` reads, for the catalog to keep.
     #[expect(clippy::disallowed_methods, reason = "this is a part of a client's statement")]
     pub fn sql_text<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<SqlText> {
-        SqlText::as_written(self.with_text(step)?.1)
+        let was_kept = std::mem::replace(&mut self.tokens.is_kept, true);
+        let text = self.with_text(step).and_then(|(_, text)| SqlText::as_written(text));
+        self.tokens.is_kept = was_kept;
+        text
     }
 
     /// An expression to be bound at once, and its text for the catalog to keep.

@@ -5,6 +5,9 @@
 //! the effect of another, the nodes that make them are given one row at a time, and no node above
 //! them asks for a second before it has passed on the first.
 //!
+//! A limit must spare the calls of the rows beyond it. So beneath one, those nodes are given just
+//! the rows that it needs, or one row at a time if that number is not known.
+//!
 //! A node that calls a [subplan](understudy_rewrite::subplan) must also wait for it, which an
 //! expression cannot. So the call only notes its arguments and fails. The node runs the subplan,
 //! and computes the expression again. Each volatile call in it then gives the value that it has
@@ -23,11 +26,14 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 use datafusion::physical_expr::expressions::lit;
-use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr, split_conjunction};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::unnest::UnnestExec;
+use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use understudy_functions::Effects;
@@ -37,13 +43,72 @@ use understudy_values::SqlState;
 use crate::batches::{Batches, unshared};
 use crate::node::provided;
 use crate::operators::{
-    Expression, FragmentRunner, Operation, Plan, effects_of, effects_within, with_like_inputs,
+    Apply, Barrier, Concat, Expression, FragmentRunner, Operation, Plan, effects_of,
+    effects_within, with_like_inputs,
 };
+
+/// How many of a node's rows are read.
+#[derive(Clone, Copy, PartialEq)]
+enum Demand {
+    All,
+    First(usize),
+    Unknown,
+}
+
+impl Demand {
+    /// What a node with this demand asks of its inputs.
+    fn beneath(self, node: &Plan) -> Demand {
+        if let Some(limit) = node.downcast_ref::<GlobalLimitExec>() {
+            // The greatest limit is there only to stop conditions.
+            let fetch = limit.fetch().filter(|&rows| rows < i64::MAX as usize);
+            let wanted = if let Demand::First(rows) = self { Some(rows) } else { None };
+            return match fetch.into_iter().chain(wanted).min() {
+                Some(rows) if self != Demand::Unknown => {
+                    Demand::First(rows.saturating_add(limit.skip()))
+                }
+                _ => self,
+            };
+        }
+        let gives_other_rows = node.is::<FilterExec>()
+            || node.is::<UnnestExec>()
+            || node.is::<BoundedWindowAggExec>()
+            || Apply::of(node).is_some()
+            || Concat::of(node).is_some();
+        match self {
+            _ if keeps_rows(node) => self,
+            Demand::First(_) | Demand::Unknown if gives_other_rows => Demand::Unknown,
+            _ => Demand::All,
+        }
+    }
+}
+
+/// Whether it gives one row for each of its input's. A filter does if it is there only to
+/// [keep](understudy_rewrite::nodes::keeping) columns.
+fn keeps_rows(node: &Plan) -> bool {
+    let is_true = |test: &Expression| {
+        let call = test.downcast_ref::<ScalarFunctionExpr>();
+        call.is_some_and(|call| call.name() == "unchanged" && call.args()[0].eq(&lit(true)))
+    };
+    match node.downcast_ref::<FilterExec>() {
+        Some(filter) => split_conjunction(filter.predicate()).into_iter().all(is_true),
+        None => node.is::<ProjectionExec>() || Barrier::of(node).is_some(),
+    }
+}
 
 /// For a plan that is about to be run. If it `is_in_turn`, the order of its calls shows.
 pub(crate) fn with_single_rows(plan: &Plan, is_in_turn: bool) -> Result<Plan> {
-    let inputs = plan.children().into_iter().map(|input| with_single_rows(input, is_in_turn));
-    let inputs = inputs.collect::<Result<Vec<_>>>()?;
+    with_rows_for(Demand::All, plan, is_in_turn)
+}
+
+fn with_rows_for(demand: Demand, plan: &Plan, is_in_turn: bool) -> Result<Plan> {
+    let beneath = demand.beneath(plan);
+    let inputs = plan.children().into_iter().map(|input| with_rows_for(beneath, input, is_in_turn));
+    let mut inputs = inputs.collect::<Result<Vec<_>>>()?;
+    if let (Demand::First(rows), [input]) = (beneath, &mut inputs[..])
+        && effects_of(plan).is_observable()
+    {
+        *input = Arc::new(GlobalLimitExec::new(input.clone(), 0, Some(rows)));
+    }
     let (projection, filter) =
         (plan.downcast_ref::<ProjectionExec>(), plan.downcast_ref::<FilterExec>());
     let expressions = match (projection, filter) {
@@ -56,11 +121,15 @@ pub(crate) fn with_single_rows(plan: &Plan, is_in_turn: bool) -> Result<Plan> {
             .is_some_and(|it| Subplan::of(it.fun()).is_some()))
     };
     let waits = expressions.iter().any(|it| matches!(it.exists(is_subplan), Ok(true)));
+    let shows = |effects: Effects| match demand {
+        Demand::All => effects.uses_sequences(),
+        _ => effects.is_observable(),
+    };
     // A filter would join the rows into batches again.
-    let has_turn = is_in_turn
+    let has_turn = (is_in_turn || beneath == Demand::Unknown)
         && match filter {
-            Some(_) => effects_within([plan]).uses_sequences(),
-            None => projection.is_some() && effects_of(plan).uses_sequences(),
+            Some(_) => shows(effects_within([plan])),
+            None => projection.is_some() && shows(effects_of(plan)),
         };
     if waits || has_turn {
         return Ok(RowByRow { expressions, is_filter: filter.is_some() }.in_place_of(plan, inputs));

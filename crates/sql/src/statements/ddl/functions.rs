@@ -48,7 +48,8 @@ pub(super) async fn create_function(
     let defining = move || {
         let checking = |needed| own_scope.fork().with_purpose(Purpose::Checking).needing(needed);
         if must_bind {
-            bind_body(&checking(Needed::Definitions), &written)?;
+            let scope = checking(Needed::Definitions);
+            bind_body(&scope, &mut Binder::new(&scope, scope.context, &[]), &written)?;
         }
         // A call may stand where a constant is needed, as in `ntile`, and only its body gives that.
         let fix = |needed| with_fixed_meaning(&checking(needed), &written);
@@ -93,28 +94,27 @@ pub(super) async fn create_function(
 }
 
 /// The function has no oid yet, and no call can mean it.
-fn bind_body(scope: &Scope, function: &FunctionDefinition) -> Result<()> {
-    let function = scope.for_binder(Oid(0), "", function)?;
-    Binder::new(scope, scope.context, &[]).check_function(&function)
+fn bind_body<'s>(
+    scope: &'s Scope,
+    binder: &mut Binder<'s>,
+    function: &FunctionDefinition,
+) -> Result<()> {
+    binder.check_function(&scope.for_binder(Oid(0), "", function)?)
 }
 
-/// Settles, as for a view, all in the body that depends on the session, but for temporary tables.
+/// Settles, as for a view, all in the body that depends on the session.
 fn with_fixed_meaning(
     scope: &Scope,
     written: &FunctionDefinition,
 ) -> Result<(FunctionDefinition, FunctionReads)> {
-    let mut binder = Binder::new(scope, scope.context, &[]).noting_literals();
-    binder.check_function(&scope.for_binder(Oid(0), "", written)?)?;
+    let new_binder = || Binder::new(scope, scope.context, &[]).assuming_keys();
+    let mut binder = new_binder().noting_literals();
+    bind_body(scope, &mut binder, written)?;
     let body = scope.with_noted_values(&written.body, binder)?;
     let function = FunctionDefinition { body: body.clone(), ..written.clone() };
     scope.notes.lock().bindings.clear();
-    bind_body(scope, &function)?;
+    bind_body(scope, &mut new_binder(), &function)?;
     let bindings = scope.take_bindings(&body)?;
-    let mut reads = Vec::new();
-    for binding in (ViewDefinition { query: body, columns: Vec::new(), bindings }).own_bindings()? {
-        if !scope.relation_of(binding.oid)?.is_temporary() {
-            reads.push(binding.clone());
-        }
-    }
-    Ok((function, FunctionReads(reads)))
+    let as_view = ViewDefinition { query: body, columns: Vec::new(), bindings };
+    Ok((function, FunctionReads(as_view.own_bindings()?.into_iter().cloned().collect())))
 }

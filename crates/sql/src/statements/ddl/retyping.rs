@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use datafusion::common::Column;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
-use understudy_binder::with_effects_kept;
+use understudy_binder::{RowTable, with_effects_kept};
 use understudy_parser::{SqlText, ast};
 use understudy_rows::Value;
 use understudy_values::{Result, ResultColumn, SqlError, SqlType};
@@ -94,8 +94,13 @@ pub(super) async fn set_types(
     }
 
     // A literal that got its value from a column's old type must keep that value.
-    let keep_literals =
-        |text: &SqlText| scope.with_literals_cast(text, &[old.called(&old.name)], &former_types);
+    let mut columns = old.columns.clone();
+    converted.keys().for_each(|&at| columns[at].sql_type = table.columns[at].sql_type);
+    let keep_literals = |text: &SqlText| {
+        let former = || old.called(&old.name);
+        let text = scope.with_literals_cast(text, &[former()], &former_types)?;
+        scope.with_sought_values_cast(&text, former(), RowTable { columns: &columns, ..former() })
+    };
     let changed: Vec<_> = converted.keys().map(|&at| table.columns[at].id).collect();
     let is_affected = |check: &Check| check.columns.iter().any(|(used, _)| changed.contains(used));
     for check in std::mem::take(&mut table.checks) {

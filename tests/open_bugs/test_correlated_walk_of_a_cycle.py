@@ -1,0 +1,17 @@
+"""A correlated recursion with a join is taken to end, so its limit waits for all its rows."""
+
+import pytest
+
+import lab
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_limit_ends_a_correlated_recursion():
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE TABLE t AS SELECT 1 AS a")
+        client.execute("SET statement_timeout = '2s'")
+        query = (
+            "SELECT (WITH RECURSIVE r (n) AS (SELECT a UNION ALL"
+            " SELECT u.a FROM r JOIN t u ON u.a = n) SELECT n FROM r LIMIT 1) FROM t"
+        )
+        assert lab.outcome(client, query) == [(1,)]
