@@ -1,8 +1,7 @@
 """A correlated recursion with a join is taken to end, so its limit waits for all its rows."""
 
-import pytest
-
 import lab
+import pytest
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

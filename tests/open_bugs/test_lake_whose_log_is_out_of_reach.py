@@ -1,8 +1,7 @@
 """Nothing tells a Delta Lake table from plain files, if the nodes may not look at its log."""
 
-import pytest
-
 import lab
+import pytest
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
