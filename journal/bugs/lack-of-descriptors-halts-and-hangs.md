@@ -15,8 +15,8 @@ unsynced, and the next attempt took it for durable. The parent is now opened fir
 **Rejected.** A sync could wait for a descriptor. But those who wait each hold a file open, so a few
 of them could keep all that there are.
 
-**Tests.** `a_sync_needs_no_descriptor_and_a_replacement_waits_for_one`, and
-`shuffles_loads_and_exports_outlive_a_worker_that_has_just_run_out_of_descriptors`. The second
-reaches the hang only in some runs. The earlier tests starved a worker only under plain writes.
+**Tests.** `a_sync_needs_no_descriptor_and_a_replacement_waits_for_one`, and the three that end in
+`outlives_a_lack_of_descriptors`. That of the shuffle reaches the hang only in some runs. The
+earlier tests starved a worker only under plain writes.
 
 **Cost.** A starved node's sync waits for everything that its file system has yet to write.

@@ -18,7 +18,8 @@ pub(crate) enum Failure {
     /// gateway.
     #[error("{1}")]
     Refused(WorkerId, TransactionError),
-    /// The worker's disk is too full for a temporary file, or fails or damages one.
+    /// The worker's disk is too full for a temporary file, or fails or damages one. Or the worker
+    /// can open no file.
     #[error("{1}")]
     CannotSpill(WorkerId, SqlError),
     /// A temporary file at the gateway is not as it was written. Another attempt writes another.

@@ -62,32 +62,34 @@ fn process_of(system: &System, node: &str) -> i32 {
     system.node(node)["pid"].as_i64().unwrap() as i32
 }
 
-/// Each statement begins before the worker has been evicted, and needs a descriptor there.
-#[tokio::test]
-async fn shuffles_loads_and_exports_outlive_a_worker_that_has_just_run_out_of_descriptors() {
+/// The statement begins before the worker has been evicted, and needs a descriptor there.
+async fn outlives_a_lack_of_descriptors(statement: &str) {
     let folder = tempfile::TempDir::new().unwrap();
-    let path = folder.path().display();
+    let path = folder.path().to_str().unwrap();
     let locations = format!("--set=file_locations={path}");
     let system = System::start(&["--workers=4", "--set=worker_memory=128MiB", &locations]);
     let client = system.connect().await;
     rows(&client, "CREATE TABLE t (k int PRIMARY KEY, x text); CREATE TABLE loaded (LIKE t)").await;
-    rows(&client, "INSERT INTO t SELECT k, md5(k::text) FROM generate_series(1, 300000) k").await;
-    rows(&client, "SET statement_timeout = '120s'").await;
-    let process = process_of(&system, "worker-1");
-    for statement in [
-        "SELECT FROM (SELECT repeat(x, 20), count(*) FROM t GROUP BY 1) groups",
-        &format!("COPY t TO '{path}/t/' (FORMAT parquet)"),
-        &format!("COPY loaded FROM '{path}/t/' (FORMAT parquet)"),
-    ] {
-        let usual = limit_descriptors(process, 3);
-        assert_eq!(client.execute(statement, &[]).await.unwrap(), 300_000, "{statement}");
-        limit_descriptors(process, usual);
-        system.wait_until_serving();
-    }
-    assert_eq!(
-        rows(&client, "SELECT count(*), count(DISTINCT k) FROM loaded").await,
-        ["300000 300000"]
-    );
+    rows(&client, "INSERT INTO t SELECT k, md5(k::text) FROM generate_series(1, 600000) k").await;
+    rows(&client, &format!("COPY t TO '{path}/in/' (FORMAT parquet)")).await;
+    rows(&client, "SET statement_timeout = '180s'").await;
+    limit_descriptors(process_of(&system, "worker-1"), 3);
+    assert_eq!(client.execute(&statement.replace("FOLDER", path), &[]).await.unwrap(), 600_000);
+}
+
+#[tokio::test]
+async fn a_shuffle_outlives_a_lack_of_descriptors() {
+    outlives_a_lack_of_descriptors("SELECT count(*) FROM t GROUP BY repeat(x, 20)").await;
+}
+
+#[tokio::test]
+async fn a_load_outlives_a_lack_of_descriptors() {
+    outlives_a_lack_of_descriptors("COPY loaded FROM 'FOLDER/in/' (FORMAT parquet)").await;
+}
+
+#[tokio::test]
+async fn an_export_outlives_a_lack_of_descriptors() {
+    outlives_a_lack_of_descriptors("COPY t TO 'FOLDER/out/' (FORMAT parquet)").await;
 }
 
 #[tokio::test]

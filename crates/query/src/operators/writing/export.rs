@@ -25,8 +25,11 @@ use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use understudy_files::{Export, WrittenFile};
+use understudy_placement::NodeId;
+use understudy_values::SqlState;
 
 use crate::batches::Batches;
+use crate::failure::Failure;
 use crate::node::{Node, provided};
 use crate::operators::{Operation, Plan};
 
@@ -72,7 +75,16 @@ impl Operation for ToFiles {
             while bytes > 0 && reservation.try_grow(bytes).is_err() {
                 bytes /= 2;
             }
-            let files = self.0.write(&node.host, bytes, batches).await?;
+            let written = self.0.write(&node.host, bytes, batches).await;
+            let files = written.map_err(|error| match (Failure::from(error), node.host.node) {
+                // It is out of file descriptors, and another worker may have some.
+                (Failure::Sql(error), NodeId::Worker(worker))
+                    if error.state == SqlState::INSUFFICIENT_RESOURCES =>
+                {
+                    Failure::CannotSpill(worker, error)
+                }
+                (failure, _) => failure,
+            })?;
             let names = StringArray::from_iter_values(files.iter().map(|file| &file.name));
             let rows = UInt64Array::from_iter_values(files.iter().map(|file| file.rows));
             Ok(RecordBatch::try_new(schema, vec![Arc::new(names), Arc::new(rows)])?)
