@@ -224,6 +224,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [The average of many short intervals was refused](average-of-intervals-overflows.md) |
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |
 | [A result missed the key of `GROUP BY` that it used](a-result-misses-its-key.md) |
 | [A list lost the order of its rows when its grouping spilled](a-spilled-list-loses-its-order.md) |

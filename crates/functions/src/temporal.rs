@@ -63,6 +63,11 @@ pub(super) fn declare(library: &mut Library) {
                 span.scaled(|part| part / divisor)?
             }
         }
+        "without_time "(span: Interval) -> Interval { span.truncate(Unit::Day) }
+        "microseconds "(span: Interval) -> i64 { span.microseconds }
+        "mean_interval "(days: Interval, microseconds: i64, count: i64) -> Interval {
+            Interval { microseconds, ..days }.scaled(|part| part / count as f64)?
+        }
         "fit_interval "(span: Interval, last_field: &str, precision: i32) -> Interval {
             Unit::parse(last_field).filter(|&unit| unit > Unit::Second)
                 .map_or(span, |unit| span.truncate(unit)).round(precision as u32)?

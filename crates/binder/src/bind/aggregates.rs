@@ -442,6 +442,15 @@ impl Binder<'_> {
                 let average = self.call("divide", &[total, count])?;
                 self.call("key", &[average])?
             }
+            // The times are summed apart, since their total may be too long for an interval.
+            ("avg", []) if sql_type == SqlType::Interval => {
+                let value = std::slice::from_ref(&value);
+                let days = self.call("without_time ", value)?;
+                let time = self.call("microseconds ", value)?;
+                let (days, time) = (self.sum(days, gathering)?, self.sum(time, gathering)?);
+                let time = self.cast(time, SqlType::Int8, Coercion::Explicit)?;
+                self.call("mean_interval ", &[days, time, gathering.count(&value[0])?])?
+            }
             ("avg", []) if summable => {
                 let (count, total) = (gathering.count(&value)?, self.sum(value, gathering)?);
                 let total = if total.sql_type == SqlType::Int8 {
