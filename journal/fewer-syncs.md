@@ -100,3 +100,10 @@ were killed or paused, one at a time and then whole clusters of workers.
 - A paused worker held up commits for 1.5 to 1.8 s, against 1.5 and 1.7 before.
 
 The data was in memory, and power was cut only in the simulator.
+
+## The wait for somebody else's sync
+
+It was 20 ms. With messages of 1 to 2 ms, four statements now and then took longer, and their
+transaction waited for two syncs. The test was at first given even delays. It has its random ones
+again, and the wait is 30 ms, which four statements cannot take there. An entry that nobody waits
+for is thus durable up to 10 ms later.

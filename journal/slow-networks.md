@@ -18,8 +18,9 @@ within 3 s. That promise had to stay.
 
 - A link's round trip is the median of its last five, which are made one at a time. So a pause is
   one sample, and changes nothing.
-- The allowance is three such round trips of the node's best link. For the council it is the least
-  that any member reports, and is zero below 120 ms.
+- The allowance is three such round trips of the node's best link, and has since become [that of
+  half its links](bugs/near-minority-hides-a-slow-council.md). For the council it is the least that
+  any member reports, and is zero below 120 ms.
 - While it lasts, a heartbeat counts as answered if its member has lately been heard. Only the
   library's client for heartbeats does that, so no entry is ever acknowledged by it. The lease that
   it renews decides whether the leader takes proposals and whether it resists an election. Reads
@@ -41,13 +42,12 @@ a run with delays of 0 to 0.9 s had more. The guess was that members bore too sh
 they now bear 1.5 s more, which is how long a leader stays quiet once its lease has lapsed. That did
 not cure the run. A trace of 16 runs then showed every election within 11 s of the delays' start.
 Ignoring late pre-votes did not help either, and was dropped: 6 runs of 80 still had three. The test
-now allows no change of leader after the first 20 s, and does not count those before.
+now allows no change of leader after the first 20 s, and three elections before.
 
 ## Limits
 
 - Delays that begin suddenly have cost up to three elections before they have been measured.
-- A real connection for commits breaks once data has gone unacknowledged for 1.5 s. So round trips
-  must stay below that.
+- Real round trips [must stay below 3 s](bugs/long-round-trips-break-connections.md).
 - A request still gives up after two minutes. A change of leader takes about ten syncs in a row, so
   with syncs of over 10 s it can fail requests.
 - If only the workers' links are slow, the leader's ping of a suspect has no allowance. Workers have

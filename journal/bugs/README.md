@@ -434,6 +434,10 @@ issues](../../docs/known-issues.md).
 | [Two members of three serve nothing once one of them has restarted](restart-beside-a-dead-member.md) (open) |
 | [A scratch table that was given up kept everything else from being restored](scratch-table-blocks-a-restore.md) |
 | [A slow network, or slow disks under the council, stopped every write](slow-council-commits-nothing.md) |
+| [Two members near each other hid that a majority was far away](near-minority-hides-a-slow-council.md) |
+| [Round trips of 1.5 s broke every connection](long-round-trips-break-connections.md) |
+| [On a slow network, a deadlock between two gateways was never broken](slow-network-hides-a-deadlock.md) |
+| [A failover was late just after a slow network had healed](allowance-outlasts-a-slow-network.md) |
 | [A stalled disk at a gateway hung the queries that needed no disk](stalled-gateway-disk-takes-every-thread.md) |
 | [After two failures, a streamed result needed its gateway's disk](two-failures-need-the-gateways-disk.md) |
 | [A bulk insert that was undone was validated on every slice](undone-insert-needs-every-slice.md) |

@@ -13,7 +13,10 @@ be given up for a few more writes.
 
 **Tests.** `a_full_disk_is_left_behind_by_peers_that_have_less_than_two_reserves` and
 `a_large_write_goes_to_peers_that_have_room_for_it_and_less_than_a_reserve_more`. The test of disks
-that fill together had asserted the old margin, and now asserts the new one.
+that fill together had asserted the old margin, and now asserts the new one at three sizes, over
+repeated writes. At its old size,
+`disks_that_fill_one_after_another_do_not_take_turns_at_leaving_each_other_behind` asserts what the
+old margin was for.
 
 **Cost.** Of two disks that fill at nearly the same rate, one is more often left behind shortly
 before the other is full too.

@@ -21,10 +21,12 @@ members likewise.
 node that is asked is silent. Each node that keeps calling a dead one on another machine asks three
 proxies about it once a second.
 
-**What is left.** A gateway that refuses every other node is still taken for dead.
+**A gateway that refuses every other node** was at first still taken for dead. A death also closes
+the gateway's own connections, so a node that still has one now takes it only for silent. The tests
+are `a_gateway_that_can_call_everybody_but_refuses_all_calls_keeps_its_transactions` and
+`a_node_is_known_to_be_calling_until_its_connections_close`. Workers could instead have waited until
+the council missed the gateway's reports. That was not built, since every real death would hold its
+locks 1.5 s longer.
 
-Workers could instead wait until the council misses the gateway's reports. That was not built: every
-real death would hold its locks 1.5 s longer, and a gateway that takes no calls cannot answer the
-questions that deadlocks and bulk writes put to it. It costs only its own clients a `40001`. The
-case, which is expected to fail, is
-`a_gateway_that_can_call_everybody_but_refuses_all_calls_keeps_its_transactions`.
+**What is left.** Like any silent gateway, it loses the transactions that others have waited 2 s
+for. It cannot say whether it still knows them, nor answer a search for deadlocks.

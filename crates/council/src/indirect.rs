@@ -6,7 +6,7 @@
 //! If they are silent too, it is the asker that is cut off.
 //!
 //! A refused connection is no better evidence, since a firewall may have refused it. A node is
-//! taken for dead only if others are refused too.
+//! taken for dead only if others are refused too, and its own connections have closed.
 
 use std::time::Duration;
 
@@ -101,7 +101,7 @@ pub(crate) async fn ask(
 /// Puts a question that `node` has refused to it again, through `workers` and the members.
 ///
 /// It counts as refused only if none of them gets an answer, and the refusal has been seen from
-/// another machine or by most of the members.
+/// another machine or by most of the members, and it is not still calling this node.
 pub(crate) async fn second_opinion(
     host: &Host,
     (workers, members): (&[WorkerId], u32),
@@ -125,7 +125,9 @@ pub(crate) async fn second_opinion(
             Ok(Some((Ok(answer @ Hearsay::Answer(_)), _))) => return answer,
             Ok(Some((Ok(Hearsay::Refused), weight))) => refusals += weight,
             Ok(Some(_)) => {}
-            _ if refusals >= majority => return Hearsay::Refused,
+            _ if refusals >= majority && !host.network.is_called_by(node) => {
+                return Hearsay::Refused;
+            }
             _ => return Hearsay::Nothing,
         }
     }

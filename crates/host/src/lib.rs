@@ -34,7 +34,7 @@ use understudy_placement::NodeId;
 
 pub use coarse_time::coarsely;
 pub use disk::{Disk, File, is_exhaustion};
-pub use latency::allowance_for;
+pub use latency::{SLOW_ROUND_TRIP, allowance_for, sleep_out};
 pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};
 pub use network::{Handler, MachineId, Network, NetworkError, Service, SystemId};

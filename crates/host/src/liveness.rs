@@ -240,7 +240,10 @@ impl Host {
 
     async fn keep_watch(self, node: NodeId) {
         let least_rest = if matches!(node, NodeId::Council(_)) { COUNCIL_REST } else { REST };
-        let mut overdue = Overdue::new();
+        // No heartbeats measure such a link.
+        let is_between_gateways =
+            matches!((self.node, node), (NodeId::Gateway(_), NodeId::Gateway(_)));
+        let (mut overdue, mut began) = (Overdue::new(), Instant::now());
         loop {
             let answer = self.ping(node, &mut overdue).await;
             let rest = least_rest.max(REST_PER_WATCH * self.watches.0.lock().len() as u32);
@@ -251,7 +254,11 @@ impl Host {
             if let Some(reply) = answer {
                 overdue.clear();
                 self.revise(node, |watch| watch.note_answer(reply, rest));
+                if is_between_gateways {
+                    self.note_round_trip(node, began.elapsed());
+                }
                 sleep(rest).await;
+                began = Instant::now();
             }
             let mut watches = self.watches.0.lock();
             if watches[&node].asked.elapsed() >= if is_well { rest } else { REMEMBERED } {

@@ -156,6 +156,10 @@ pub trait Network: Send + Sync {
     /// part of another. Only the first call counts.
     fn join(&self, system: SystemId);
 
+    /// Whether `node` has a connection open to this one, on a channel that is read promptly. The
+    /// death of its process would have closed that, but the loss of its machine would not.
+    fn is_called_by(&self, node: NodeId) -> bool;
+
     /// The system's council members, gateways and workers, in order.
     fn nodes(&self) -> Vec<NodeId>;
 

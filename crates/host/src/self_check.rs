@@ -135,7 +135,7 @@ impl Host {
 
     /// Two nodes on each of the next few machines, in case one is down. Every machine has different
     /// neighbours, so a large system's checks do not all fall on one.
-    fn nodes_to_compare_with(&self) -> Vec<NodeId> {
+    pub(crate) fn nodes_to_compare_with(&self) -> Vec<NodeId> {
         let mut by_machine = BTreeMap::<_, Vec<_>>::new();
         for node in self.network.nodes() {
             by_machine.entry(self.network.machine_of(node)).or_default().push(node);

@@ -86,6 +86,26 @@ async fn heartbeats_go_on_while_a_workers_tasks_cannot_run() {
 }
 
 #[tokio::test]
+async fn a_node_is_known_to_be_calling_until_its_connections_close() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+    let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();
+    worker.answer_pings();
+    let is_called = || worker.network.is_called_by(NodeId::Operator);
+    let caller = caller(peers(1, &address));
+    assert!(!is_called());
+    caller.round_trip(WORKER, NEVER).await.unwrap();
+    assert!(is_called());
+
+    drop(caller);
+    let closed = async {
+        while is_called() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(NEVER, closed).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_directory_and_a_port_have_one_owner() {
     let (directory, other, address) =
         (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), free_address());

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use understudy_host::{Host, MachineId, PING_TIMEOUT, Unanswered, probe};
+use understudy_host::{HUNG_AFTER, Host, MachineId, PING_TIMEOUT, Unanswered, probe, sleep_out};
 use understudy_placement::{Member, NodeId, WorkerId};
 
 use super::machine::StateMachine;
@@ -158,7 +158,15 @@ impl Detector {
     }
 
     async fn ping(&self, worker: WorkerId) -> Result<Duration, Unanswered> {
-        self.host.round_trip(worker.into(), PING_TIMEOUT + self.pace.allowance()).await
+        let overdue = async {
+            sleep(PING_TIMEOUT).await;
+            sleep_out(|| self.pace.allowance()).await;
+        };
+        tokio::select! {
+            biased;
+            answer = self.host.round_trip(worker.into(), HUNG_AFTER) => answer,
+            () = overdue => Err(Unanswered::Silent),
+        }
     }
 
     async fn link_to(&self, worker: WorkerId) -> LinkQuality {

@@ -11,8 +11,8 @@
 //!
 //! A candidate also begins no new election while a voter may still be saving its vote.
 //!
-//! The council is slow only if *no* member that this one hears has a quick link. A leader whose own
-//! machine is slow therefore gets no allowance, and is replaced.
+//! The council is slow only if *no* member that this one hears has quick links to a majority. A
+//! leader whose own machine is slow therefore gets no allowance, and is replaced.
 //!
 //! None of this bears on safety. An answer to a heartbeat acknowledges no entry and only renews the
 //! lease, on which no read relies: see `leader_state`.
@@ -22,19 +22,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use understudy_host::{DOWN_AFTER, Host, allowance_for};
+use understudy_host::{DOWN_AFTER, Host, SLOW_ROUND_TRIP, allowance_for};
 use understudy_placement::CouncilId;
 
 use super::QUIET_PERIOD;
 use super::peers::{Message, Sender};
 
 const MEASURING_PAUSE: Duration = Duration::from_millis(250);
-/// The library's own timeouts have room for round trips up to this.
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 pub(super) struct Pace {
     host: Host,
-    /// What each other member last said of its best link.
+    /// What each other member last gave as its usual round trip.
     reported: Mutex<BTreeMap<CouncilId, Duration>>,
     /// When a leader's message last arrived.
     led_at: Mutex<Option<Instant>>,
@@ -53,7 +51,7 @@ impl Pace {
         let reported = self.reported.lock();
         let is_up = |member: CouncilId| self.host.has_heard_within(member.into(), DOWN_AFTER);
         let others = reported.iter().filter(|(member, _)| is_up(**member)).map(|(_, best)| *best);
-        let best = others.fold(self.host.best_round_trip(), Duration::min);
+        let best = others.fold(self.host.usual_round_trip(), Duration::min);
         if best < SLOW_ROUND_TRIP { Duration::ZERO } else { allowance_for(best) }
     }
 
@@ -62,7 +60,7 @@ impl Pace {
         self.host.has_heard_within(member.into(), self.excusable_silence())
     }
 
-    /// Where delays vary, the best link's median may be far below the longest. And a leader whose
+    /// Where delays vary, the median may be far below the longest. And a leader whose
     /// lease has lapsed once says nothing for a while, which must not cost it its place.
     fn excusable_silence(&self) -> Duration {
         let allowance = self.allowance();
@@ -96,9 +94,12 @@ impl Pace {
 pub(super) async fn keep_measuring(sender: Sender, member: CouncilId) {
     loop {
         let began = Instant::now();
-        if let Some(best) = sender.send(member, &Message::BestRoundTrip, DOWN_AFTER).await {
+        if let Some(usual) = sender.send(member, &Message::UsualRoundTrip, DOWN_AFTER).await {
             sender.host.note_round_trip(member.into(), began.elapsed());
-            sender.pace.reported.lock().insert(member, best);
+            sender.pace.reported.lock().insert(member, usual);
+            if sender.host.may_have_healed(member.into()) {
+                continue;
+            }
         }
         sleep(MEASURING_PAUSE.saturating_sub(began.elapsed())).await;
     }

@@ -64,8 +64,8 @@ pub(super) enum Message {
     TransferLeader(TransferLeaderRequest<Types>),
     /// Gives the member's own clock, in microseconds since 1970.
     TimeOfDay,
-    /// Gives the usual round trip of the member's best link.
-    BestRoundTrip,
+    /// Gives the round trip within which a majority usually answers the member.
+    UsualRoundTrip,
     /// Gives whether the member has recovered. Unlike a ping, its predecessor cannot answer this.
     HasRecovered,
 }
@@ -167,7 +167,7 @@ pub(super) async fn answer(
     Some(match message {
         Message::Inspect { absent, .. } => encode(&context.fences.summarize(&context, &absent)),
         Message::TimeOfDay => encode(&context.host.time_of_day()),
-        Message::BestRoundTrip => encode(&context.host.best_round_trip()),
+        Message::UsualRoundTrip => encode(&context.host.usual_round_trip()),
         Message::HasRecovered => encode(&context.has_recovered()),
         Message::Fetch => encode(&*context.store.image()),
         Message::HasSteadyLink => {

@@ -159,10 +159,11 @@ fn a_slow_network_keeps_its_leader() {
     for (seed, one_way) in (0..).zip([150..=150, 300..=300, 500..=500, 900..=900, 0..=900]) {
         simulate(seed, 3, |system| async move {
             let (gateway, _) = system.gateway(0).await;
-            system.world.set_latency_ms(one_way.clone());
-            // How many elections the delays cost before they have been measured is up to chance.
+            let first = term_on_a_slow_network(&system, &one_way).await;
+            // The delays may cost a few elections before they have been measured.
             sleep(seconds(20)).await;
             let settled = term_on_a_slow_network(&system, &one_way).await;
+            assert!(settled - first <= 3, "{} elections at {one_way:?}", settled - first);
             for _ in 0..20 {
                 let asked = Instant::now();
                 gateway.allocate_ids(1).await.unwrap();

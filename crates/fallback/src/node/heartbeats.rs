@@ -6,7 +6,7 @@
 //! Either is only a suspicion, and the council decides whether to act on it.
 //!
 //! An [idle](super::timers) worker lets its heartbeats linger for longer, and so may notice silence
-//! that much later. So does one whose links are all slow, by its allowance for that.
+//! that much later. So does one whose network is slow, by its allowance for that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,8 +87,14 @@ impl Node {
                     if known.incarnation == called { blamed(known) } else { known }
                 });
             };
+            // A failover must not wait long for the news that a slow link has healed.
+            let is_in_question =
+                self.host.has_slow_link(worker.into()) && !self.settings.is_crowded;
             let linger = match has_answered {
-                true if self.is_idle() => {
+                true if is_in_question && self.host.may_have_healed(worker.into()) => {
+                    Duration::ZERO
+                }
+                true if self.is_idle() && !is_in_question => {
                     self.settings.heartbeat_timeout * IDLE_LINGER_QUARTERS / 4
                 }
                 true => usual,
@@ -105,13 +111,16 @@ impl Node {
                 let wait =
                     self.settings.heartbeat_timeout / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
                 let grace = if waits == 0 { linger.saturating_sub(usual) } else { Duration::ZERO };
-                let allowance = self.host.allowance() / WAIT_FRACTIONS.len() as u32;
-                match timeout(wait + grace + allowance, &mut call).await {
+                match timeout(wait + grace, &mut call).await {
                     Ok(answer) => break answer,
                     Err(_) => waits += 1,
                 }
                 if waits % WAIT_FRACTIONS.len() == 0 {
-                    suspect(Fault::Silent);
+                    tokio::select! {
+                        biased;
+                        answer = &mut call => break answer,
+                        () = self.host.sleep_out_allowance() => suspect(Fault::Silent),
+                    }
                     if health.borrow().0[&worker].incarnation != called {
                         break Err(NetworkError::Broken(worker.into()));
                     }

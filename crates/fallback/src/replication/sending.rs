@@ -21,7 +21,8 @@ use crate::messages::{Ack, Item, Refusal, ReplicationRequest};
 
 const RESEND_DELAY: Duration = Duration::from_millis(20);
 /// How often the entries that have waited in vain for somebody else's sync are given their own.
-const LAZY_PERIOD: Duration = Duration::from_millis(20);
+/// It outlasts three more statements of a transaction, if a message takes up to 2 ms.
+const LAZY_PERIOD: Duration = Duration::from_millis(30);
 /// Younger ones are left for the next time.
 const MIN_LAZY_WAIT: Duration = Duration::from_millis(10);
 

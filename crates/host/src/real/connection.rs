@@ -171,7 +171,8 @@ impl Shared {
         way: &Way,
     ) -> io::Result<()> {
         let peers = book.peers();
-        let Opened { mut stream, packet_bytes, proxy } = proxy::open(&peers, greeting, way).await?;
+        let Opened { mut stream, packet_bytes, proxy, _tuning } =
+            proxy::open(&peers, greeting, way).await?;
         if greeting.channel == Channel::Heartbeats && peers.are_apart(greeting.from, self.to) {
             frame::write_one(&mut stream, Frame::test(packet_bytes)).await?;
             self.calls.lock().full_packet = Some((packet_bytes, Instant::now()));

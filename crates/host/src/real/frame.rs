@@ -5,13 +5,10 @@
 //! services share a connection.
 
 use std::io;
-use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use understudy_formats::{Format, seal_as, unseal_any};
 use understudy_placement::NodeId;
 
@@ -43,15 +40,6 @@ pub fn service_of(call: u64) -> Option<Service> {
 /// Frames are gathered into one write up to this size, and larger bodies are written in place.
 pub const GATHER_BYTES: usize = 64 << 10;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
-
-/// How long sent bytes may go unacknowledged. Without a limit TCP backs off during a partition, and
-/// then stays silent long after it has healed. It is also how long a partial partition lasts before
-/// a proxied connection.
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
-/// For what a small write waits for. Of its 3 s, half a second may pass before anything is sent
-/// into the partition, a third of one before TCP begins to count, and half of one in finding a
-/// proxy. On a local network TCP resends as often within this limit as within the other.
-const URGENT_UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(1_500);
 
 /// In every release, this begins the refusal of a greeting that could not be read.
 pub const UNREADABLE_GREETING: &str = "the caller's greeting: ";
@@ -136,30 +124,6 @@ impl Greeting {
         let body = seal_as(MESSAGE_FORMAT, &(Format::CURRENT, self));
         Frame { call: to_relay.into(), status: Status::Ok, body }
     }
-}
-
-pub fn tune(socket: &TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    setsockopt(socket, sockopt::TcpUserTimeout, &(UNACKNOWLEDGED_LIMIT.as_millis() as u32))?;
-    // Probes notice a peer that lost power while the connection was idle.
-    setsockopt(socket, sockopt::KeepAlive, &true)?;
-    setsockopt(socket, sockopt::TcpKeepIdle, &30)?;
-    setsockopt(socket, sockopt::TcpKeepInterval, &5)?;
-    Ok(())
-}
-
-/// On the calling end, which knows the channel.
-pub fn tune_for(socket: &TcpStream, channel: Channel) -> io::Result<()> {
-    if channel.is_urgent() {
-        let limit = URGENT_UNACKNOWLEDGED_LIMIT.as_millis() as u32;
-        setsockopt(socket, sockopt::TcpUserTimeout, &limit)?;
-    }
-    Ok(())
-}
-
-/// How many bytes fill one of the socket's packets.
-pub fn packet_bytes(socket: &TcpStream) -> io::Result<usize> {
-    Ok(getsockopt(socket, sockopt::TcpMaxSeg)? as usize)
 }
 
 pub struct FrameReader<R> {

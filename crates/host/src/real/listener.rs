@@ -27,8 +27,8 @@ use super::movable::Movable;
 use super::network::TcpNetwork;
 use super::outbox::Outbox;
 use super::pool::ConnectionPool;
-use super::proxy;
 use super::threads::halt;
+use super::{proxy, sockets};
 use crate::Service;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
@@ -96,7 +96,6 @@ struct Admitted {
 type Stream = Either<Box<TlsStream<Movable>>, Movable>;
 
 async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Result<Admitted> {
-    frame::tune(&socket)?;
     let mut socket = Movable::new(socket);
     let stream = match &peers.tls {
         Some(tls) => {
@@ -146,6 +145,7 @@ async fn answer(
     network: Arc<TcpNetwork>,
 ) -> io::Result<()> {
     let (mut slot, peers) = (strangers.enter(address), network.book.peers());
+    let _tuning = sockets::tune(&socket, false)?;
     let Admitted { requests, sink, greeting } = tokio::select! {
         biased;
         admitted = admit(socket, &network, &peers) => admitted?,
@@ -161,7 +161,7 @@ async fn answer(
     }
     let book = network.book.clone();
     let serving = async move {
-        let replies = Arc::new(Outbox::new());
+        let (replies, _calling) = (Arc::new(Outbox::new()), network.note_caller(&greeting));
         tokio::select! {
             biased;
             ended = dispatch(requests, &greeting, &network, &replies) => ended,

@@ -17,6 +17,7 @@ mod pool;
 mod priority;
 pub mod privacy;
 mod proxy;
+mod sockets;
 mod thread_table;
 mod threads;
 

@@ -123,13 +123,14 @@ pub struct TcpNetwork {
     connections: RwLock<Connections>,
     most_connections: usize,
     ways: Mutex<HashMap<NodeId, Arc<Way>>>,
+    callers: Mutex<HashMap<NodeId, Arc<()>>>,
     pub itself: Weak<TcpNetwork>,
     handlers: RwLock<foldhash::HashMap<Service, Handler>>,
 }
 
 impl TcpNetwork {
     pub fn new(node: NodeId, book: AddressBook, runtimes: RuntimeHandles) -> Arc<TcpNetwork> {
-        let (connections, ways, handlers) = Default::default();
+        let (connections, ways, callers, handlers) = Default::default();
         Arc::new_cyclic(|itself| TcpNetwork {
             node,
             book,
@@ -139,6 +140,7 @@ impl TcpNetwork {
             most_connections: getrlimit(RLIMIT_NOFILE)
                 .map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
             ways,
+            callers,
             itself: itself.clone(),
             handlers,
         })
@@ -150,6 +152,12 @@ impl TcpNetwork {
 
     pub fn is_foreign(&self, greeting: &Greeting) -> bool {
         greeting.channel.is_foreign(greeting.identity, self.identity.get().copied())
+    }
+
+    /// The node [counts as calling](Network::is_called_by) for as long as the result is kept.
+    pub fn note_caller(&self, greeting: &Greeting) -> Option<Arc<()>> {
+        let note = || self.callers.lock().entry(greeting.from).or_default().clone();
+        greeting.channel.is_urgent().then(note)
     }
 
     /// Opens a connection, unless another thread has just done so.
@@ -199,6 +207,10 @@ impl Network for TcpNetwork {
             // These began with a greeting that had no identity. Their calls are still answered.
             self.connections.write().retain(|(_, channel), _| *channel == Channel::Council);
         }
+    }
+
+    fn is_called_by(&self, node: NodeId) -> bool {
+        self.callers.lock().get(&node).is_some_and(|note| Arc::strong_count(note) > 1)
     }
 
     fn nodes(&self) -> Vec<NodeId> {

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use futures::future::try_join;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -28,11 +29,15 @@ use understudy_placement::NodeId;
 
 use super::frame::{self, Frame, FrameReader, Greeting};
 use super::outbox::Sink;
+use super::sockets::{self, Tuning};
 use super::{Peers, Tls};
 use crate::network::Channel;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// Round trips of this length explain why a connection has timed out, and leave no time to test the
+/// next one within `CONNECT_LIMIT`.
+const EXPLAINS_A_TIMEOUT: Duration = Duration::from_millis(750);
 const PROXY_AFTER: Duration = Duration::from_millis(250);
 const NEXT_PROXY_AFTER: Duration = Duration::from_millis(125);
 const PROXIES_TRIED: usize = 6;
@@ -87,6 +92,7 @@ pub struct Opened {
     /// How many bytes fill a packet.
     pub packet_bytes: usize,
     pub proxy: Option<NodeId>,
+    pub _tuning: Tuning,
 }
 
 /// The greeting has been sent.
@@ -97,11 +103,16 @@ pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<O
     let direct = async {
         let connecting = async {
             let has_detour = || elsewhere(peers, greeting).next().is_some();
-            if way.is_in_doubt.load(Ordering::Relaxed) && has_detour() {
-                pass_full_packets(peers, greeting).await?;
+            let mut socket = connect(peers, greeting.to).await?;
+            if way.is_in_doubt.load(Ordering::Relaxed)
+                && sockets::slow_round_trip(&socket) < Some(EXPLAINS_A_TIMEOUT)
+                && has_detour()
+            {
+                let test = pass_full_packets(socket, peers, greeting);
+                ((), socket) = try_join(test, connect(peers, greeting.to)).await?;
             }
             way.is_in_doubt.store(false, Ordering::Relaxed);
-            connect(peers, greeting.to).await
+            Ok(socket)
         };
         match connecting.await {
             Err(error) if is_unreachable(&error) => std::future::pending().await,
@@ -169,7 +180,9 @@ async fn through_any(
 pub async fn direct_way_reopens(peers: &Peers, greeting: &Greeting, way: &Way) {
     loop {
         sleep(DIRECT_RETRY).await;
-        if let Ok(Ok(())) = timeout(CONNECT_LIMIT, pass_full_packets(peers, greeting)).await {
+        let test =
+            async { pass_full_packets(connect(peers, greeting.to).await?, peers, greeting).await };
+        if let Ok(Ok(())) = timeout(CONNECT_LIMIT, test).await {
             return way.is_in_doubt.store(false, Ordering::Relaxed);
         }
     }
@@ -177,9 +190,14 @@ pub async fn direct_way_reopens(peers: &Peers, greeting: &Greeting, way: &Way) {
 
 /// Sends a full packet directly, and waits for the one that answers it. They go to the heartbeats'
 /// thread, where no work queues.
-async fn pass_full_packets(peers: &Peers, greeting: &Greeting) -> io::Result<()> {
+async fn pass_full_packets(
+    socket: TcpStream,
+    peers: &Peers,
+    greeting: &Greeting,
+) -> io::Result<()> {
     let greeting = Greeting { channel: Channel::Heartbeats, ..*greeting };
-    let Opened { mut stream, packet_bytes, .. } = greet(peers, greeting.to, &greeting).await?;
+    let Opened { mut stream, packet_bytes, .. } =
+        shake_hands(socket, peers, greeting.to, &greeting).await?;
     frame::write_one(&mut stream, Frame::test(packet_bytes)).await?;
     FrameReader::new(stream).frame().await.map(drop)
 }
@@ -190,10 +208,10 @@ pub async fn forward(
     peers: &Peers,
     greeting: &Greeting,
 ) -> io::Result<()> {
-    let mut callee = timeout(CONNECT_LIMIT, greet(peers, greeting.to, greeting)).await??.stream;
+    let mut callee = timeout(CONNECT_LIMIT, greet(peers, greeting.to, greeting)).await??;
     caller.write_u8(0).await?;
     caller.flush().await?;
-    tokio::io::copy_bidirectional(&mut caller, &mut callee).await.map(drop)
+    tokio::io::copy_bidirectional(&mut caller, &mut callee.stream).await.map(drop)
 }
 
 /// Nothing more is sent until the proxy says that it is through.
@@ -236,9 +254,7 @@ pub(super) async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> i
 
 async fn connect(peers: &Peers, node: NodeId) -> io::Result<TcpStream> {
     let address = peers.addresses.get(&node).ok_or(io::ErrorKind::ConnectionRefused)?;
-    let socket = TcpStream::connect(address).await?;
-    frame::tune(&socket)?;
-    Ok(socket)
+    TcpStream::connect(address).await
 }
 
 async fn shake_hands(
@@ -247,13 +263,13 @@ async fn shake_hands(
     node: NodeId,
     greeting: &Greeting,
 ) -> io::Result<Opened> {
-    frame::tune_for(&socket, greeting.channel)?;
-    let packet_bytes = frame::packet_bytes(&socket)?;
+    let _tuning = sockets::tune(&socket, greeting.channel.is_urgent())?;
+    let packet_bytes = sockets::packet_bytes(&socket)?;
     let name = ServerName::try_from(Tls::NAME).expect("a valid name");
     let mut stream: Box<dyn Stream> = match &peers.tls {
         Some(tls) => Box::new(TlsConnector::from(tls.client.clone()).connect(name, socket).await?),
         None => Box::new(socket),
     };
     frame::write_one(&mut stream, greeting.frame(node != greeting.to)).await?;
-    Ok(Opened { stream, packet_bytes, proxy: None })
+    Ok(Opened { stream, packet_bytes, proxy: None, _tuning })
 }

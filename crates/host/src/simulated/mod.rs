@@ -87,6 +87,7 @@ struct State {
     /// A node that is not here is on machine 0.
     machines: BTreeMap<NodeId, MachineId>,
     packet_loss: BTreeMap<MachineId, PacketLoss>,
+    distances: BTreeMap<MachineId, Duration>,
     /// By caller and callee.
     firewalls: BTreeMap<(NodeId, NodeId), Firewall>,
     filter: Option<CallFilter>,
@@ -138,6 +139,7 @@ impl World {
             reply_bytes_per_second: None,
             machines: BTreeMap::new(),
             packet_loss: BTreeMap::new(),
+            distances: BTreeMap::new(),
             firewalls: BTreeMap::new(),
             filter: None,
             scheduling: Scheduling::default(),
@@ -305,6 +307,12 @@ impl World {
         self.state.lock().packet_loss.insert(machine, loss);
     }
 
+    /// Delays every message between `machine` and another. If both are distant, the longer delay
+    /// counts.
+    pub fn set_distance_ms(&self, machine: MachineId, one_way: u64) {
+        self.state.lock().distances.insert(machine, Duration::from_millis(one_way));
+    }
+
     /// For every node booted from now on.
     pub fn set_scheduling(&self, scheduling: Scheduling) {
         self.state.lock().scheduling = scheduling;
@@ -358,7 +366,11 @@ impl World {
             .then_some(tcp::Loss { forward_percent, backward_percent })
     }
 
-    fn latency(&self) -> Duration {
-        self.dice.delay(self.state.lock().latency_ms.clone())
+    fn latency(&self, from: NodeId, to: NodeId) -> Duration {
+        let (from, to) = (self.machine_of(from), self.machine_of(to));
+        let state = self.state.lock();
+        let distance = state.distances.get(&from).max(state.distances.get(&to));
+        let distance = distance.filter(|_| from != to).copied().unwrap_or_default();
+        distance + self.dice.delay(state.latency_ms.clone())
     }
 }

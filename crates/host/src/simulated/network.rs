@@ -62,6 +62,9 @@ impl Network for SimulatedNetwork {
         world.overhear(service, &request);
         let (caller, reply) = oneshot::channel();
         let connect = || {
+            if service.channel_to(to).is_urgent() {
+                self.process.callees.lock().insert(to);
+            }
             let (connection, calls) = mpsc::channel(MAX_QUEUED_CALLS);
             // The wire belongs to the world: what a process sent still arrives after it has died.
             tokio::spawn(reporting(
@@ -73,7 +76,7 @@ impl Network for SimulatedNetwork {
         let Wire { calls, tcp } =
             self.connections.lock().entry((to, service)).or_insert_with(connect).clone();
         let delivery = deliver(&world, &tcp, Direction::Request, from, to);
-        let arrival = delivery.unwrap_or_else(|broken_at| broken_at) + world.latency();
+        let arrival = delivery.unwrap_or_else(|broken_at| broken_at) + world.latency(from, to);
         let call = Call {
             arrival,
             is_lost: delivery.is_err(),
@@ -94,7 +97,8 @@ impl Network for SimulatedNetwork {
                 tokio::time::sleep(Duration::from_millis(reply.len() as u64 * 1000 / rate)).await;
             }
             let delivery = deliver(&world, &tcp, Direction::Reply, to, from);
-            sleep_until(delivery.unwrap_or_else(|broken_at| broken_at) + world.latency()).await;
+            sleep_until(delivery.unwrap_or_else(|broken_at| broken_at) + world.latency(to, from))
+                .await;
             let arrives = delivery.is_ok() && passes(&world, to, from, Instant::now()).await;
             if arrives { reply } else { Err(NetworkError::Broken(to)) }
         })
@@ -106,6 +110,15 @@ impl Network for SimulatedNetwork {
 
     fn join(&self, system: SystemId) {
         _ = self.process.identity.set(system);
+    }
+
+    fn is_called_by(&self, node: NodeId) -> bool {
+        let firewall = self.world.state.lock().firewalls.get(&(node, self.node)).copied();
+        firewall != Some(Firewall::Refuses)
+            && self
+                .world
+                .process(node)
+                .is_some_and(|caller| caller.callees.lock().contains(&self.node))
     }
 
     fn nodes(&self) -> Vec<NodeId> {

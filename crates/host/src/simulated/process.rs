@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::ops::RangeInclusive;
 use std::panic::AssertUnwindSafe;
@@ -39,6 +39,8 @@ pub fn current_node() -> Option<NodeId> {
 pub struct Process {
     node: NodeId,
     pub identity: OnceLock<SystemId>,
+    /// The nodes that it has called on an urgent channel.
+    pub callees: Mutex<BTreeSet<NodeId>>,
     state: Mutex<State>,
     panics: Panics,
     scheduling: Scheduling,
@@ -95,8 +97,8 @@ impl Process {
         dice: Dice,
         epoch: tokio::time::Instant,
     ) -> Arc<Process> {
-        let (identity, state) = Default::default();
-        Arc::new(Process { node, identity, state, panics, scheduling, dice, epoch })
+        let (identity, callees, state) = Default::default();
+        Arc::new(Process { node, identity, callees, state, panics, scheduling, dice, epoch })
     }
 
     pub fn enter<T>(&self, code: impl FnOnce() -> T) -> T {

@@ -140,8 +140,9 @@ impl Coordinator {
         if self.host().node == gateway.into() {
             return self.registry().waiters(ids);
         }
+        let allowance = self.host().allowance_to(gateway.into());
         // A timeout at each step would put off the finding of a deadlock among the others.
-        if self.host().silence_of(gateway.into()) >= KNOWN_SILENT_AFTER {
+        if self.host().silence_of(gateway.into()) >= KNOWN_SILENT_AFTER + allowance {
             return Vec::new();
         }
         let reply = self.host().call(
@@ -149,7 +150,11 @@ impl Coordinator {
             Service::Coordinator,
             &GatewayRequest::Waits(ids.to_vec()),
         );
-        timeout(GATEWAY_TIMEOUT, reply).await.ok().and_then(Result::ok).unwrap_or_default()
+        timeout(GATEWAY_TIMEOUT + allowance, reply)
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .unwrap_or_default()
     }
 }
 

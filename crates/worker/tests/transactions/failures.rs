@@ -258,9 +258,7 @@ fn a_worker_whose_calls_to_a_live_gateway_are_refused_aborts_nothing() {
     });
 }
 
-/// An open bug: see `journal/bugs/refusal-taken-for-a-death.md`.
 #[test]
-#[should_panic(expected = "it was taken for dead")]
 fn a_gateway_that_can_call_everybody_but_refuses_all_calls_keeps_its_transactions() {
     transcript(async |system| {
         system.open(0..10).await;

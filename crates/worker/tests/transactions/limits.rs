@@ -18,6 +18,7 @@ use crate::system::*;
 
 const SMALL_BUDGET: Options = Options {
     is_spread: false,
+    members: None,
     undo_budget: Some(48 << 10),
     lock_budget: None,
     write_memory: None,

@@ -318,6 +318,7 @@ async fn outlive_the_accounts(system: &System) -> Transaction {
     // It is taken for dead, and so loses its snapshots.
     for node in system.world.running() {
         system.world.block_calls(node, GatewayId(0), Firewall::Refuses);
+        system.world.block_calls(GatewayId(0), node, Firewall::Refuses);
     }
     name(None).await;
     sleep(Duration::from_secs(45)).await;

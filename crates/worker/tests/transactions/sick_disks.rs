@@ -127,15 +127,46 @@ fn a_large_write_goes_to_peers_that_have_room_for_it_and_less_than_a_reserve_mor
 
 #[test]
 fn disks_that_fill_together_fail_the_large_write_and_keep_their_copies() {
+    // The others have room for the write, and anything less than a sixteenth of a reserve more.
+    for capacity_bytes in [130 << 20, 131 << 20, 132 << 20] {
+        transcript(async |system| {
+            set_capacity_beside_the_sick(&system, capacity_bytes);
+            for _ in 0..3 {
+                assert_eq!(
+                    load_in_large_batches(&system).await,
+                    Err(TransactionError::DiskFull(SICK))
+                );
+                sleep(Duration::from_secs(10)).await;
+            }
+            assert!(system.workers().iter().all(|worker| worker.status().fallback.failovers == 0));
+        });
+    }
+}
+
+#[test]
+fn disks_that_fill_one_after_another_do_not_take_turns_at_leaving_each_other_behind() {
     transcript(async |system| {
-        // These have room for the write, but next to nothing more.
-        let roomier = DiskFaults { capacity_bytes: 131 << 20, ..DiskFaults::default() };
-        (0..WORKERS).for_each(|it| system.world.disk(WorkerId(it)).set_faults(roomier.clone()));
-        system.world.disk(SICK).set_faults(nearly_full());
-        assert_eq!(load_in_large_batches(&system).await, Err(TransactionError::DiskFull(SICK)));
+        let failovers =
+            || Vec::from_iter(system.workers().iter().map(|it| it.status().fallback.failovers));
+        set_capacity_beside_the_sick(&system, 170 << 20);
+        load_in_large_batches(&system).await.unwrap();
         sleep(Duration::from_secs(10)).await;
-        assert!(system.workers().iter().all(|worker| worker.status().fallback.failovers == 0));
+        let before = failovers();
+        assert!(before[SICK.0 as usize] == 0 && before.iter().any(|&it| it > 0), "{before:?}");
+
+        set_capacity_beside_the_sick(&system, nearly_full().capacity_bytes);
+        assert_eq!(sqlstate(load_in_large_batches(&system).await), "53100");
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(failovers(), before);
+        assert!(system.workers().iter().all(|worker| worker.status().fallback.serving));
+        assert_eq!(system.total().await, ROWS);
     });
+}
+
+fn set_capacity_beside_the_sick(system: &System, capacity_bytes: u64) {
+    let roomier = DiskFaults { capacity_bytes, ..DiskFaults::default() };
+    (0..WORKERS).for_each(|it| system.world.disk(WorkerId(it)).set_faults(roomier.clone()));
+    system.world.disk(SICK).set_faults(nearly_full());
 }
 
 #[test]

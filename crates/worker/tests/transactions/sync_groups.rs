@@ -17,8 +17,7 @@ pub async fn syncs_awaited(system: &System, work: impl Future) -> u64 {
     let set = |faults: DiskFaults| {
         (0..WORKERS).for_each(|it| system.world.disk(WorkerId(it)).set_faults(faults.clone()));
     };
-    // With more, four statements may take the 20 ms after which a deferred entry is synced anyway.
-    system.world.set_latency_ms(1..=1);
+    system.world.set_latency_ms(1..=2);
     set(DiskFaults { sync_ms: SYNC_MS..=SYNC_MS, ..DiskFaults::default() });
     let began = Instant::now();
     work.await;

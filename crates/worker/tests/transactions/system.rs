@@ -43,6 +43,7 @@ pub struct Options {
     pub history_retention: Duration,
     /// Worker `n` and member `n` are on machine `n`, and the gateways on the last.
     pub is_spread: bool,
+    pub members: Option<u32>,
 }
 
 /// Runs a transcript under several seeds, and checks that each run leaves nothing behind.
@@ -111,13 +112,14 @@ impl<T> Task<T> {
 impl System {
     async fn start(world: World, options: Options) -> System {
         options.bug.into_iter().for_each(|bug| world.plant(bug));
-        for n in (0..WORKERS).filter(|_| options.is_spread) {
+        let members = options.members.unwrap_or(3);
+        for n in (0..WORKERS.max(members)).filter(|_| options.is_spread) {
             world.place(WorkerId(n), MachineId(n.into()));
             world.place(CouncilId(n), MachineId(n.into()));
             world.place(GatewayId(n), MachineId((WORKERS - 1).into()));
         }
         let layout = Layout::even(WORKERS as usize, 4).unwrap();
-        let council = Config { members: 3, layout: Arc::new(layout) };
+        let council = Config { members, layout: Arc::new(layout) };
         for member in 0..council.members {
             let (host, retention) = (world.boot(CouncilId(member)), options.history_retention);
             understudy_council::serve_with_history(&host, council.clone(), retention);

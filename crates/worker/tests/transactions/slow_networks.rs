@@ -1,0 +1,100 @@
+//! Delays between machines cost time while they last, and nothing afterwards.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_host::MachineId;
+use understudy_placement::{CouncilId, WorkerId};
+
+use crate::system::*;
+
+const ACCOUNTS: i64 = 24;
+
+async fn write_to_every_slice(system: &System) {
+    let amounts = Vec::from_iter((0..ACCOUNTS).map(|id| (id, 1)));
+    system.spawn(0, |it| add_and_commit(it, amounts)).join().await.unwrap();
+}
+
+fn failovers(system: &System) -> u64 {
+    system.workers().iter().map(|worker| worker.status().fallback.failovers).sum()
+}
+
+fn pause_a_worker_as_the_network_heals(machines: [u64; WORKERS as usize]) {
+    for (one_way, healed_for) in [(300, 0), (500, 0), (500, 500), (700, 100), (700, 900)] {
+        transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+            system.open(0..ACCOUNTS).await;
+            (0..)
+                .zip(machines)
+                .for_each(|(it, on)| system.world.place(WorkerId(it), MachineId(on)));
+            system.world.set_latency_ms(one_way..=one_way);
+            sleep(Duration::from_secs(15)).await;
+            write_to_every_slice(&system).await;
+            // In some runs, the workers are idle by then.
+            sleep(Duration::from_millis(system.world.roll(5_000..=30_000))).await;
+            system.world.set_latency_ms(0..=2);
+            sleep(Duration::from_millis(healed_for)).await;
+            let (before, began) = (failovers(&system), Instant::now());
+            system.world.pause(WorkerId(1));
+            write_to_every_slice(&system).await;
+            let took = began.elapsed();
+            assert!(took < Duration::from_secs(3), "{took:?} at {one_way} and {healed_for} ms");
+            assert!(failovers(&system) > before);
+        });
+    }
+}
+
+#[test]
+fn a_worker_that_is_paused_as_a_slow_network_heals_holds_up_no_write_for_three_seconds() {
+    pause_a_worker_as_the_network_heals([0, 1, 2, 3]);
+}
+
+#[test]
+fn nor_does_one_whose_peers_call_no_other_machine() {
+    pause_a_worker_as_the_network_heals([0, 1, 0, 0]);
+}
+
+#[test]
+fn a_deadlock_between_two_gateways_is_broken_on_a_slow_network() {
+    for one_way in [150, 400, 700] {
+        transcript(async |system| {
+            system.open(0..2).await;
+            let (mut one, mut other) = (system.begin(0).await, system.begin(1).await);
+            one.add(&[(0, 1)]).await.unwrap();
+            other.add(&[(1, 1)]).await.unwrap();
+            system.world.set_latency_ms(one_way..=one_way);
+            let ends = tokio::join!(
+                add_and_commit(one, vec![(1, 1)]),
+                add_and_commit(other, vec![(0, 1)])
+            );
+            let mut states = [ends.0, ends.1].map(sqlstate);
+            states.sort_unstable();
+            assert_eq!(states, ["00000", "40P01"]);
+            system.world.set_latency_ms(0..=2);
+        });
+    }
+}
+
+#[test]
+fn two_near_machines_and_three_distant_ones_fail_no_write() {
+    for distant in [[2, 3, 4], [0, 1, 2]] {
+        let options = Options { is_spread: true, members: Some(5), ..Options::default() };
+        transcript_with(options, async |system| {
+            let move_to = |ms| distant.map(|it| system.world.set_distance_ms(MachineId(it), ms));
+            system.open(0..ACCOUNTS).await;
+            move_to(700);
+            for _ in 0..4 {
+                write_to_every_slice(&system).await;
+            }
+            system.await_serving().await;
+
+            system.world.kill(WorkerId(2));
+            system.world.pause(CouncilId(2));
+            write_to_every_slice(&system).await;
+            system.world.resume(CouncilId(2));
+            system.start_worker(WorkerId(2)).await;
+            system.await_serving().await;
+            assert_eq!(system.total().await, ACCOUNTS * 105);
+            move_to(0);
+        });
+    }
+}
