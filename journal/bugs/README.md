@@ -422,6 +422,9 @@ issues](../../docs/known-issues.md).
 | [A join of rows of some kilobytes got `53200`](join-gathers-wide-rows.md) |
 | [A worker without file descriptors failed writes as corrupt](lack-of-descriptors-is-taken-for-damage.md) |
 | [A group of a few megabytes got `53200` among many, or beside a distinct count](large-group-cannot-be-merged.md) |
+| [A list of numbers kept the texts that had come with them](a-list-keeps-its-neighbours.md) |
+| [One partition of a window got `53200`](one-partition-does-not-spill.md) |
+| [Reading rows of 8 MB got `53200`, or took a worker past its memory](pages-of-long-values-double.md) |
 | [A cursor's session got `54000` after some millions of rows](long-cursor-outgrows-its-session.md) |
 | [A scan that made long values got `53200` with one worker down](long-values-do-not-fit-with-a-worker-down.md) |
 | [A low estimate gave `53200` for work that could have spilled](low-estimate-ends-in-a-refusal.md) |

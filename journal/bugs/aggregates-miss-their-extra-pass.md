@@ -18,3 +18,23 @@ another aggregation. A cautious plan takes up to 16 grouping sets one at a time,
 tests had each kind of aggregate alone.
 
 **Cost.** A percentile of over 100,000 values that might not repeat now materializes its input.
+
+## Volatile values, plain numerics and clusters
+
+**Found by** a model's review of the limits that the documents admit.
+
+| what got `53200` | cause | fix |
+| --- | --- | --- |
+| `count(DISTINCT ..)` of a volatile value, beside another aggregate | Any volatile call ruled out the passes. | Only one pass computes each argument, so only volatile keys and calls with effects rule them out. No task of such a query's exchanges is run again by itself. |
+| `sum(DISTINCT ..)` of a plain `numeric` | It was the total of a list. | It is a distinct aggregate like the others, and gets a pass. |
+| a percentile of a cluster among thousands of scattered values | All of the cluster fell into one bucket of the first pass. | A cautious plan narrows the bounds in two more passes. |
+
+A summary that divides by rank would suit any distribution. It was not built, since its error grows
+with each merge, so it would keep far more values of a large and even table.
+
+**Test.** `distinct_values_spill_if_they_are_volatile_or_plain_numerics` and
+`a_percentile_of_clustered_values_is_bounded`.
+
+**Cost.** A percentile that has run out of memory reads its rows four times, and not twice. The
+partial states have changed, and with them the messages. Clusters that are nested three deep, each
+among thousands of other values, can still be refused.

@@ -17,3 +17,8 @@ single comparison would convert it, so the length of a list does not change its 
 **Cost.** A sorted array chooses no slices and skips no segments, and its statement gets no generic
 plan. With a million integers, a statement took 2 s in a debug build. Patterns, as in `LIKE ANY`,
 and lists of rows still count towards the limit.
+
+**Several lists.** Two or three lists of just 200,000 constants got `53200` on a gateway of 1 GiB,
+where longer ones fitted. A list now becomes an array from one item for every 10 KiB of
+`gateway_memory`, so gateways of under 2 GiB pay that cost sooner. The test is
+`a_statement_has_room_for_several_very_long_lists`.

@@ -29,8 +29,16 @@ waiting for other users before each. One that is crowded out every time still ge
 **Afterwards.** The retries did not ask whether those who hold the memory are running, which was [a
 bug of its own](idle-cursors-are-waited-for.md).
 
+**Queries that were taken for short.** A query that runs alone held back only those of its user's
+that had been estimated to be large. Two clients that repeated a misjudged join so had it refused
+after 27 s. Now any other query takes a slot once it holds a 64th of the gateway. A query that has
+been crowded out twice waits for those, and the next ones wait for it, while they are still small.
+That is their cost: at most its pause and its run, or until its slot expires. Holders of locks never
+wait there. The test is `a_query_that_fits_alone_has_its_turn_among_ever_newer_ones`.
+
 **What is left.** An unbroken stream of statements that each run for under 5 s can crowd a query out
-at every attempt. Three ways to end that were considered, and each is worse.
+at every attempt, if they are another user's, or come through another gateway, or were misjudged and
+fill only the workers. Three ways to end that were considered, and each is worse.
 
 - *Retrying without limit.* A query is refused when it is just over its share, so on a busy node one
   that can never fit looks just like one that would. Every such query would then run for ever.

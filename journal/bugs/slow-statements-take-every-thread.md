@@ -80,9 +80,26 @@ user may have 228 long turns on a gateway of 256 MiB and 304 on one of 1 GiB, wh
 cores, and not 30. The old program took 20 to 29. On a gateway of 512 MiB, about 40 slow plans of
 one user keep that user's next waiting.
 
-**Limits.** Each refused statement first has its 20 ms. On four cores a burst of 900 kept other
-users waiting for up to 15 s. If 128 users or more each keep a plan going for minutes, and so fill
-the second pool too, further plans wait for those. Logins and cancels need no plan.
+## A burst, and endless plans
+
+**How it showed.** On four cores a burst of 900 slow statements kept other users waiting for up to
+15 s. And 128 users with a plan of minutes each stopped all planning on a small gateway.
+
+**Cause.** A statement shows that it is slow only by computing on one of the runtime's workers, for
+20 ms if it is then refused. Every step of another user's statement queued behind all of those.
+Nothing ever took a thread back from a plan.
+
+**Fix.** Once a user has 64 long turns, or 8 while the total is nearly used up, that user's sessions
+[wait in a line](../../crates/budget/src/floods.rs) before each turn. The line has half of the
+runtime's workers. This is not the pause that was rejected above, since the line moves as fast as
+those workers compute. If the second pool is full and a further user waits for it, one plan there
+that has lasted 10 s gets `53000`.
+
+**Test.** `a_user_with_many_long_turns_leaves_a_worker_to_the_others` and
+`an_endless_plan_gives_up_the_last_thread_to_another_user`. Earlier tests asked only that another
+user be served in the end.
+
+**Cost.** A flooding user's own quick statements wait up to twice as long as before.
 
 ## Plans that pile up
 

@@ -1,4 +1,4 @@
-"""A query that fits alone gets its turn beside an unbroken stream of smaller ones."""
+"""A query that fits alone gets its turn beside an unbroken stream of another user's."""
 
 import threading
 
@@ -18,10 +18,11 @@ ENDLESS_JOIN = """SELECT count(*) FROM generate_series(1, 1000000000000) b
 def test_a_query_that_fits_alone_is_not_refused_for_ever_newer_ones():
     with System(workers=2, gateway_memory="256MiB") as system, system.connect() as client:
         assert outcome(client, LONG_TEXT) == [(40894464,)]
+        client.execute("CREATE USER ann")
         done = threading.Event()
 
         def crowd(milliseconds):
-            with system.connect() as other:
+            with system.connect(user="ann") as other:
                 other.execute(f"SET statement_timeout = {milliseconds}")
                 while not done.is_set():
                     outcome(other, ENDLESS_JOIN)

@@ -18,9 +18,9 @@ def system():
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT bool_or(digits = last) FROM (SELECT digits, max(digits) OVER () AS last FROM t) s",
-        "SELECT count(DISTINCT digits || random()) = count(*) FROM t",
-        "SELECT sum(DISTINCT digits::numeric) > 0 FROM t",
+        """SELECT bool_or(digits > others) FROM (SELECT digits, max(digits) OVER (ROWS BETWEEN
+            UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) others FROM t) s""",
+        """SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY digits || random()) > '' FROM t""",
     ],
 )
 def test_the_work_spills(system, query):

@@ -29,6 +29,7 @@ pub mod blame;
 mod clock;
 mod crowd;
 mod fair_queue;
+mod floods;
 mod memory;
 pub mod plan;
 mod scope;
@@ -52,7 +53,7 @@ pub use crowd::{Crowd, was_crowded_lately};
 pub use fair_queue::{Claim, FairQueue, Permit};
 pub use memory::{
     Charge, KeptBytes, MemoryLimit, OutOfMemory, cache_bytes_now, free_memory_bytes,
-    is_nearly_full, set_memory_limit,
+    is_nearly_full, limit_bytes, set_memory_limit,
 };
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
 use thread_shares::ThreadShare;
@@ -303,5 +304,13 @@ pub fn or_unwind(checkpoint: Result<(), Stopped>) {
         && !std::thread::panicking()
     {
         resume_unwind(Box::new(stopped));
+    }
+}
+
+/// [`reserve`] within a [`catch_stop`]. Elsewhere it does nothing, so code that also carries
+/// commits may call it.
+pub fn reserve_or_unwind(bytes: usize) {
+    if IS_CATCHING.get() {
+        or_unwind(reserve(bytes));
     }
 }

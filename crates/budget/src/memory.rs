@@ -74,7 +74,8 @@ pub fn set_memory_limit(limit: MemoryLimit) {
     LIMIT.get_or_init(|| limit);
 }
 
-pub(crate) fn limit_bytes() -> Option<usize> {
+/// The most that this process's heap may hold, if there is a limit.
+pub fn limit_bytes() -> Option<usize> {
     LIMIT.get().map(|limit| limit.bytes)
 }
 

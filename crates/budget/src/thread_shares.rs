@@ -10,7 +10,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
@@ -27,6 +27,11 @@ const MAX_ASKED_THREADS: usize = 100;
 const MAX_LONG_TURNS: usize = 384;
 /// Nor may a user have more long turns than this many times those that are still free.
 const TIMES_FREE: usize = 8;
+/// A user with as many long turns as are still free, within these limits, is
+/// [flooding](crate::floods).
+const FLOOD_TURNS: (usize, usize) = (8, 64);
+/// After this, work loses its spare thread if all of those are taken and another user wants one.
+const MAX_SPARE_TURN: Duration = Duration::from_secs(10);
 const MAX_POOL_THREADS: usize = 512;
 const MAX_ALL_LONG_TURNS: usize = 2048;
 /// What a gateway's runtime must be able to start. The last are for its workers, logins and files.
@@ -46,9 +51,19 @@ static SHARES: Mutex<BTreeMap<u64, Weak<ThreadShare>>> = Mutex::new(BTreeMap::ne
 static SLOW_WORK: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 static TOTALS: LazyLock<Totals> =
     LazyLock::new(|| Totals::for_memory(limit_bytes().unwrap_or(usize::MAX)));
+static IS_SPARE_WANTED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
-    static IS_ASKED: Cell<bool> = const { Cell::new(false) };
+    /// Present while the thread does work that has asked for it.
+    static ASKED: Cell<Option<Kind>> = const { Cell::new(None) };
+}
+
+/// One of the two pools of [`Totals`].
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Kind {
+    #[default]
+    Common,
+    Spare,
 }
 
 /// For all users together.
@@ -62,6 +77,7 @@ struct Totals {
 }
 
 struct Pool {
+    kind: Kind,
     threads: Arc<Semaphore>,
     /// For those of them whose need of memory is not yet known.
     newcomers: Arc<Semaphore>,
@@ -75,14 +91,15 @@ impl Totals {
     fn for_memory(bytes: usize) -> Totals {
         let mebibytes = bytes >> 20;
         let long_turns = if mebibytes < 1024 { mebibytes.min(512) } else { mebibytes / 3 };
-        let pool = |threads: usize, longest_wait| Pool {
+        let pool = |kind, threads: usize, longest_wait| Pool {
+            kind,
             longest_wait,
             threads: Arc::new(Semaphore::new(threads.clamp(128, MAX_POOL_THREADS))),
             newcomers: Arc::new(Semaphore::new((mebibytes / 64).clamp(4, MAX_POOL_THREADS))),
         };
         Totals {
-            common: pool(mebibytes / 8, Duration::MAX),
-            spare: pool(mebibytes / 4, 2 * NEWCOMER_FOR),
+            common: pool(Kind::Common, mebibytes / 8, Duration::MAX),
+            spare: pool(Kind::Spare, mebibytes / 4, 2 * NEWCOMER_FOR),
             max_long_turns: long_turns.min(MAX_ALL_LONG_TURNS),
             long_turns: AtomicUsize::new(0),
         }
@@ -90,6 +107,16 @@ impl Totals {
 }
 
 impl Pool {
+    async fn thread(&self) -> Option<OwnedSemaphorePermit> {
+        let mut thread = std::pin::pin!(self.threads.clone().acquire_owned());
+        loop {
+            if let Ok(thread) = tokio::time::timeout(NEWCOMER_FOR, &mut thread).await {
+                return thread.ok();
+            }
+            IS_SPARE_WANTED.fetch_or(self.kind == Kind::Spare, Relaxed);
+        }
+    }
+
     /// `planner` is the user's share, if the work leaves a plan behind.
     async fn enter(
         &self,
@@ -98,11 +125,11 @@ impl Pool {
     ) -> Option<(AskedThread, Newcomer)> {
         let own = own.clone().acquire_owned().await.ok()?;
         loop {
-            let thread = self.threads.clone().acquire_owned().await.ok()?;
+            let thread = self.thread().await?;
             let place = self.newcomers.clone().acquire_owned().await.ok()?;
             if !planner.is_some_and(|share| share.is_paused()) {
                 let newcomer = Newcomer(Some((place, planner.cloned())), self.longest_wait);
-                return Some((AskedThread(Some([own, thread])), newcomer));
+                return Some((AskedThread(Some([own, thread]), self.kind), newcomer));
             }
             drop((thread, place));
             tokio::time::sleep(NEWCOMER_FOR).await;
@@ -126,18 +153,18 @@ pub(crate) struct ThreadShare {
 
 /// A thread's place in its user's share and in the total, if the work has a user.
 #[derive(Default)]
-pub struct AskedThread(#[expect(dead_code)] Option<[OwnedSemaphorePermit; 2]>);
+pub struct AskedThread(#[expect(dead_code)] Option<[OwnedSemaphorePermit; 2]>, Kind);
 
 impl AskedThread {
     /// Call this on the thread. However long `work` takes, it needs no other place.
     pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
-        struct Restore(bool);
+        struct Restore(Option<Kind>);
         impl Drop for Restore {
             fn drop(&mut self) {
-                IS_ASKED.set(self.0);
+                ASKED.set(self.0);
             }
         }
-        let _restore = Restore(IS_ASKED.replace(true));
+        let _restore = Restore(ASKED.replace(Some(self.1)));
         work()
     }
 }
@@ -177,7 +204,15 @@ impl Newcomer {
 }
 
 pub(crate) fn is_asked_thread() -> bool {
-    IS_ASKED.get()
+    ASKED.get().is_some()
+}
+
+/// Whether this thread's work, which has run for so long, is chosen to stop for another user's.
+pub(crate) fn must_give_way(length: Duration) -> bool {
+    length > MAX_SPARE_TURN
+        && ASKED.get() == Some(Kind::Spare)
+        && IS_SPARE_WANTED.swap(false, Relaxed)
+        && TOTALS.spare.threads.available_permits() == 0
 }
 
 /// A long turn's place in its user's share and in the total.
@@ -192,6 +227,12 @@ pub(crate) enum Full {
 impl ThreadShare {
     fn is_paused(&self) -> bool {
         is_memory_short() && *self.paused_until.lock() > Instant::now() + WAIVED_PAUSE
+    }
+
+    pub fn is_flooding(&self) -> bool {
+        let (own, (least, most)) = (self.long_turns.load(Relaxed), FLOOD_TURNS);
+        let free = || TOTALS.max_long_turns.saturating_sub(TOTALS.long_turns.load(Relaxed));
+        own >= least && own >= free().min(most)
     }
 
     pub fn begin_long_turn(self: &Arc<Self>) -> Result<LongTurn, Full> {

@@ -19,7 +19,8 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::allocator::charging;
 use crate::clock::read_clock;
-use crate::thread_shares::{Full, LongTurn, ThreadShare, is_asked_thread};
+use crate::floods::leave_line;
+use crate::thread_shares::{Full, LongTurn, ThreadShare, is_asked_thread, must_give_way};
 use crate::{Budget, Stopped};
 
 /// The processor time that a turn may take on a thread that also carries commits or short queries.
@@ -107,6 +108,9 @@ impl Turn {
                 detach();
             }
         } else if used - first > MAX_FOREGROUND_TURN {
+            if must_give_way(self.length(now)) {
+                self.thread.get_or_init(|| None);
+            }
             let Err(full) = self.keep_thread(budget) else {
                 detach();
                 return self.throttle(used - previous, budget, |paused| {
@@ -225,6 +229,11 @@ impl Drop for Throttled {
 /// Detaches the calling thread for the rest of its turn, if it is one of a runtime's workers. Call
 /// it before work that is known to be long, and has no checkpoints.
 pub fn detach() {
+    hand_over();
+    leave_line();
+}
+
+fn hand_over() {
     let Ok(runtime) = Handle::try_current() else { return };
     if runtime.runtime_flavor() != RuntimeFlavor::MultiThread || !may_be_worker(&runtime) {
         return;

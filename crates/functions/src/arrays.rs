@@ -121,7 +121,8 @@ pub(super) fn declare(library: &mut Library) {
                 let message = format!("string is not a valid identifier: \"{name}\"");
                 understudy_values::SqlError::invalid_parameter(message)
             };
-            Texts(understudy_parser::parse_name(name).map_err(invalid)?.into_iter().map(Some).collect())
+            let parts = understudy_parser::parse_name(name).map_err(invalid)?;
+            Texts(parts.into_iter().map(Some).collect())
         }
         "nulls_made"(texts: Texts, null: &str) -> Texts {
             Texts(texts.0.into_iter().map(|part| part.filter(|part| part != null)).collect())
@@ -426,15 +427,6 @@ fn declare_finishers(library: &mut Library) {
         let (values, range) = elements(call, 0);
         let value = i64::reader(values)?;
         call.rows(|row| Ok(range(row).map(&value).reduce(|bits, next| bits ^ next)))
-    });
-    library.internal("array_total", Returns::Always(SqlType::Numeric), |call| {
-        let (values, range) = elements(call, 0);
-        let value = Numeric::reader(values)?;
-        call.rows(|row| {
-            range(row).try_fold(None, |total: Option<Numeric>, index| {
-                total.unwrap_or(0.into()).plus(&value(index)).map(Some)
-            })
-        })
     });
 }
 

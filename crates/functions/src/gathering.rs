@@ -17,6 +17,7 @@ use datafusion_functions_aggregate::array_agg::ArrayAgg;
 use understudy_budget::free_memory_bytes;
 use understudy_values::{VIEW_BYTES, held_bytes};
 
+use super::copies::fit_to_keep;
 use super::list_pieces::{Pieces, with_turn};
 use super::sorted_lists::SortedLists;
 
@@ -119,7 +120,9 @@ impl Accumulator for OneGroup {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         self.rows += values[0].len();
         self.bytes += held_bytes(&values[0]);
-        self.inner.update_batch(values)
+        // A window keeps its rows anyway.
+        let kept = if self.is_window { values[0].clone() } else { fit_to_keep(&values[0])? };
+        self.inner.update_batch(&[kept])
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
@@ -134,7 +137,7 @@ impl Accumulator for OneGroup {
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
         self.bytes += held_bytes(&states[0]);
-        self.inner.merge_batch(&states[..1])
+        self.inner.merge_batch(&[fit_to_keep(&states[0])?])
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
@@ -184,13 +187,13 @@ impl GroupsAccumulator for Groups {
     ) -> Result<()> {
         (self.groups, self.bytes) = (count, self.bytes + held_bytes(&values[0]));
         self.elements += filter.map_or(groups.len(), BooleanArray::true_count);
-        self.inner.update_batch(values, groups, filter, count)
+        self.inner.update_batch(&[fit_to_keep(&values[0])?], groups, filter, count)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
         (self.groups, self.bytes) = (count, self.bytes + held_bytes(&states[0]));
         self.elements += elements_of(&states[0]);
-        self.pieces.add(states, groups)
+        self.pieces.add(&[fit_to_keep(&states[0])?, states[1].clone()], groups)
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {

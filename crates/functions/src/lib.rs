@@ -55,8 +55,9 @@ mod array_parts;
 mod arrays;
 mod casts;
 mod columns;
+mod copies;
 mod decimals;
-mod distinct_count;
+mod distinct_values;
 mod effects;
 mod encoding;
 mod exclusion;
@@ -95,7 +96,8 @@ pub use any_array::ANY_ARRAY;
 pub use array_parts::sorted_array;
 pub use casts::ROW_TAG;
 use columns::{Input, Output};
-pub use distinct_count::{COUNT_TEXTS, CountTextsInSmallSets};
+pub use copies::compact_column;
+pub use distinct_values::COUNT_TEXTS;
 pub use effects::{Declared, Effects, Failure, Sequences, can_fail, has_effect, is_volatile_call};
 pub use encoding::{Encoding, Transcoder};
 pub use exclusion::{EXCLUDING, Exclusion, excluding};
@@ -108,7 +110,9 @@ pub use order_statistics::{ORDER_STATISTICS, OrderStatistic};
 pub use packed_order::sorted_positions;
 pub use packing::{pack_column, packed, rounded, unknown_value, unpacked};
 pub use row_format::{encoding_bytes, for_each_encoded_row};
-pub use total::{CHECKED_COUNT, CHECKED_SUM, FOLDS, OverFrames, fold, over_frames};
+pub use total::{
+    Arguments, CHECKED_COUNT, CHECKED_SUM, FOLDS, OverFrames, fold, next_arguments, over_frames,
+};
 pub use unless_it_fails::{UNLESS_IT_FAILS, quick_form, unless_it_fails};
 pub use with_value::{WITH_VALUE, is_large, variable, with_value};
 

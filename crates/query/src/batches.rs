@@ -1,16 +1,16 @@
 //! Streams of record batches, and what every layer needs to handle them within a memory budget.
 
-use std::sync::Arc;
-
-use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
-use datafusion::arrow::array::{ListArray, UInt32Array};
-use datafusion::arrow::buffer::{Buffer, OffsetBuffer};
+use datafusion::arrow::array::{
+    ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, make_array,
+};
+use datafusion::arrow::buffer::Buffer;
 use datafusion::arrow::compute::{BatchCoalescer, take_arrays};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::common::scalar::copy_array_data;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
+use understudy_functions::compact_column;
 use understudy_values::{checkpoint, held_bytes, reserve};
 
 use crate::memory::is_frugal;
@@ -162,25 +162,11 @@ pub(crate) fn copy_rows(batch: &RecordBatch, rows: &UInt32Array) -> Result<Recor
     compact(&RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
 }
 
-fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
-    Ok(match column.data_type() {
-        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
-        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
-        // A few of a grouping's arrays would otherwise bring along the texts of all its groups.
-        DataType::List(_) => {
-            let (field, offsets, elements, nulls) = column.as_list::<i32>().clone().into_parts();
-            let (start, end) = (offsets[0] as usize, offsets[column.len()] as usize);
-            let elements = compact_column(&elements.slice(start, end - start))?;
-            let offsets = OffsetBuffer::from_lengths(offsets.lengths());
-            Arc::new(ListArray::try_new(field, offsets, elements, nulls)?)
-        }
-        _ => column.clone(),
-    })
-}
-
 #[cfg(test)]
 mod tests {
-    use datafusion::arrow::array::{Int32Array, StringViewBuilder};
+    use std::sync::Arc;
+
+    use datafusion::arrow::array::{Int32Array, ListArray, StringViewBuilder};
     use datafusion::arrow::compute::take;
     use datafusion::arrow::datatypes::Int32Type;
     use datafusion::common::ScalarValue;

@@ -12,7 +12,6 @@ use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, Filter, JoinType, LogicalPlan, Operator, cast, lit,
 };
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use understudy_functions::Effects;
 
 use crate::parameters::is_computable;
@@ -20,41 +19,24 @@ use crate::parameters::is_computable;
 /// More keys than this have rows in most slices.
 const MAX_VALUES: usize = 32;
 
-#[derive(Debug)]
-pub struct CopyFixedKeys;
-
-impl OptimizerRule for CopyFixedKeys {
-    fn name(&self) -> &str {
-        "copy_fixed_keys"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        _: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let LogicalPlan::Join(mut join) = plan else { return Ok(Transformed::no(plan)) };
-        // Whether a row of that side counts for nothing unless it has a match.
-        let (may_cut_left, may_cut_right) = match join.join_type {
-            _ if join.null_aware || join.null_equality == NullEquality::NullEqualsNull => {
-                (false, false)
-            }
-            JoinType::Inner | JoinType::LeftSemi => (true, true),
-            JoinType::Left | JoinType::LeftAnti => (false, true),
-            JoinType::Right => (true, false),
-            _ => (false, false),
-        };
-        let mut has_changed = false;
-        for (left, right) in &join.on {
-            has_changed |= may_cut_right && copy((left, &join.left), (right, &mut join.right))?
-                || may_cut_left && copy((right, &join.right), (left, &mut join.left))?;
+pub fn copy_fixed_keys(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Join(mut join) = plan else { return Ok(Transformed::no(plan)) };
+    // Whether a row of that side counts for nothing unless it has a match.
+    let (may_cut_left, may_cut_right) = match join.join_type {
+        _ if join.null_aware || join.null_equality == NullEquality::NullEqualsNull => {
+            (false, false)
         }
-        Ok(Transformed::new_transformed(LogicalPlan::Join(join), has_changed))
+        JoinType::Inner | JoinType::LeftSemi => (true, true),
+        JoinType::Left | JoinType::LeftAnti => (false, true),
+        JoinType::Right => (true, false),
+        _ => (false, false),
+    };
+    let mut has_changed = false;
+    for (left, right) in &join.on {
+        has_changed |= may_cut_right && copy((left, &join.left), (right, &mut join.right))?
+            || may_cut_left && copy((right, &join.right), (left, &mut join.left))?;
     }
+    Ok(Transformed::new_transformed(LogicalPlan::Join(join), has_changed))
 }
 
 /// Each side comes with its key. Says whether the second got a filter.

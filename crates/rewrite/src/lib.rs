@@ -21,6 +21,7 @@ pub mod parameters;
 pub mod repeatability;
 pub mod shared;
 pub mod subplan;
+mod text_counts;
 pub mod turns;
 pub mod zeros;
 

@@ -17,8 +17,15 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 use understudy_functions::is_volatile_call;
 
-/// The constants of a longer list become one sorted array.
 pub const MAX_LISTED_ITEMS: usize = 200_000;
+
+/// The constants of a longer list become one sorted array. A listed item takes over a kilobyte, and
+/// a statement must have room for several lists.
+pub fn max_listed_items() -> usize {
+    const NODE_BYTES_PER_ITEM: usize = 10 << 10;
+    let node_bytes = understudy_budget::limit_bytes().unwrap_or(usize::MAX);
+    (node_bytes / NODE_BYTES_PER_ITEM).min(MAX_LISTED_ITEMS)
+}
 
 /// Longer than any name that SQL can give.
 const HIDDEN: &str = "a list or its column, hidden so that the simplifier combines it with none";

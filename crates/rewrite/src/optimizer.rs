@@ -17,18 +17,19 @@ use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use understudy_functions::{
-    ANY_ARRAY, COUNT_TEXTS, CountTextsInSmallSets, EXCLUDING, Effects, FOLDS, GATHER, GATHER_FRAME,
-    ORDER_STATISTICS, UNLESS_IT_FAILS, WITH_VALUE, can_fail, has_effect, scalar_functions,
+    ANY_ARRAY, COUNT_TEXTS, EXCLUDING, Effects, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS,
+    UNLESS_IT_FAILS, WITH_VALUE, can_fail, has_effect, scalar_functions,
 };
 
 use crate::Barrier;
 use crate::copied_predicates::copying_only_safe_tests;
-use crate::fixed_keys::CopyFixedKeys;
+use crate::fixed_keys::copy_fixed_keys;
 use crate::inlined_depth::LimitInlinedDepth;
 use crate::lists::keeping_lists_apart;
 use crate::logic::guarded;
 use crate::null_safe_keys::NullSafeKeys;
 use crate::parameters::test_both_sides;
+use crate::text_counts::count_texts_in_small_sets;
 use crate::zeros::{node_with_equal_zeros, with_equal_zeros};
 
 /// The rules of DataFusion that run. Each has been read for what it assumes, and
@@ -98,12 +99,12 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         if RULES_THAT_USE_KEYS.contains(&rules[position].name()) {
             rules.insert(position, Arc::new(ForgetKeys));
         } else if rules[position].name() == "push_down_filter" {
-            rules.insert(position, Arc::new(CopyFixedKeys));
+            rules.insert(position, Arc::new(EachNode("copy_fixed_keys", copy_fixed_keys)));
         }
     }
     rules.insert(0, Arc::new(NullSafeKeys));
     rules.insert(0, Arc::new(LimitInlinedDepth));
-    rules.push(Arc::new(CountTextsInSmallSets));
+    rules.push(Arc::new(EachNode("count_texts_in_small_sets", count_texts_in_small_sets)));
     *rules = rules.drain(..).map(|rule| Arc::new(Stoppable(rule)) as _).collect();
     builder
 }
@@ -117,6 +118,28 @@ pub fn without_optional_rules(state: &SessionState) -> SessionState {
     let rules = &mut builder.optimizer().get_or_insert_default().rules;
     rules.retain(|rule| REQUIRED_RULES.contains(&rule.name()));
     builder.build()
+}
+
+/// A rule of this name, which applies a function to each node from the bottom up.
+#[derive(Debug)]
+struct EachNode(&'static str, fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>);
+
+impl OptimizerRule for EachNode {
+    fn name(&self) -> &str {
+        self.0
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        _: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        self.1(plan)
+    }
 }
 
 /// A rule with a checkpoint before each node that it is applied to.

@@ -72,7 +72,7 @@ impl Parameters {
     pub fn evaluate(&self, of_statement: &[ScalarValue], now: i64) -> Option<Vec<ScalarValue>> {
         let suits = |value: &ScalarValue| match value {
             ScalarValue::List(list) if list.is_valid(0) => {
-                (1..=crate::lists::MAX_LISTED_ITEMS).contains(&list.value(0).len())
+                (1..=crate::lists::max_listed_items()).contains(&list.value(0).len())
                     && list.value(0).null_count() == 0
             }
             _ => !value.is_null(),

@@ -599,9 +599,9 @@ impl Binder<'_> {
                 return Err(SqlError::unsupported("a sum of distinct intervals"));
             }
             _ if gathering.distinct => {
-                let distinct =
-                    gathering.without_nulls(&value.expr).of(GATHER.clone(), vec![key(&value)?]);
-                let total = Typed::new(call("array_total", [distinct]), SqlType::Numeric);
+                let value = self.coerce(value, SqlType::Numeric)?;
+                let total = gathering.of(fold("exact_sum"), vec![key(&value)?]);
+                let total = Typed::new(total, SqlType::Numeric);
                 // Keys have lost their scale, which a sum takes from its widest finite term.
                 let scale = self.call("scale", &[value])?;
                 let mut widest = self.extreme_of(true, scale, gathering)?;

@@ -7,7 +7,7 @@
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use understudy_functions::call;
-use understudy_rewrite::lists::MAX_LISTED_ITEMS;
+use understudy_rewrite::lists::max_listed_items;
 use understudy_rewrite::nodes::{self, text};
 use understudy_values::Result;
 
@@ -31,7 +31,7 @@ pub fn any_of(
     operator: Operator,
     tests: impl ExactSizeIterator<Item = Result<Expr>>,
 ) -> Result<Expr> {
-    let most = if operator == Operator::Eq { MAX_LISTED_ITEMS } else { MAX_SEPARATE_TESTS };
+    let most = if operator == Operator::Eq { max_listed_items() } else { MAX_SEPARATE_TESTS };
     if tests.len() <= most {
         return Ok(one_of(tests.collect::<Result<_>>()?));
     }

@@ -559,8 +559,8 @@ impl Binder<'_> {
     /// Takes a percentile, or the like, of a gathered array before a join gives a copy of that
     /// array to every row.
     fn finish_arrays(&mut self, plan: LogicalPlan, value: &mut Expr) -> Result<LogicalPlan> {
-        const FINISHERS: [&str; 4] =
-            ["array_joined", "array_total", "continuous_percentile", "discrete_percentile"];
+        const FINISHERS: [&str; 3] =
+            ["array_joined", "continuous_percentile", "discrete_percentile"];
         let is_finisher = |part: &Expr| {
             matches!(part, Expr::ScalarFunction(call) if FINISHERS.contains(&call.name())
                 && call.args[0].try_as_col().is_some_and(|array| plan.schema().has_column(array))

@@ -37,7 +37,7 @@ pub enum OrderStatistic {
     /// The least value of the bucket that holds the discrete percentile, in a coarse histogram.
     Approximate,
     Mode,
-    /// Bounds on either kind of percentile, from a coarse histogram.
+    /// Bounds on either kind of percentile, from a coarse histogram. It narrows any that it takes.
     PercentileBounds,
     /// Bounds that hold only the mode. It takes each distinct value once, with its count in place
     /// of the fraction.
@@ -142,7 +142,6 @@ struct Group<K> {
     /// `None` until the group has a value.
     fraction: Option<f64>,
     descending: bool,
-    #[serde(skip)]
     bounds: Option<Bounds<K>>,
 }
 
@@ -249,7 +248,10 @@ impl<K: Key> Groups<K> {
         }
         // A fraction that is out of range is reported by the aggregate that uses these bounds.
         let (ranks, _) = group.ranks(group.fraction?).ok()?;
-        group.histogram.bounds(*ranks.iter().min()?, *ranks.iter().max()?)
+        let Bounds { low, high } =
+            group.histogram.bounds(*ranks.iter().min()?, *ranks.iter().max()?)?;
+        // The last bucket ends where the bounds of an earlier pass do.
+        Some(Bounds { low, high: high.or_else(|| group.bounds.as_ref()?.high.clone()) })
     }
 }
 
@@ -297,6 +299,7 @@ impl<K: Key + 'static> GroupsAccumulator for Groups<K> {
             let other: Group<K> = decode(states[0].as_binary_view().value(row))?;
             self.change(groups[row], |group| {
                 (group.fraction, group.descending) = (other.fraction, other.descending);
+                group.bounds = other.bounds;
                 group.histogram.merge(other.histogram);
             });
             Ok(())
@@ -304,7 +307,9 @@ impl<K: Key + 'static> GroupsAccumulator for Groups<K> {
     }
 
     fn state(&mut self, emit_to: EmitTo) -> EngineResult<Vec<ArrayRef>> {
-        let groups = self.take(emit_to)?.into_iter();
+        let needs_bounds = self.statistic == PercentileBounds;
+        let lean = |it: Group<K>| Group { bounds: it.bounds.filter(|_| needs_bounds), ..it };
+        let groups = self.take(emit_to)?.into_iter().map(lean);
         Ok(vec![encoded(groups.map(|group| group.fraction.is_some().then_some(group)))])
     }
 

@@ -21,16 +21,21 @@ use understudy_values::{Result, SqlError, SqlType, held_bytes, reserve};
 use super::{Fold, Frame, absent, fold_over_frames};
 use crate::{Input, Output};
 
+/// A call's arguments for one batch of rows after another, as far as those have come.
+pub type Arguments<'a> = &'a mut dyn Iterator<Item = Vec<ArrayRef>>;
+
 /// One call of a function whose answer depends on the values in a frame.
 pub trait OverFrames: Send {
-    /// Takes the arguments for the next rows.
-    fn push(&mut self, arguments: Vec<ArrayRef>);
+    /// The answers for the frames of the next batch. `unread` reaches to the end of all of them.
+    fn answer(&mut self, frames: &[Range<usize>], unread: Arguments) -> Result<ArrayRef>;
 
-    /// The answers for the next frames, all of whose rows it has been given.
-    fn answer(&mut self, frames: &[Range<usize>]) -> Result<ArrayRef>;
-
-    /// What it holds besides the arguments that it has not yet read.
+    /// What it keeps of the arguments that it has read.
     fn memory_bytes(&self) -> usize;
+}
+
+/// The next batch, which a frame is known to reach.
+pub fn next_arguments(unread: Arguments) -> Result<Vec<ArrayRef>> {
+    unread.next().ok_or_else(|| SqlError::internal("a frame ends beyond the rows of its window"))
 }
 
 /// Gives `None` for an aggregate that cannot be computed so. `slides` is false if every frame
@@ -74,7 +79,6 @@ fn extreme<const IS_GREATEST: bool>(of: &DataType, slides: bool) -> Option<Box<d
 pub(super) struct Folded<F: Fold> {
     data_type: DataType,
     of_nothing: Option<F::Value>,
-    unread: VecDeque<Vec<ArrayRef>>,
     /// The values of the rows just after `rows`.
     next: std::vec::IntoIter<Option<F::Value>>,
     /// The latest frame, and its total.
@@ -89,7 +93,6 @@ impl<F: Fold> Folded<F> {
         Folded {
             data_type: data_type.clone(),
             of_nothing: None,
-            unread: VecDeque::new(),
             next: Vec::new().into_iter(),
             rows: 0..0,
             total: None,
@@ -98,9 +101,8 @@ impl<F: Fold> Folded<F> {
     }
 
     #[cold]
-    fn read_batch(&mut self) -> Result<()> {
-        let missing = || SqlError::internal("a frame ends beyond the rows of its window");
-        let arguments = self.unread.pop_front().ok_or_else(missing)?;
+    fn read_batch(&mut self, unread: Arguments) -> Result<()> {
+        let arguments = next_arguments(unread)?;
         reserve(arguments.iter().map(|it| held_bytes(it)).sum())?;
         let (value, absent) = (F::reader(&arguments)?, absent(&arguments, None));
         let present = |row| absent.as_ref().is_none_or(|it| it.is_valid(row)).then(|| value(row));
@@ -109,15 +111,15 @@ impl<F: Fold> Folded<F> {
     }
 
     #[inline(always)]
-    fn next_value(&mut self) -> Result<Option<F::Value>> {
+    fn next_value(&mut self, unread: Arguments) -> Result<Option<F::Value>> {
         while self.next.len() == 0 {
-            self.read_batch()?;
+            self.read_batch(unread)?;
         }
         Ok(self.next.next().flatten())
     }
 
     #[inline(always)]
-    fn move_to(&mut self, frame: &Range<usize>) -> Result<()> {
+    fn move_to(&mut self, frame: &Range<usize>, unread: Arguments) -> Result<()> {
         let Range { start, end } = std::mem::replace(&mut self.rows, frame.clone());
         if frame.start > start {
             self.total = None;
@@ -127,7 +129,7 @@ impl<F: Fold> Folded<F> {
             }
         }
         for row in end..frame.end {
-            match (self.next_value()?, &mut self.queue) {
+            match (self.next_value(unread)?, &mut self.queue) {
                 _ if row < frame.start => {}
                 (value, Some((values, present))) => {
                     present.push_back(value.is_some());
@@ -145,14 +147,10 @@ impl<F: Fold> Folded<F> {
 }
 
 impl<F: Fold> OverFrames for Folded<F> {
-    fn push(&mut self, arguments: Vec<ArrayRef>) {
-        self.unread.push_back(arguments);
-    }
-
-    fn answer(&mut self, frames: &[Range<usize>]) -> Result<ArrayRef> {
+    fn answer(&mut self, frames: &[Range<usize>], unread: Arguments) -> Result<ArrayRef> {
         let answers = F::Value::collect(frames.len(), &self.data_type.clone(), |row| {
             if frames[row] != self.rows {
-                self.move_to(&frames[row])?;
+                self.move_to(&frames[row], unread)?;
             }
             Ok(self.total.as_ref().or(self.of_nothing.as_ref()).cloned())
         });

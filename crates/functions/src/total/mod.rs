@@ -12,9 +12,9 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
 use datafusion_common::{Result as EngineResult, ScalarValue};
-use datafusion_expr::function::AccumulatorArgs;
+use datafusion_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion_expr::utils::AggregateOrderSensitivity;
 use datafusion_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
@@ -24,11 +24,12 @@ use understudy_values::decimal::within_38_digits;
 use understudy_values::interval::Interval;
 use understudy_values::{Numeric, Result, SqlError, SqlState};
 
+use super::distinct_values::Texts;
 use super::moments::Moments;
 use super::numbers::check_float;
 use super::{Input, Output};
 use frames::Folded;
-pub use frames::{OverFrames, over_frames};
+pub use frames::{Arguments, OverFrames, next_arguments, over_frames};
 
 /// A frame or a batch of up to so many floats is folded from its first value to its last, and so
 /// has exactly the digits that PostgreSQL gives. It covers a year of days.
@@ -59,7 +60,8 @@ pub static FOLDS: LazyLock<[Arc<AggregateUDF>; NAMES.len()]> = LazyLock::new(|| 
     })
 });
 
-/// The aggregate with this name, which the planner's own code supplies. None takes `DISTINCT`.
+/// The aggregate with this name, which the planner's own code supplies. Only the sum of a plain
+/// `numeric` takes `DISTINCT`.
 pub fn fold(name: &str) -> Arc<AggregateUDF> {
     FOLDS
         .iter()
@@ -135,11 +137,25 @@ impl AggregateUDFImpl for Folding {
         AggregateOrderSensitivity::Insensitive
     }
 
-    fn accumulator(&self, arguments: AccumulatorArgs) -> EngineResult<Box<dyn Accumulator>> {
+    fn state_fields(&self, arguments: StateFieldsArgs) -> EngineResult<Vec<FieldRef>> {
         if arguments.is_distinct {
-            return Err(SqlError::internal(format!("{} cannot take DISTINCT", self.name)).into());
+            return Ok(Texts::state_fields(&arguments));
         }
+        let total = arguments.return_field.as_ref().clone();
+        Ok(vec![Arc::new(total.with_name(format!("{}[value]", arguments.name)))])
+    }
+
+    fn accumulator(&self, arguments: AccumulatorArgs) -> EngineResult<Box<dyn Accumulator>> {
         let data_type = arguments.return_type().clone();
+        if arguments.is_distinct {
+            if (self.name, &data_type) != ("exact_sum", &DataType::BinaryView) {
+                return Err(
+                    SqlError::internal(format!("{} cannot take DISTINCT", self.name)).into()
+                );
+            }
+            let total = Totals::<Sum<Numeric>> { data_type, totals: vec![None] };
+            return Ok(Box::new(Texts::folded_by(Box::new(total))));
+        }
         if self.name == CHECKED_COUNT {
             return Ok(Box::new(Totals::<Sum<i64>> { data_type, totals: vec![Some(0)] }));
         }

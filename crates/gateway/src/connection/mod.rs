@@ -84,14 +84,14 @@ pub async fn converse(
             excerpts: HashMap::new(),
             turn: None,
         };
+        let running = Box::pin(connection.run(&mut inbox, descriptor));
         let mut ended = tokio::select! {
             biased;
             () = terminated => {
                 let reason = "terminating connection due to administrator command";
                 Err(Interruption::Fatal(SqlState::ADMIN_SHUTDOWN.error(reason)))
             }
-            ended = budget.clone().attach(Box::pin(connection.run(&mut inbox, descriptor))) =>
-                ended,
+            ended = budget.clone().attach_session(running) => ended,
             // It may be in the middle of a message, in either direction, so nothing less will do.
             reason = budget.until_in_the_way() => Err(Interruption::Fatal(reason.into())),
             () = until_vanished(descriptor) => Ok(()),

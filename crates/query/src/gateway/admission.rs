@@ -24,7 +24,8 @@
 //! connection, which its client could otherwise use for a short one.
 //!
 //! A query that runs out of memory is not refused at once. It runs again with its joins spilling,
-//! and then with no other large query beside it: see [`MemoryMode`].
+//! and then with no other large query beside it: see [`MemoryMode`]. If it is still crowded out, it
+//! also has its turn among the queries that were taken for short and have *grown* at the gateway.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -65,6 +66,9 @@ const SLOT_TIMEOUT: Duration = Duration::from_secs(20);
 /// 1,500 analysts can ask at once.
 const MAX_BACKLOG: usize = 2000;
 
+/// After so many setbacks, a query holds back those of its user's that have grown.
+const SETBACKS_BESIDE_GROWN: u32 = 2;
+
 /// The classes of query, from the lightest up. Each that has to wait has a queue of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Demand {
@@ -81,6 +85,8 @@ pub(crate) enum Demand {
 pub(crate) struct Admission {
     for_readers: Queues,
     for_lock_holders: Queues,
+    /// It has room for all, so only an exclusive claim makes any wait.
+    grown: FairQueue,
     scanning_rows: f64,
 }
 
@@ -172,7 +178,8 @@ impl Admission {
             large: large.map(queue).into(),
         };
         let scanning_rows = SCANNING_ROWS_PER_CORE * cores.min(2.0) * workers as f64;
-        Admission { for_readers: queues(), for_lock_holders: queues(), scanning_rows }
+        let grown = FairQueue::new(usize::MAX, SLOT_TIMEOUT);
+        Admission { for_readers: queues(), for_lock_holders: queues(), grown, scanning_rows }
     }
 
     /// The demand of a fragment that reads so many rows on so many workers, and keeps few.
@@ -196,6 +203,12 @@ impl Admission {
         Err(SqlState::INSUFFICIENT_RESOURCES.error(message).with_hint(hint))
     }
 
+    /// For a query that has no large slot, and has begun to take much of the gateway's memory.
+    pub async fn enter_as_grown(&self, queueing: &Queueing) -> AdmissionSlot {
+        let _in_queue = queueing.join();
+        AdmissionSlot(vec![self.grown.acquire(queueing.user, Claim::Slots(1)).await])
+    }
+
     /// Waits for a slot, if this class needs one. `shape` is a hash of the plan's shape.
     pub async fn enter_as(
         &self,
@@ -207,9 +220,11 @@ impl Admission {
         let queues = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
         let one = Claim::Slots(1);
         let (wanted, claim) = match (memory_mode, demand) {
-            (MemoryMode::Exclusive(_), _) => {
+            (MemoryMode::Exclusive(round), _) => {
                 let both = [&self.for_readers, &self.for_lock_holders];
-                (both.iter().flat_map(|all| all.large.values().rev()).collect(), Claim::Exclusive)
+                let large = both.iter().flat_map(|all| all.large.values().rev());
+                let grown = (round.setbacks.0 >= SETBACKS_BESIDE_GROWN).then_some(&self.grown);
+                (large.chain(grown).collect(), Claim::Exclusive)
             }
             (_, Demand::Negligible) => return AdmissionSlot(Vec::new()),
             (_, Demand::Short(workers)) => {
@@ -330,6 +345,19 @@ mod tests {
             admission.enter(Demand::Steady, MemoryMode::InMemory, &queueing).await;
             assert_eq!(began.elapsed().as_secs() / SLOT_TIMEOUT.as_secs(), slots);
         }
+    }
+
+    #[tokio::test]
+    async fn a_query_that_is_crowded_out_has_its_turn_among_those_that_have_grown() {
+        let (admission, queueing) = (Admission::default(), Queueing::default());
+        let grow = |user| admission.enter_as_grown(&queueing.clone().of_user(user)).now_or_never();
+        let round = Round { setbacks: Setbacks(SETBACKS_BESIDE_GROWN), ..Round::default() };
+        let alone = admission.enter(Demand::Negligible, MemoryMode::Exclusive(round), &queueing);
+        let (earlier, mut alone) = (grow(queueing.user), unconstrained(alone).boxed());
+        assert!(earlier.is_some() && (&mut alone).now_or_never().is_none());
+        assert!(grow(queueing.user).is_none() && grow(UserId(7)).is_some());
+        drop(earlier);
+        assert!(alone.now_or_never().is_some() && grow(queueing.user).is_some());
     }
 
     #[tokio::test]

@@ -215,7 +215,13 @@ impl Attempt {
             }
             false => for_running(plan)?,
         };
-        self.start(plan, ready, node.context(config))
+        // Others may be waiting for its locks, and a subplan's own query may be running alone.
+        let may_wait = demand < Demand::Scanning
+            && !matches!(self.retry_state.memory_mode, MemoryMode::Exclusive(_))
+            && !self.view.holds_locks
+            && self.frame.get().is_none();
+        let batches = self.start(plan, ready, node.context(config))?;
+        Ok(if may_wait { self.admitted_if_it_grows(batches) } else { batches })
     }
 
     /// Runs at the gateway a plan that has been made `ready` from `original`.

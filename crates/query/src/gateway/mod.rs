@@ -31,6 +31,7 @@ mod engine;
 mod explain;
 mod feedback;
 mod groups;
+mod growth;
 mod large_messages;
 mod pushback;
 mod query;

@@ -7,6 +7,7 @@
 //!
 //! The premise is that all passes see the same rows. So the input is either repeatable, or is
 //! [computed once](ReadOften). A `FILTER` only makes its argument null, so no pass loses a group.
+//! Every pass computes the keys, but only one computes each argument, which may so be volatile.
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::{AggregateUDF, Operator};
 use datafusion::physical_expr::expressions::{BinaryExpr, case, cast, is_null, lit};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -23,9 +25,9 @@ use understudy_functions::COUNT_TEXTS;
 
 use super::aggregation::{Call, MAX_KEYS_OF_SETS, aggregate, beside_groups, call, group_by};
 use super::estimate::Estimator;
-use super::lineage::{column_of, is_deterministic, is_repeatable};
+use super::lineage::{column_of, is_repeatable};
 use super::materialized::ReadOften;
-use crate::operators::{Expression, Plan};
+use crate::operators::{Expression, Plan, effects_of};
 
 /// Sets of so few values in all are small, even if the estimate is a thousand times too low.
 const FEW_VALUES: f64 = 200.0;
@@ -53,7 +55,7 @@ fn step(node: &Plan, mode: AggregateMode) -> Option<&AggregateExec> {
 fn without_distinct((function, _): &Call) -> Option<Arc<AggregateUDF>> {
     match function.fun().name() {
         _ if !function.is_distinct() || function.expressions().len() != 1 => None,
-        "count" | "sum" => Some(Arc::new(function.fun().clone())),
+        "count" | "sum" | "exact_sum" => Some(Arc::new(function.fun().clone())),
         name => (name == COUNT_TEXTS.name()).then(count_udaf),
     }
 }
@@ -79,7 +81,7 @@ fn in_passes(
         if let Some(filter) = filter {
             value = case(None, vec![(filter.clone(), value)], None)?;
         }
-        match passes.iter_mut().find(|(known, _)| known.eq(&value)) {
+        match passes.iter_mut().find(|(known, _)| known.eq(&value) && !is_volatile(&value)) {
             Some((_, positions)) => positions.push(nth),
             None => passes.push((value, vec![nth])),
         }
@@ -89,11 +91,14 @@ fn in_passes(
     }
     let (estimate, keys) = (estimator.of(rows), groups.input_exprs());
     let values = || passes.iter().map(|(value, _)| value);
-    let are_few =
-        |value| estimate.combinations(keys.iter().chain([value])) <= FEW_VALUES.min(max_rows);
+    let are_few = |value| {
+        !is_volatile(value)
+            && estimate.combinations(keys.iter().chain([value])) <= FEW_VALUES.min(max_rows)
+    };
     if estimate.rows <= max_rows
         || values().all(are_few)
-        || !is_deterministic(node)
+        || keys.iter().any(is_volatile)
+        || effects_of(node).is_observable()
         || (!groups.is_single() && keys.len() > MAX_KEYS_OF_SETS)
     {
         return Ok(None);

@@ -9,6 +9,7 @@
 //! The bounds hold only if both passes see the same rows, so the input is either repeatable, or is
 //! [computed once](ReadOften).
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::Schema;
@@ -31,6 +32,9 @@ use crate::operators::{Concat, Expression, Operation, Plan, nodes_of};
 
 /// Each grouping set gets passes of its own.
 const MAX_SETS: usize = 16;
+/// A cluster of values among thousands of scattered ones falls into one bucket of the first pass.
+/// A plan that trusts no estimate narrows the bounds so many times more, for clusters in clusters.
+const NARROWING_PASSES: usize = 2;
 
 /// Adds the first pass wherever a group is expected to have more than `max_values` distinct values.
 pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_values: f64) -> Result<Plan> {
@@ -80,16 +84,19 @@ fn with_bounds(node: &Plan, estimator: &Estimator, max_values: f64) -> Result<Op
     let Some(rows) = is_read_again.then(|| rows.clone()).or_else(|| ReadOften::over(rows)) else {
         return Ok(None);
     };
-    let by = |groups| in_two_passes(&reset_plan_states(rows.clone())?, groups, &calls, &needed);
+    let narrowings = if max_values == 0.0 { NARROWING_PASSES } else { 0 };
+    let by =
+        |groups| in_passes(&reset_plan_states(rows.clone())?, groups, &calls, &needed, narrowings);
     if groups.is_single() { by(groups.clone()) } else { set_by_set(partial, by) }.map(Some)
 }
 
 /// An aggregation, of whose calls each first gets any bounds that are `needed` for it.
-fn in_two_passes(
+fn in_passes(
     rows: &Plan,
     groups: PhysicalGroupBy,
     calls: &[Call],
     needed: &[Option<OrderStatistic>],
+    narrowings: usize,
 ) -> Result<Plan> {
     let needing =
         |bounds| Vec::from_iter((0..calls.len()).filter(|&it| needed[it] == Some(bounds)));
@@ -97,8 +104,12 @@ fn in_two_passes(
         (needing(OrderStatistic::PercentileBounds), needing(OrderStatistic::ModeBounds));
     let (mut input, mut calls, keys) = (rows.clone(), calls.to_vec(), groups.input_exprs());
     if !percentiles.is_empty() {
-        let bounded = percentiles.iter().map(|&nth| &calls[nth]);
-        input = beside_groups(input, percentile_bounds(rows, &keys, bounded)?, &keys)?;
+        let own = Vec::from_iter(percentiles.iter().map(|&nth| &calls[nth]));
+        for _ in 0..=narrowings {
+            let earlier = rows.schema().fields().len()..input.schema().fields().len();
+            let bounds = percentile_bounds(&input, &keys, &own, earlier)?;
+            input = beside_groups(rows.clone(), bounds, &keys)?;
+        }
     }
     for &nth in &modes {
         input = beside_groups(input, mode_bounds(rows, &keys, &calls[nth])?, &keys)?;
@@ -142,17 +153,21 @@ fn set_by_set(
     Ok(Concat.plan(Arc::new(Schema::new(fields)), branches))
 }
 
-/// The keys of each group, and then its bounds for each of `calls`.
-fn percentile_bounds<'c>(
+/// The keys of each group, and then its bounds for each of `calls`. The columns `earlier`, if there
+/// are any, have the bounds that each call has so far.
+fn percentile_bounds(
     rows: &Plan,
     keys: &[Expression],
-    calls: impl Iterator<Item = &'c Call>,
+    calls: &[&Call],
+    mut earlier: Range<usize>,
 ) -> Result<Plan> {
     let bounds = |(nth, (function, filter)): (usize, &Call)| {
         let (bounds, name) = (OrderStatistic::PercentileBounds.function(), format!("bounds_{nth}"));
-        Ok((call(bounds, function.expressions(), &name, rows)?, filter.clone()))
+        let mut arguments = function.expressions();
+        arguments.extend(earlier.next().map(|column| column_of(rows, column)));
+        Ok((call(bounds, arguments, &name, rows)?, filter.clone()))
     };
-    let calls = calls.enumerate().map(bounds).collect::<Result<_>>()?;
+    let calls = calls.iter().copied().enumerate().map(bounds).collect::<Result<_>>()?;
     aggregate(reset_plan_states(rows.clone())?, group_by(keys), calls)
 }
 

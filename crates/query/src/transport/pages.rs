@@ -18,6 +18,7 @@ use understudy_values::held_bytes;
 use super::{Count, FragmentId, Page, RowCounts};
 use crate::batches::{Batches, compact, in_safe_batches};
 use crate::failure::Failure;
+use crate::memory::is_frugal;
 use crate::pools::take_processor_time;
 
 pub(crate) const PAGE_BYTES: usize = 512 << 10;
@@ -37,7 +38,8 @@ pub(crate) fn paginate(
     sender: (FragmentId, WorkerId),
 ) -> impl Stream<Item = Result<Page, Failure>> + Send {
     let in_pieces = |batch| {
-        let pieces = split_batch(batch, MAX_PIECE_BYTES, |column| held_bytes(column));
+        let most = if is_frugal() { PAGE_BYTES } else { MAX_PIECE_BYTES };
+        let pieces = split_batch(batch, most, |column| held_bytes(column));
         futures::stream::iter(pieces.into_iter().map(Ok))
     };
     let batches: Batches = batches.map_ok(in_pieces).try_flatten().boxed();
@@ -110,6 +112,31 @@ impl Encoder {
     }
 
     fn finish(self) -> Result<Bytes> {
-        Ok(self.0.map(StreamWriter::into_inner).transpose()?.unwrap_or_default().into())
+        let mut page = self.0.map(StreamWriter::into_inner).transpose()?.unwrap_or_default();
+        // The few bytes that follow a long value have doubled the buffer.
+        page.shrink_to(page.len() + 2 * PAGE_BYTES);
+        Ok(page.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::arrow::array::BinaryViewArray;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_frugal_page_has_one_long_value_and_takes_little_more_room() {
+        const LONG: usize = 8_000_000;
+        let values = BinaryViewArray::from_iter_values([vec![1; LONG], vec![2; LONG]]);
+        let batch = RecordBatch::try_from_iter([("v", Arc::new(values) as _)]).unwrap();
+        let batches = futures::stream::iter([Ok(batch)]).boxed();
+        let pages = paginate(batches, PAGE_BYTES, Arc::default(), (1, WorkerId(0)));
+        let room =
+            pages.map_ok(|page| page.batches.try_into_mut().unwrap_or_default().capacity() / LONG);
+        let query = Budget::until_dropped();
+        query.budget().set_frugal(true);
+        let room: Vec<_> = query.budget().attach(room.try_collect()).await.unwrap();
+        assert_eq!(room, [1, 1, 0]);
     }
 }

@@ -185,6 +185,9 @@ impl Segment {
     }
 }
 
+/// A query asks for room before it reads a block of this size, which no budget will count.
+const MIN_RESERVED_BLOCK_BYTES: usize = 1 << 20;
+
 impl OpenSegment<'_> {
     pub fn column<R: ReadMode>(
         &self,
@@ -193,9 +196,12 @@ impl OpenSegment<'_> {
     ) -> Result<Arc<StoredColumn>, R::Failure> {
         let OpenSegment { store, segment, directory, reader } = self;
         let (column, rows) = (&segment.columns[index], segment.rows_in_block(block));
-        let offset = directory.blocks[block][index].0.offset;
+        let Piece { offset, length, .. } = directory.blocks[block][index].0;
         let is_kept = || !reader.passes_by_cache() || store.has_spare_room();
         let stored = store.cached_if::<R, _>(segment.file, offset, is_kept, |is_kept| {
+            if length >= MIN_RESERVED_BLOCK_BYTES {
+                understudy_budget::reserve_or_unwind(length);
+            }
             // Decoded texts refer to these bytes, and may outlive the scan.
             let has_texts = matches!(column.column_type, ColumnType::Text | ColumnType::Bytes);
             let bytes = reader.block(self, block, index, is_kept || has_texts)?;

@@ -3,7 +3,8 @@
 
 use tokio_postgres::Client;
 
-use crate::support::{System, rows};
+use crate::memory::list;
+use crate::support::{System, refusal, rows};
 
 /// Every row passes it, and the planner expects one in a thousand to.
 const MISJUDGED: &str = "note LIKE '_%' AND note LIKE '__%' AND note LIKE '___%'";
@@ -74,6 +75,59 @@ async fn percentiles_are_bounded_whatever_is_expected_of_their_rows() {
         ("left(mode() WITHIN GROUP (ORDER BY note), 6) FROM t".to_owned(), "000001"),
     ] {
         assert_eq!(rows(&client, &format!("SELECT {query}")).await, [answer]);
+    }
+}
+
+#[tokio::test]
+async fn a_list_of_numbers_does_not_keep_the_texts_that_came_with_them() {
+    let (_system, client) = start_with_notes().await;
+    let groups = "SELECT array_agg(k) list, count(DISTINCT note) n
+        FROM (SELECT * FROM t ORDER BY note DESC) s GROUP BY k % 1000";
+    let in_order = format!("SELECT sum(n) FROM ({groups}) g WHERE list[1] = list[400] + 399000");
+    assert_eq!(rows(&client, &in_order).await, ["400000"]);
+}
+
+#[tokio::test]
+async fn distinct_values_spill_if_they_are_volatile_or_plain_numerics() {
+    let (_system, client) = start_with_notes().await;
+    let counts = "SELECT count(DISTINCT note || random()), count(*) FROM t";
+    assert_eq!(rows(&client, counts).await, ["400000 400000"]);
+    let long = "repeat('123', 100)::numeric";
+    let sum =
+        format!("SELECT sum(DISTINCT k % 390000 + {long}) - 390000 * {long}, count(*) FROM t");
+    assert_eq!(rows(&client, &sum).await, ["76049805000 400000"]);
+}
+
+/// Thousands of scattered values lie around a cluster, which is of the same kind within.
+#[tokio::test]
+async fn a_percentile_of_clustered_values_is_bounded() {
+    let (_system, client) = start_with_notes().await;
+    let value = "CASE k % 20 WHEN 0 THEN md5(k::text) WHEN 1 THEN '888888888' || md5(k::text)
+        ELSE '888888888888888888' || note END";
+    let median = format!("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY {value}) FROM t");
+    let median = rows(&client, &median).await.remove(0);
+    let rank = format!("SELECT count(*) FROM t WHERE {value} <= '{median}'");
+    assert_eq!(rows(&client, &rank).await, ["200000"]);
+}
+
+#[tokio::test]
+async fn one_partition_of_a_window_spills() {
+    let (_system, client) = start_with_notes().await;
+    let to_the_end = "ORDER BY k ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING";
+    for (call, expected) in [
+        ("max(note) OVER ()", "400000"),
+        ("min(note || k) OVER (PARTITION BY k > 5)", "CASE WHEN k > 5 THEN 6 ELSE 1 END"),
+        ("ntile(4) OVER (ORDER BY k)", "(k + 99999) / 100000"),
+        ("lag(note, 390000) OVER (ORDER BY k)", "nullif(greatest(k - 390000, 0), 0)"),
+        ("lead(note, 300000) OVER (ORDER BY k)", "CASE WHEN k <= 100000 THEN k + 300000 END"),
+        (&format!("last_value(note) OVER ({to_the_end})"), "400000"),
+    ] {
+        let right = format!(
+            "SELECT count(*) FROM (SELECT k, note, {call} AS answer FROM t OFFSET 0) s
+            WHERE left(note, 6)::int = k
+            AND left(answer::text, 6)::int IS NOT DISTINCT FROM {expected}"
+        );
+        assert_eq!(rows(&client, &right).await, ["400000"], "{call}");
     }
 }
 
@@ -171,4 +225,39 @@ async fn idle_cursors_of_plain_scans_give_way_and_then_read_on() {
     all.extend(rows(&oldest, "FETCH ALL FROM c").await);
     let different = std::collections::HashSet::<_>::from_iter(&all).len();
     assert_eq!((all.len(), different), (800_000, 800_000));
+}
+
+#[tokio::test]
+async fn a_statement_has_room_for_several_very_long_lists() {
+    let system = System::start(&["--workers", "2", "--set", "gateway_memory=1GiB"]);
+    let [a, b, c] = [2, 3, 5].map(|step| list(200_000, |nth| (nth * step).to_string()));
+    let query = format!("SELECT n IN ({a}), n IN ({b}), n IN ({c}) FROM generate_series(5, 6) n");
+    assert_eq!(rows(&system.connect().await, &query).await, ["f f t", "t t f"]);
+}
+
+/// The others are taken for short, and each keeps a large hash table until its timeout.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_fits_alone_has_its_turn_among_ever_newer_ones() {
+    let system = System::start(&["--workers", "2", "--set", "gateway_memory=256MiB"]);
+    let join = "SELECT count(*) FROM generate_series(1, 1000000000000) b
+        JOIN generate_series(1, 1000000) a ON (b % 1000000) * 1000003::int8 = a * 1000003::int8";
+    let has_begun = tokio::sync::Notify::new();
+    let crowd = async |milliseconds: u32| {
+        let other = system.connect().await;
+        rows(&other, &format!("SET statement_timeout = {milliseconds}")).await;
+        loop {
+            assert_eq!(refusal(&other, join).await.0, "57014");
+            has_begun.notify_one();
+        }
+    };
+    let long_text = async {
+        has_begun.notified().await;
+        let length = "length(string_agg(repeat(md5(g::text), 32), ''))";
+        rows(&system.connect().await, &format!("SELECT {length} FROM generate_series(1, 39936) g"))
+            .await
+    };
+    tokio::select! {
+        length = long_text => assert_eq!(length, ["40894464"]),
+        _ = futures::future::join(crowd(3100), crowd(4300)) => {}
+    }
 }

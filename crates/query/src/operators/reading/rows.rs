@@ -22,9 +22,10 @@ use datafusion::physical_expr::expressions::{
     BinaryExpr, CaseExpr, CastExpr, Column, IsNullExpr, Literal,
 };
 use datafusion::physical_expr_common::physical_expr::is_volatile;
+use understudy_budget::{catch_stop, uncounted};
 use understudy_placement::SliceId;
 use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone};
-use understudy_values::{held_bytes, reserve};
+use understudy_values::{SqlError, held_bytes, reserve};
 
 use super::choices::Choice;
 use super::{arithmetic, numerics, parts};
@@ -96,7 +97,8 @@ pub(super) fn read<T>(
 ) -> Result<T> {
     let worker = &running.worker;
     let failure = |error| Failure::reading(worker.id(), worker.scan_failed(slice, error));
-    Ok(understudy_budget::uncounted(call).map_err(failure)?)
+    let outcome = catch_stop(|| uncounted(call)).map_err(SqlError::from)?;
+    Ok(outcome.map_err(failure)?)
 }
 
 impl Rows {

@@ -1,6 +1,5 @@
 //! The window functions that are not aggregates, and what each call needs of its window.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,8 +14,8 @@ use datafusion::physical_expr::window::{
 };
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::windows::WindowUDFExpr;
-use understudy_functions::{OverFrames, over_frames};
-use understudy_values::{held_bytes, reserve};
+use understudy_functions::{Arguments, OverFrames, next_arguments, over_frames};
+use understudy_values::{Result, checkpoint, held_bytes, reserve};
 
 use super::framing::Bound;
 use super::places::{Place, Places};
@@ -138,18 +137,29 @@ struct Pick {
     /// Whether it is the same row throughout a partition, so that those after it are not needed.
     stays: bool,
     data_type: DataType,
-    /// The batches of values that may still be needed, each with its rows.
-    values: VecDeque<(Range<usize>, ArrayRef)>,
-    rows: usize,
+    /// The only batch that has been read and may still be needed, and the number of its first row.
+    values: ArrayRef,
+    first: usize,
+    /// How many rows have been read, and how many answered.
+    read: usize,
     answered: usize,
-    /// Of the values whose own rows have been answered.
-    kept_bytes: usize,
 }
 
 impl Pick {
     fn new(nth: Option<usize>, start_stays: bool, data_type: DataType) -> Pick {
-        let (stays, values) = (start_stays && nth.is_some(), VecDeque::new());
-        Pick { nth, stays, data_type, values, rows: 0, answered: 0, kept_bytes: 0 }
+        let (stays, values) = (start_stays && nth.is_some(), new_null_array(&data_type, 0));
+        Pick { nth, stays, data_type, values, first: 0, read: 0, answered: 0 }
+    }
+
+    /// Reads a batch, and keeps it unless it begins after the `wanted` row.
+    fn read_batch(&mut self, wanted: usize, unread: Arguments) -> Result<()> {
+        checkpoint()?;
+        let (first, values) = (self.read, next_arguments(unread)?.remove(0));
+        self.read += values.len();
+        if first <= wanted {
+            (self.first, self.values) = (first, values);
+        }
+        Ok(())
     }
 
     /// It may be outside the frame. It never moves back from one frame to the next.
@@ -158,13 +168,22 @@ impl Pick {
         self.nth.map_or(frame.end.saturating_sub(1), |nth| frame.start + nth)
     }
 
+    #[inline(always)]
+    fn picked(&self, frame: &Range<usize>) -> Option<usize> {
+        Some(self.wanted(frame)).filter(|row| frame.contains(row))
+    }
+
     /// The answers for as many of the first frames as pick from one batch.
-    fn of_one_batch(&self, frames: &[Range<usize>]) -> understudy_values::Result<ArrayRef> {
-        let picks = frames.iter().map(|it| Some(self.wanted(it)).filter(|row| it.contains(row)));
-        let Some(first) = picks.clone().flatten().next() else {
+    fn of_one_batch(&mut self, frames: &[Range<usize>], unread: Arguments) -> Result<ArrayRef> {
+        let Some(first) = frames.iter().find_map(|it| self.picked(it)) else {
             return Ok(new_null_array(&self.data_type, frames.len()));
         };
-        let (rows, values) = &self.values[self.values.partition_point(|it| it.0.end <= first)];
+        while self.read <= first {
+            self.read_batch(first, unread)?;
+        }
+        let (rows, values) = (self.first..self.first + self.values.len(), &self.values);
+        assert!(rows.contains(&first), "a frame has moved back");
+        let picks = frames.iter().map(|it| self.picked(it));
         let mut positions = UInt32Builder::with_capacity(frames.len());
         for pick in picks.take_while(|pick| pick.is_none_or(|row| row < rows.end)) {
             positions.append_option(pick.map(|row| (row - rows.start) as u32));
@@ -181,29 +200,18 @@ impl Pick {
 }
 
 impl OverFrames for Pick {
-    fn push(&mut self, mut arguments: Vec<ArrayRef>) {
-        let (first, values) = (self.rows, arguments.remove(0));
-        self.rows += values.len();
-        self.values.push_back((first..self.rows, values));
-    }
-
-    fn answer(&mut self, frames: &[Range<usize>]) -> understudy_values::Result<ArrayRef> {
+    fn answer(&mut self, frames: &[Range<usize>], unread: Arguments) -> Result<ArrayRef> {
         let (mut parts, mut rest) = (Vec::new(), frames);
         while !rest.is_empty() {
-            let part = self.of_one_batch(rest)?;
+            let part = self.of_one_batch(rest, unread)?;
             rest = &rest[part.len()..];
             parts.push(part);
         }
-        let ending_by = |row| self.values.partition_point(|(rows, _)| rows.end <= row);
-        let (earlier, done) = (ending_by(self.answered), ending_by(self.answered + frames.len()));
-        let needed = ending_by(frames.last().map_or(0, |frame| self.wanted(frame))).min(done);
         self.answered += frames.len();
-        self.kept_bytes +=
-            self.values.range(earlier..done).map(|it| held_bytes(&it.1)).sum::<usize>();
-        let passed_over = if self.stays { done.min(needed + 1)..done } else { 0..0 };
-        for batches in [passed_over, 0..needed] {
-            self.kept_bytes -=
-                self.values.drain(batches).map(|it| held_bytes(&it.1)).sum::<usize>();
+        // Batches from which nothing will be picked must not pile up.
+        let wanted = frames.last().map_or(0, |frame| self.wanted(frame));
+        while self.read < self.answered && (self.stays || self.read <= wanted) {
+            self.read_batch(wanted, unread)?;
         }
         // Whatever keeps the rows makes a copy of a shared text for each.
         reserve(parts.iter().map(|part| held_bytes(part)).sum())?;
@@ -211,6 +219,8 @@ impl OverFrames for Pick {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.kept_bytes
+        // Until their own rows have left, the values are mostly counted as a column of those.
+        let is_left_behind = self.first + self.values.len() <= self.answered;
+        if is_left_behind { held_bytes(&self.values) } else { 0 }
     }
 }

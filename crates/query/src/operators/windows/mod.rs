@@ -3,10 +3,12 @@
 //! Rows are numbered as they come. A batch waits until the frames of its last row are complete, and
 //! then leaves with a column for each call. So a ranking or a running total holds a batch or two
 //! however large its partition is, and only a frame that ends with its partition holds all of that.
+//! If the pool refuses them, the waiting rows and the arguments that no call has read go to disk.
 //!
 //! The premise is that the rows come sorted by the partition's keys and then by the order's. A node
 //! with a call that is not known here is [left to DataFusion](super::bounds::window_memory).
 
+mod backlog;
 mod calls;
 pub(super) mod foremost;
 mod framing;
@@ -18,17 +20,19 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use futures::{StreamExt, TryStreamExt, stream};
-use understudy_values::{checkpoint, held_bytes};
+use understudy_values::checkpoint;
 
 use super::{Operation, Plan, columns_for};
 use crate::batches::Batches;
+use backlog::Backlog;
 use calls::{Call, Function};
 use framing::{Bound, Framing};
 use places::Places;
@@ -72,12 +76,20 @@ impl Operation for SortedWindow {
         }
         let has_peers = calls.iter().any(Call::asks_about_peers);
         let peer_keys = order.iter().filter(|_| has_peers).map(|key| key.expr.clone());
+        let reservation = |can_spill| {
+            MemoryConsumer::new(Self::NAME)
+                .with_can_spill(can_spill)
+                .register(context.memory_pool())
+        };
         let running = Running {
             places: Places::new(self.0[0].partition_by(), peer_keys),
-            memory: MemoryConsumer::new(Self::NAME).register(context.memory_pool()),
+            memory: reservation(false),
+            memory_of_backlogs: reservation(true),
+            runtime: context.runtime_env(),
             input: Some(inputs[0].execute(0, context)?),
             waiting: VecDeque::new(),
-            waiting_bytes: 0,
+            columns: Backlog::default(),
+            unread: calls.iter().map(|_| Backlog::default()).collect(),
             calls,
             framings,
             schema,
@@ -100,9 +112,15 @@ struct Running {
     calls: Vec<Call>,
     framings: Vec<Framing>,
     places: Places,
-    /// The batches that have not been answered, each with its bytes and those of its arguments.
-    waiting: VecDeque<(std::ops::Range<usize>, RecordBatch, usize)>,
-    waiting_bytes: usize,
+    /// The rows of each batch that has not been answered.
+    waiting: VecDeque<std::ops::Range<usize>>,
+    /// The columns of those batches.
+    columns: Backlog,
+    /// For each call, the arguments that it has not read.
+    unread: Vec<Backlog>,
+    runtime: Arc<RuntimeEnv>,
+    memory_of_backlogs: MemoryReservation,
+    /// For what cannot spill.
     memory: MemoryReservation,
 }
 
@@ -110,7 +128,10 @@ impl Running {
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
         loop {
             let answered = self.answer()?;
-            self.memory.try_resize(self.memory_bytes())?;
+            match self.reserve() {
+                Err(DataFusionError::ResourcesExhausted(_)) => self.spill()?,
+                outcome => outcome?,
+            }
             let (None, Some(input)) = (&answered, &mut self.input) else { return Ok(answered) };
             match input.try_next().await? {
                 Some(batch) if batch.num_rows() == 0 => {}
@@ -125,19 +146,16 @@ impl Running {
 
     fn take_in(&mut self, batch: RecordBatch) -> Result<()> {
         let rows = self.places.rows..self.places.rows + batch.num_rows();
-        let mut bytes = batch.columns().iter().map(|column| held_bytes(column)).sum();
         self.places.push(&batch)?;
         self.framings.iter_mut().try_for_each(|framing| framing.push(&batch))?;
-        for Call { function, arguments, .. } in &mut self.calls {
-            let Function::OfFrame(function) = function else { continue };
-            checkpoint()?;
-            let values = columns_for(arguments, &batch)?;
-            let computed = values.iter().zip(&*arguments).filter(|(_, it)| !it.is::<Column>());
-            bytes += computed.map(|(values, _)| held_bytes(values)).sum::<usize>();
-            function.push(values);
+        for (call, unread) in self.calls.iter().zip(&mut self.unread) {
+            if let Function::OfFrame(_) = call.function {
+                checkpoint()?;
+                unread.push(columns_for(&call.arguments, &batch)?);
+            }
         }
-        self.waiting_bytes += bytes;
-        self.waiting.push_back((rows, batch, bytes));
+        self.waiting.push_back(rows);
+        self.columns.push(batch.into_parts().1);
         Ok(())
     }
 
@@ -145,20 +163,26 @@ impl Running {
     fn answer(&mut self) -> Result<Option<RecordBatch>> {
         let (places, framings) = (&self.places, &mut self.framings);
         let is_settled = |place| framings.iter().all(|it| it.is_settled(place, places));
-        let Some((rows, batch, bytes)) = (self.waiting)
-            .pop_front_if(|(rows, ..)| places.of(rows.end - 1..rows.end).all(is_settled))
+        let Some(rows) =
+            (self.waiting).pop_front_if(|rows| places.of(rows.end - 1..rows.end).all(is_settled))
         else {
             return Ok(None);
         };
         let (mut answers, mut kept_groups) = (vec![None; self.calls.len()], 0);
         for framing in framings {
             let frames = framing.frames(rows.clone(), places);
-            let calls = self.calls.iter_mut().zip(&mut answers);
-            for (call, answer) in calls.filter(|(call, _)| call.bounds == framing.bounds) {
+            let calls = self.calls.iter_mut().zip(self.unread.iter_mut().zip(&mut answers));
+            for (call, (unread, answer)) in calls.filter(|(it, _)| it.bounds == framing.bounds) {
                 checkpoint()?;
                 *answer = Some(match &mut call.function {
                     Function::OfPlace(ranking) => ranking.answer(rows.clone(), places),
-                    Function::OfFrame(function) => function.answer(&frames)?,
+                    Function::OfFrame(function) => {
+                        // A failure of the disk must keep its type, by which the query is retried.
+                        let mut failure = None;
+                        let next = || unread.pop().map_err(|error| failure = Some(error)).ok()?;
+                        let answer = function.answer(&frames, &mut std::iter::from_fn(next));
+                        answer.map_err(|error| failure.unwrap_or_else(|| error.into()))?
+                    }
                 });
             }
             for bound in framing.bounds {
@@ -168,9 +192,26 @@ impl Running {
             }
         }
         self.places.forget_before(rows.end - 1, kept_groups);
-        self.waiting_bytes -= bytes;
-        let columns = batch.columns().iter().cloned().chain(answers.into_iter().flatten());
+        let columns = self.columns.pop()?.expect("each waiting batch has its columns");
+        let columns = columns.into_iter().chain(answers.into_iter().flatten());
         Ok(Some(RecordBatch::try_new(self.schema.clone(), columns.collect())?))
+    }
+
+    fn reserve(&self) -> Result<()> {
+        let of_call = |(call, unread): (&Call, &Backlog)| {
+            let is_shared = call.arguments.iter().all(|it| it.is::<Column>());
+            unread.bytes_without(if is_shared { self.columns.batches_in_memory() } else { 0 })
+        };
+        let of_calls: usize = self.calls.iter().zip(&self.unread).map(of_call).sum();
+        self.memory_of_backlogs.try_resize(self.columns.bytes_without(0) + of_calls)?;
+        self.memory.try_resize(self.memory_bytes())
+    }
+
+    fn spill(&mut self) -> Result<()> {
+        for backlog in self.unread.iter_mut().chain([&mut self.columns]) {
+            backlog.spill(&self.runtime)?;
+        }
+        self.reserve()
     }
 
     fn memory_bytes(&self) -> usize {
@@ -180,6 +221,6 @@ impl Running {
         };
         let of_framings = self.framings.iter().map(Framing::memory_bytes);
         let kept: usize = self.calls.iter().map(of_call).chain(of_framings).sum();
-        self.waiting_bytes + self.places.memory_bytes() + kept
+        self.places.memory_bytes() + kept
     }
 }

@@ -1,72 +1,21 @@
-//! `count(DISTINCT ..)` of text or binary data in groups.
+//! `count(DISTINCT ..)` of text or binary data in groups, and `sum(DISTINCT ..)` of a `numeric`.
 //!
-//! DataFusion's own gives each group a table and a buffer of over 20 KB before its first value, so
-//! a few megabytes of text in small groups would take gigabytes.
+//! DataFusion's count gives each group a table and a buffer of over 20 KB before its first value,
+//! so a few megabytes of text in small groups would take gigabytes.
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, LargeBinaryArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, LargeBinaryArray};
 use arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion_common::tree_node::{Transformed, TreeNode};
 use datafusion_common::utils::SingleRowListArrayBuilder;
 use datafusion_common::{Result, ScalarValue, internal_err};
-use datafusion_expr::expr::AggregateFunction;
-use datafusion_expr::expr_rewriter::NamePreserver;
 use datafusion_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion_expr::utils::AggregateOrderSensitivity;
-use datafusion_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, LogicalPlan, Signature,
-    Volatility,
-};
-use datafusion_optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 
 pub static COUNT_TEXTS: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| {
     Arc::new(AggregateUDF::new_from_impl(CountTexts(Signature::any(1, Volatility::Immutable))))
 });
-
-/// Puts [`COUNT_TEXTS`] in place of the counts that have not become groupings of their own.
-#[derive(Debug)]
-pub struct CountTextsInSmallSets;
-
-impl OptimizerRule for CountTextsInSmallSets {
-    fn name(&self) -> &str {
-        "count_texts_in_small_sets"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        _: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let input = match &plan {
-            LogicalPlan::Aggregate(it) if !it.group_expr.is_empty() => it.input.schema().clone(),
-            _ => return Ok(Transformed::no(plan)),
-        };
-        let is_view = |it: &Expr| {
-            matches!(it.get_type(&input), Ok(DataType::Utf8View | DataType::BinaryView))
-        };
-        let replace = |part: Expr| match part {
-            Expr::AggregateFunction(AggregateFunction { func, params })
-                if func.name() == "count"
-                    && params.distinct
-                    && matches!(&params.args[..], [counted] if is_view(counted)) =>
-            {
-                let func = COUNT_TEXTS.clone();
-                Ok(Transformed::yes(Expr::AggregateFunction(AggregateFunction { func, params })))
-            }
-            other => Ok(Transformed::no(other)),
-        };
-        let names = NamePreserver::new(&plan);
-        plan.map_expressions(|expr| {
-            let name = names.save(&expr);
-            Ok(expr.transform_down(replace)?.update_data(|expr| name.restore(expr)))
-        })
-    }
-}
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct CountTexts(Signature);
@@ -97,8 +46,7 @@ impl AggregateUDFImpl for CountTexts {
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        let element = Field::new_list_field(DataType::LargeBinary, true);
-        Ok(vec![Field::new_list(format!("{}[texts]", arguments.name), element, true).into()])
+        Ok(Texts::state_fields(&arguments))
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
@@ -106,13 +54,25 @@ impl AggregateUDFImpl for CountTexts {
     }
 }
 
+/// The distinct values of a group, which are counted unless they are [folded](Self::folded_by).
 #[derive(Debug, Default)]
-struct Texts {
+pub(crate) struct Texts {
     seen: foldhash::HashSet<Box<[u8]>>,
     bytes: usize,
+    total: Option<Box<dyn Accumulator>>,
 }
 
 impl Texts {
+    /// `total` gets each value once, as binary data, and gives the result.
+    pub fn folded_by(total: Box<dyn Accumulator>) -> Texts {
+        Texts { total: Some(total), ..Texts::default() }
+    }
+
+    pub fn state_fields(arguments: &StateFieldsArgs) -> Vec<FieldRef> {
+        let element = Field::new_list_field(DataType::LargeBinary, true);
+        vec![Field::new_list(format!("{}[texts]", arguments.name), element, true).into()]
+    }
+
     fn add(&mut self, text: &[u8]) {
         /// What the allocator adds to a block, by rounding and for its budget.
         const BLOCK_BYTES: usize = 16;
@@ -152,10 +112,14 @@ impl Accumulator for Texts {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        Ok((self.seen.len() as i64).into())
+        let Some(total) = &mut self.total else { return Ok((self.seen.len() as i64).into()) };
+        understudy_values::reserve(self.bytes)?;
+        total.update_batch(&[Arc::new(BinaryViewArray::from_iter_values(self.seen.drain()))])?;
+        total.evaluate()
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + self.seen.capacity() * size_of::<Box<[u8]>>() + self.bytes
+        let fixed = size_of::<Self>() + self.total.as_ref().map_or(0, |total| total.size());
+        fixed + self.seen.capacity() * size_of::<Box<[u8]>>() + self.bytes
     }
 }
