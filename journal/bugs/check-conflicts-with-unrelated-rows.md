@@ -16,7 +16,8 @@ were.
 **Test.** `a_check_conflicts_only_with_changes_that_would_have_failed_it`.
 
 **Cost.** A validation that would have failed takes up to a second more, and readers of the
-transaction's rows wait for it. Not measured under load.
+transaction's rows wait for it. In one run on an overloaded machine, with 16 inserters and 200,000
+rows, 71 inserts of 142 succeeded, against 38 of 478. The slowest reader took 1.1 s, against 0.2.
 
 **What is left.** A check is not run again if it takes over a second, if its transaction has made
 over 64 or has rolled back to a savepoint, or if that changes the catalog and so is validated by the

@@ -16,7 +16,7 @@ the few that are committing too.
 ones had two fills.
 
 **Cost.** A round trip at the commit for each such listing, and the fill fails if that gateway has
-died. At most four of them commit at once. Gateways have one new request.
+died. Only a few of them commit at once. Gateways have one new request.
 
 **Rejected.** Testing each fill alone and all together is not enough: `count(*) = 7` is changed only
 by seven of ten.

@@ -15,5 +15,17 @@ only subqueries that are lifted into a join.
 
 **Cost.** None.
 
-**What remains.** The plan still doubles with each such subquery, so an upsert under two such
-policies reaches the limit.
+## Several such policies
+
+The plan still doubled with each such subquery, so an upsert failed under two policies, an `UPDATE`
+under four at most, and a query under five. A subquery's outer values are now read from beneath the
+joins of earlier ones. That alone did not help, since each policy's subquery is guarded by the
+answers of the others, and so needs those joins. Dropping the guards only in the step that
+overflowed gained one policy. So a statement that is too large is now planned again, with each
+policy testing every row.
+
+**Cost.** In such a statement a policy's subquery can fail on a row that another policy has decided.
+
+**What remains.** An upsert tests its rows in three steps, whose sizes multiply. So it still reaches
+the limit under five such policies. A query and an `UPDATE` work under seven, the most that were
+tried.

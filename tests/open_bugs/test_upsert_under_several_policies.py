@@ -1,11 +1,11 @@
-"""Each call of a function with a subquery in a policy doubles the plan of a change."""
+"""Each call of a function with a subquery in a policy copies the plan of a change so far."""
 
 import lab
 import pytest
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_an_upsert_works_under_two_policies_that_call_a_function():
+def test_an_upsert_works_under_five_policies_that_call_a_function():
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute("""
             CREATE TABLE sale (id int PRIMARY KEY, region int);
@@ -13,8 +13,9 @@ def test_an_upsert_works_under_two_policies_that_call_a_function():
             CREATE FUNCTION manages(x int) RETURNS boolean LANGUAGE sql STABLE
                 AS 'SELECT EXISTS (SELECT FROM managed WHERE area = x)';
             ALTER TABLE sale ENABLE ROW LEVEL SECURITY;
-            CREATE POLICY near ON sale USING (manages(region));
-            CREATE POLICY far ON sale USING (manages(region - 1));
-            CREATE ROLE ann; GRANT ALL ON sale, managed TO ann; SET ROLE ann""")
+            CREATE ROLE ann; GRANT ALL ON sale, managed TO ann""")
+        for n in range(5):
+            client.execute(f"CREATE POLICY p{n} ON sale USING (manages(region - {n}))")
+        client.execute("SET ROLE ann")
         upsert = "INSERT INTO sale VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET region = 2"
         assert lab.outcome(client, upsert) == "INSERT 0 1"

@@ -417,9 +417,9 @@ pub enum GatewayRequest {
     EndTrial(ListingId, TransactionId),
 }
 
-/// Names a listing among those that one gateway has kept.
+/// Names a listing among those that one gateway has kept. The older ones sort first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ListingId(pub(crate) Incarnation, pub(crate) u64);
+pub struct ListingId(pub(crate) Timestamp, pub(crate) Incarnation, pub(crate) u64);
 
 /// A transaction that is waiting for others.
 #[derive(Clone, Debug, Serialize, Deserialize)]

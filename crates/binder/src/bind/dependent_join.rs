@@ -78,9 +78,16 @@ impl Binder<'_> {
         let references = references_in(plan, outer.schema())?;
         let references = nodes::find_all(references.iter().chain(&row_tag), |_| true);
         *outer = share(outer.clone(), &references)?;
+        // The joins of earlier subqueries keep every row, and to copy them would double the plan.
+        let mut source = &*outer;
+        while let LogicalPlan::Join(Join { left, join_type: JoinType::Left, .. }) = source
+            && references.iter().flat_map(Expr::column_refs).all(|it| left.schema().has_column(it))
+        {
+            source = left;
+        }
         Ok(Domain {
             outer: outer.schema().clone(),
-            values: nodes::aggregate(outer.clone(), references.clone(), Vec::new())?,
+            values: nodes::aggregate(source.clone(), references.clone(), Vec::new())?,
             references,
         })
     }

@@ -134,6 +134,15 @@ impl Plan {
         declared: &[Option<SqlType>],
         values: Option<&[ScalarValue]>,
     ) -> Result<Plan> {
+        scope.with_policies_that_fit(|| Plan::try_general(scope, command, declared, values))
+    }
+
+    fn try_general(
+        scope: &Scope,
+        command: &Command,
+        declared: &[Option<SqlType>],
+        values: Option<&[ScalarValue]>,
+    ) -> Result<Plan> {
         let fresh = |effects| {
             let mut binder = Compiler::new(scope, declared).binder.knowing(effects);
             binder = binder.locking(locked_tables_of(command));

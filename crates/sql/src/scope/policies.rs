@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use understudy_binder::{self as binder, Binder, StoredCondition};
 use understudy_parser::ast;
 use understudy_placement::Timestamp;
-use understudy_rewrite::Barrier;
+use understudy_rewrite::{Barrier, nodes};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::views::{MAX_VIEW_DEPTH, names_in_policy};
@@ -72,6 +72,20 @@ impl Scope {
         Ok(Some(Policies { table: table.clone(), list, actor: actor.clone(), owners, as_of }))
     }
 
+    /// A policy's subquery is spared the rows that other policies have decided. That copies their
+    /// plans, so a few such policies outgrow any limit. `plan` is then called again without it.
+    pub fn with_policies_that_fit<T>(&self, plan: impl Fn() -> Result<T>) -> Result<T> {
+        plan().or_else(|error| {
+            let may_have_policies =
+                self.notes.lock().dependencies.concealment == Concealment::Everything;
+            if error.state != SqlState::FEATURE_NOT_SUPPORTED || !may_have_policies {
+                return Err(error);
+            }
+            self.notes.lock().policies_test_all_rows = true;
+            plan()
+        })
+    }
+
     /// Those that bind the statement's own user.
     pub(super) fn own_policies(&self, table: &Relation) -> Result<Option<Policies>> {
         let user = &self.identity.role;
@@ -116,11 +130,15 @@ impl Policies {
         commands: &[Privileges],
     ) -> Result<LogicalPlan> {
         let row = rows.schema().columns();
-        let rows =
-            self.bind(scope, &RowTest::of_existing(&row, commands), |binder, mut verdicts| {
+        let rows = self.bind(
+            scope,
+            rows,
+            &RowTest::of_existing(&row, commands),
+            |binder, rows, mut verdicts| {
                 verdicts.dedup();
                 binder.rows_where(rows, verdicts.into_iter().fold(lit(true), Expr::and))
-            })?;
+            },
+        )?;
         Ok(Barrier::over(
             LogicalPlanBuilder::new(rows).project(row.into_iter().map(Expr::Column))?.build()?,
         ))
@@ -133,18 +151,19 @@ impl Policies {
         rows: LogicalPlan,
         tests: &[RowTest],
     ) -> Result<(LogicalPlan, Vec<Expr>)> {
-        self.bind(scope, tests, |binder, mut verdicts| {
+        self.bind(scope, rows, tests, |binder, rows, mut verdicts| {
             let rows = binder.rows_for(rows, &mut verdicts)?;
             Ok((rows, verdicts.into_iter().map(Expr::is_true).collect()))
         })
     }
 
-    /// Calls `finish` with an expression for each test, whose subqueries are yet to be joined.
+    /// Calls `finish` with the rows, and an expression for each test. Those may have subqueries.
     fn bind<T>(
         &self,
         scope: &Scope,
+        mut rows: LogicalPlan,
         tests: &[RowTest],
-        finish: impl FnOnce(&mut Binder, Vec<Expr>) -> Result<T>,
+        finish: impl FnOnce(&mut Binder, LogicalPlan, Vec<Expr>) -> Result<T>,
     ) -> Result<T> {
         scope.conceal(Concealment::Everything);
         let (table, mut conditions) = (Table::new(self.table.clone())?, Vec::new());
@@ -202,7 +221,15 @@ impl Policies {
             .into_iter()
             .zip(required)
             .map(|(any, all)| all.into_iter().fold(any.unwrap_or(lit(false)), Expr::and));
-        finish(&mut binder, verdicts.collect())
+        let mut verdicts = Vec::from_iter(verdicts);
+        if scope.notes.lock().policies_test_all_rows {
+            let conditions = Vec::from_iter(known.into_iter().map(|(.., bound)| bound));
+            let mut answers = conditions.clone();
+            rows = binder.rows_for(rows, &mut answers)?;
+            let pairs = Vec::from_iter(conditions.into_iter().zip(answers));
+            nodes::rewrite_each(&mut verdicts, |verdict| nodes::substitute(verdict, &pairs))?;
+        }
+        finish(&mut binder, rows, verdicts)
     }
 }
 

@@ -61,7 +61,7 @@ pub struct ActiveTransaction {
     /// How many listings of each gateway have asked for those, and may be relying on them.
     pub showings: BTreeMap<NodeId, u64>,
     /// The listings that have it [on trial](super::sparing). `None` once it accepts no more.
-    pub trials: Option<BTreeSet<(NodeId, ListingId)>>,
+    pub trials: Option<BTreeSet<(ListingId, NodeId)>>,
 }
 
 impl ActiveTransaction {

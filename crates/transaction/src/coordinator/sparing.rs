@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_council::{CatalogChange, CatalogView, CouncilError};
 use understudy_host::{Service, probe};
 use understudy_placement::{NodeId, Timestamp, TransactionId};
@@ -40,6 +40,12 @@ const MAX_WAIT_FOR_LISTINGS: Duration = Duration::from_secs(10);
 const MAX_KEPT: usize = 256;
 const MAX_KEPT_BYTES: usize = 16 << 20;
 const RESERVATION_CHECK_GAP: Duration = Duration::from_secs(1);
+/// After so many rounds of asking for places, a holder accepts no more trials.
+const MAX_ROUNDS_OF_TRIALS: usize = 4;
+/// Holders that hear of listings in different orders can wait for each other's places. So one that
+/// has waited this long may take one of a few more.
+const MAX_WAIT_FOR_PLACE: Duration = Duration::from_secs(1);
+const EXTRA_PLACES: usize = 2;
 const PLACE_CHECK_GAP: Duration = Duration::from_millis(10);
 
 type Changes = Arc<[CatalogChange]>;
@@ -114,12 +120,16 @@ impl Transaction {
         let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
         // It stays so if this is cut short.
         let was_ruled_out = std::mem::replace(&mut self.backdating.is_ruled_out, true);
-        // The first round may have to wait for places. Listings go on taking it on trial meanwhile.
-        for next in [Some(BTreeSet::new()), None] {
-            let take = |active: &mut ActiveTransaction| std::mem::replace(&mut active.trials, next);
+        // Listings go on taking it on trial while it waits for its places.
+        for rounds_left in (0..MAX_ROUNDS_OF_TRIALS).rev() {
+            let take = |active: &mut ActiveTransaction| {
+                let trials = active.trials.take().unwrap_or_default();
+                active.trials = (rounds_left > 0 && !trials.is_empty()).then(BTreeSet::new);
+                trials
+            };
             let Some(trials) = coordinator.registry().update(id, take) else { return };
-            // All holders ask in one order, lest each wait for a place that another is keeping.
-            for (gateway, listing) in trials.unwrap_or_default() {
+            // All holders ask the oldest first, lest each wait for a place that another is keeping.
+            for (listing, gateway) in trials {
                 if !coordinator.ask_for_place(gateway, listing, id).await {
                     return;
                 }
@@ -142,7 +152,8 @@ impl Coordinator {
             return BTreeSet::new();
         }
         let number = self.0.next_listing.fetch_add(1, Ordering::Relaxed);
-        let id = ListingId(self.registry().process().1, number);
+        let (_, incarnation) = self.registry().process();
+        let id = ListingId(self.newest_timestamp(), incarnation, number);
         let listing = Arc::new(KeptListing {
             id,
             queries: queries.to_vec(),
@@ -155,6 +166,7 @@ impl Coordinator {
         let mut spared = listing.spared.lock().await;
         let trial = (self.keep(listing.clone()) && holders.len() > MAX_SPARED).then_some(id);
         let shown = join_all(holders.iter().map(|&holder| self.changes_of(holder, trial))).await;
+        let mut without_trial = Vec::new();
         for (&holder, shown) in holders.iter().zip(shown) {
             let Some((changes, is_on_trial)) = shown else { continue };
             if is_on_trial {
@@ -162,9 +174,21 @@ impl Coordinator {
                 if listing.holds_with(&changes, &Spared::default()).await {
                     spared.on_trial.insert(holder);
                 }
-            } else if spared.placed.len() < MAX_SPARED
-                && listing.holds_with(&changes, &spared).await
+            } else {
+                without_trial.push((holder, changes));
+            }
+        }
+        let began = Instant::now();
+        for (holder, changes) in without_trial {
+            // One that has declined a trial is about to end, as are those who have the places.
+            while trial.is_some()
+                && !self.has_place(&mut spared, at, began).await
+                && began.elapsed() < MAX_WAIT_FOR_PLACE
             {
+                sleep(PLACE_CHECK_GAP).await;
+            }
+            let places = MAX_SPARED + trial.map_or(0, |_| EXTRA_PLACES);
+            if spared.placed.len() < places && listing.holds_with(&changes, &spared).await {
                 probe!("transaction: a listing spares a reservation");
                 spared.placed.insert(holder, changes);
             }
@@ -212,7 +236,7 @@ impl Coordinator {
         trial: Option<ListingId>,
     ) -> Option<(Changes, bool)> {
         self.registry().update(holder, |active| {
-            let accepted = active.trials.as_mut().zip(trial).map(|(all, it)| all.insert((to, it)));
+            let accepted = active.trials.as_mut().zip(trial).map(|(all, it)| all.insert((it, to)));
             if accepted.is_none() {
                 *active.showings.entry(to).or_default() += 1;
             }
@@ -235,11 +259,11 @@ impl Coordinator {
     pub(super) async fn give_place(&self, id: ListingId, holder: TransactionId) -> bool {
         let listing = self.0.kept_listings.lock().iter().find(|it| it.id == id).cloned();
         let Some(listing) = listing else { return false };
+        let began = Instant::now();
         let placing = async {
             let mut spared = loop {
                 let mut spared = listing.spared.lock().await;
-                self.free_places(&mut spared, listing.at).await.ok()?;
-                if spared.placed.len() < MAX_SPARED {
+                if self.has_place(&mut spared, listing.at, began).await {
                     break spared;
                 }
                 drop(spared);
@@ -250,6 +274,12 @@ impl Coordinator {
                 .then(|| spared.placed.insert(holder, changes))
         };
         matches!(timeout(MAX_WAIT_FOR_LISTINGS, placing).await, Ok(Some(_)))
+    }
+
+    /// Whether there is room for one more, who has been waiting since `began`.
+    async fn has_place(&self, spared: &mut Spared, at: Timestamp, began: Instant) -> bool {
+        let extra = if began.elapsed() < MAX_WAIT_FOR_PLACE { 0 } else { EXTRA_PLACES };
+        self.free_places(spared, at).await.is_ok() && spared.placed.len() < MAX_SPARED + extra
     }
 
     /// Takes out those whose reservations have ended, and keeps what they committed before `at`.
