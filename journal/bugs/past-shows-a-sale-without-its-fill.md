@@ -36,3 +36,8 @@ fill, which was committed after it. So a fix must refuse one of the two reads, o
 | The fill. | No fill could commit beside a feed without locking it. |
 
 The first is two lines in `table_as_of`, if reading a target within its fill is ever given up.
+
+A later look found no narrower refusal, and built none. To refuse the target only from the fill's
+first write on leaves the times before that, and another regression case asks for just such a read.
+To refuse whichever is asked second contradicts the test above, which reads each of the two tables
+by itself.
