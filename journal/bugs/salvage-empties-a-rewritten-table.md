@@ -9,10 +9,7 @@ The salvaged slice had none of the table's rows, although they had been committe
 **Cause.** A rewrite copies the rows to a new stored table. The copy had them in the old one, and
 the catalog named the new.
 
-**It is open.** `salvage` names the table, and `AS OF` still reads the rows. The case is in
-`tests/open_bugs/test_old_disks.py`.
-
-**The attempt.** After the salvage, a gateway [inserted the
+**A first fix.** After the salvage, a gateway [inserted the
 rows](../trials/refill-after-a-salvage.patch) that `AS OF` showed just before each rewrite, and not
 just after it. It went by counts to tell whether the rewriting transaction had also deleted rows.
 Copying the old rows of the lost slices would be wrong for a table without a key, whose rewrite
@@ -23,5 +20,26 @@ ways. It undid a `TRUNCATE` that every copy had, brought back 2,000 rows that ha
 healthy slices, and doubled rows at a second salvage. In a table without a key it replaced `1 mon`
 by the equal `30 days`. A loss that is announced, and that the operator can mend, is less bad.
 
-**What might work.** The rewrite would have to record whether its transaction changed any row, and
-the refill would have to record that it has been done, slice by slice. Both are new stored state.
+**Fix.** The commit of a rewrite records it in the catalog, if its transaction wrote no other row of
+that table. After a salvage, a gateway inserts the rows that the table had at the timestamp before
+each such rewrite, and lacks at the rewrite's own. That transaction records the refill too. A row is
+left out if the table has it now, or had it at a later rewrite or refill, so a second salvage
+revives and doubles nothing. No record for each slice is needed: a slice that loses the refill loses
+it from its history too.
+
+Rows are matched by key. For that, a rewrite now keeps the hidden keys of a table that has no other,
+where it used to draw new ones. Only if the rewrite dropped the hidden key are whole rows compared,
+by their text, and only if no row from after it is absent before it.
+
+**Rejected.** Converting the old table within the salvaged worker would need the query engine there,
+and misses the rows that a rewrite moved in from healthy slices. Trying a failed refill again later
+could double what the operator has put back by hand.
+
+**Tests.** `tests/system/salvaging.rs`, which also truncates, deletes and salvages repeatedly.
+
+**Cost.** A catalog entry for each table that has been rewritten. A salvage locks each such table,
+and reads it at least three times.
+
+**What is left.** [The manual](../../docs/operations.md#salvage) lists the cases in which the rows
+are not put back. Nor are they after a rewrite by an earlier release. One case is in
+`tests/open_bugs/test_old_disks.py`.

@@ -39,12 +39,11 @@ def salvage(system, workers):
 
 
 @is_open
-@pytest.mark.parametrize("rewrite", ["ALTER n TYPE bigint", "ADD id serial"])
-def test_the_rows_from_before_a_rewrite_outlive_a_salvage(rewrite):
+def test_the_rows_from_before_a_rewrite_with_an_update_outlive_a_salvage():
     workers = ["worker-0", "worker-1"]
     with lab.System(workers=2) as system:
         with undone_on(system, workers) as session:
-            session.execute(f"ALTER TABLE stock {rewrite}")
+            session.execute("ALTER TABLE stock ALTER n TYPE bigint; UPDATE stock SET n = 1")
         salvage(system, workers)
         assert lab.outcome(system.connect(), "SELECT count(*) FROM stock") == [(1000,)]
 

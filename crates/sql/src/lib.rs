@@ -59,6 +59,7 @@ pub use monitor::{Signal, SystemMonitor, Viewer};
 pub use old_formats::entry_of_unnumbered_backup;
 pub use results::{Notice, Rows};
 pub use session::{Prepared, SavepointNumber, Session, changed_result, is_changed_result};
+pub use statements::Salvage;
 pub use statements::{BindPoint, CopyOut, Response, serve_loads};
 pub use syntax::Parsed;
 pub use understudy_functions::Encoding;

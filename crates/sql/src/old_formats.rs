@@ -10,8 +10,8 @@ use understudy_rows::{ColumnId, Spread};
 
 use crate::access::{Grant, Link, Rights, Role, RoleSettings, RowSecurity};
 use crate::catalog::{
-    AddedWith, Conversion, DatedEntry, FunctionReads, Oid, Relation, TimeOfRows, ViewOptions,
-    oid_in_key,
+    AddedWith, Conversion, Copying, DatedEntry, FunctionReads, Oid, Relation, TimeOfRows,
+    ViewOptions, oid_in_key,
 };
 use crate::sequences::Origin;
 use crate::syntax::Privileges;
@@ -29,6 +29,7 @@ understudy_formats::stored_types! {
     "dated-conversions" => DatedEntry<Conversion>,
     "time-of-rows" => TimeOfRows,
     "row-security" => RowSecurity,
+    "dated-copyings" => DatedEntry<Copying>,
 }
 
 /// For a field whose default means what its absence did.

@@ -77,6 +77,8 @@ pub enum Request {
     Whereabouts,
     /// Asks any node how its topology differs from the notice with this revision.
     EditsSince(u64),
+    /// Has a gateway put back the rows that rewritten tables have lost.
+    Refill(understudy_sql::Salvage),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -285,6 +287,9 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
                 }
                 Request::ReviewUpgrade(from) => {
                     Reply::Sentences(database.review_upgrade(from).await)
+                }
+                Request::Refill(salvage) => {
+                    Reply::Sentences(database.refill_rewritten(salvage).await)
                 }
                 Request::History(viewer, most) => Reply::History(database.history(&viewer, most)),
                 Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),

@@ -16,6 +16,7 @@
 //! | `reads/OID` | a function's [`FunctionReads`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //! | `dated/relation/OID` | a table's recent [`Conversion`]s, as a [`Dated`] list |
+//! | `dated/rewrites/OID` | a table's recent [`Copying`]s, likewise |
 //! | `restored` | a number that each full restore changes: see [`RESTORED`] |
 //! | `restoring/SOURCE` | as text, how far an unfinished restore has got with one table |
 //! | `restored_by/COMMAND` | as text, when a recent restore committed |
@@ -39,6 +40,7 @@ mod links;
 mod literals;
 mod objects;
 mod packing;
+mod rewrites;
 mod table;
 mod view_options;
 
@@ -62,6 +64,7 @@ pub use objects::{
     ViewDefinition, rename_columns,
 };
 pub use packing::stored_value;
+pub use rewrites::Copying;
 pub use table::{Table, as_known};
 pub use view_options::ViewOptions;
 

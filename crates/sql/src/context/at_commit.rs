@@ -3,6 +3,7 @@
 use understudy_values::SqlType;
 
 use understudy_rows::{ColumnId, TableId, Value};
+use understudy_transaction::ReadPoint;
 
 use crate::catalog::{ForeignKey, Oid, Table};
 
@@ -16,12 +17,24 @@ pub struct AtCommit {
     pub counters: Vec<(Oid, Oid)>,
     /// Tables that are `ON COMMIT DROP`.
     pub to_drop: Vec<Oid>,
+    pub rewrites: Vec<Rewrite>,
 }
 
 impl AtCommit {
     pub fn is_empty(&self) -> bool {
-        self.foreign_key_checks.is_empty() && self.counters.is_empty() && self.to_drop.is_empty()
+        self.foreign_key_checks.is_empty()
+            && self.counters.is_empty()
+            && self.to_drop.is_empty()
+            && self.rewrites.is_empty()
     }
+}
+
+/// When it had been `filled`, `to` had one row for each that was committed in `from`.
+pub struct Rewrite {
+    pub table: Oid,
+    pub from: TableId,
+    pub to: TableId,
+    pub filled: ReadPoint,
 }
 
 /// A search, still to be run, for rows whose foreign key refers to no row. It identifies the table

@@ -18,7 +18,7 @@ use understudy_rows::Filter;
 use understudy_transaction::{BulkGrant, LockMode, ReadView, Transaction};
 use understudy_values::{Context, Result, SqlState};
 
-pub use at_commit::{Bound, Bounds, ForeignKeyCheck};
+pub use at_commit::{Bound, Bounds, ForeignKeyCheck, Rewrite};
 pub use client::ClientState;
 
 use crate::access::{changes_of_rules, lock_policy};

@@ -5,6 +5,7 @@ mod leftovers;
 mod meanings;
 mod one_table;
 mod point_in_time;
+mod refilling;
 mod review;
 
 use std::path::PathBuf;

@@ -14,7 +14,7 @@ use arrow::datatypes::Schema;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::datasource::{ViewTable, provider_as_source};
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_binder::{self as binder, RelationColumn};
 use understudy_council::{
     ClockReading, CouncilError, MAX_SKEW, PastTable, SerialPlace, Unreadable,
@@ -172,11 +172,8 @@ impl Scope {
             None => None,
         };
         let former = former.as_deref().unwrap_or(table);
-        let mut rows = PastRows::scan(former, &table.name, timestamp, &without)?;
+        let plan = self.past_rows(table, former, timestamp, &without)?;
         let conversions = Conversion::after(self, table.oid, timestamp)?;
-        for (step, conversion) in conversions.iter().enumerate() {
-            rows = rows.convert(conversion, step)?;
-        }
         // Today's key was unique then only if it was the key then, and nothing has merged values.
         let key_of = |table: &Table| {
             let columns = table.shape.key.iter().map(|&at| &table.definition.columns[at]);
@@ -187,9 +184,24 @@ impl Scope {
         {
             primary_key.clear();
         }
-        let plan = rows.into_columns_of(table, self.context)?;
         let source = provider_as_source(Arc::new(ViewTable::new(plan, None)));
         Ok(binder::Relation::Table { source, columns, primary_key })
+    }
+
+    /// The rows of `former`, which is `table` as it was at `timestamp`, with today's columns.
+    pub fn past_rows(
+        &self,
+        table: &Table,
+        former: &Table,
+        timestamp: Timestamp,
+        without: &[Timestamp],
+    ) -> Result<LogicalPlan> {
+        let mut rows = PastRows::scan(former, &table.name, timestamp, without)?;
+        for (step, conversion) in Conversion::after(self, table.oid, timestamp)?.iter().enumerate()
+        {
+            rows = rows.convert(conversion, step)?;
+        }
+        rows.into_columns_of(table, self.context)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use understudy_values::Result;
 
-use super::ddl::drop_relations;
+use super::ddl::{drop_relations, record_rewrites};
 use super::integrity::check_foreign_key;
 use crate::context::StatementContext;
 
@@ -21,5 +21,5 @@ pub async fn before_commit(context: &mut StatementContext<'_>) -> Result<()> {
             context.services.counters().publish(context.transaction, definition).await;
         }
     }
-    Ok(())
+    record_rewrites(context)
 }

@@ -15,8 +15,9 @@ use indicatif::HumanCount;
 use understudy_council::Client;
 use understudy_fallback::Assessment;
 use understudy_host::Host;
-use understudy_placement::{Map, NodeId, Slice, SliceId, WorkerId};
-use understudy_sql::table_in_entry;
+use understudy_placement::{Map, NodeId, Slice, SliceId, Timestamp, WorkerId};
+use understudy_rows::TableId;
+use understudy_sql::{Salvage, table_in_entry};
 use understudy_worker::SalvageOffer;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
@@ -70,7 +71,9 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
     }
     let lossy = plan.iter().filter(|(_, assessment, _)| assessment.missing_entries() > 0);
     let lossy = Vec::from_iter(lossy.map(|(worker, assessment, _)| (*worker, assessment.slice)));
-    tables_at_risk(&host, &council, &lossy).await?.iter().for_each(|line| println!("{line}"));
+    let reaches =
+        join_all(lossy.iter().map(|&(worker, slice)| reach_of(&host, worker, slice))).await;
+    tables_at_risk(&council, &reaches).await?.iter().for_each(|line| println!("{line}"));
     println!(
         "What is lost stays lost, even if a newer disk comes back: that disk is then overwritten.\n\
          A lost transaction keeps its changes to other slices, so totals, indexes and foreign \
@@ -82,6 +85,7 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
 
     // The operator may have taken minutes to answer.
     let returned = answering(&host, plan.iter().filter_map(|(.., silent)| *silent).collect()).await;
+    let previous = council.past(Timestamp(u64::MAX)).await?.salvaged();
     let mut left = stranded.len();
     // All at once, so that a query which starts again for one slice is not ended by the next.
     let salvages = plan.into_iter().map(async |(worker, assessment, silent)| {
@@ -103,7 +107,26 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
             _ => println!("{slice} may not have been salvaged: {worker} does not answer."),
         }
     }
+    if let Some(whole_until) = reaches.iter().map(|it| it.0).min().filter(|_| left < stranded.len())
+    {
+        let report = refill(system, &host, Salvage { whole_until, previous }).await;
+        report.iter().for_each(|line| println!("{line}"));
+    }
     if left == 0 { Ok(()) } else { Err(Error::NotSalvaged(left)) }
+}
+
+/// Has a gateway put back the rows of the tables that were rewritten since the copies were whole.
+async fn refill(system: &System, host: &Host, salvage: Salvage) -> Vec<String> {
+    let reply = match admin::a_gateway(system, host, false).await {
+        Some(gateway) => admin::ask_while_alive(host, gateway, Request::Refill(salvage)).await,
+        None => None,
+    };
+    let reason = match reply {
+        Some(Reply::Sentences(Ok(report))) => return report,
+        Some(Reply::Sentences(Err(error))) => error.message,
+        _ => "no gateway answers".to_owned(),
+    };
+    vec![format!("Any rewritten table may have its earlier rows only in its history: {reason}.")]
 }
 
 async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
@@ -119,24 +142,18 @@ async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
     }
 }
 
-/// Names the tables that have been written since one of these copies was whole.
-async fn tables_at_risk(
-    host: &Host,
-    council: &Client,
-    copies: &[(WorkerId, SliceId)],
-) -> Result<Vec<String>> {
-    let reach = async |&(worker, slice): &(WorkerId, SliceId)| match admin::ask(
-        host,
-        worker.into(),
-        Request::Reach(slice),
-        SILENCE_LIMIT,
-    )
-    .await
-    {
+/// A timestamp up to which a copy has every commit, and the tables that are in it.
+type Reach = (Timestamp, Vec<TableId>);
+
+async fn reach_of(host: &Host, worker: WorkerId, slice: SliceId) -> Reach {
+    match admin::ask(host, worker.into(), Request::Reach(slice), SILENCE_LIMIT).await {
         Some(Reply::Reach(Some(reach))) => reach,
         _ => Default::default(),
-    };
-    let reaches = join_all(copies.iter().map(reach)).await;
+    }
+}
+
+/// Names the tables that have been written since one of these copies was whole.
+async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<String>> {
     let Some(whole_until) = reaches.iter().map(|it| it.0).min() else { return Ok(Vec::new()) };
     let (now, catalog) = (council.timestamp().await?.timestamp, council.latest_catalog());
     let (mut changed, mut absent) = (Vec::new(), Vec::new());
@@ -155,8 +172,8 @@ async fn tables_at_risk(
     let absent = (!absent.is_empty()).then(|| {
         format!(
             "These tables may lose ALL their rows in such a slice: {}.\n  They have been filled \
-             or rewritten since, as by ALTER TABLE. While their history lasts, AS OF\n  a time \
-             before a rewrite still gives the earlier rows.",
+             or rewritten since, as by ALTER TABLE. Those that were only\n  rewritten get their \
+             earlier rows back, if a gateway is running and their history lasts.",
             absent.join(", ")
         )
     });

@@ -17,14 +17,14 @@ async fn stopped_with(value: &str) -> System {
     system
 }
 
-fn copy(nodes: &[&str], from: &Path, to: &Path) {
+pub fn copy(nodes: &[&str], from: &Path, to: &Path) {
     for node in nodes {
         _ = std::fs::remove_dir_all(to.join(node));
         succeed(Command::new("cp").arg("-a").arg(from.join(node)).arg(to));
     }
 }
 
-fn up(system: &System) -> Command {
+pub fn up(system: &System) -> Command {
     let mut command = system.command("up");
     command.args(["--detach", "--no-restart"]);
     command

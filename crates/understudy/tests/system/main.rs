@@ -50,6 +50,7 @@ mod replacing;
 mod resizing;
 mod revocations;
 mod roles;
+mod salvaging;
 mod saved_files;
 mod scans;
 mod seeing;

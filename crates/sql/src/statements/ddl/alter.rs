@@ -17,11 +17,12 @@ use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState, round_microseconds};
 
 use super::columns::compile_default;
-use super::create::{fill, key_name, second_primary_key};
+use super::create::{key_name, second_primary_key};
 use super::drop::drop_relations;
 use super::indexes::{add_foreign_key, add_index, drop_broken_references, rename_index};
 use super::policies::{drop_policies, switch_policies};
 use super::retyping::set_types;
+use super::rewriting::{copied_columns, copy_rows};
 use super::sequences::{
     default_for, identity_sequence, restart_sequence, sequence_owner, sequences_of,
     serves_an_identity,
@@ -490,9 +491,9 @@ pub(super) async fn rewrite(
     old: &Table,
 ) -> Result<()> {
     relation.table_mut()?.id = new_table_id(context, &old.schema).await?;
-    fill(context, with_checks(relation, |_| false)?, scan(old, old.positions(&[])?)?)
-        .await
-        .map(drop)
+    let new = with_checks(relation, |_| false)?;
+    let rows = scan(old, copied_columns(old, &new.definition))?;
+    copy_rows(context, old, new, rows).await
 }
 
 /// The table with only the checks that a change must test. A row need not still pass the others,

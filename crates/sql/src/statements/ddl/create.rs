@@ -150,10 +150,23 @@ pub async fn fill(
     table: Arc<Table>,
     rows: LogicalPlan,
 ) -> Result<u64> {
+    fill_columns(context, table, None, rows).await
+}
+
+/// `given` are the positions of the values, unless they are those of the first visible columns.
+pub(super) async fn fill_columns(
+    context: &mut StatementContext<'_>,
+    table: Arc<Table>,
+    given: Option<Vec<usize>>,
+    rows: LogicalPlan,
+) -> Result<u64> {
     let scope = context.scope();
     let write = context.services.on_planning_thread(move || {
         let compiler = &mut Compiler::new(&scope, &[]);
-        let pattern = RowPattern::new(&table, &[], rows.schema().fields().len())?;
+        let pattern = match given {
+            Some(given) => RowPattern { given, ..RowPattern::new(&table, &[], 0)? },
+            None => RowPattern::new(&table, &[], rows.schema().fields().len())?,
+        };
         let rows = whole_rows(compiler, &table, rows, &pattern)?;
         BulkWrite::new(
             scope.services.engine().state(),

@@ -132,6 +132,7 @@ pub async fn drop_relations(
         }
         Object::of(&relation, &context.client.identity.login).forget(context.transaction);
         catalog::forget_dates(context.transaction, &catalog::relation_key(relation.oid));
+        catalog::Copying::forget_all(context.transaction, relation.oid);
         if relation.function().is_some() {
             FunctionReads::default().store(context.transaction, relation.oid)?;
         } else if relation.sequence().is_some() {

@@ -11,8 +11,8 @@ use understudy_values::{Result, ResultColumn, SqlError, SqlType};
 
 use super::alter::{expect_plain_table, policies_using, users_of, with_checks};
 use super::columns::compile_default;
-use super::create::fill;
 use super::indexes::{bind_index, index_spec, validate_cross_row_constraints};
+use super::rewriting::{copied_columns, copy_rows};
 use super::sequences::{identity_sequence, retype_sequence};
 use super::{new_table_id, store_relation};
 use crate::bulk::{by_position, project};
@@ -124,13 +124,13 @@ pub(super) async fn set_types(
             values.len() - 1
         })
     };
-    let places = Vec::from_iter(old.positions(&[])?.into_iter().map(place));
+    let places = Vec::from_iter(copied_columns(&old, &table).into_iter().map(place));
     // The optimizer would merge the two projections, and so make the calls in the table's order.
     let rows = with_effects_kept(project(before.scan("altered")?, values)?)?;
     let rows = LogicalPlanBuilder::new(rows).select(places)?.build()?;
     table.id = new_table_id(context, &old.schema).await?;
     relation.body = Body::Table(table);
-    fill(context, with_checks(relation, is_affected)?, rows).await?;
+    copy_rows(context, &old, with_checks(relation, is_affected)?, rows).await?;
     validate_cross_row_constraints(context, relation, |id| changed.contains(id)).await?;
     if !old.is_temporary {
         conversion.store(

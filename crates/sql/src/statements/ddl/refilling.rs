@@ -1,0 +1,204 @@
+//! Giving a rewritten table back the rows that a salvage has taken from it.
+//!
+//! A salvaged copy from before a rewrite has its rows only in the old stored table. If the rewrite
+//! is [recorded](Copying), it changed no row. So the rows that the table had just before it, and
+//! lacks just after it, are those that the salvage took.
+//!
+//! No row is put back if the table has it now, or had it just after any later rewrite or refill. If
+//! it is gone, it was then deleted. Nor is any put back from before a salvage whose refill did not
+//! commit, since the operator may have done that by hand.
+
+use std::sync::Arc;
+
+use datafusion::common::NullEquality;
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{
+    Expr, ExprFunctionExt, JoinType, LogicalPlan, LogicalPlanBuilder, ident,
+};
+use futures::TryStreamExt;
+use understudy_binder::explicit_cast;
+use understudy_placement::Timestamp;
+use understudy_rows::ColumnId;
+use understudy_transaction::LockMode;
+use understudy_values::{Result, SqlError, SqlState, SqlType};
+
+use super::create::fill_columns;
+use crate::bulk::project;
+use crate::catalog::{self, AddedWith, Copying, Oid, Table};
+use crate::context::StatementContext;
+use crate::error::failed;
+use crate::scope::Scope;
+use crate::statements::validate_unique_index;
+
+/// What is known of a salvage that has just been done.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub struct Salvage {
+    /// All its copies had every commit up to this.
+    pub whole_until: Timestamp,
+    /// When the one before it was, if any.
+    pub previous: Timestamp,
+}
+
+impl Salvage {
+    /// Those of a table's copyings that its refill goes by.
+    pub fn relevant(
+        &self,
+        table: &Table,
+        mut all: Vec<(Copying, Timestamp)>,
+    ) -> Vec<(Copying, Timestamp)> {
+        let is_recent = |date: Timestamp| date > self.previous;
+        let was_refilled = all.iter().any(|&(it, date)| it == Copying::Refill && is_recent(date));
+        all.retain(|&(_, date)| was_refilled || is_recent(date));
+        if Copying::last_made(&all) == Some(table.shape.id) { all } else { Vec::new() }
+    }
+}
+
+/// The table as it was at a timestamp.
+#[derive(Clone)]
+struct Version(Arc<Table>, Timestamp);
+
+/// How the rows from before one rewrite are found again in later versions of `table`. Positions are
+/// those of today's columns.
+#[derive(Clone)]
+struct Matching {
+    table: Arc<Table>,
+    /// The columns whose values are known for those rows. The others get their defaults anew.
+    known: Vec<usize>,
+    /// The key that they had, if its columns are still there. Otherwise whole rows are compared.
+    key: Option<Vec<usize>>,
+}
+
+/// Gives the number of rows that were put back.
+pub async fn refill(context: &mut StatementContext<'_>, oid: Oid, salvage: Salvage) -> Result<u64> {
+    let table = context.scope().table_of(oid)?;
+    let mut all = Copying::all_of(context.transaction.catalog(), oid)?;
+    all.items = salvage.relevant(&table, all.items);
+    let is_missed =
+        |(it, date): &(Copying, _)| *it != Copying::Refill && *date > salvage.whole_until;
+    let missed = all.items.iter().position(is_missed).map_or(&[][..], |first| &all.items[first..]);
+    if !missed.is_empty() {
+        context.lock_table(&table, LockMode::Exclusive).await?;
+    }
+    let (mut later, mut count) = (Vec::new(), 0);
+    // The latest version of a row is put back first, and keeps the earlier ones out.
+    for &(copying, date) in missed.iter().rev() {
+        let after = version_at(context, oid, date).await?;
+        later.push(after.clone());
+        if let Copying::Rewrite { from, to } = copying {
+            let before = version_at(context, oid, Timestamp(date.0 - 1)).await?;
+            // Otherwise the same transaction had made the table, or truncated it.
+            if (before.0.shape.id, after.0.shape.id) == (from, to) {
+                count += put_back(context, &table, before, later.clone()).await?;
+            }
+        }
+    }
+    for index in table.definition.indexes.iter().filter(|it| count > 0 && it.is_unique()) {
+        validate_unique_index(context, &table, index).await?;
+    }
+    Copying::Refill.add_to(all, context.transaction, context.services.council().history_horizon());
+    Ok(count)
+}
+
+async fn version_at(
+    context: &mut StatementContext<'_>,
+    oid: Oid,
+    at: Timestamp,
+) -> Result<Version> {
+    let (key, seen_at) = (catalog::relation_key(oid), context.transaction.catalog().snapshot());
+    let past = context.services.council().table_entry_at(key, at, seen_at).await.map_err(failed)?;
+    let entry = past.entry.filter(|_| past.at == at).ok_or_else(in_doubt)?;
+    Ok(Version(Table::new(catalog::decode(&entry.value)?)?, at))
+}
+
+/// Inserts the rows from `before` a rewrite that are neither in the table nor in a `later` version.
+async fn put_back(
+    context: &mut StatementContext<'_>,
+    table: &Arc<Table>,
+    before: Version,
+    later: Vec<Version>,
+) -> Result<u64> {
+    let matching = Matching::of(table, &before.0);
+    if matching.key.is_none() {
+        // A row that has been updated could not be told from a new one, and would be doubled.
+        let [after] = &later[..] else { return Err(in_doubt()) };
+        let (matching, after, before) = (matching.clone(), after.clone(), before.clone());
+        let scope = context.scope();
+        let plan = move || matching.without(&scope, &after, &[before]);
+        let gained = context.services.on_planning_thread(plan).await?;
+        if has_rows(context, gained).await? {
+            return Err(in_doubt());
+        }
+    }
+    let (scope, given) = (context.scope(), Some(matching.known.clone()));
+    let plan = move || matching.without(&scope, &before, &later);
+    let rows = context.services.on_planning_thread(plan).await?;
+    context.next_statement().await?;
+    fill_columns(context, table.clone(), given, rows).await
+}
+
+async fn has_rows(context: &mut StatementContext<'_>, rows: LogicalPlan) -> Result<bool> {
+    let query = context.optimize(LogicalPlanBuilder::new(rows).limit(0, Some(1))?.build()?).await?;
+    context.next_statement().await?;
+    let batches: Vec<_> = context.stream(&query).await?.try_collect().await?;
+    Ok(batches.iter().any(|batch| batch.num_rows() > 0))
+}
+
+fn in_doubt() -> SqlError {
+    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error("other changes leave it in doubt which")
+}
+
+impl Matching {
+    fn of(table: &Arc<Table>, former: &Table) -> Matching {
+        let columns = &table.definition.columns;
+        let is_known = |&at: &usize| {
+            let column = &columns[at];
+            let was_drawn = column.default.is_some()
+                && matches!(table.definition.first_value_of(column), AddedWith::Unknown);
+            former.definition.columns.iter().any(|it| it.id == column.id)
+                || !(was_drawn || column.is_hidden())
+        };
+        let position = |id: ColumnId| columns.iter().position(|it| it.id == id);
+        Matching {
+            table: table.clone(),
+            known: (0..columns.len()).filter(is_known).collect(),
+            key: former.identifying_columns().map(position).collect(),
+        }
+    }
+
+    /// The known columns of the rows of `version` that none of the `others` has. If they have a
+    /// key, the table must not have it now either.
+    fn without(&self, scope: &Scope, version: &Version, others: &[Version]) -> Result<LogicalPlan> {
+        let rows_of =
+            |Version(former, at): &Version| scope.past_rows(&self.table, former, *at, &[]);
+        let present = self.key.as_ref().map(|_| self.table.scan("present"));
+        let width = self.known.len();
+        let identity = |rows: &LogicalPlanBuilder| rows.schema().columns().split_off(width);
+        let mut kept = self.with_identity(scope, rows_of(version)?)?.alias("kept")?;
+        for (nth, other) in others.iter().map(rows_of).chain(present).enumerate() {
+            let other = self.with_identity(scope, other?)?.alias(format!("other_{nth}"))?;
+            let (keys, nulls) = ((identity(&kept), identity(&other)), NullEquality::NullEqualsNull);
+            kept = kept.join_detailed(other.build()?, JoinType::LeftAnti, keys, None, nulls)?;
+        }
+        Ok(kept.select(0..width)?.build()?)
+    }
+
+    /// The known columns, followed by values that tell each row from the others.
+    fn with_identity(&self, scope: &Scope, mut rows: LogicalPlan) -> Result<LogicalPlanBuilder> {
+        let columns = rows.schema().columns();
+        let value = |&at: &usize| Expr::Column(columns[at].clone());
+        // Not every type has an equality, and equal values need not be the same.
+        let text = |at: &usize| {
+            explicit_cast(value(at), self.table.columns[*at].sql_type, SqlType::Text, scope.context)
+        };
+        let compared = self.key.as_ref().unwrap_or(&self.known);
+        let mut identity = compared.iter().map(text).collect::<Result<Vec<_>>>()?;
+        if self.key.is_none() {
+            let function = scope.services.engine().state().window_functions()["row_number"].clone();
+            let number = Expr::from(WindowFunction::new(function, Vec::new()));
+            let number = number.partition_by(identity.clone()).build()?.alias("repeat number");
+            rows = LogicalPlanBuilder::new(rows).window([number])?.build()?;
+            identity.push(ident("repeat number"));
+        }
+        Ok(project(rows, self.known.iter().map(value).chain(identity).collect())?.into())
+    }
+}

@@ -1,0 +1,139 @@
+//! A salvage from copies that are older than a table's rewrite.
+
+use tempfile::TempDir;
+use tokio_postgres::Client;
+
+use crate::identity::{copy, up};
+use crate::support::{System, eventually, fail, rows, succeed};
+
+const NUMBERS: &str = "SELECT k, k % 7 FROM generate_series(1, 600) k";
+
+/// Two clusters of two workers, and all their directories as they once were.
+struct Aged {
+    system: System,
+    old: TempDir,
+    clusters: [Vec<String>; 2],
+}
+
+impl Aged {
+    /// Each table begins with two columns that take the [`NUMBERS`].
+    async fn with(tables: &[(&str, &str)]) -> (Aged, Client) {
+        let system = System::start(&["--workers", "4", "--cluster-size", "2"]);
+        let (client, old, nodes) =
+            (system.connect().await, TempDir::new().unwrap(), system.nodes());
+        for (name, columns) in tables {
+            rows(&client, &format!("CREATE TABLE {name} ({columns})")).await;
+            rows(&client, &format!("INSERT INTO {name} {NUMBERS}")).await;
+        }
+        system.check();
+        let clusters = [0, 1].map(|cluster| {
+            let peers = nodes.iter().filter(|node| node["cluster"] == cluster);
+            Vec::from_iter(peers.map(|node| node["name"].as_str().unwrap().to_owned()))
+        });
+        succeed(&mut system.command("down"));
+        let workers = Vec::from_iter(clusters.iter().flatten().map(String::as_str));
+        copy(&workers, system.directory.path(), old.path());
+        succeed(&mut up(&system));
+        let client = system.connect().await;
+        (Aged { system, old, clusters }, client)
+    }
+
+    /// Puts a cluster's old directories back, and gives what the salvage said.
+    fn salvage(&self, cluster: usize) -> String {
+        let system = &self.system;
+        let peers = Vec::from_iter(self.clusters[cluster].iter().map(String::as_str));
+        peers.iter().for_each(|worker| system.kill(worker));
+        copy(&peers, self.old.path(), system.directory.path());
+        peers.iter().for_each(|worker| system.launch(worker));
+        eventually("both slices are described", || {
+            fail(&mut system.command("salvage")).matches("other copy").count() == 2
+        });
+        let said = succeed(system.command("salvage").arg("--yes"));
+        system.wait_until_serving();
+        said
+    }
+}
+
+async fn contents(client: &Client, tables: &[(&str, &str)]) -> Vec<Vec<String>> {
+    let mut all = Vec::new();
+    for (name, _) in tables {
+        all.push(rows(client, &format!("TABLE {name} ORDER BY 1, 2")).await);
+    }
+    all
+}
+
+#[tokio::test]
+async fn rewritten_tables_get_their_rows_back_once_however_often_they_are_salvaged() {
+    let (keyed, keyless) =
+        ("k int PRIMARY KEY, n int", "k int, n int, j json DEFAULT '{ }', a int[]");
+    let tables = [
+        ("twice", keyed),
+        ("rekeyed", keyed),
+        ("unkeyed", keyed),
+        ("heap", keyless),
+        ("spread", keyless),
+    ];
+    let (aged, client) = Aged::with(&tables).await;
+    for change in [
+        "ALTER TABLE twice ALTER n TYPE bigint USING n * 10",
+        "ALTER TABLE twice ALTER n TYPE text, ADD tags text[] DEFAULT '{a}'",
+        "ALTER TABLE rekeyed ALTER k TYPE text",
+        "ALTER TABLE rekeyed ALTER k TYPE bigint USING k::int * 2",
+        "ALTER TABLE unkeyed DROP CONSTRAINT unkeyed_pkey",
+        "BEGIN; ALTER TABLE heap ALTER k TYPE bigint USING k / 10; SAVEPOINT s; DELETE FROM heap;
+         ROLLBACK TO s; COMMIT",
+        "ALTER TABLE spread SET DISTRIBUTED BY (k)",
+    ] {
+        rows(&client, change).await;
+    }
+    let expected = contents(&client, &tables).await;
+    for _ in 0..2 {
+        let said = aged.salvage(0);
+        assert_eq!(said.matches("has got back").count(), tables.len(), "{said}");
+        assert!(contents(&client, &tables).await == expected, "{said}");
+    }
+
+    // The second cluster will lose its part of this deletion, and the first will not.
+    rows(&client, "DELETE FROM twice").await;
+    let said = aged.salvage(1);
+    let found = contents(&client, &tables).await;
+    assert!(found[1..] == expected[1..], "{said}");
+    assert!((200..400).contains(&found[0].len()), "{said}");
+}
+
+#[tokio::test]
+async fn rows_that_have_got_a_key_or_drawn_numbers_come_back() {
+    let tables = [("a", "k int PRIMARY KEY, n int"), ("b", "k int, n int"), ("c", "k int, n int")];
+    let (aged, client) = Aged::with(&tables).await;
+    let changes = "ALTER TABLE a ADD id serial; ALTER TABLE b ADD PRIMARY KEY (k);
+        ALTER TABLE c DROP k, ADD id serial PRIMARY KEY";
+    rows(&client, changes).await;
+    let totals = "SELECT count(DISTINCT id), sum(k * n) FROM a; SELECT count(*), sum(k * n) FROM b;
+        SELECT n, count(*) FROM c GROUP BY n ORDER BY n";
+    let expected = rows(&client, totals).await;
+    let said = aged.salvage(0);
+    assert_eq!(rows(&client, totals).await, expected, "{said}");
+}
+
+#[tokio::test]
+async fn a_salvage_revives_and_doubles_no_row_that_was_changed_around_a_rewrite() {
+    let names = ["before", "after", "emptied", "truncated", "updated", "keyed"];
+    let (aged, client) = Aged::with(&names.map(|name| (name, "k int, n int"))).await;
+    for change in [
+        "DELETE FROM before; ALTER TABLE before ALTER n TYPE bigint",
+        "ALTER TABLE after ALTER n TYPE bigint; DELETE FROM after",
+        "ALTER TABLE emptied ALTER n TYPE bigint",
+        "TRUNCATE emptied",
+        "TRUNCATE truncated; ALTER TABLE truncated ALTER n TYPE bigint",
+        "UPDATE updated SET n = -1; UPDATE keyed SET k = -k",
+        "ALTER TABLE updated SET DISTRIBUTED BY (k); ALTER TABLE keyed ADD PRIMARY KEY (k)",
+    ] {
+        rows(&client, change).await;
+    }
+    let said = aged.salvage(0);
+    let wrong = "TABLE before; TABLE after; TABLE emptied; TABLE truncated;
+        SELECT abs(k) FROM keyed GROUP BY 1 HAVING count(*) > 1";
+    assert_eq!(rows(&client, wrong).await, [""; 0], "{said}");
+    assert_eq!(rows(&client, "SELECT count(*) FROM updated").await, ["600"], "{said}");
+    assert!(said.contains("public.keyed may lack rows"), "{said}");
+}
