@@ -24,5 +24,16 @@ be made to misbehave.
 **Rejected.** Writing under a hidden name and moving it only moves the same race to the copy, and
 limits a file to 5 GB.
 
-**What is left.** A request that had been sent whole before the cancel can still take effect in the
-store.
+**The request that had been sent whole** could still take effect after the cancel. The exporter now
+asks for the object's tag just before its last request, and sends that with `If-Match`, or
+`If-None-Match` if there is no object. A late request then fails once a later export has replaced
+the object. An exporter that is still waiting, and is refused, sends the request again without the
+condition. So overlapping exports, and stores that refuse conditions, work as before. It costs one
+more request for each export to one object. The tests are
+`the_last_request_of_a_cancelled_export_replaces_no_later_one` and
+`a_store_that_takes_no_preconditions_takes_an_export`.
+
+**What is left.** Only the store can stop a request that it has. It does not if it ignores
+conditions, if the request was the one sent again without, or if the nodes may not read the tag. A
+tag is usually a hash of the contents, so a later export of just the earlier bytes is not protected
+either.

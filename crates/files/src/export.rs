@@ -162,7 +162,10 @@ impl Export {
     }
 
     fn start(&self, location: &Location, memory_bytes: usize) -> Result<(WrittenFile, Writer)> {
-        let target = location.create(Readers::Everybody)?;
+        let target = match self.is_folder {
+            true => location.create(Readers::Everybody)?,
+            false => location.create(Readers::Everybody)?.guarded(),
+        };
         let writer = match &self.format {
             FileFormat::Parquet => {
                 let compression = match self.compression {

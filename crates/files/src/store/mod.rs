@@ -162,6 +162,15 @@ enum Sink {
 }
 
 impl Target {
+    /// For a name that may be written again. A store is asked not to let this file replace one that
+    /// appears after it was sent, as it otherwise may if the request is slow and is given up.
+    pub fn guarded(mut self) -> Target {
+        if let Sink::Store(upload) = &mut self.sink {
+            upload.is_guarded = true;
+        }
+        self
+    }
+
     /// How much has been written.
     pub fn size(&self) -> u64 {
         self.bytes

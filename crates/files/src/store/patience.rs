@@ -16,6 +16,42 @@ use understudy_host::{Retry, Setback};
 
 use super::answers::{Expected, Verdict};
 
+/// The answers of a store that finds a precondition false, or does not take such a one.
+const PRECONDITION_REFUSALS: [u16; 6] = [400, 403, 404, 409, 412, 501];
+
+tokio::task_local! {
+    /// The library has no way to give one to the request that ends an upload.
+    static PRECONDITION: Precondition;
+}
+
+/// What must be true of an object for a write to take effect after its sender has given up. One who
+/// is still waiting, and is refused, sends it again without.
+#[derive(Clone)]
+pub enum Precondition {
+    None,
+    IsAbsent,
+    HasTag(String),
+}
+
+impl Precondition {
+    pub fn apply_to<T>(self, write: impl Future<Output = T>) -> impl Future<Output = T> {
+        PRECONDITION.scope(self, write)
+    }
+
+    fn added_to(request: &HttpRequest) -> Option<HttpRequest> {
+        let (name, value) = match PRECONDITION.try_with(Precondition::clone).ok()? {
+            Precondition::None => return None,
+            Precondition::IsAbsent => ("if-none-match", "*".to_owned()),
+            Precondition::HasTag(tag) => ("if-match", tag),
+        };
+        // The write may first have to ask for credentials.
+        request.headers().get("x-amz-content-sha256")?;
+        let mut request = request.clone();
+        request.headers_mut().insert(name, value.parse().ok()?);
+        Some(request)
+    }
+}
+
 #[derive(Debug)]
 pub struct PatientConnector;
 
@@ -50,11 +86,8 @@ impl Patient {
         let verdict = expected.judge(status, &body);
         Ok((HttpResponse::from_parts(head, body.into()), verdict))
     }
-}
 
-#[async_trait::async_trait]
-impl HttpService for Patient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn persist(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let mut retry = Retry::default();
         loop {
             let (may_pass, outcome) = match self.attempt(request.clone()).await {
@@ -72,6 +105,19 @@ impl HttpService for Patient {
                 None => return outcome,
             }
         }
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Patient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(conditional) = Precondition::added_to(&request) {
+            let response = self.persist(conditional).await?;
+            if !PRECONDITION_REFUSALS.contains(&response.status().as_u16()) {
+                return Ok(response);
+            }
+        }
+        self.persist(request).await
     }
 }
 

@@ -1,13 +1,15 @@
 //! Writing an object: in one request if it is small, and otherwise in parts.
 //!
 //! The request that makes the object appear is sent only by the thread that finishes the upload,
-//! and only while its work is wanted.
+//! and only while its work is wanted. Once sent it cannot be taken back, so it may be made to
+//! depend on the object being still as it was then.
 
 use bytes::Bytes;
 use object_store::{Error, MultipartUpload, ObjectStoreExt, PutPayloadMut};
 use tokio::task::JoinSet;
 use understudy_values::{Result, SqlState};
 
+use super::patience::Precondition;
 use super::s3::{CONNECTIONS, Object};
 
 /// An object has at most 10,000 parts, so this allows files of 160 GB.
@@ -23,12 +25,13 @@ pub struct Upload {
     in_flight: JoinSet<object_store::Result<()>>,
     bytes: u64,
     checksum: crc32fast::Hasher,
+    pub is_guarded: bool,
 }
 
 impl Upload {
     pub fn new(object: Object) -> Upload {
         let (unsent, in_flight, checksum) = Default::default();
-        Upload { object, unsent, parts: None, in_flight, bytes: 0, checksum }
+        Upload { object, unsent, parts: None, in_flight, bytes: 0, checksum, is_guarded: false }
     }
 
     pub fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -49,18 +52,29 @@ impl Upload {
     pub fn finish(mut self) -> Result<()> {
         if self.parts.is_none() {
             let (object, whole) = (&self.object, std::mem::take(&mut self.unsent).freeze());
-            return object.wait(object.store.put(&object.key, whole)).map(drop);
+            let put = self.precondition().apply_to(object.store.put(&object.key, whole));
+            return object.wait(put).map(drop);
         }
         self.send_part()?;
         self.await_part()?;
+        let precondition = self.precondition();
         let parts = self.parts.as_mut().expect("a part has been sent");
-        match self.object.wait(parts.complete()) {
+        match self.object.wait(precondition.apply_to(parts.complete())) {
             // Some stores forget an upload when they complete it, and their answer may be lost.
             Err(error) if error.state == SqlState::UNDEFINED_FILE && self.has_appeared()? => {}
             completed => drop(completed?),
         }
         self.parts = None;
         Ok(())
+    }
+
+    /// That the object is as it is now. Credentials that may only write get none.
+    fn precondition(&self) -> Precondition {
+        match self.is_guarded.then(|| self.object.describe()) {
+            Some(Ok(found)) => found.e_tag.map_or(Precondition::None, Precondition::HasTag),
+            Some(Err(error)) if error.state == SqlState::UNDEFINED_FILE => Precondition::IsAbsent,
+            _ => Precondition::None,
+        }
     }
 
     fn send_part(&mut self) -> Result<()> {

@@ -24,6 +24,15 @@ enum Fault {
     /// The second part of an upload is refused, for as long as the upload lasts.
     Busy,
     LostCompletion,
+    /// A request that would make an object is kept for later, and is not answered.
+    Late,
+    NoPreconditions,
+}
+
+type Request = (Method, Uri, HeaderMap, Bytes);
+
+fn tag_of(body: &Bytes) -> String {
+    format!("t{}", body.len())
 }
 
 #[derive(Default)]
@@ -34,6 +43,7 @@ struct Store {
     /// Those that have yet to happen, last first.
     faults: Vec<Fault>,
     refused_parts: usize,
+    late: Option<Request>,
 }
 
 impl Store {
@@ -41,13 +51,31 @@ impl Store {
         self.faults.pop_if(|next| *next == fault).is_some()
     }
 
-    fn answer(&mut self, method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Response {
+    fn answer_unless_late(&mut self, request: Request) -> Option<Response> {
+        let is_of_upload = request.1.query().is_some_and(|it| it.contains("uploadId"));
+        let makes_object = request.0 == if is_of_upload { "POST" } else { "PUT" };
+        if makes_object && self.meets(Fault::Late) {
+            self.late = Some(request);
+            return None;
+        }
+        // Nor does an abort overtake it.
+        (self.late.is_none() || request.0 != "DELETE").then(|| self.answer(request))
+    }
+
+    fn answer(&mut self, (method, uri, headers, body): Request) -> Response {
         let Query(query) = Query::<BTreeMap<String, String>>::try_from_uri(&uri).unwrap();
         let key = uri.path().strip_prefix("/lake/").unwrap_or_default().to_owned();
         let done = |fields: &str| ([("etag", "t")], format!("<R>{fields}</R>")).into_response();
         let source = headers.get("x-amz-copy-source").map(|it| it.to_str().unwrap());
         let is_of_upload = query.contains_key("uploadId");
+        let tag = self.objects.get(&key).map(tag_of).unwrap_or_default();
+        let is_precondition_false = headers.get("if-match").is_some_and(|it| *it != tag)
+            || headers.contains_key("if-none-match") && !tag.is_empty();
         match (method.as_str(), source) {
+            _ if is_precondition_false => StatusCode::PRECONDITION_FAILED.into_response(),
+            _ if headers.contains_key("if-none-match") && self.meets(Fault::NoPreconditions) => {
+                StatusCode::NOT_IMPLEMENTED.into_response()
+            }
             ("GET", _) if query.contains_key("list-type") => {
                 let is_cut = self.meets(Fault::ListingWithoutToken);
                 let found =
@@ -55,7 +83,8 @@ impl Store {
                 let entries = String::from_iter(found.map(|(key, body)| {
                     let (size, time) =
                         (body.len(), "<LastModified>2024-01-01T00:00:00Z</LastModified>");
-                    let fields = format!("<Key>{key}</Key><ETag>t</ETag><Size>{size}</Size>");
+                    let tag = tag_of(body);
+                    let fields = format!("<Key>{key}</Key><ETag>{tag}</ETag><Size>{size}</Size>");
                     format!("<Contents>{fields}{time}</Contents>")
                 }));
                 done(&format!("{entries}<IsTruncated>{is_cut}</IsTruncated>"))
@@ -67,10 +96,10 @@ impl Store {
                     let (first, last) = asked.split_once('-').unwrap();
                     let range = format!("bytes {asked}/{}", body.len());
                     let body = body.slice(first.parse::<usize>().unwrap()..=last.parse().unwrap());
-                    (StatusCode::PARTIAL_CONTENT, [("etag", "t"), ("content-range", &range)], body)
+                    (StatusCode::PARTIAL_CONTENT, [("etag", &tag), ("content-range", &range)], body)
                         .into_response()
                 }
-                Some(body) => ([("etag", "t")], body).into_response(),
+                Some(body) => ([("etag", tag)], body).into_response(),
             },
             (_, Some(source)) => match self.faults.pop_if(|next| matches!(next, Fault::Copy(_))) {
                 Some(Fault::Copy(body)) => body.into_response(),
@@ -131,7 +160,13 @@ async fn with_store(faults: &[Fault]) -> (System, Client, Arc<Mutex<Store>>) {
     ];
     let served = store.clone();
     let answer = move |method, uri, headers, body| {
-        std::future::ready(served.lock().unwrap().answer(method, uri, headers, body))
+        let answer = served.lock().unwrap().answer_unless_late((method, uri, headers, body));
+        async move {
+            match answer {
+                Some(answer) => answer,
+                None => std::future::pending().await,
+            }
+        }
     };
     let routes = Router::new().fallback(answer).layer(DefaultBodyLimit::disable());
     tokio::spawn(axum::serve(listener, routes).into_future());
@@ -179,4 +214,37 @@ async fn an_export_outlasts_the_lost_answer_that_ends_its_upload() {
     rows(&client, &format!("COPY {LARGE} TO 's3://lake/report'")).await;
     let store = store.lock().unwrap();
     assert_eq!((store.objects["report"].len(), store.faults.len()), (20_000 * 1001, 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_request_of_a_cancelled_export_replaces_no_later_one() {
+    let (_system, client, store) = with_store(&[]).await;
+    // The first finds no object.
+    for (nth, query) in [(1, "t"), (2, "t"), (3, LARGE)] {
+        store.lock().unwrap().faults.push(Fault::Late);
+        let (token, watched) = (client.cancel_token(), store.clone());
+        tokio::spawn(async move {
+            let is_sent = move || watched.lock().unwrap().late.is_some();
+            tokio::task::spawn_blocking(|| eventually("it is sent", is_sent)).await.unwrap();
+            token.cancel_query(NoTls).await.unwrap();
+        });
+        assert_eq!(
+            refusal(&client, &format!("COPY {query} TO 's3://lake/report'")).await.0,
+            "57014"
+        );
+        let later = "x".repeat(nth);
+        rows(&client, &format!("COPY (SELECT '{later}') TO 's3://lake/report'")).await;
+        let mut store = store.lock().unwrap();
+        let late = store.late.take().unwrap();
+        store.answer(late);
+        assert!(store.objects["report"] == later + "\n", "{query}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_takes_no_preconditions_takes_an_export() {
+    let (_system, client, store) = with_store(&[Fault::NoPreconditions]).await;
+    rows(&client, "COPY (SELECT 'new') TO 's3://lake/report'").await;
+    let store = store.lock().unwrap();
+    assert_eq!((&store.objects["report"][..], store.faults.len()), (&b"new\n"[..], 0));
 }
