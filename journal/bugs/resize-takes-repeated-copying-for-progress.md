@@ -17,5 +17,10 @@ about once a second, so probably few of the falls are seen.
 **Tests.** `bytes_that_are_taken_back_again_and_again_are_no_progress`. The earlier stalls were of
 dead machines, whose count stands still.
 
-**What is left.** The worker cannot move until the table is dropped, or that history has expired,
-and the file is not named.
+**The move itself** was mended later. The copier passes over a file that both copies have given
+whole and damaged, and catch-up takes it as it is, as in healing. The test is
+`a_worker_moves_although_a_file_is_damaged_in_both_copies_and_its_directory_stays`.
+
+**What is left.** The former directory stays, with an alert that names the file, since it may have
+pieces that the others lack. So its machine cannot leave until the table is dropped, or that history
+has expired. A file that is unreadable in a copy, and not intact in the other, still stops the move.

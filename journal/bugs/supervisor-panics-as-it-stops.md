@@ -12,6 +12,7 @@ timer.
 **Fix.** The runtime is not shut down before the process ends. A test whose node has panicked now
 keeps its logs.
 
-**Test.** That one, which fails on any panic. Nothing forces the race.
+**Test.** That one, which fails on any panic. The race is forced by
+`a_task_that_is_blocked_when_the_supervisor_stops_can_still_use_a_timer`.
 
 **Cost.** A deletion that is under way is left for the next start, as after a kill.

@@ -303,3 +303,34 @@ fn raise_open_file_limit() -> Result<()> {
         |(soft, hard): (u64, u64)| setrlimit(RLIMIT_NOFILE, soft.max(hard.min(1 << 20)), hard);
     getrlimit(RLIMIT_NOFILE).and_then(raise).doing("raise the limit on open files")
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use tokio::sync::oneshot;
+
+    #[test]
+    fn a_task_that_is_blocked_when_the_supervisor_stops_can_still_use_a_timer() {
+        let ((release, released), (finish, finished)) = (mpsc::channel(), mpsc::channel());
+        let (block, blocked) = oneshot::channel();
+        let task = async move {
+            tokio::task::block_in_place(move || {
+                block.send(()).unwrap();
+                // A shutdown would wait for this task, so it must also end without being released.
+                _ = released.recv_timeout(Duration::from_secs(5));
+            });
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            finish.send(()).unwrap();
+        };
+        let supervisor = async {
+            tokio::spawn(task);
+            blocked.await.unwrap();
+            Ok(())
+        };
+        super::supervise(supervisor).unwrap();
+        _ = release.send(());
+        finished.recv().expect("the task has panicked");
+    }
+}

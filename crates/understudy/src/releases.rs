@@ -130,6 +130,25 @@ pub fn note_upgrade(system: &System) -> Result<()> {
     }
 }
 
+/// An earlier release kept no record of the hosts that it had replaced. So a file that has missed a
+/// replacement cannot be told from one that has been edited since.
+pub fn warn_of_other_hosts(existing: &System, wanted: &System) {
+    const RECORDS_REPLACEMENTS: Format = Format(10);
+    let format_of = |location| real::format_of(&existing.directory_of(location));
+    let seats = existing.local_seats();
+    if seats.iter().filter_map(format_of).all(|format| format >= RECORDS_REPLACEMENTS) {
+        return;
+    }
+    let machines = existing.topology.machines.iter().zip(&wanted.topology.machines);
+    for (was, is) in machines.filter(|(was, is)| was.host != is.host) {
+        eprintln!(
+            "warning: the file has {} where this machine last had {}. If it has missed a \
+             replacement, the council cannot start: run `understudy down`, and use the latest file",
+            is.host, was.host
+        );
+    }
+}
+
 /// Warns of the definitions and roles that mean something else since an upgrade in place. It does
 /// so at the first start that finds a gateway.
 pub async fn review_upgrade(system: &System) -> Result<()> {

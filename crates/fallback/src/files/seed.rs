@@ -74,6 +74,16 @@ struct Wanted {
     roles: Roles,
 }
 
+/// What came of asking for a file.
+#[derive(Clone, Copy, PartialEq)]
+enum Fetched {
+    Intact,
+    /// All of it came, and it fails its checksums.
+    Damaged,
+    /// As when it has been compacted away.
+    Incomplete,
+}
+
 /// The name of the folder, within the worker's directory.
 pub fn seed_folder(system: SystemId) -> String {
     format!("{SEED_PREFIX}{:016x}", system.0)
@@ -106,12 +116,14 @@ impl Seeder {
     }
 
     async fn keep_up(&self, is_intact: &FileCheck) -> io::Result<Infallible> {
-        let mut passes = 0;
+        // Files that are damaged in both copies are left to catch-up, which takes them as they are.
+        let (mut passes, mut damaged) = (0, BTreeSet::new());
         loop {
             let (began, mut is_whole) = (Instant::now(), false);
-            if let Some(wanted) = self.list().await {
+            if let Some(mut wanted) = self.list().await {
+                wanted.retain(|path, _| !damaged.contains(path));
                 let pace = (passes < PACED_PASSES).then(Pace::default);
-                is_whole = self.pass(wanted, pace.as_ref(), is_intact).await?;
+                is_whole = self.pass(wanted, &mut damaged, pace.as_ref(), is_intact).await?;
                 passes += 1;
             }
             let is_ready = is_whole && (began.elapsed() < SHORT_PASS || passes >= MAX_PASSES);
@@ -138,10 +150,11 @@ impl Seeder {
         Some(wanted)
     }
 
-    /// Gives whether the folder now has all that is wanted.
+    /// Gives whether the folder now has all that is wanted, but for what it adds to `damaged`.
     async fn pass(
         &self,
         mut wanted: BTreeMap<String, Wanted>,
+        damaged: &mut BTreeSet<String>,
         pace: Option<&Pace>,
         is_intact: &FileCheck,
     ) -> io::Result<bool> {
@@ -157,15 +170,22 @@ impl Seeder {
         let obtain = |(path, wanted): (String, Wanted)| async move {
             // Others may be filling the same disk.
             self.require_room(wanted.bytes)?;
+            let mut damaged_copies = 0;
             for source in Vec::from_iter(wanted.roles.copies()) {
-                if self.fetch(source.worker, &wanted, &path, pace, is_intact).await? {
-                    return Ok(true);
+                match self.fetch(source.worker, &wanted, &path, pace, is_intact).await? {
+                    Fetched::Intact => return Ok((path, Fetched::Intact)),
+                    Fetched::Damaged => damaged_copies += 1,
+                    Fetched::Incomplete => {}
                 }
             }
-            Ok(false)
+            Ok((path, if damaged_copies == 2 { Fetched::Damaged } else { Fetched::Incomplete }))
         };
         let fetched = stream::iter(wanted).map(obtain).buffer_unordered(MAX_CONCURRENT_FILES);
-        fetched.try_fold(true, |all, one| std::future::ready(Ok(all && one))).await
+        let note = |is_whole, (path, outcome)| {
+            damaged.extend((outcome == Fetched::Damaged).then_some(path));
+            std::future::ready(Ok(is_whole && outcome != Fetched::Incomplete))
+        };
+        fetched.try_fold(true, note).await
     }
 
     /// Deletes the folder's other files, which include any that were left half written.
@@ -189,7 +209,6 @@ impl Seeder {
         )))
     }
 
-    /// Gives false if `source` does not give the file whole, as when it has been compacted away.
     async fn fetch(
         &self,
         source: WorkerId,
@@ -197,7 +216,7 @@ impl Seeder {
         path: &str,
         pace: Option<&Pace>,
         is_intact: &FileCheck,
-    ) -> io::Result<bool> {
+    ) -> io::Result<Fetched> {
         // A copier that was dropped may still have a write under way, so no name is used twice.
         let partial = match self.host.planted(Bug::SeedUnderFinalName) {
             true => path.to_owned(),
@@ -229,10 +248,11 @@ impl Seeder {
         let (is_intact, file, written) = (is_intact.clone(), wanted.file.clone(), partial.clone());
         if copied == wanted.bytes && self.host.compute(move || is_intact(&file, &written)).await? {
             probe!("a file is seeded");
-            return self.disk.rename(&partial, path).map(|()| true);
+            return self.disk.rename(&partial, path).map(|()| Fetched::Intact);
         }
         self.progress.send_modify(|progress| progress.copied_bytes -= copied);
-        self.disk.remove(&partial).map(|()| false)
+        self.disk.remove(&partial)?;
+        Ok(if copied == wanted.bytes { Fetched::Damaged } else { Fetched::Incomplete })
     }
 }
 

@@ -227,6 +227,7 @@ async fn reconcile(
         }
         let existing = existing.map(|it| it.with_seats(wanted.seats.clone()));
         let wanted = enrolment::old_files::correct(wanted, existing.as_ref(), heard.as_ref())?;
+        existing.iter().for_each(|it| releases::warn_of_other_hosts(it, &wanted));
         existing.map(|it| require_same_machines(&it, &wanted)).transpose()?;
         return Ok((wanted, None));
     }

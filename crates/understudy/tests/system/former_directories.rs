@@ -57,6 +57,30 @@ fn a_machine_that_returns_after_healing_repairs_a_file_that_only_it_has_intact()
 }
 
 #[test]
+fn a_worker_moves_although_a_file_is_damaged_in_both_copies_and_its_directory_stays() {
+    let fleet = Fleet::new(2);
+    let machines = shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 0)]);
+    fleet.start(&machines);
+    fleet.psql(SALES);
+    fleet.stop(0..3);
+    let [one, other] = [0, 1].map(|it| directory_of(&fleet, it, &format!("worker-{it}")));
+    for path in [shared_segments(&one, &other), shared_segments(&other, &one)].concat() {
+        let mut bytes = fs::read(&path).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    fleet.start(&machines);
+    fleet.psql("TRUNCATE sale; INSERT INTO sale SELECT generate_series(1, 100)");
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 0), (2, 0, 1)]));
+    succeed(&mut resize(&fleet));
+    assert_eq!(fleet.nodes_on(2), ["worker-1"]);
+    assert_eq!(fleet.psql("SELECT count(*) FROM sale"), "100\n");
+    eventually("the operator is told", || alerts(&fleet).contains("is not intact"));
+    assert!(fleet.has_directory(1, "worker-1/log"));
+}
+
+#[test]
 fn a_link_that_is_left_behind_costs_no_other_worker_its_files() {
     let (fleet, disk) = (Fleet::new(3), TempDir::new().unwrap());
     let link = |node| symlink(disk.path(), directory_of(&fleet, 1, node)).unwrap();

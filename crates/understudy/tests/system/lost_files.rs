@@ -87,7 +87,9 @@ async fn a_copy_that_lacks_files_does_not_replace_the_good_one() {
     rows(&client, "INSERT INTO t SELECT n, 1 FROM generate_series(1, 100000) n").await;
     let loaded = system.first_segments();
     rows(&client, "INSERT INTO t SELECT n, 1 FROM generate_series(100001, 200000) n").await;
+    let inserted = Instant::now();
     eventually("they are merged and deleted", || !loaded.iter().any(|path| path.exists()));
+    assert!(inserted.elapsed() < Duration::from_secs(40));
     sleep(Duration::from_secs(3));
 
     // Everything stops. The worker whose log is damaged is the first to be back.
@@ -133,10 +135,21 @@ async fn truncating_a_table_that_lacks_a_file_lets_the_peer_catch_up() {
     system.first_segments().iter().for_each(|path| fs::remove_file(path).unwrap());
     system.signal("worker-0", Signal::SIGCONT);
     system.launch("worker-1");
-    rows(&client, "TRUNCATE t").await;
+    truncate_and_recover(&system, &client).await;
+}
+
+/// The table must be empty throughout, and every node must serve within 30 s.
+async fn truncate_and_recover(system: &System, client: &Client) {
+    rows(client, "TRUNCATE t").await;
     let truncated = Instant::now();
-    system.wait_until_serving();
-    assert!(truncated.elapsed() < Duration::from_secs(30));
+    loop {
+        let has_recovered = system.nodes().iter().all(|node| node["state"] == "serving");
+        assert_eq!(rows(client, "SELECT count(*) FROM t").await, ["0"]);
+        assert!(truncated.elapsed() < Duration::from_secs(30));
+        if has_recovered {
+            return;
+        }
+    }
 }
 
 #[tokio::test]
@@ -208,6 +221,5 @@ async fn so_it_does_after_a_salvage_and_a_segment_can_be_read_without_its_system
         String::from_utf8_lossy(&output.stdout).contains("truncated")
     });
     system.launch("worker-1");
-    rows(&client, "TRUNCATE t").await;
-    system.wait_until_serving();
+    truncate_and_recover(&system, &client).await;
 }

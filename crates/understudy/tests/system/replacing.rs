@@ -105,6 +105,41 @@ fn edits_of_the_file_are_taken_after_a_replacement() {
 }
 
 #[test]
+fn a_machine_that_starts_first_keeps_an_edit_that_is_later_than_a_replacement_it_has_missed() {
+    for is_emptied in [true, false] {
+        let fleet = Fleet::new(2);
+        let with = |host, disk| {
+            let mut machines = shares(&[(0, 1, 2), (5, 2, 0), (1, 1, 0), (host, 1, 0)]);
+            machines[3].disk = disk;
+            machines
+        };
+        fleet.start(&with(2, 2));
+        fleet.psql(ANSWER);
+        fleet.destroy(2);
+        if is_emptied {
+            fleet.destroy(1)
+        } else {
+            fleet.stop([1])
+        }
+        succeed(&mut fleet.replace(&with(3, 3)));
+        succeed(&mut fleet.up(3));
+        wait_until_saved(&fleet, 0, "127.0.0.4");
+        fleet.stop([0, 5, 3]);
+
+        fleet.write(&with(4, 3));
+        let log = fleet.disks[1].directory.path().join("logs/council-3.log");
+        _ = fs::remove_file(&log);
+        let mut starting = vec![fleet.up(1).spawn().unwrap()];
+        eventually("it has started alone", || log.exists());
+        starting.extend([0, 5, 4].map(|host| fleet.up(host).spawn().unwrap()));
+        wait_until_saved(&fleet, 1, "127.0.0.4");
+        assert_eq!(fleet.disks[1].node("council-4")["machine"], "127.0.0.5");
+        assert!(starting.iter_mut().all(|up| up.wait().unwrap().success()));
+        assert_eq!(fleet.psql("TABLE answer"), "42\n");
+    }
+}
+
+#[test]
 fn a_member_that_has_rebooted_with_the_new_file_holds_up_no_replacement_or_join() {
     let (fleet, mut machines) =
         (Fleet::new(2), shares(&[(0, 1, 2), (1, 3, 0), (2, 1, 0), (3, 0, 0)]));

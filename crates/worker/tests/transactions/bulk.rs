@@ -171,3 +171,23 @@ fn one_large_batch_is_sent_in_messages_that_fit_the_writers_memory() {
         assert!(largest.load(Relaxed) < 5 << 20, "{largest:?}");
     });
 }
+
+#[test]
+fn a_batch_for_a_workers_own_slice_waits_for_a_third_worker() {
+    transcript(async |system| {
+        let (own, others) = (WorkerId(0), (1..WORKERS).map(WorkerId));
+        let id = (0..).find(|&id| system.slice_of(id).primary == own).unwrap();
+        let third = others.clone().find(|&it| it != system.slice_of(id).fallback).unwrap();
+        others.for_each(|worker| system.world.kill(worker));
+        sleep(Duration::from_secs(10)).await;
+        let mut loader = system.begin(0).await;
+        let grant = loader.bulk_grant(&accounts()).await.unwrap();
+        let writing = system.write_bulk(&grant, BulkAction::Insert, many(id..id + 1, 100));
+        let returning = async {
+            sleep(Duration::from_secs(2)).await;
+            system.start_worker(third).await;
+        };
+        assert_eq!(tokio::join!(writing, returning).0, Ok(1));
+        loader.rollback();
+    });
+}
