@@ -32,3 +32,7 @@ program. None gave wrong rows, and none that had been answered was refused.
 **Still open.** Rarer spellings, each of which needs a change of its own to the grammar, are in
 `tests/open_bugs/test_rare_spellings.py`. So are some invalid statements that we answer.
 Refusing those would make any stored view that has one unreadable.
+
+**Relatives.** `exists`, `trim` and `partition` are now names unless their usual sequel follows. A
+constant may stand in parentheses after `ESCAPE`, and as the count of `FETCH .. WITH TIES`. The case
+is the last in `tests/sql/spellings.slt`.

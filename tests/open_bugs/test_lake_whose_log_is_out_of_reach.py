@@ -1,16 +1,56 @@
 """Nothing tells a Delta Lake table from plain files, if the nodes may not look at its log."""
 
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import unquote
+
 import lab
 import pytest
 
+ROWS = "stock/day=1/part-0.csv"
+OBJECTS = {ROWS: b"1\n", f"stock/_delta_log/{0:020}.json": b"{}"}
+
+
+class Store(BaseHTTPRequestHandler):
+    """Allows only the requests for one partition."""
+
+    def do_GET(self):
+        path, _, prefix = unquote(self.path).partition("prefix=")
+        if prefix:
+            fields = "<ETag>t</ETag><Size>2</Size><LastModified>2024-01-01T00:00:00Z</LastModified>"
+            keys = [key for key in OBJECTS if key.startswith(prefix)]
+            entries = "".join(f"<Contents><Key>{key}</Key>{fields}</Contents>" for key in keys)
+            body = f"<R>{entries}</R>".encode()
+        else:
+            body = OBJECTS.get(path.removeprefix("/lake/"))
+        if "day=1" not in path + prefix:
+            return self.send_error(403)
+        if body is None:
+            return self.send_error(404)
+        self.send_response(206 if self.headers["Range"] else 200)
+        self.send_header("ETag", "t")
+        self.send_header("Content-Range", "bytes 0-1/2")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        return self.wfile.write(body if self.command == "GET" else b"")
+
+    do_HEAD = do_GET
+
+
+@pytest.fixture
+def store(monkeypatch):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Store) as server:
+        threading.Thread(target=server.serve_forever).start()
+        monkeypatch.setenv("AWS_ENDPOINT", f"http://127.0.0.1:{server.server_port}")
+        monkeypatch.setenv("AWS_ALLOW_HTTP", "true")
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+        yield "s3://lake/stock"
+        server.shutdown()
+
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_table_is_refused_although_its_log_is_a_link_that_leads_out(tmp_path):
-    table, log = tmp_path / "stock", tmp_path / "log"
-    (table / "day=1").mkdir(parents=True)
-    (table / "day=1/part-0.csv").write_text("1\n")
-    log.mkdir()
-    (table / "_delta_log").symlink_to(log)
-    with lab.System(workers=2, file_locations=table) as system, system.connect() as client:
+def test_a_table_is_refused_although_its_log_may_not_be_read(store):
+    with lab.System(workers=2, file_locations=store) as system, system.connect() as client:
         client.execute("CREATE TABLE t (n int)")
-        assert lab.outcome(client, f"COPY t FROM '{table}/day=1/' (FORMAT csv)") == "0A000"
+        assert lab.outcome(client, f"COPY t FROM '{store}/day=1/' (FORMAT csv)") == "0A000"

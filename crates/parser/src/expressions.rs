@@ -77,10 +77,8 @@ pub fn operand(parser: &mut Parser) -> Option<Parsed> {
                 Keyword::INTERVAL if *token(1) == Token::LParen && is_string(token(4)) => {
                     typed_string
                 }
-                // `sqlparser` would not have these for columns.
-                Keyword::EXISTS | Keyword::INTERVAL | Keyword::TRIM
-                    if !matches!(token(1), Token::LParen | Token::Period) =>
-                {
+                // `sqlparser` would not have it for a column.
+                Keyword::INTERVAL if !matches!(token(1), Token::LParen | Token::Period) => {
                     |parser: &mut Parser| parser.parse_identifier().map(Expr::Identifier)
                 }
                 Keyword::NoKeyword | Keyword::NAME if is_string(token(1)) => typed_string,

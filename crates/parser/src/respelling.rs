@@ -392,6 +392,15 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                     additions.push((start - 2, Token::make_keyword("LIMIT")));
                     dropped.extend([start - 2, start - 1, at + 1, at + 2]);
                 }
+                // These two take only a bare constant.
+                let counts_ties = word_before(start, 2) == Some(FETCH)
+                    && keyword(token(at + 3)) == Some(Keyword::TIES)
+                    && matches!(token(start + 1), Token::Number(..) | Token::Placeholder(_));
+                let is_escape = word_before(start, 1) == Some(Keyword::ESCAPE)
+                    && [start.wrapping_sub(2), start + 1].iter().all(|&it| is_string(token(it)));
+                if at == start + 2 && (counts_ties || is_escape) {
+                    dropped.extend([start, at]);
+                }
                 // Only a table's row has fields, so `(t).*` is `t.*`.
                 if at == start + 2
                     && keyword(token(start + 1)).is_some()

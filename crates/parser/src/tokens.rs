@@ -7,6 +7,7 @@ use understudy_budget::{catch_stop, or_unwind};
 use understudy_values::{Result, SqlError};
 
 use super::effort::Effort;
+use super::expressions::keyword;
 use super::grammar::Grammar;
 use super::respelling::respelled;
 use super::scanning::for_tokenizer;
@@ -35,7 +36,7 @@ impl<'t> Tokens<'t> {
         let truncated_names = super::names::truncate_names(&mut tokens);
         quote_qualified_names(&mut tokens);
         free_names(&mut tokens);
-        free_grouping_words(&mut tokens);
+        free_lone_words(&mut tokens);
         free_calls(&mut tokens);
         respell(&mut tokens);
         strengthen_row_locks(&mut tokens);
@@ -174,13 +175,17 @@ fn free_names(tokens: &mut [TokenWithSpan]) {
     }
 }
 
-/// `sqlparser` demands a list after these words in `GROUP BY`, where they may also name a column.
-fn free_grouping_words(tokens: &mut [TokenWithSpan]) {
+/// `sqlparser` demands what usually follows these words, although they may also be names.
+fn free_lone_words(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{BY, CUBE, EXISTS, PARTITION, ROLLUP, TRIM};
     for at in 0..tokens.len() {
-        if tokens.get(at + 1).is_none_or(|next| next.token != Token::LParen)
-            && let Token::Word(word) = &mut tokens[at].token
-            && matches!(word.keyword, Keyword::CUBE | Keyword::ROLLUP)
-        {
+        let next = tokens.get(at + 1).map_or(&Token::EOF, |next| &next.token);
+        let is_lone = match keyword(&tokens[at].token) {
+            Some(CUBE | EXISTS | ROLLUP | TRIM) => *next != Token::LParen,
+            Some(PARTITION) => keyword(next) != Some(BY),
+            _ => false,
+        };
+        if is_lone && let Token::Word(word) = &mut tokens[at].token {
             word.keyword = Keyword::NoKeyword;
         }
     }

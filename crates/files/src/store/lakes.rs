@@ -60,7 +60,8 @@ const FORMATS: [TableFormat; 3] = [
 impl TableFormat {
     /// Whether there are signs of a `log` that may not be listed.
     fn is_evident(&self, log: &Location, listing: &Listing) -> Result<bool> {
-        let exists = listing.possible_logs.contains(log) || unless_denied(log.is_folder())?;
+        // The folders above a file can be searched, so a name in one is denied only if it exists.
+        let exists = log.is_local() || listing.possible_logs.contains(log);
         let pattern = self.own_files.map(|it| it.replace(UUID.0, UUID.1));
         let pattern = pattern.map(|it| Pattern::new(&it).expect("the pattern is valid"));
         let table = log.parent();

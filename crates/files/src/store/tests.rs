@@ -189,6 +189,14 @@ fn the_files_of_a_table_in_a_lake_are_not_listed() {
 }
 
 #[test]
+fn a_log_counts_although_it_is_a_link_that_leads_out() {
+    let folders = Folders::with(&["in/day=1/a.parquet", "out/7.json"]);
+    folders.link("in/_delta_log", "out");
+    let error = folders.at("day=1/").files(|_| false).unwrap_err();
+    assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED);
+}
+
+#[test]
 fn only_one_export_may_move_its_files_into_a_folder() {
     let folders = Folders::with(&["in/_SUCCESS"]);
     for folder in [folders.at(""), bucket("exports", &[])("out/")] {

@@ -193,16 +193,16 @@ async fn a_table_in_a_lake_is_refused_although_its_log_may_not_be_listed() {
     let signs = [
         "young/_delta_log/00000000000000000000.json".to_owned(),
         "old/_delta_log/_last_checkpoint".to_owned(),
-        format!("hudi/data/day=1/{uuid}-0_1-27-34_20240131093000123.parquet"),
-        format!("iceberg/data/day=1/00000-4-{uuid}-00001.parquet"),
+        format!("hudi/data/today/{uuid}-0_1-27-34_20240131093000123.parquet"),
+        format!("iceberg/data/today/00000-4-{uuid}-00001.parquet"),
         "plain/metadata/notes".to_owned(),
     ];
-    store.lock().unwrap().listable = Some("day=1");
+    store.lock().unwrap().listable = Some("today");
     for sign in signs {
         let table = sign.split_once('/').unwrap().0.to_owned();
-        let keys = [sign, format!("{table}/data/day=1/part-00000-{uuid}-c000.csv")];
+        let keys = [sign, format!("{table}/data/today/part-00000-{uuid}-c000.csv")];
         store.lock().unwrap().objects.extend(keys.map(|key| (key, Bytes::from("0\n"))));
-        let load = format!("COPY t FROM 's3://lake/{table}/data/day=1/' (FORMAT csv)");
+        let load = format!("COPY t FROM 's3://lake/{table}/data/today/' (FORMAT csv)");
         if table == "plain" {
             rows(&client, &load).await;
         } else {

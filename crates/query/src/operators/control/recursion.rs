@@ -14,14 +14,16 @@ use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::unnest::UnnestExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 
 use crate::batches::{Batches, unshared};
 use crate::operators::joins::deduplicate::SeenRows;
-use crate::operators::{Operation, Plan, relabel, with_like_inputs};
+use crate::operators::{Apply, Operation, Plan, relabel, with_like_inputs};
 
 /// For a plan that is about to be run.
 pub(crate) fn with_own_recursion(plan: &Plan) -> Result<Plan> {
@@ -42,7 +44,11 @@ pub(crate) fn with_own_recursion(plan: &Plan) -> Result<Plan> {
 }
 
 fn gives_rounds(plan: &Plan) -> bool {
-    let streams = plan.is::<ProjectionExec>() || plan.is::<FilterExec>();
+    let streams = plan.is::<ProjectionExec>()
+        || plan.is::<FilterExec>()
+        || plan.is::<GlobalLimitExec>()
+        || plan.is::<UnnestExec>()
+        || Apply::of(plan).is_some();
     Recursion::of(plan).is_some() || streams && gives_rounds(plan.children()[0])
 }
 
