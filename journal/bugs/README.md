@@ -223,6 +223,8 @@ issues](../../docs/known-issues.md).
 | [A list lost the order of its rows when its grouping spilled](a-spilled-list-loses-its-order.md) |
 | [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
+| [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |
+| [A `RANGE` frame that ends before it starts was refused](reversed-range-is-refused.md) |
 | [Four functions differed from PostgreSQL on extreme values](corners-of-powers-paths-and-far-dates.md) |
 | [Rows were sent twice after damage to a temporary file](rows-are-sent-twice-after-damage.md) |
 | [Five valid forms were refused](some-rare-forms-are-refused.md) |

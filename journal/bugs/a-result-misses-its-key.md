@@ -28,4 +28,5 @@ expressions with PostgreSQL also showed the opposite mistake: our own cast of a 
 `real` was taken for a key, where PostgreSQL's operator takes both sizes.
 
 If one key calls an SQL function and another is that body written out, PostgreSQL takes whichever
-comes first in its plan. An expression of either now gets `0A000`.
+comes first in its plan. An expression of either now gets `0A000`. Such a call also has a label of
+its own, since two functions with one body had been taken for one key.

@@ -23,7 +23,7 @@ def client():
         "SELECT 1 FROM t JOIN t u JOIN t v ON true ON true NATURAL JOIN (SELECT 1 AS b) w",
         "SELECT a end FROM t",
         "SELECT 'a' LIKE ANY ((SELECT 'a'))",
-        "SELECT count(*) OVER (ORDER BY a RANGE BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t",
+        "SELECT count(*) OVER (ORDER BY a::real RANGE BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t",
     ],
 )
 def test_a_valid_statement_is_answered(client, statement):

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use understudy_values::SqlError;
 
-use crate::ast::{BinaryOperator, Expr, LimitClause, Query, SetExpr, VisitorMut};
+use crate::ast::{BinaryOperator, Expr, Query, VisitorMut};
 
 pub struct Refusal;
 
@@ -33,33 +33,13 @@ impl VisitorMut for Refusal {
 
     /// A query in parentheses is the same query, and so cannot be given a clause that it has.
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
-        let mut body = &*query.body;
-        while let SetExpr::Query(inner) = body {
-            if let Some(name) = clauses(query).find(|&own| clauses(inner).any(|it| it == own)) {
-                let message = format!("multiple {name} clauses not allowed");
-                return ControlFlow::Break(SqlError::syntax(message));
-            }
-            body = &inner.body;
-        }
-        ControlFlow::Continue(())
+        super::clauses::repeated(query).map_or(ControlFlow::Continue(()), |name| {
+            ControlFlow::Break(SqlError::syntax(format!("multiple {name} clauses not allowed")))
+        })
     }
 }
 
 fn compares(operator: &BinaryOperator) -> bool {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     matches!(operator, Eq | Gt | GtEq | Lt | LtEq | NotEq)
-}
-
-fn clauses(query: &Query) -> impl Iterator<Item = &'static str> {
-    let (has_limit, has_offset) = match &query.limit_clause {
-        Some(LimitClause::LimitOffset { limit, offset, .. }) => (limit.is_some(), offset.is_some()),
-        _ => (false, false),
-    };
-    let all = [
-        (query.order_by.is_some(), "ORDER BY"),
-        (has_offset, "OFFSET"),
-        (has_limit || query.fetch.is_some(), "LIMIT"),
-        (query.with.is_some(), "WITH"),
-    ];
-    all.into_iter().filter_map(|(is_present, name)| is_present.then_some(name))
 }

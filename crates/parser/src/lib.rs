@@ -4,6 +4,7 @@
 //! [`Tokens`]. Every tree that leaves this module is shallow enough for recursive code to walk,
 //! clone and drop.
 
+mod clauses;
 mod depth;
 mod effort;
 mod escapes;

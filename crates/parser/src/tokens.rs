@@ -11,7 +11,7 @@ use super::expressions::keyword;
 use super::grammar::Grammar;
 use super::respelling::respelled;
 use super::scanning::for_tokenizer;
-use super::{depth, invalid, precedence, references, reserved_words, with_position};
+use super::{clauses, depth, invalid, precedence, references, reserved_words, with_position};
 use crate::ast;
 
 /// The tokens of one text, which may hold several statements.
@@ -28,6 +28,7 @@ pub struct Tokens<'t> {
     may_be_deep: bool,
     may_be_misread: bool,
     may_misread_names: bool,
+    may_split_clauses: bool,
 }
 
 impl<'t> Tokens<'t> {
@@ -52,6 +53,8 @@ impl<'t> Tokens<'t> {
                 .iter()
                 .any(|it| matches!(&it.token, Token::Word(word) if word.keyword == keyword))
         };
+        let may_split_clauses =
+            [Keyword::FETCH, Keyword::LIMIT, Keyword::OFFSET].into_iter().any(has);
         let grammar = match (has(Keyword::NATURAL), has(Keyword::SYSTEM_TIME)) {
             (false, false) => &Grammar { nests_joins: true, reads_history: false },
             (false, true) => &Grammar { nests_joins: true, reads_history: true },
@@ -68,6 +71,7 @@ impl<'t> Tokens<'t> {
             may_be_deep,
             may_be_misread,
             may_misread_names,
+            may_split_clauses,
         })
     }
 
@@ -91,6 +95,9 @@ impl<'t> Tokens<'t> {
         }
         if !self.is_kept {
             tree.visit(&mut invalid::Refusal).break_value().map_or(Ok(()), Err)?;
+        }
+        if self.may_split_clauses {
+            let _ = tree.visit(&mut clauses::Repair);
         }
         Ok(tree)
     }

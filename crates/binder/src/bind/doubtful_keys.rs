@@ -12,7 +12,9 @@ use understudy_values::{Result, SqlError, SqlType};
 use super::calls::function_name;
 use super::casts::Coercion;
 use super::grouping::is_aggregate;
-use super::written_keys::{CAST, KEPT_WHOLE, MIXES_SIZES, spelling_of, split_label};
+use super::written_keys::{
+    CAST, KEPT_WHOLE, MIXES_SIZES, is_inlined, spelling_of, split_label, without_labels,
+};
 use super::{Binder, Typed};
 
 /// Like an operator, these cast an argument only to the type of another or of their result.
@@ -93,16 +95,19 @@ impl Binder<'_> {
     pub(super) fn refuse_doubtful_keys(&mut self, keys: &[Typed], exprs: &[Expr]) -> Result<()> {
         let is_leaf = |it: &Expr| is_aggregate(it) || keys.iter().any(|key| key.expr == *it);
         let operands = nodes::find_all(exprs.iter().filter(|it| !is_leaf(it)), is_leaf);
-        for bare in keys.iter().filter(|key| split_label(&key.expr).is_none()) {
+        for call in keys.iter().map(|key| &key.expr).filter(|it| is_inlined(it)) {
+            for other in keys.iter().map(|key| &key.expr).filter(|&it| it != call) {
+                if (operands.contains(call) || operands.contains(other))
+                    && without_labels(call)? == without_labels(other)?
+                {
+                    return Err(refusal("a value", "as a function's call and otherwise"));
+                }
+            }
+        }
+        for bare in keys.iter().filter(|key| key.expr.try_as_col().is_some()) {
             for other in keys {
                 let Some((value, label)) = split_label(&other.expr) else { continue };
-                let is_used = operands.contains(&bare.expr);
-                if bare.expr.try_as_col().is_none() {
-                    // Only the call of a function in SQL has no label.
-                    if bare.expr == *value && (is_used || operands.contains(&other.expr)) {
-                        return Err(refusal("a value", "as a function's call and written out"));
-                    }
-                } else if is_used
+                if operands.contains(&bare.expr)
                     && label[0] == text(CAST)
                     && !matches!(bare.sql_type, SqlType::Varchar(_) | SqlType::Text)
                     && other.sql_type != bare.sql_type

@@ -51,6 +51,17 @@ pub struct Window {
 
 impl Window {
     pub fn over(&self, function: WindowFunctionDefinition, arguments: Vec<Expr>) -> Expr {
+        if self.is_reversed_range() {
+            let [start, end] = [const { WindowFrameBound::CurrentRow }; 2];
+            let frame = WindowFrame::new_bounds(WindowFrameUnits::Groups, start, end);
+            let of_peers =
+                Window { frame, ..self.clone() }.call(function.clone(), arguments.clone());
+            let is_null = self.order[0].expr.clone().is_null();
+            return nodes::case(
+                vec![(is_null, of_peers)],
+                self.clone().emptied().call(function, arguments),
+            );
+        }
         let Some(ends_at_peers) = self.ends_at_peers() else {
             return self.call(function, arguments);
         };
@@ -58,6 +69,31 @@ impl Window {
         let frame = WindowFrame::new_bounds(WindowFrameUnits::Range, start, end);
         let to_peers = Window { frame, ..self.clone() }.call(function.clone(), arguments.clone());
         nodes::case(vec![(ends_at_peers, to_peers)], self.call(function, arguments))
+    }
+
+    /// DataFusion refuses a frame that ends before it starts, so it gets another empty one.
+    fn emptied(self) -> Window {
+        let [start, end] = [const { WindowFrameBound::CurrentRow }; 2];
+        let frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end);
+        Window { frame, exclusion: Some(Exclusion::CurrentRow), ..self }
+    }
+
+    /// Whether it is a `RANGE` that ends before it starts, for every key but null.
+    fn is_reversed_range(&self) -> bool {
+        use ScalarValue::{Decimal128, IntervalMonthDayNano};
+        use WindowFrameBound::{Following, Preceding};
+        let ((Preceding(far), Preceding(near)) | (Following(near), Following(far))) =
+            (&self.frame.start_bound, &self.frame.end_bound)
+        else {
+            return false;
+        };
+        match (near, far) {
+            (Decimal128(Some(near), ..), Decimal128(Some(far), ..)) => near > far,
+            (IntervalMonthDayNano(Some(near)), IntervalMonthDayNano(Some(far))) => {
+                near > far && near.days >= far.days && near.nanoseconds >= far.nanoseconds
+            }
+            _ => false,
+        }
     }
 
     /// For a `RANGE` that ends before its row: the test for a key that the offset does not move, as
@@ -231,7 +267,6 @@ impl Binder<'_> {
             self.frame_bound(&start, key_type)?,
             self.frame_bound(&end, key_type)?,
         );
-        // DataFusion refuses a frame that ends before it starts, so it gets another empty one.
         let is_empty = match (&frame.start_bound, &frame.end_bound) {
             (WindowFrameBound::Preceding(far), WindowFrameBound::Preceding(near))
             | (WindowFrameBound::Following(near), WindowFrameBound::Following(far)) => {
@@ -239,12 +274,8 @@ impl Binder<'_> {
             }
             _ => false,
         };
-        if is_empty {
-            let [start, end] = [const { WindowFrameBound::CurrentRow }; 2];
-            let frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end);
-            return Ok(Window { partition, order, frame, exclusion: Some(Exclusion::CurrentRow) });
-        }
-        Ok(Window { partition, order, frame, exclusion })
+        let window = Window { partition, order, frame, exclusion };
+        Ok(if is_empty { window.emptied() } else { window })
     }
 
     /// The sort key in a type that DataFusion can add an offset to, and the key's own type.

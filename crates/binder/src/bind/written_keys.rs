@@ -28,6 +28,8 @@ use super::{Binder, Typed};
 /// An implicit cast or a half of `BETWEEN` is.
 pub const KEPT_WHOLE: &str = "case distinct nullif coalesce greatest least concat concat_ws format";
 pub const CAST: &str = "::";
+/// Begins the spelling of a call of a function in SQL.
+const INLINED: &str = "inlined ";
 /// PostgreSQL has these for integers of any two sizes, and likewise for floats.
 pub const MIXES_SIZES: &str = "+ - * / = <> < <= > >= AND OR ANY ALL";
 /// With one argument, each of these functions is the cast to its type.
@@ -139,7 +141,14 @@ pub fn split_label(part: &Expr) -> Option<(&Expr, &[Expr])> {
     call.args.split_first().filter(|(_, label)| call.name() == "unchanged" && label.len() == 2)
 }
 
-fn without_labels(expr: &Expr) -> Result<Expr> {
+/// Whether it is labelled as the call of a function in SQL. PostgreSQL, too, puts the body in place
+/// of the call before it matches keys, so any spelling of that body can match.
+pub fn is_inlined(part: &Expr) -> bool {
+    let spelling = split_label(part).and_then(|(_, label)| label[0].as_literal()?.try_as_str()?);
+    spelling.is_some_and(|it| it.starts_with(INLINED))
+}
+
+pub fn without_labels(expr: &Expr) -> Result<Expr> {
     nodes::replace(expr.clone(), |part| {
         split_label(part).map(|it| without_labels(it.0)).transpose()
     })
@@ -190,8 +199,12 @@ fn with_keys(part: Expr, keys: &[Key], form: Option<&Expr>) -> Result<Expr> {
     let (value, form) = match (split_label(&part), alike, &part) {
         _ if is_key(&whole) => return Ok(whole),
         (_, _, Expr::AggregateFunction(call)) if call.func.name() != "grouping" => return Ok(bare),
-        (None, Some(key), _) if !is_only_ours(key) => return Ok(key.labelled.clone()),
-        (Some(_), Some(key), _) if *key.labelled == bare => return Ok(bare),
+        (label, Some(key), _) if is_inlined(&part) || (label.is_none() && !is_only_ours(key)) => {
+            return Ok(key.labelled.clone());
+        }
+        (Some(_), Some(key), _) if *key.labelled == bare || is_inlined(key.labelled) => {
+            return Ok(key.labelled.clone());
+        }
         (None, ..) => (part.clone(), form),
         (Some((value, label)), ..) => (value.clone(), label.first()),
     };
@@ -260,15 +273,15 @@ impl Binder<'_> {
             return bind(self);
         }
         let bound = self.noting_types(form, bind)?;
-        let Some(spelling) = spelling_of(form) else { return Ok(bound) };
+        let Some(mut spelling) = spelling_of(form) else { return Ok(bound) };
+        if matches!(form, ast::Expr::Function(call) if self.has_namesake(call)?) {
+            spelling.insert_str(0, INLINED);
+        }
         let label = [text(spelling.as_str()), text(bound.sql_type.to_string())];
         let has_type = split_label(&bound.expr).is_some_and(|(_, inner)| inner[1] == label[1])
             || self.scope().columns.iter().any(|column| column.value() == bound);
         let is_idle_cast = has_type && spelling == CAST;
-        // PostgreSQL, too, puts a function's body in place of its call before it matches keys.
-        let is_inlined = matches!(form, ast::Expr::Function(call) if self.has_namesake(call)?);
         if is_idle_cast
-            || is_inlined
             || !bound.expr.any_column_refs()
             || super::volatility::is_plan_step(&bound.expr)
         {
