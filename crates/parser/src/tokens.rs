@@ -7,10 +7,11 @@ use understudy_budget::{catch_stop, or_unwind};
 use understudy_values::{Result, SqlError};
 
 use super::effort::Effort;
+use super::expressions::keyword;
 use super::grammar::Grammar;
 use super::respelling::respelled;
 use super::scanning::for_tokenizer;
-use super::{depth, invalid, precedence, references, reserved_words, with_position};
+use super::{clauses, depth, invalid, precedence, references, reserved_words, with_position};
 use crate::ast;
 
 /// The tokens of one text, which may hold several statements.
@@ -27,6 +28,7 @@ pub struct Tokens<'t> {
     may_be_deep: bool,
     may_be_misread: bool,
     may_misread_names: bool,
+    may_split_clauses: bool,
 }
 
 impl<'t> Tokens<'t> {
@@ -35,7 +37,7 @@ impl<'t> Tokens<'t> {
         let truncated_names = super::names::truncate_names(&mut tokens);
         quote_qualified_names(&mut tokens);
         free_names(&mut tokens);
-        free_grouping_words(&mut tokens);
+        free_lone_words(&mut tokens);
         free_calls(&mut tokens);
         respell(&mut tokens);
         strengthen_row_locks(&mut tokens);
@@ -51,6 +53,8 @@ impl<'t> Tokens<'t> {
                 .iter()
                 .any(|it| matches!(&it.token, Token::Word(word) if word.keyword == keyword))
         };
+        let may_split_clauses =
+            [Keyword::FETCH, Keyword::LIMIT, Keyword::OFFSET].into_iter().any(has);
         let grammar = match (has(Keyword::NATURAL), has(Keyword::SYSTEM_TIME)) {
             (false, false) => &Grammar { nests_joins: true, reads_history: false },
             (false, true) => &Grammar { nests_joins: true, reads_history: true },
@@ -67,6 +71,7 @@ impl<'t> Tokens<'t> {
             may_be_deep,
             may_be_misread,
             may_misread_names,
+            may_split_clauses,
         })
     }
 
@@ -90,6 +95,9 @@ impl<'t> Tokens<'t> {
         }
         if !self.is_kept {
             tree.visit(&mut invalid::Refusal).break_value().map_or(Ok(()), Err)?;
+        }
+        if self.may_split_clauses {
+            let _ = tree.visit(&mut clauses::Repair);
         }
         Ok(tree)
     }
@@ -174,13 +182,17 @@ fn free_names(tokens: &mut [TokenWithSpan]) {
     }
 }
 
-/// `sqlparser` demands a list after these words in `GROUP BY`, where they may also name a column.
-fn free_grouping_words(tokens: &mut [TokenWithSpan]) {
+/// `sqlparser` demands what usually follows these words, although they may also be names.
+fn free_lone_words(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{BY, CUBE, EXISTS, PARTITION, ROLLUP, TRIM};
     for at in 0..tokens.len() {
-        if tokens.get(at + 1).is_none_or(|next| next.token != Token::LParen)
-            && let Token::Word(word) = &mut tokens[at].token
-            && matches!(word.keyword, Keyword::CUBE | Keyword::ROLLUP)
-        {
+        let next = tokens.get(at + 1).map_or(&Token::EOF, |next| &next.token);
+        let is_lone = match keyword(&tokens[at].token) {
+            Some(CUBE | EXISTS | ROLLUP | TRIM) => *next != Token::LParen,
+            Some(PARTITION) => keyword(next) != Some(BY),
+            _ => false,
+        };
+        if is_lone && let Token::Word(word) = &mut tokens[at].token {
             word.keyword = Keyword::NoKeyword;
         }
     }
