@@ -7,6 +7,7 @@
 | With two descriptors to spare, three of four workers halted within 15 s of loads. | Syncing a directory must open it, and that failure passed for a failed sync. | The node then syncs its whole file system, through the descriptor that holds its lock. |
 | Three of five starved members halted, and the majority was gone. | Any failure to rewrite the log was final. | A member waits for a descriptor, as it would for a slow disk. |
 | A shuffle spun until it was cancelled, in half of the attempts. | The starved worker kept a reading task. It could call no producer, and had the healthy ones replaced for ever. | A reader that loses a fourth run of one task reports itself as lost. |
+| A node that was starved at its first use of a store could never use one. A second review found this. | Starting the store's runtime panicked, and poisoned its cell. | That fails with `53000`, and is tried again. |
 | A load, an export or a backup got `58030` at once. | The error was final. | It is `53000`, as in PostgreSQL, and the task goes to another worker. |
 
 Reading the first found one more. A new directory whose parent could not be opened was left

@@ -9,8 +9,15 @@ session's next query, or its next whole block, lacked that commit, however much 
 snapshot for the catalog, and its implicit transaction stayed open. PostgreSQL does the same at
 `serializable`, but not at its default level.
 
-**Fix.** A `Flush` ends an implicit transaction in which nothing has been bound.
+**Fix.** A `Flush` ends an implicit transaction that has only prepared named statements. After an
+unnamed one the next message ends it, unless that is a `Parse` or a `Bind` and the statement's
+definitions have changed. PostgreSQL would have kept such a change waiting.
 
 **Test.** The script for asyncpg in `tests/clients`. It used to have only one writer.
 
 **Cost.** The first run of such a statement takes one more timestamp.
+
+**What failed.** At first every such `Flush` ended the transaction. A review of that fix, by a
+model, got `id=500, price=1` for `id=1, price=500`. Without its cache, asyncpg parses a query again
+after the `Flush`, and decodes the rows by the first description. The script now rebuilds a table
+beside such a reader.

@@ -32,6 +32,20 @@ async def main():
     await other.execute("INSERT INTO delivery VALUES (1)")
     async with connection.transaction():
         assert await connection.fetchval("SELECT count(*) FROM delivery") == 1
+
+    # Without its cache it parses a query twice, and decodes the rows by the first description.
+    uncached = await asyncpg.connect(URL, statement_cache_size=0)
+    await other.execute("CREATE TABLE offer AS SELECT 1 AS id, 500 AS price")
+
+    async def rebuild():
+        for columns in ["500 AS price, 1 AS id", "1 AS id, 500 AS price"] * 15:
+            await other.execute(f"DROP TABLE offer; CREATE TABLE offer AS SELECT {columns}")
+
+    rebuilding = asyncio.create_task(rebuild())
+    while not rebuilding.done():
+        assert dict(await uncached.fetchrow("SELECT * FROM offer")) == {"id": 1, "price": 500}
+    await rebuilding
+    await uncached.close()
     await other.close()
 
     statement = await connection.prepare("SELECT name, price FROM item WHERE id = $1")

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -34,15 +34,13 @@ use crate::Location;
 const WANTED_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const SAMPLES_AT_ONCE: usize = 16;
 
-pub(super) static CONNECTIONS: LazyLock<Runtime> = LazyLock::new(|| {
-    // `reqwest` is built without ciphers of its own, and uses the ones that the process installs.
-    #[expect(deprecated, reason = "`ring` is the provider that the server is built with")]
-    let provider = rustls::crypto::ring::default_provider();
-    _ = provider.install_default();
-    ThreadKind::ObjectStore.runtime(2, None, || ()).expect("threads can be started")
-});
+static CONNECTIONS: OnceLock<Runtime> = OnceLock::new();
 
 static BUCKETS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
+
+pub(super) fn connections() -> &'static Runtime {
+    CONNECTIONS.get().expect("every request is for an object, and the first starts the runtime")
+}
 
 /// A key, and the store of its bucket.
 pub struct Object {
@@ -53,9 +51,17 @@ pub struct Object {
 
 impl Object {
     pub fn at(location: &Location) -> Result<Object> {
-        let _entered = CONNECTIONS.enter();
         let bucket = location.bucket.as_ref().expect("the location is in a store");
         let mut buckets = BUCKETS.lock();
+        if CONNECTIONS.get().is_none() {
+            // `reqwest` is built without ciphers of its own, and uses those of the process.
+            #[expect(deprecated, reason = "`ring` is the provider that the server is built with")]
+            let provider = rustls::crypto::ring::default_provider();
+            _ = provider.install_default();
+            let started = ThreadKind::ObjectStore.runtime(2, None, || ());
+            _ = CONNECTIONS.set(started.map_err(|error| super::local::failure(location, error))?);
+        }
+        let _entered = connections().enter();
         if !buckets.contains_key(bucket) {
             let builder = AmazonS3Builder::from_env().with_http_connector(PatientConnector);
             // The library must not begin again once that connector has given up.
@@ -125,7 +131,7 @@ impl Object {
 /// steps, so none is begun or repeated once a statement's client has been told that it failed.
 fn while_wanted<T>(requests: impl Future<Output = T>) -> Result<T> {
     let (budget, mut requests) = (Budget::current(), pin!(requests));
-    CONNECTIONS.block_on(async {
+    connections().block_on(async {
         let mut checks = tokio::time::interval(WANTED_CHECK_PERIOD);
         let step = |context: &mut std::task::Context| {
             if budget.as_ref().is_some_and(Budget::is_abandoned) {
@@ -147,6 +153,9 @@ pub fn samples(folders: &[Location], most: usize) -> Result<Vec<Result<Option<Ve
         Ok((!names.is_empty()).then_some(names))
     };
     let folders = folders.iter().map(Object::at).collect::<Result<Vec<_>>>()?;
+    if folders.is_empty() {
+        return Ok(Vec::new());
+    }
     while_wanted(stream::iter(folders).map(sample).buffered(SAMPLES_AT_ONCE).collect())
 }
 

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use understudy_values::{Result, SqlState};
 
 use super::patience::Precondition;
-use super::s3::{CONNECTIONS, Object};
+use super::s3::{Object, connections};
 
 /// An object has at most 10,000 parts, so this allows files of 160 GB.
 const PART_BYTES: usize = 16 << 20;
@@ -85,7 +85,7 @@ impl Upload {
             none => none.insert(object.wait(object.store.put_multipart(&object.key))?),
         };
         let sending = parts.put_part(std::mem::take(&mut self.unsent).freeze());
-        self.in_flight.spawn_on(sending, CONNECTIONS.handle());
+        self.in_flight.spawn_on(sending, connections().handle());
         Ok(())
     }
 
@@ -115,7 +115,7 @@ impl Drop for Upload {
     fn drop(&mut self) {
         if let Some(mut parts) = self.parts.take() {
             let mut in_flight = std::mem::take(&mut self.in_flight);
-            CONNECTIONS.spawn(async move {
+            connections().spawn(async move {
                 in_flight.shutdown().await;
                 parts.abort().await
             });

@@ -1,6 +1,7 @@
 //! One client's conversation: which messages are expected now, and what an error does.
 
 mod extended;
+mod preparation;
 mod results;
 mod simple;
 
@@ -18,6 +19,7 @@ use understudy_sql::{MessageTurn, Parsed, Session, TransactionStatus};
 use understudy_values::{SqlError, SqlState};
 
 use self::extended::Portal;
+use self::preparation::Preparation;
 use crate::failures::{self, Excerpt};
 use crate::inbox::{Inbox, Unreadable, has_hung_up, violation};
 use crate::outbox::Outbox;
@@ -35,8 +37,7 @@ pub struct Connection<'o> {
     pub outbox: &'o mut Outbox,
     pub portals: HashMap<String, Portal>,
     pub expecting: Expecting,
-    /// Whether a statement has been bound since the last `ReadyForQuery`.
-    pub has_bound: bool,
+    preparation: Preparation,
     /// What is left of the simple query being run; `None` in the extended protocol.
     pub script: Option<VecDeque<Parsed>>,
     user: &'o str,
@@ -81,7 +82,7 @@ pub async fn converse(
             outbox: &mut outbox,
             portals,
             expecting: Expecting::Anything,
-            has_bound: false,
+            preparation: Preparation::Named,
             script: None,
             user: &user,
             current: Excerpt::default(),
@@ -230,6 +231,9 @@ impl Connection<'_> {
     }
 
     async fn dispatch(&mut self, message: Message) -> Result {
+        if self.expecting == Expecting::Anything {
+            self.preparation.before(&message, &mut self.session).await?;
+        }
         match (self.expecting, message) {
             (Expecting::CopyData, Message::CopyData(chunk)) => {
                 Ok(self.session.copy_data(chunk.data).await?)
@@ -250,19 +254,11 @@ impl Connection<'_> {
             (Expecting::Sync, _) => Ok(()),
             (_, Message::Query(query)) => self.simple_query(&query.query).await,
             (_, Message::Parse(parse)) => self.parse(parse).await,
-            (_, Message::Bind(bind)) => {
-                self.has_bound = true;
-                self.bind(bind).await
-            }
+            (_, Message::Bind(bind)) => self.bind(bind).await,
             (_, Message::Describe(describe)) => self.describe(describe),
             (_, Message::Execute(execute)) => self.execute(execute).await,
             (_, Message::Close(close)) => self.close(close),
             (_, Message::Flush(_)) => {
-                // Drivers end a mere preparation in this way. Whatever they send next, however much
-                // later, must not read at its snapshot.
-                if !self.has_bound {
-                    self.session.sync().await?;
-                }
                 // No statement is running, but the request keeps its locks. So if the client does
                 // not read, the wait gets a timeout of its own.
                 self.session.await_client();
@@ -296,7 +292,7 @@ impl Connection<'_> {
     }
 
     pub async fn ready(&mut self) -> Result {
-        (self.expecting, self.has_bound) = (Expecting::Anything, false);
+        (self.expecting, self.preparation) = (Expecting::Anything, Preparation::Named);
         (self.current, self.turn) = (Excerpt::default(), None);
         self.put_notices()?;
         for (name, value) in self.session.take_parameter_changes() {

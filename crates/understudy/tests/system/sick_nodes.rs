@@ -11,7 +11,7 @@ use crate::support::{System, eventually, rows, until};
 
 /// Gives the limit that the process had.
 #[allow(unsafe_code)]
-fn limit_descriptors(process: i32, most: u64) -> u64 {
+pub fn limit_descriptors(process: i32, most: u64) -> u64 {
     let mut old = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     // SAFETY: the kernel reads one limit and writes the other, and both outlive the calls.
     unsafe {
@@ -58,7 +58,7 @@ async fn the_rows_of_a_last_copy_without_file_descriptors_are_refused_until_it_h
     rows(&client, update).await;
 }
 
-fn process_of(system: &System, node: &str) -> i32 {
+pub fn process_of(system: &System, node: &str) -> i32 {
     system.node(node)["pid"].as_i64().unwrap() as i32
 }
 

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tokio_postgres::{Client, NoTls};
 
+use crate::sick_nodes::{limit_descriptors, process_of};
 use crate::support::{System, eventually, refusal, rows};
 
 /// Its rows take two parts of an upload.
@@ -278,4 +279,16 @@ async fn a_store_that_takes_no_preconditions_takes_an_export() {
     rows(&client, "COPY (SELECT 'new') TO 's3://lake/report'").await;
     let store = store.lock().unwrap();
     assert_eq!((&store.objects["report"][..], store.faults.len()), (&b"new\n"[..], 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_had_no_descriptors_at_its_first_use_of_a_store_uses_it_later() {
+    let (system, client, store) = with_store(&[]).await;
+    let (gateway, export) =
+        (process_of(&system, "gateway-0"), "COPY (SELECT 1) TO 's3://lake/one'");
+    let usual = limit_descriptors(gateway, 3);
+    assert_eq!(refusal(&client, export).await.0, "53000");
+    limit_descriptors(gateway, usual);
+    rows(&client, export).await;
+    assert_eq!(store.lock().unwrap().objects["one"], "1\n");
 }
