@@ -653,3 +653,19 @@ waits ignored, a development build passed `workers`, `healed`, `resized` and `se
 So had `f36f0364` passed `healed`, `series` and `storm-three`, with seed 11001 on a busy machine.
 The user's check of an upgrade found no difference in 117 comparisons, from either `c70c74a5` or
 `1edc6bb1`.
+
+### At `5ecab4d9`
+
+A release build ran with seed 12001 and `--pace 0.4`, one scenario at a time on six cores of a very
+busy machine. **Waits were ignored.** These 40 broke nothing: `replace`, `salvage`, `foreign`,
+`damage`, `exhausted`, `rot`, `full-disk`, `bad-disk`, `hung-disk`, `two-down`, `planned`, `secure`,
+`clocks`, `past`, `racks`, `resized-source`, `resized-destination`, `resized-peer`,
+`resized-everything`, `narrow`, `bad-switch`, `resets`, `stutter`, `lossy-in-turn`, `storm-tight`,
+`storm-pairs`, `one-way`, `one-port`, `large-packets`, `detour`, `partial`, `two-workers`,
+`past-budget`, `undo`, `backup`, `tallies`, `redo`, `requests`, `gateways`, `long-partitions`. Of
+314,002 transactions, 287,135 committed and 608 were left in doubt.
+
+An independent review, by a model, made 18 runs of its own, with 318,293 transactions and no wrong
+answer. **One run of `resets` broke P35:** a read `AS OF` a time within a fill got `72000`. That
+refusal is [an open bug](bugs/past-shows-a-sale-without-its-fill.md), so the check does not excuse
+it.

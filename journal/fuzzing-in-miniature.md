@@ -52,3 +52,15 @@ times. None differed. PostgreSQL refused 203 and we refused 93, and 8 had anothe
 
 A round of reports is allowed no excuse at all. Elsewhere, a bug that is rarer than its kind's
 margin still passes, so read the excuses of a long run, which `--verbose` prints.
+
+## Later runs
+
+None of these had an unexplained difference. All were on four workers, with release builds.
+
+| commit | seed | flags | statements | kills | our `0A000` | other excuses, but for PostgreSQL's `0A000` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `5ecab4d9` | 21001 | `--miniature --kill` | 31,167 | 289 | 105 | 7 |
+| `5ecab4d9` | 21002 | none | 30,364 | 0 | 139 | 32 |
+
+The one error of ours alone was `22001` for an `UPDATE` of no rows, whose new value, a `to_char` of
+constants, did not fit.
