@@ -10,8 +10,8 @@ snapshot for the catalog, and its implicit transaction stayed open. PostgreSQL d
 `serializable`, but not at its default level.
 
 **Fix.** A `Flush` ends an implicit transaction that has only prepared named statements. After an
-unnamed one the next message ends it, unless that is a `Parse` or a `Bind` and the statement's
-definitions have changed. PostgreSQL would have kept such a change waiting.
+unnamed one the next request ends it, unless that runs the very statement without asking for a new
+description. Such a request counts as having begun at its first `Parse`.
 
 **Test.** The script for asyncpg in `tests/clients`. It used to have only one writer.
 
@@ -21,3 +21,6 @@ definitions have changed. PostgreSQL would have kept such a change waiting.
 model, got `id=500, price=1` for `id=1, price=500`. Without its cache, asyncpg parses a query again
 after the `Flush`, and decodes the rows by the first description. The script now rebuilds a table
 beside such a reader.
+
+The second attempt renewed the snapshot only if the statement's definitions were unchanged. But the
+new snapshot was later than that check, and another review got 247 swapped rows in 4,810.

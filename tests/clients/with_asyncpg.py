@@ -45,6 +45,13 @@ async def main():
     while not rebuilding.done():
         assert dict(await uncached.fetchrow("SELECT * FROM offer")) == {"id": 1, "price": 500}
     await rebuilding
+
+    # Nor does a query that the driver gives up after its preparation fix a snapshot.
+    deliveries = "SELECT count(*) FROM delivery WHERE id > $1"
+    [refusal] = await asyncio.gather(uncached.fetchval(deliveries, "none"), return_exceptions=True)
+    assert isinstance(refusal, asyncpg.DataError)
+    await other.execute("INSERT INTO delivery VALUES (2)")
+    assert await uncached.fetchval(deliveries, 0) == 2
     await uncached.close()
     await other.close()
 

@@ -48,6 +48,11 @@ impl Inbox {
         self.buffer.starts_with(b"S\0\0\0\x04")
     }
 
+    /// Likewise for `Describe`.
+    pub fn has_describe_next(&self) -> bool {
+        self.buffer.starts_with(b"D")
+    }
+
     /// Waits for a client that has logged in to begin its next message.
     pub async fn next_request_length(&mut self) -> Result<usize> {
         self.next_length(Stage::LoggedIn).await

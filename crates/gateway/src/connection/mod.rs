@@ -49,6 +49,8 @@ pub struct Connection<'o> {
     turn: Option<MessageTurn>,
     /// Whether `Sync` is known to follow the message that is being handled.
     is_sync_next: bool,
+    /// Likewise for `Describe`.
+    is_describe_next: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,6 +91,7 @@ pub async fn converse(
             excerpts: HashMap::new(),
             turn: None,
             is_sync_next: false,
+            is_describe_next: false,
         };
         let running = Box::pin(connection.run(&mut inbox, descriptor));
         let mut ended = tokio::select! {
@@ -162,6 +165,7 @@ impl Connection<'_> {
                 return Ok(());
             }
             self.is_sync_next = inbox.has_sync_next();
+            self.is_describe_next = inbox.has_describe_next();
             {
                 // The future takes tens of kilobytes, and each wrapper would copy them.
                 let handling = std::pin::pin!(self.handle(message));
@@ -231,8 +235,10 @@ impl Connection<'_> {
     }
 
     async fn dispatch(&mut self, message: Message) -> Result {
-        if self.expecting == Expecting::Anything {
-            self.preparation.before(&message, &mut self.session).await?;
+        if self.expecting == Expecting::Anything
+            && self.preparation.ends_before(&message, self.is_describe_next)
+        {
+            Box::pin(self.session.sync()).await?;
         }
         match (self.expecting, message) {
             (Expecting::CopyData, Message::CopyData(chunk)) => {

@@ -1,43 +1,64 @@
 //! Ends the implicit transaction of a client that has only prepared statements.
 //!
-//! Drivers end a preparation with `Flush`, and not with `Sync`. Whatever they send next, however
-//! much later, must not read at the snapshot that the `Parse` took.
+//! Drivers end a preparation with `Flush`, and not with `Sync`. Their next request, however much
+//! later, must not read at the snapshot that the `Parse` took.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use pgwire::messages::PgWireFrontendMessage as Message;
-use understudy_sql::Session;
-use understudy_values::Result;
 
 /// What the client has sent since the last `ReadyForQuery`.
 #[derive(Clone, Copy)]
 pub(super) enum Preparation {
     /// At most named statements. One of those is refused if its columns have changed.
     Named,
-    /// The unnamed statement. A driver may parse that again, and still decode its rows by the first
-    /// description, so the snapshot stays if a later one would describe it otherwise.
-    Unnamed,
-    UnnamedAndFlush,
+    /// The unnamed statement. A driver may parse that again to run it, and still decode its rows by
+    /// the first description. So that run is part of the same request, and keeps its snapshot.
+    Unnamed { text_hash: u64, is_flushed: bool },
     /// Something that runs a statement.
     Over,
 }
 
 impl Preparation {
-    pub async fn before(&mut self, message: &Message, session: &mut Session) -> Result<()> {
-        use Preparation::{Named, Over, Unnamed, UnnamedAndFlush};
-        let ends_transaction = match (*self, message) {
-            (Named, Message::Flush(_)) | (UnnamedAndFlush, Message::Query(_)) => true,
-            (UnnamedAndFlush, Message::Parse(_) | Message::Bind(_)) => {
-                Box::pin(session.may_renew_snapshot()).await
+    /// Notes a message, and returns whether the transaction must end before it is handled.
+    pub fn ends_before(&mut self, message: &Message, is_describe_next: bool) -> bool {
+        use Preparation::{Named, Over, Unnamed};
+        let ends = match (*self, message) {
+            (Named, Message::Flush(_)) | (Unnamed { is_flushed: true, .. }, Message::Query(_)) => {
+                true
+            }
+            (Unnamed { is_flushed: true, .. }, Message::Bind(bind)) => {
+                is_named(&bind.statement_name)
+            }
+            (Unnamed { is_flushed: true, text_hash }, Message::Parse(parse)) => {
+                is_describe_next || is_named(&parse.name) || hash(&parse.query) != text_hash
             }
             _ => false,
         };
         *self = match (*self, message) {
             (Over, _) | (_, Message::Bind(_) | Message::Query(_)) => Over,
-            (_, Message::Parse(parse)) if parse.name.as_ref().is_none_or(String::is_empty) => {
-                Unnamed
+            (_, Message::Parse(parse)) if !is_named(&parse.name) => {
+                Unnamed { text_hash: hash(&parse.query), is_flushed: false }
             }
-            (Unnamed, Message::Flush(_)) => UnnamedAndFlush,
-            (same, _) => same,
+            (Unnamed { text_hash, .. }, Message::Flush(_)) => {
+                Unnamed { text_hash, is_flushed: true }
+            }
+            (same, _) => {
+                if ends {
+                    Named
+                } else {
+                    same
+                }
+            }
         };
-        if ends_transaction { Box::pin(session.sync()).await } else { Ok(()) }
+        ends
     }
+}
+
+fn is_named(name: &Option<String>) -> bool {
+    name.as_ref().is_some_and(|name| !name.is_empty())
+}
+
+fn hash(text: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(text)
 }

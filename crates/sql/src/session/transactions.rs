@@ -129,13 +129,6 @@ impl Session {
         }
     }
 
-    /// Whether the transaction is implicit, and the definitions that it has used are still current.
-    pub async fn may_renew_snapshot(&mut self) -> bool {
-        let Some(open) = self.open.as_mut().filter(|open| !open.is_block) else { return false };
-        let now = self.services.council().timestamp().await;
-        now.is_ok_and(|now| open.transaction.check_catalog(now.timestamp).is_ok())
-    }
-
     /// The client is being told of an error: rolls back an implicit transaction, or fails an
     /// explicit one.
     pub async fn fail(&mut self) {

@@ -563,7 +563,7 @@ impl Transaction {
     }
 
     /// Fails if a catalog entry that the transaction relies on has changed by `upto`.
-    pub fn check_catalog(&self, upto: Timestamp) -> Result<()> {
+    pub(super) fn check_catalog(&self, upto: Timestamp) -> Result<()> {
         Ok(self.catalog.check_used(self.council(), &self.keys_of_mere_sources(), upto)?)
     }
 }
