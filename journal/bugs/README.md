@@ -221,7 +221,7 @@ issues](../../docs/known-issues.md).
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |
 | [A result missed the key of `GROUP BY` that it used](a-result-misses-its-key.md) |
 | [A list lost the order of its rows when its grouping spilled](a-spilled-list-loses-its-order.md) |
-| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) |
+| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (open) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
 | [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |
 | [A `RANGE` frame that ends before it starts was refused](reversed-range-is-refused.md) |

@@ -18,14 +18,14 @@ until it had a full batch. A filter of a recursion now passes each round on.
 **Cost.** A recursion without a condition that only `UNION` ends now has its subqueries run row by
 row.
 
-**A recursion with a join or a condition** may be endless too, as over a cycle in a graph. Its
-lateral subqueries are now run row by row if a limit, with no sort or grouping before it, may stop
-the query. So is a correlated subquery with such a limit, if the step reads no table and has no
-upper bound. A limit of a million rows or more beneath that one does not count as an end.
+**A recursion with a condition** may be endless too. If its step reads no table and has no upper
+bound, its lateral subqueries are run row by row when a limit may stop the query. And a limit of a
+million rows or more does not count as an end if it lies beneath another.
 
-**Still open.** Any other correlated recursion is joined. With every step that reads no table run
-row by row, one that ends at `n < 50` timed out after 4 s for 30,000 outer rows, in a development
-build. The walk of a hierarchy for each row of a large table would take hours.
+**Still open.** The same was tried for steps with a join, and for correlated recursions with a
+condition. An independent review, by a model, showed that a `LIMIT` then took a hierarchy of 100,000
+rows from 0.06 s to over 15 s, and a greatest common divisor for each row from 0.22 s to as much.
+Those are commoner than the hang, so both were undone.
 
 **What an independent review of the fix, by a model, found.** A recursion that its own `LIMIT` had
 ended was run again for each outer row: over 20 s, for 8 ms. It is joined again.

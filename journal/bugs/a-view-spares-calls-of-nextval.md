@@ -12,7 +12,7 @@ derived table.
 model, showed that a limit does not pass it. `LIMIT 2` over a view then drew 8,192 numbers, as it
 always had over a derived table, and so the fix was undone.
 
-**Fix.** Views take the step, and the gateway works out from the top of its plan how many rows each
+**The fix of derived tables.** The gateway works out from the top of its plan how many rows each
 node is asked for. A node that draws gets just those rows, or one at a time if a filter or the like
 lies between it and the limit. Moving the limit in the logical plan was rejected, since a reader's
 condition would then have followed it down, and spared calls.
@@ -25,5 +25,9 @@ function's rows now pass a sort if it has effects.
 
 **Test.** `tests/sql/draws_under_limits.slt`. No test had counted the draws beneath an outer limit.
 
-**Cost.** Rows are computed singly between a limit and a filter of drawn numbers. A sorted view that
-draws is sorted whole under a limit. A join still takes whole batches.
+**Cost.** Rows are computed singly between a limit and a filter of drawn numbers.
+
+**Views are still open.** They took the step once more. An independent review, by a model, showed
+that a join, a cursor or a sort of sorted rows still takes a whole batch, and so used up a sequence
+that the reader did not even select. That part was undone again. The cases are in
+`tests/open_bugs/test_rare_corners_of_queries.py`.

@@ -45,3 +45,19 @@ def test_a_list_beside_a_distinct_count_over_a_sorted_subquery_spills():
             " FROM (SELECT * FROM t ORDER BY k) s GROUP BY mod(k, 1000)"
         )
         assert lab.outcome(client, query) == [(400, 400)] * 1000
+
+
+@pytest.mark.parametrize(
+    ("query", "draws"),
+    [("SELECT count(*) FROM numbered", 20), ("SELECT z FROM numbered ORDER BY n LIMIT 2", 2)],
+)
+def test_a_number_is_drawn_for_just_the_rows_that_are_read(client, query, draws):
+    client.execute("DROP SEQUENCE IF EXISTS ticket CASCADE; CREATE SEQUENCE ticket")
+    client.execute("CREATE VIEW numbered AS SELECT n, nextval('ticket') z FROM t ORDER BY n")
+    client.execute(query)
+    assert lab.outcome(client, "SELECT nextval('ticket')") == [(draws + 1,)]
+
+
+def test_the_cast_of_a_windows_argument_is_no_key(client):
+    query = "SELECT sum(n) OVER () FROM t GROUP BY ROLLUP (n, n::bigint) LIMIT 1"
+    assert lab.outcome(client, query) == [(420,)]

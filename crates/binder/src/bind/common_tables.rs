@@ -178,8 +178,11 @@ impl Binder<'_> {
         let has_clauses = |query: &ast::Query| {
             query.with.is_some()
                 || query.order_by.is_some()
-                || query.limit_clause.is_some()
-                || query.fetch.is_some()
+                || super::limits::has_limit(query)
+                || !matches!(
+                    query.limit_clause,
+                    None | Some(ast::LimitClause::LimitOffset { offset: None, .. })
+                )
         };
         let mut query = &table.query;
         while let ast::SetExpr::Query(inner) = &*query.body

@@ -33,9 +33,16 @@ fn written_order(plan: &LogicalPlan) -> Vec<SortExpr> {
     keys
 }
 
+/// The parser reads `LIMIT ALL` as `LIMIT NULL`. Neither keeps a stored view from having a clause
+/// that a real limit would rule out.
+fn is_all(count: &ast::Expr) -> bool {
+    matches!(count, ast::Expr::Value(it) if it.value == ast::Value::Null)
+}
+
 pub fn has_limit(query: &ast::Query) -> bool {
     query.fetch.is_some()
-        || matches!(query.limit_clause, Some(ast::LimitClause::LimitOffset { limit: Some(_), .. }))
+        || matches!(&query.limit_clause,
+            Some(ast::LimitClause::LimitOffset { limit: Some(count), .. }) if !is_all(count))
 }
 
 /// The clauses of a query in parentheses are also those of the query around it, which cannot then
@@ -63,7 +70,7 @@ impl Binder<'_> {
             Some(other) => return Err(SqlError::unsupported(other.to_string().trim())),
         };
         let fetch = match (&query.fetch, limit) {
-            (Some(_), Some(_)) => {
+            (Some(_), Some(count)) if !is_all(count) => {
                 return Err(SqlError::syntax("multiple LIMIT clauses not allowed"));
             }
             (Some(fetch), _) if fetch.percent => {

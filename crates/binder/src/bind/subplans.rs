@@ -203,8 +203,6 @@ enum Recursion {
     Unconditional,
     /// Its step reads no table, and has no condition that looks like an upper bound.
     Counting,
-    /// It has `UNION ALL`, and so would go round any cycle in its tables.
-    Walking,
 }
 
 fn kind_of(query: &RecursiveQuery) -> Option<Recursion> {
@@ -219,39 +217,37 @@ fn kind_of(query: &RecursiveQuery) -> Option<Recursion> {
             TableScan(_) => return Some(kind),
             Projection(_) | SubqueryAlias(_) => {}
             Filter(it) if !nodes::contains(&it.predicate, is_bound) => kind = Recursion::Counting,
-            _ => return (!query.is_distinct).then_some(Recursion::Walking),
+            _ => return None,
         }
         step = step.inputs()[0];
     }
 }
 
 /// Whether it has a recursive query that perhaps only its reader can end. A join would wait for all
-/// its rows. One that could end by itself counts only if a limit may stop it, as one above the plan
-/// may if that `is_read_in_part`.
+/// its rows. One with a condition counts only if the plan `is_read_in_part`.
 pub fn has_endless_recursion(plan: &LogicalPlan, is_read_in_part: bool) -> bool {
-    has_recursion(plan, if is_read_in_part { Recursion::Walking } else { Recursion::Unconditional })
+    let sought = if is_read_in_part { Recursion::Counting } else { Recursion::Unconditional };
+    has_recursion(plan, (sought, is_read_in_part))
 }
 
 #[recursive::recursive]
-fn has_recursion(plan: &LogicalPlan, sought: Recursion) -> bool {
+fn has_recursion(plan: &LogicalPlan, (sought, is_limited): (Recursion, bool)) -> bool {
     use LogicalPlan::{Filter, Limit, Projection, RecursiveQuery, SubqueryAlias, Unnest};
-    let sought = match plan {
+    let beneath = match plan {
         RecursiveQuery(it) if kind_of(it).is_some_and(|kind| kind <= sought) => return true,
-        // It has ended them already, unless it is only a safeguard beneath another.
-        Limit(it) if it.fetch.is_some() && nodes::outer_references(plan).is_empty() => {
+        Limit(it) if it.fetch.is_some() => {
+            // An uncorrelated limit has ended them, unless it is only a safeguard beneath another.
             let is_huge = matches!(it.get_fetch_type(), Ok(FetchType::Literal(Some(HUGE_LIMIT..))));
-            if !is_huge || sought == Recursion::Unconditional {
+            if !(is_huge && is_limited) && nodes::outer_references(plan).is_empty() {
                 return false;
             }
-            sought
+            (sought, true)
         }
-        // Nothing bounds the outer rows, and a walk of a table for each could take hours.
-        Limit(it) if it.fetch.is_some() => sought.max(Recursion::Counting),
-        Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Unnest(_) => sought,
-        _ if Apply::of(plan).is_some() => sought,
-        _ => Recursion::Unconditional,
+        Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Unnest(_) => (sought, is_limited),
+        _ if Apply::of(plan).is_some() => (sought, is_limited),
+        _ => (Recursion::Unconditional, false),
     };
-    plan.inputs().into_iter().any(|input| has_recursion(input, sought))
+    plan.inputs().into_iter().any(|input| has_recursion(input, beneath))
 }
 
 /// Whether a join cannot carry the outer row's tag through this step.

@@ -10,7 +10,7 @@
 //! A node may be allowed to list only the folder that it loads. It then asks for the files that a
 //! log has under fixed names, and looks at the names of those that it is to load.
 
-use glob::Pattern;
+use glob::{MatchOptions, Pattern};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Listing, local, s3};
@@ -46,7 +46,7 @@ const FORMATS: [TableFormat; 3] = [
         log_folder: ".hoodie",
         is_log: |_| true,
         fixed_names: &["hoodie.properties"],
-        own_files: Some("**/{uuid}*_*-*-*_2[0-9][0-9][0-9][01]?[0-3]???????*.parquet"),
+        own_files: Some("**/{uuid}-[0-9]*_[0-9]*-[0-9]*-[0-9]*_2???[01]?[0-3]?[0-2]?????*.parquet"),
     },
     TableFormat {
         name: "an Iceberg",
@@ -65,9 +65,11 @@ impl TableFormat {
         let pattern = self.own_files.map(|it| it.replace(UUID.0, UUID.1));
         let pattern = pattern.map(|it| Pattern::new(&it).expect("the pattern is valid"));
         let table = log.parent();
+        let by_name = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
         let is_own = |file: &Location| {
             let path = || file.components[table.components.len()..].join("/");
-            file.is_within(&table) && pattern.as_ref().is_some_and(|it| it.matches(&path()))
+            file.is_within(&table)
+                && pattern.as_ref().is_some_and(|it| it.matches_with(&path(), by_name))
         };
         let mut is_evident =
             (exists && (self.is_log)(&[])) || listing.files.iter().any(|it| is_own(&it.location));

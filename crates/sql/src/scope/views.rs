@@ -241,8 +241,7 @@ impl Scope {
             hidden: false,
             precision,
         };
-        let rows = binder::with_all_effects_kept(planned.plan)?;
-        let plan = LogicalPlanBuilder::new(rows).project(named)?.build()?;
+        let plan = LogicalPlanBuilder::new(planned.plan).project(named)?.build()?;
         Ok((plan, view.columns.iter().zip(planned.precisions).map(column).collect()))
     }
 }

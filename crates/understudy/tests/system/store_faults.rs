@@ -195,7 +195,7 @@ async fn a_table_in_a_lake_is_refused_although_its_log_may_not_be_listed() {
         "old/_delta_log/_last_checkpoint".to_owned(),
         format!("hudi/data/today/{uuid}-0_1-27-34_20240131093000123.parquet"),
         format!("iceberg/data/today/00000-4-{uuid}-00001.parquet"),
-        "plain/metadata/notes".to_owned(),
+        format!("plain/data/today/{uuid}-0/sold_2024-01-31/all_20240131093000.parquet"),
     ];
     store.lock().unwrap().listable = Some("today");
     for sign in signs {
@@ -209,5 +209,5 @@ async fn a_table_in_a_lake_is_refused_although_its_log_may_not_be_listed() {
             assert_eq!(refusal(&client, &load).await.0, "0A000", "{table}");
         }
     }
-    assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["101"]);
+    assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["102"]);
 }
