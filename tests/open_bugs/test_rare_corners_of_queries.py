@@ -61,3 +61,8 @@ def test_a_number_is_drawn_for_just_the_rows_that_are_read(client, query, draws)
 def test_the_cast_of_a_windows_argument_is_no_key(client):
     query = "SELECT sum(n) OVER () FROM t GROUP BY ROLLUP (n, n::bigint) LIMIT 1"
     assert lab.outcome(client, query) == [(420,)]
+
+
+def test_distinct_on_heeds_an_order_outside_its_parentheses(client):
+    query = "(SELECT DISTINCT ON (b) * FROM (VALUES (0, 1), (0, 2)) v (b, a)) ORDER BY b, a "
+    assert [lab.outcome(client, query + way) for way in ("ASC", "DESC")] == [[(0, 1)], [(0, 2)]]
