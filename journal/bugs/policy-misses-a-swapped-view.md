@@ -23,3 +23,8 @@ views only in place.
 **Left as it was.** A view that the statement itself names is read by its last rules once it has
 been dropped, whatever takes its name, as a table is. Otherwise each change to a dbt model would
 fail the reports beside it. A `REVOKE` before the drop ends that.
+
+**Still open.** A review of the fix, by a model, found two more swaps. A name that finds nothing
+goes back to its meaning at the snapshot, and not to its last one. And a table's own policies are
+not compared with its successor's. No fix has been tried. The cases are in
+`test_swaps_beneath_a_policy.py`.

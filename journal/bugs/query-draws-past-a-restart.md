@@ -19,3 +19,7 @@ the sequence only while a batch was being computed.
 
 **Cost.** One round trip for each `FETCH` of a cursor that calls `nextval`. It gets `40001` where
 PostgreSQL, which does not draw ahead, would go on.
+
+**Still open.** A review of the fix, by a model, found three more ways. A held cursor drops its
+draws, an uncommitted restart is not in the catalog that is checked, and only the latest setting is
+seen. No fix has been tried. The cases are in `test_numbers_that_a_cursor_drew_ahead.py`.
