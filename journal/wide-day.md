@@ -88,3 +88,28 @@ with no proxy asked. Every 64 connections to silent nodes also delay a new one t
 
 **No duplicate key was missed** in 180 batches of 12,000 rows that each had one, in tables of up to
 26 million rows. But none of those tables got a tablet index, so this did not test doing without it.
+
+## Cold gateways and a cut-off machine, with real workers
+
+Eight machines of 50 workers, one of 8, the council and a pair of gateways had a network namespace
+each, and used TLS. They shared 20 cores with compilers, at a load average of 170 to 350. Each
+second, 20 writes changed 20 rows each, and two queries read every worker. Each request had a new
+session. The figures are the longest waits, in seconds.
+
+| | write | query |
+| --- | --- | --- |
+| both gateways just restarted, in a release build of `5ecab4d9` | 6.4 | 5.9 |
+| the small machine cut off | 3.2 | 1.2 |
+| just after it was reconnected | 8.6 | 6.6 |
+| the first load, in a development build of `6b959ff0` | 12.2 | 12.7 |
+| the small machine cut off | 2.2 | 0.7 |
+| just after it was reconnected | 1.6 | 1.0 |
+
+No request failed, so neither the prototype's `58000` nor its stall of 20 s after a cut was
+reproduced. In the second run, the cut caused just its own 48 failovers. But seven slices failed
+over from healthy workers during the start and the first insert. In the first, two `UPDATE .. FROM`
+a grouped subquery changed 200,000 and 100,000 rows.
+
+With 200 workers on each large machine, `up` had not ended after 120 s, and the load average rose to
+about 2,000. Why was not examined. So nothing was learned about thousands of workers, and nothing
+was changed for them.

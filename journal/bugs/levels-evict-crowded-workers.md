@@ -31,5 +31,7 @@ figures](../resources.md#threads), the dashboards' p99 under full load goes from
 about 110. That was not measured again.
 
 Crowded machines had 7 already, so this does nothing for them. There a worker now [allows
-longer](../slow-networks.md) for heartbeats when all its peers answer late. The overload of 280
-workers was not run again, so it is not known to be cured.
+longer](../slow-networks.md) for heartbeats when all its peers answer late. A release build of
+`5ecab4d9` passed the overload of 280 workers once, beside compilers and at a load average of over
+100. So did the cases of a batch and of reports beside a flood. One run does not show that it is
+cured.

@@ -37,3 +37,11 @@ Nine kinds of deadlock across three gateways, with and without a queue, were bro
 On four cores that other programs saturated, the case above drained in one of three runs. In the
 others the row took 100 to 170 updates a second, about half of what it took behind 20 waiters. Each
 waiter's report, once a second, is still a cost.
+
+**A later attempt failed.** A release build of `5ecab4d9`, on five cores of a machine at a load
+average of about 300, took 90 to 200 updates a second and did not drain, in two runs. Each gateway
+used a sixth of a core, and the profile was flat. Each waiter wakes eight times a second to look for
+new routes, so [a patch](../trials/shared-wake-ups.patch) put those looks, and the reports, on
+common ticks of 64 ms. In two alternating pairs of runs the queue drained after 14 and 12 s with it,
+and 5 and 11 s without. The gateways used about a tenth less. Reporting less often was not built,
+since a deadlock is confirmed only once each of its waits has been reported again.

@@ -14,7 +14,9 @@ kernel measures them. Timing the `connect` was not built, since a lost packet or
 would pass for a slow path, and delay the way round a later partition. The test of large packets
 takes one round trip less, and is left out if the round trips explain the timeout.
 
-**Test.** Real processes in network namespaces, with a relay that delays their packets.
+**Test.** Real processes ran in network namespaces, with a relay that delayed their packets. With
+round trips of 1.6 and 2.2 s, three of four runs failed before, and none after. That needs root and
+minutes, and is not in the suite.
 
 **Cost.** One more system call for each connection, and one more descriptor while it is slow.
 

@@ -13,6 +13,6 @@ which for a member makes a majority. With three members that is still the best l
 same rule, or one with a near peer would never let a distant one catch up.
 
 **Test.** `two_near_machines_and_three_distant_ones_fail_no_write`, which also restarts a distant
-worker.
+worker. Four runs of real processes, with their packets delayed, failed no write either.
 
 **Cost.** If two of a worker's three peers are on slow machines, it suspects the third later.

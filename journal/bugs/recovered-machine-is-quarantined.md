@@ -15,3 +15,9 @@ after the loss, and it quarantined the machine although one of its links was ste
 
 **Still open.** In the other seed a worker stayed silent to its peer for 1.2 s after the loss had
 ended, probably over a stalled connection, and was evicted.
+
+At `5ecab4d9`, none of the first 100 lossy seeds evicted a healthy copy, so there was no run to
+trace. Nothing was changed: silence over a stalled connection looks like any other, and waiting it
+out would break the limit of 3 s.
+`a_peer_may_be_destroyed_as_soon_as_a_worker_that_lost_packets_is_serving` looks for the harm that
+it might do. None of its 40 runs loses a row or a request. It sets no limit on waits.
