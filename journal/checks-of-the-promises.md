@@ -568,6 +568,9 @@ That is 23 runs, and 15 of the 60 scenarios. Of 114,973 transactions, 103,966 co
 left in doubt. No commit was lost, no answer was wrong, and nothing hung. The user's check of an
 upgrade found no difference in 117 comparisons.
 
+`beyond-memory` with seed 9701 was run once more on a release build of `5ecab4d9`, and kept P96.
+That does not show the cause to be gone, since a seed fixes no timing.
+
 **P102. A system's first resize can kill most of its workers at once.** It did in five runs of nine,
 and in at least two it killed all eight. They start again within a few seconds, so requests mostly
 just wait, which was not judged. In `resized-source` the source was destroyed before a peer had

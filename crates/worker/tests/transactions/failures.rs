@@ -272,6 +272,24 @@ fn a_gateway_that_can_call_everybody_but_refuses_all_calls_keeps_its_transaction
     });
 }
 
+/// An open bug: see `journal/bugs/refusal-taken-for-a-death.md`.
+#[test]
+#[should_panic(expected = "it was taken for silent")]
+fn a_gateway_that_refuses_all_calls_keeps_a_transaction_that_another_waits_for() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        for node in system.world.running() {
+            system.world.block_calls(node, GatewayId(0), Firewall::Refuses);
+        }
+        let mut transaction = system.begin(0).await;
+        transaction.add(&[(1, -10), (2, 10)]).await.unwrap();
+        let rival = system.spawn(1, |it| add_and_commit(it, vec![(1, 1)]));
+        sleep(Duration::from_secs(5)).await;
+        transaction.commit().await.expect("it was taken for silent");
+        rival.join().await.unwrap();
+    });
+}
+
 #[test]
 fn without_a_council_nobody_waits_for_ever_behind_a_commit_in_doubt() {
     transcript(async |system| {
