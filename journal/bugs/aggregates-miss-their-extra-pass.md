@@ -38,3 +38,7 @@ with each merge, so it would keep far more values of a large and even table.
 **Cost.** A percentile that has run out of memory reads its rows four times, and not twice. The
 partial states have changed, and with them the messages. Clusters that are nested three deep, each
 among thousands of other values, can still be refused.
+
+**What is left.** A percentile of a volatile value still gets no first pass. [A
+patch](../trials/volatile-percentiles.patch) computes the value first, and also tightens two tests
+of spilling and of waiting for locks. It has been neither compiled nor run.
