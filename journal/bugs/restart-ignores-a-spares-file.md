@@ -7,10 +7,6 @@ there. It succeeded, and no machine had the setting.
 
 **Cause.** `restart` asked only nodes for their machines' edits.
 
-**Fix.** On a spare it reads the file that `up` was given there too. It cannot see a spare's file
-from another machine.
-
-**Test.** `a_restart_on_a_spare_takes_a_setting_that_only_its_file_has`. In the other tests all
-machines share one file.
-
-**Cost.** None.
+**It is open.** A fix had `restart` read the spare's file too. An independent review, by a model,
+found that this brought back an old setting, and so lost history: a restart from another machine
+does not record on a spare that its file's edit has been applied. The fix was undone.

@@ -14,7 +14,6 @@ use crate::error::{Error, Result};
 use crate::lifecycle::Departure;
 use crate::observer::{Nodes, Observer, can_be_spared};
 use crate::polling::{ASKED_AT_ONCE, StallTimer, State, not_serving};
-use crate::reconfiguration;
 use crate::settings::{Changes, Settings};
 use crate::system::System;
 use crate::topology::racks::first_few;
@@ -50,7 +49,7 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
         let Some(Reply::Done(checked)) = reply else { return Err(Error::Silent(node)) };
         checked.map_err(|reason| Error::NotRestartable { node, reason })?;
     }
-    save_changed_settings(system, &host, &pending, gateways_too).await?;
+    save_changed_settings(&host, &pending, gateways_too).await?;
     pending.retain(|node| gateways_too || !matches!(node, NodeId::Gateway(_)));
     // The leader goes after the other members, so that there is only one election.
     pending.sort_by_key(|it| {
@@ -118,27 +117,17 @@ async fn wait_for_healing(
 
 /// Gives every machine the settings that have been changed on any of them, or says why this restart
 /// could not bring them into effect.
-async fn save_changed_settings(
-    system: &System,
-    host: &Host,
-    nodes: &[NodeId],
-    gateways_too: bool,
-) -> Result<()> {
+async fn save_changed_settings(host: &Host, nodes: &[NodeId], gateways_too: bool) -> Result<()> {
     let (mut changes, mut stale_gateways) = (Changes::new(), None);
-    // No node speaks for a spare's files.
-    let is_on_spare = system.is_enrolled() && system.local_nodes().is_empty();
-    let mut edits =
-        Vec::from_iter(is_on_spare.then(|| reconfiguration::pending(system)).transpose()?);
     for (node, reply) in ask_all(host, nodes, || Request::PendingChanges).await {
         let Some(Reply::PendingChanges(pending)) = reply else { return Err(Error::Silent(node)) };
-        edits.push(pending.map_err(|reason| Error::NotReconfigured { node, reason })?);
-    }
-    for (name, value) in edits.into_iter().flatten() {
-        if changes.insert(name.clone(), value.clone()).is_some_and(|other| other != value) {
-            return Err(Error::ConflictingSetting(name));
-        }
-        if !gateways_too && Settings::concerns_gateways(&name) {
-            stale_gateways = Some(name);
+        for (name, value) in pending.map_err(|reason| Error::NotReconfigured { node, reason })? {
+            if changes.insert(name.clone(), value.clone()).is_some_and(|other| other != value) {
+                return Err(Error::ConflictingSetting(name));
+            }
+            if !gateways_too && Settings::concerns_gateways(&name) {
+                stale_gateways = Some(name);
+            }
         }
     }
     if let Some(name) = stale_gateways {
@@ -147,9 +136,6 @@ async fn save_changed_settings(
     for (node, reply) in ask_all(host, nodes, || Request::SaveChanges(changes.clone())).await {
         let Some(Reply::Done(saved)) = reply else { return Err(Error::Silent(node)) };
         saved.map_err(|reason| Error::NotReconfigured { node, reason })?;
-    }
-    if is_on_spare {
-        reconfiguration::save(system, &changes)?;
     }
     for (name, value) in &changes {
         println!("Setting {name} to {}", value.as_deref().unwrap_or("its default"));

@@ -154,23 +154,6 @@ fn a_spare_hears_of_a_replaced_machine_and_of_new_settings() {
 }
 
 #[test]
-fn a_restart_on_a_spare_takes_a_setting_that_only_its_file_has() {
-    let (mut fleet, entries) = (Fleet::new(3), with_spare(1));
-    fleet.start(&entries);
-    fleet.stop([3]);
-    let _others_file = std::mem::replace(&mut fleet.file, tempfile::NamedTempFile::new().unwrap());
-    fleet.write(&entries);
-    succeed(&mut fleet.up(3));
-    fleet.settings = "history_retention = \"7d\"\n";
-    fleet.write(&entries);
-    succeed(&mut fleet.disks[3].command("restart"));
-    for disk in &fleet.disks[..4] {
-        let topology = fs::read_to_string(disk.directory.path().join("topology.toml"));
-        assert!(topology.unwrap().contains("history_retention"));
-    }
-}
-
-#[test]
 fn a_silent_rack_is_left_to_the_operator_and_the_other_clusters_can_be_restarted() {
     let fleet = Fleet { settings: "heal_after = \"3s\"\n", ..Fleet::new(2) };
     fleet.start(&in_racks_of(2, &entries(&[1, 0, 0, 0, 0, 0])));
