@@ -31,6 +31,13 @@ Rows are matched by key. For that, a rewrite now keeps the hidden keys of a tabl
 where it used to draw new ones. Only if the rewrite dropped the hidden key are whole rows compared,
 by their text, and only if no row from after it is absent before it.
 
+**What that broke.** An independent review of this fix, by a model, doubled rows whose key had been
+converted from another column too, and gave a drawn column a later default, or none of its later
+conversions. It also had rows left out whose former key was no longer unique. A key that was
+converted so, or such a column, now stops the refill.
+The test of that found that one statement which dropped the primary key and changed a type got
+`42703`, since it looked for a hidden key in rows that had none.
+
 **Rejected.** Converting the old table within the salvaged worker would need the query engine there,
 and misses the rows that a rewrite moved in from healthy slices. Trying a failed refill again later
 could double what the operator has put back by hand.

@@ -137,3 +137,21 @@ async fn a_salvage_revives_and_doubles_no_row_that_was_changed_around_a_rewrite(
     assert_eq!(rows(&client, "SELECT count(*) FROM updated").await, ["600"], "{said}");
     assert!(said.contains("public.keyed may lack rows"), "{said}");
 }
+
+#[tokio::test]
+async fn rows_whose_keys_or_values_are_in_doubt_are_not_put_back() {
+    let names = ["mixed", "coarser", "converted", "redefined"];
+    let (aged, client) = Aged::with(&names.map(|name| (name, "k int PRIMARY KEY, n int"))).await;
+    for change in [
+        "UPDATE mixed SET n = n + 1",
+        "ALTER TABLE mixed ALTER k TYPE text USING k || '-' || n",
+        "ALTER TABLE coarser DROP CONSTRAINT coarser_pkey, ALTER k TYPE bigint USING k / 10",
+        "ALTER TABLE converted ADD id serial; ALTER TABLE redefined ADD r float8 DEFAULT random()",
+        "ALTER TABLE converted ALTER id TYPE bigint USING id * 100",
+        "ALTER TABLE redefined ALTER r SET DEFAULT -1",
+    ] {
+        rows(&client, change).await;
+    }
+    let said = aged.salvage(0);
+    assert_eq!(said.matches("may lack rows").count(), names.len(), "{said}");
+}

@@ -24,9 +24,10 @@ use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::create::fill_columns;
 use crate::bulk::project;
-use crate::catalog::{self, AddedWith, Copying, Oid, Table};
+use crate::catalog::{self, AddedWith, Conversion, Copying, Oid, Table};
 use crate::context::StatementContext;
 use crate::error::failed;
+use crate::expression::Compiler;
 use crate::scope::Scope;
 use crate::statements::validate_unique_index;
 
@@ -66,6 +67,7 @@ struct Matching {
     known: Vec<usize>,
     /// The key that they had, if its columns are still there. Otherwise whole rows are compared.
     key: Option<Vec<usize>>,
+    is_key_kept: bool,
 }
 
 /// Gives the number of rows that were put back.
@@ -117,7 +119,9 @@ async fn put_back(
     before: Version,
     later: Vec<Version>,
 ) -> Result<u64> {
-    let matching = Matching::of(table, &before.0);
+    let (scope, today, former) = (context.scope(), table.clone(), before.clone());
+    let choose = move || Matching::of(&scope, &today, &former);
+    let matching = context.services.on_planning_thread(choose).await?;
     if matching.key.is_none() {
         // A row that has been updated could not be told from a new one, and would be doubled.
         let [after] = &later[..] else { return Err(in_doubt()) };
@@ -148,29 +152,53 @@ fn in_doubt() -> SqlError {
 }
 
 impl Matching {
-    fn of(table: &Arc<Table>, former: &Table) -> Matching {
+    fn of(scope: &Scope, table: &Arc<Table>, Version(former, at): &Version) -> Result<Matching> {
         let columns = &table.definition.columns;
+        let conversions = Conversion::after(scope, table.oid, *at)?;
+        let is_converted =
+            |id| conversions.iter().flat_map(|it| &it.outputs).any(|it| it.0.id == id);
+        let is_volatile = |at: usize| {
+            let (default, target) = (table.default_of(at).ok()?, table.target(at));
+            Some(
+                Compiler::new(scope, &[]).compile(&default, &[], Some(&target)).ok()?.is_volatile(),
+            )
+        };
         let is_known = |&at: &usize| {
             let column = &columns[at];
-            let was_drawn = column.default.is_some()
-                && matches!(table.definition.first_value_of(column), AddedWith::Unknown);
+            let was_drawn = matches!(table.definition.first_value_of(column), AddedWith::Unknown)
+                && !is_converted(column.id)
+                && is_volatile(at) == Some(true);
             former.definition.columns.iter().any(|it| it.id == column.id)
                 || !(was_drawn || column.is_hidden())
         };
         let position = |id: ColumnId| columns.iter().position(|it| it.id == id);
-        Matching {
+        let is_key = |id| former.identifying_columns().any(|it| it == id);
+        let is_key_kept = former.identifying_columns().eq(table.identifying_columns());
+        // A converted key finds a row only if it is still unique, and no other column went into it.
+        for conversion in &conversions {
+            for (column, using) in conversion.outputs.iter().filter(|it| is_key(it.0.id)) {
+                let value = conversion.bind(column, using.as_ref().ok_or_else(in_doubt)?)?;
+                let is_used = |name: &str| value.column_refs().iter().any(|it| it.name == name);
+                let mut inputs = conversion.inputs.iter();
+                if !is_key_kept || inputs.any(|(it, _)| is_used(&it.name) && !is_key(it.id)) {
+                    return Err(in_doubt());
+                }
+            }
+        }
+        Ok(Matching {
+            is_key_kept,
             table: table.clone(),
             known: (0..columns.len()).filter(is_known).collect(),
             key: former.identifying_columns().map(position).collect(),
-        }
+        })
     }
 
-    /// The known columns of the rows of `version` that none of the `others` has. If they have a
-    /// key, the table must not have it now either.
+    /// The known columns of the rows of `version` that none of the `others` has. If their key is
+    /// still the table's, that must not have it now either.
     fn without(&self, scope: &Scope, version: &Version, others: &[Version]) -> Result<LogicalPlan> {
         let rows_of =
             |Version(former, at): &Version| scope.past_rows(&self.table, former, *at, &[]);
-        let present = self.key.as_ref().map(|_| self.table.scan("present"));
+        let present = self.is_key_kept.then(|| self.table.scan("present"));
         let width = self.known.len();
         let identity = |rows: &LogicalPlanBuilder| rows.schema().columns().split_off(width);
         let mut kept = self.with_identity(scope, rows_of(version)?)?.alias("kept")?;

@@ -125,7 +125,11 @@ pub(super) async fn set_types(
 
     let place = |at: usize| {
         converted.remove(&at).unwrap_or_else(|| {
-            values.push(Expr::Column(Column::new(Some("altered"), &old.columns[at].name)));
+            // The same statement may have dropped the primary key.
+            values.push(match old.columns[at].hidden && before.row_id().is_none() {
+                true => understudy_query::new_row_id(),
+                false => Expr::Column(Column::new(Some("altered"), &old.columns[at].name)),
+            });
             values.len() - 1
         })
     };
