@@ -127,6 +127,8 @@ fn a_task_that_never_yields_gives_up_its_runtimes_only_thread() {
 #[test]
 fn few_plans_are_begun_at_once_and_one_user_cannot_keep_another_from_beginning() {
     let _alone = alone();
+    let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let _entered = timers.enter();
     let begin = |user| {
         let budget = Budget::watched(|_| None);
         budget.share_threads_of(user);

@@ -10,12 +10,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use understudy_council::{Client, Fleet, MemberAddress, Seating};
-use understudy_host::Host;
 use understudy_host::real::AddressBook;
 use understudy_placement::{GatewayId, NodeId, Site};
 
 use crate::error::{Context, Result};
-use crate::joining;
 use crate::system::{LaterEdits, System};
 use crate::topology::{Machine, NodeLocation};
 
@@ -143,7 +141,11 @@ impl Lifecycle {
         }
     }
 
-    pub async fn follow_seats(self: Arc<Self>, host: Host) {
+    /// `later_edits` asks the other machines how their files differ from the seats' notice.
+    pub async fn follow_seats<Asking: Future<Output = LaterEdits>>(
+        self: Arc<Self>,
+        later_edits: impl Fn(System, Arc<understudy_placement::Seats>) -> Asking,
+    ) {
         let mut changes = self.seating.seats.subscribe();
         let mut version = self.system.seats.version;
         while let Ok(seats) =
@@ -158,7 +160,7 @@ impl Lifecycle {
             let Ok(latest) = tokio::task::spawn_blocking(move || lifecycle.latest()).await else {
                 return;
             };
-            let edits = joining::later_edits(&latest, &host, &seats).await;
+            let edits = later_edits(latest, seats.clone()).await;
             let lifecycle = self.clone();
             let take = move || {
                 let mut latest = lifecycle.latest.lock();

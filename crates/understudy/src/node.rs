@@ -69,7 +69,12 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         let host = outwait(open).await?;
         tracing::info!(%node, address, version = *program::VERSION, "starting");
         admin::serve_starting(&host, lifecycle.clone());
-        tokio::spawn(lifecycle.clone().follow_seats(host.clone()));
+        let asker = host.clone();
+        let later_edits = move |latest, seats: Arc<_>| {
+            let asker = asker.clone();
+            async move { crate::joining::later_edits(&latest, &asker, &seats).await }
+        };
+        tokio::spawn(lifecycle.clone().follow_seats(later_edits));
         tokio::spawn(lifecycle.clone().take_saved_seats());
         crashes::serve(system, &host);
         joining::learn_layout(system, &host).await?;
