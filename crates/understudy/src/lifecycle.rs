@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
-use understudy_council::{Client, Fleet, MemberAddress, Seating};
+use understudy_council::{Client, Fleet, MemberAddress, Seating, Seats};
 use understudy_host::real::AddressBook;
 use understudy_placement::{GatewayId, NodeId, Site};
 
@@ -144,7 +144,7 @@ impl Lifecycle {
     /// `later_edits` asks the other machines how their files differ from the seats' notice.
     pub async fn follow_seats<Asking: Future<Output = LaterEdits>>(
         self: Arc<Self>,
-        later_edits: impl Fn(System, Arc<understudy_placement::Seats>) -> Asking,
+        later_edits: impl Fn(System, Arc<Seats>) -> Asking,
     ) {
         let mut changes = self.seating.seats.subscribe();
         let mut version = self.system.seats.version;
