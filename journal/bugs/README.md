@@ -178,6 +178,7 @@ issues](../../docs/known-issues.md).
 | [Bytes that an encoding lacks were loaded as control characters](encodings-are-the-webs.md) |
 | [An export that began like a byte-order mark did not load back](export-begins-like-another-file.md) |
 | [A function made with `RETURN` went by its caller's path, and lost its names in a dump](function-with-return-is-half-bound.md) |
+| [A Parquet `FLOAT` lost its cents in a `numeric` column](parquet-float-loses-cents.md) |
 | [What a Parquet file said of its values was ignored](parquet-notes-are-ignored.md) |
 | [A restore did not warn of some changed meanings](restore-misses-changed-meanings.md) |
 | [A restored table took an index's name, or none](restored-table-takes-an-index-name.md) |

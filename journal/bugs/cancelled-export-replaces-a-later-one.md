@@ -28,9 +28,10 @@ limits a file to 5 GB.
 asks for the object's tag just before its last request, and sends that with `If-Match`, or
 `If-None-Match` if there is no object. A late request then fails once a later export has replaced
 the object. An exporter that is still waiting, and is refused, sends the request again without the
-condition. So overlapping exports, and stores that refuse conditions, work as before. It costs one
-more request for each export to one object. The tests are
-`the_last_request_of_a_cancelled_export_replaces_no_later_one` and
+condition. So overlapping exports, and stores that refuse conditions, work as before. A list of six
+statuses missed a store that refuses with 405, as a later review by a model pointed out, so any from
+400 to 499 now counts, and 501. It costs one more request for each export to one object. The tests
+are `the_last_request_of_a_cancelled_export_replaces_no_later_one` and
 `a_store_that_takes_no_preconditions_takes_an_export`.
 
 **What is left.** Only the store can stop a request that it has. It does not if it ignores

@@ -29,6 +29,8 @@ pub struct FileColumn {
     annotation: Option<Annotation>,
     /// The nearest type to the file's.
     nearest: SqlType,
+    /// The type of text through which the values pass on their way to `nearest`.
+    by_way_of: Option<SqlType>,
     context: Context,
 }
 
@@ -56,18 +58,27 @@ impl FileColumn {
         let nearest = nearest_type(held, target)
             .filter(|it| matches!(held, DataType::Struct(_)) || can_cast_types(held, &it.arrow()))
             .ok_or_else(unsupported)?;
+        // An assignment would keep six digits of a `real`, and make 12345.70 of 12345.67. The
+        // fewest digits that tell it from every other are all kept of a `double precision`.
+        let is_widened = nearest == SqlType::Float4 && target.unconstrained() == SqlType::Numeric;
+        let nearest = if is_widened { SqlType::Float8 } else { nearest };
+        let by_way_of = is_widened.then_some(SqlType::Text);
         let is_parsed = match nearest {
             SqlType::Text => !target.is_text(),
             SqlType::Bytea => target == SqlType::Uuid,
             _ => nearest == SqlType::Text.array() && target.element().is_some(),
         };
         let sql_type = if is_parsed { target } else { nearest };
-        Ok(FileColumn { sql_type, annotation, nearest, context })
+        Ok(FileColumn { sql_type, annotation, nearest, by_way_of, context })
     }
 
     pub fn convert(&self, values: &ArrayRef) -> Result<ArrayRef> {
         let options = CastOptions { safe: false, ..CastOptions::default() };
-        let cast = |values: &ArrayRef| cast_with_options(values, &self.nearest.arrow(), &options);
+        let cast = |values: &ArrayRef| {
+            (self.by_way_of.iter().chain([&self.nearest])).try_fold(values.clone(), |values, to| {
+                cast_with_options(&values, &to.arrow(), &options)
+            })
+        };
         let values = match (values.as_struct_opt(), self.annotation) {
             (Some(parts), _) => Ok(join_intervals(parts)),
             (None, Some(annotation)) => annotation.decode(values).and_then(|it| cast(&it)),

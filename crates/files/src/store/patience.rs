@@ -16,9 +16,6 @@ use understudy_host::{Retry, Setback};
 
 use super::answers::{Expected, Verdict};
 
-/// The answers of a store that finds a precondition false, or does not take such a one.
-const PRECONDITION_REFUSALS: [u16; 6] = [400, 403, 404, 409, 412, 501];
-
 tokio::task_local! {
     /// The library has no way to give one to the request that ends an upload.
     static PRECONDITION: Precondition;
@@ -113,7 +110,8 @@ impl HttpService for Patient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if let Some(conditional) = Precondition::added_to(&request) {
             let response = self.persist(conditional).await?;
-            if !PRECONDITION_REFUSALS.contains(&response.status().as_u16()) {
+            // Stores differ in how they say that a precondition is false, or is not taken.
+            if !matches!(response.status().as_u16(), 400..=499 | 501) {
                 return Ok(response);
             }
         }

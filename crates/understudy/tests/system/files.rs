@@ -119,6 +119,23 @@ async fn intervals_uuids_and_lists_keep_their_values() {
 }
 
 #[tokio::test]
+async fn a_real_keeps_all_its_digits_as_a_numeric() {
+    let (_system, client, _folder, path) = with_files("2").await;
+    let load = format!(
+        "CREATE TABLE t (n int, amount numeric);
+        COPY t FROM '{path}/reals.parquet'; SELECT amount FROM t ORDER BY n"
+    );
+    let amounts = ["12345.67", "1234567", "0.1", "20", "-0.0000001", "NaN", "-Infinity", "NULL"];
+    assert_eq!(rows(&client, &load).await, amounts);
+    let load = format!(
+        "CREATE TABLE u (amount numeric(12, 2));
+        COPY u (amount) FROM '{path}/reals.parquet' (ON_ERROR ignore);
+        SELECT amount FROM u WHERE amount BETWEEN 100 AND 1e9 ORDER BY 1"
+    );
+    assert_eq!(rows(&client, &load).await, ["12345.67", "1234567.00"]);
+}
+
+#[tokio::test]
 async fn an_int96_is_an_instant_unless_the_file_says_that_it_is_local() {
     let (_system, client, _folder, path) = with_files("2").await;
     rows(&client, "CREATE TABLE t (at timestamptz, times timestamptz[])").await;

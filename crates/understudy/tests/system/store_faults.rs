@@ -27,7 +27,8 @@ enum Fault {
     LostCompletion,
     /// A request that would make an object is kept for later, and is not answered.
     Late,
-    NoPreconditions,
+    /// A request with a precondition is refused with this status.
+    NoPreconditions(StatusCode),
 }
 
 type Request = (Method, Uri, HeaderMap, Bytes);
@@ -76,8 +77,11 @@ impl Store {
             || headers.contains_key("if-none-match") && !tag.is_empty();
         match (method.as_str(), source) {
             _ if is_precondition_false => StatusCode::PRECONDITION_FAILED.into_response(),
-            _ if headers.contains_key("if-none-match") && self.meets(Fault::NoPreconditions) => {
-                StatusCode::NOT_IMPLEMENTED.into_response()
+            _ if headers.contains_key("if-none-match")
+                && let Some(&Fault::NoPreconditions(status)) = self.faults.last() =>
+            {
+                self.faults.pop();
+                status.into_response()
             }
             ("GET", _) if query.contains_key("list-type") => {
                 if self.listable.is_some_and(|name| !query["prefix"].contains(name)) {
@@ -275,10 +279,13 @@ async fn the_last_request_of_a_cancelled_export_replaces_no_later_one() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_that_takes_no_preconditions_takes_an_export() {
-    let (_system, client, store) = with_store(&[Fault::NoPreconditions]).await;
-    rows(&client, "COPY (SELECT 'new') TO 's3://lake/report'").await;
-    let store = store.lock().unwrap();
-    assert_eq!((&store.objects["report"][..], store.faults.len()), (&b"new\n"[..], 0));
+    let refusals = [StatusCode::NOT_IMPLEMENTED, StatusCode::METHOD_NOT_ALLOWED];
+    let (_system, client, store) = with_store(&refusals.map(Fault::NoPreconditions)).await;
+    for name in ["report", "another"] {
+        rows(&client, &format!("COPY (SELECT 'new') TO 's3://lake/{name}'")).await;
+        assert_eq!(store.lock().unwrap().objects[name], "new\n");
+    }
+    assert_eq!(store.lock().unwrap().faults, []);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
