@@ -209,6 +209,7 @@ issues](../../docs/known-issues.md).
 | [`MERGE` and upserts failed on a value that belonged to another arm](merge-converts-other-arms-values.md) |
 | [Columns of type `name` and `"char"` kept values of any length](name-and-char-not-cut.md) |
 | [Loading a Parquet `INTERVAL` dropped its years and months](parquet-interval-loses-months.md) |
+| [Parquet's bytes of a fixed length were loaded into a text as `\x474250`](fixed-bytes-loaded-as-hex.md) |
 | [A Parquet `UUID` was loaded into a text column as `\x550e..`](parquet-uuid-loaded-as-bytes.md) |
 | [A file that was replaced during its load was mixed with its successor](replaced-file-is-mixed.md) |
 | [`restore --table` changed a default that used the table's own sequence](restored-table-loses-its-default.md) |
@@ -411,6 +412,8 @@ issues](../../docs/known-issues.md).
 | [An export, a long path or a grown manifest killed a gateway](exports-have-no-budget.md) |
 | [A huge `array_agg` took a gateway past its memory](huge-array-passes-the-memory.md) |
 | [Cancelled DDL and many window aggregates kept a gateway's thread for good](search-for-a-name-never-ends.md) |
+| [An `UPDATE` with many parameters froze its gateway](parameters-freeze-the-gateway.md) |
+| [A pool with an old password locked out the new one](old-password-locks-out-the-new.md) |
 | [A stranger could shut out logins, fill a log, or hold memory in handshakes](strangers-repeat-themselves.md) |
 | [A window over millions of rows took its node past its memory](window-answers-are-not-counted.md) |
 
@@ -587,6 +590,9 @@ issues](../../docs/known-issues.md).
 | [Extra parentheses, and columns named `interval`, were refused](ordinary-spellings-are-refused.md) |
 | [Two things that are not supported were reported as mistakes](refusals-blame-the-statement.md) |
 | [`ALTER FUNCTION` and `COMMENT ON FUNCTION` needed the parameters](function-needs-its-parameters.md) |
+| [An array parameter for a text column got `XX000`](array-parameter-for-a-text.md) |
+| [asyncpg's `Cursor.forward` got `34000`](portal-cannot-be-moved.md) |
+| [Under TLS, libpq took every cancel for a failure](cancel-under-tls-seems-to-fail.md) |
 | [Some of psql's listings failed where they should have been empty](psql-listings-fail.md) |
 | [A second `replace` said that the new machine had the old addresses](replace-blames-the-new-machine.md) |
 | [A gateway whose connections all stall says that the council is down](stalled-gateway-blames-the-council.md) |

@@ -11,7 +11,9 @@ snapshot for the catalog, and its implicit transaction stayed open. PostgreSQL d
 
 **Fix.** A `Flush` ends an implicit transaction that has only prepared named statements. After an
 unnamed one the next request ends it, unless that runs the very statement without asking for a new
-description. Such a request counts as having begun at its first `Parse`.
+description. Such a request is prepared again at a new snapshot. Only if that gives other columns or
+parameters does it go back to the old one, and count as having begun at its first `Parse`.
+PostgreSQL would have held up that change of the table instead.
 
 **Test.** The script for asyncpg in `tests/clients`. It used to have only one writer.
 
@@ -24,3 +26,7 @@ beside such a reader.
 
 The second attempt renewed the snapshot only if the statement's definitions were unchanged. But the
 new snapshot was later than that check, and another review got 247 swapped rows in 4,810.
+
+The third attempt always kept the old snapshot for that request. A further review ran such a
+statement two seconds after its `prepare`, and missed a commit. The new snapshot is now taken first,
+and the check is made under it.

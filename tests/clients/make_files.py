@@ -75,6 +75,8 @@ annotated = """SELECT INTERVAL '1 year 2 months 3 days 700 hours' AS span, [span
 duckdb.execute(f"COPY ({annotated}) TO 'annotated.parquet'")
 unmarked = {"word": pa.array([b"a"]).dictionary_encode(), "words": pa.array([[b"a"]])}
 pq.write_table(pa.table(unmarked), "unmarked.parquet")
+fixed = {"word": pa.array([b"b"], pa.binary(1)), "words": pa.array([[b"b"]], pa.list_(pa.binary(1)))}
+pq.write_table(pa.table(fixed), "fixed.parquet")
 reals = pa.array([12345.67, 1234567, 0.1, 20, -1e-7, float("nan"), float("-inf"), None], pa.float32())
 pq.write_table(pa.table({"n": range(8), "amount": reals}), "reals.parquet")
 

@@ -52,6 +52,10 @@ async def main():
     assert isinstance(refusal, asyncpg.DataError)
     await other.execute("INSERT INTO delivery VALUES (2)")
     assert await uncached.fetchval(deliveries, 0) == 2
+    # Nor does one that is run long after it.
+    late = await uncached.prepare("SELECT count(*) FROM delivery")
+    await other.execute("INSERT INTO delivery VALUES (3)")
+    assert await late.fetchval() == 3
     await uncached.close()
     await other.close()
 
@@ -67,6 +71,10 @@ async def main():
     async with connection.transaction():
         cursor = connection.cursor("SELECT id FROM item ORDER BY id", prefetch=700)
         assert [record["id"] async for record in cursor] == list(range(1, 5_000))
+        cursor = await connection.cursor("SELECT id FROM item ORDER BY id")
+        assert (await cursor.forward(5), await cursor.fetchrow()) == (5, (6,))
+        assert (await cursor.forward(4_990), await cursor.fetchrow()) == (4_990, (4_997,))
+        assert (await cursor.forward(5), await cursor.fetchrow()) == (2, None)
         try:
             async with connection.transaction():
                 await connection.execute("INSERT INTO item (id) VALUES (0), (1)")

@@ -122,7 +122,7 @@ impl Inbox {
     /// Returns only if the client goes away. Meanwhile it reads ahead, up to a bound.
     pub async fn hung_up(&mut self, descriptor: Option<RawFd>) {
         let reading = async {
-            self.fill(READ_BYTES).await?;
+            self.read_a_little().await?;
             // A large message that follows is better left in the socket until it has its turn.
             tokio::time::sleep(HANG_UP_GRACE).await;
             self.fill(READ_AHEAD_BYTES).await
@@ -134,6 +134,11 @@ impl Inbox {
             }
         }
         tokio::time::sleep(HANG_UP_GRACE).await;
+    }
+
+    /// Reads ahead no more than a stranger may have kept. It fails if the client goes away first.
+    pub async fn read_a_little(&mut self) -> io::Result<()> {
+        self.fill(READ_BYTES).await
     }
 
     async fn fill(&mut self, wanted: usize) -> io::Result<()> {

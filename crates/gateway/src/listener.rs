@@ -23,7 +23,8 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// The bounds on one port's connections that have not authenticated.
 #[derive(Clone, Copy, Debug)]
 pub struct LoginLimits {
-    /// From the connection's arrival to the end of its login.
+    /// From the connection's arrival to the end of its login. It stops for the wait for a verdict,
+    /// and begins again.
     pub timeout: Duration,
     /// How many may have sent nothing yet. As many again may be in the middle of a login.
     pub max_pending: usize,
@@ -34,6 +35,9 @@ enum Progress {
     Begun,
     NamedUser,
     NamedAdministrator,
+    /// It has given a password, and waits for the gateway.
+    AwaitsVerdict,
+    HasVerdict,
     Authenticated,
 }
 
@@ -56,6 +60,14 @@ impl Arrival {
             understudy_sql::ADMINISTRATOR => Progress::NamedAdministrator,
             _ => Progress::NamedUser,
         });
+    }
+
+    /// Waits for `verdict` with no deadline, since the client cannot make it come sooner.
+    pub(crate) async fn wait_for<T>(&self, verdict: impl Future<Output = T>) -> T {
+        self.progress.send_replace(Progress::AwaitsVerdict);
+        let verdict = verdict.await;
+        self.progress.send_replace(Progress::HasVerdict);
+        verdict
     }
 
     /// Frees the connection from the [`LoginLimits`].
@@ -105,6 +117,8 @@ pub async fn accept_clients<Serving: Future<Output = ()> + Send>(
                     () = &mut serving => return,
                     _ = progress.changed() => match *progress.borrow_and_update() {
                         Progress::Authenticated => break,
+                        Progress::AwaitsVerdict => deadline.set(sleep(Duration::MAX)),
+                        Progress::HasVerdict => deadline.set(sleep(limits.timeout)),
                         reached => slot.set_kind(reached as u8),
                     },
                     () = slot.evicted() => return,

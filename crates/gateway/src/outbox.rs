@@ -135,6 +135,11 @@ impl Outbox {
         }
         Ok(self.sink.flush().await?)
     }
+
+    /// Ends the stream in good order, which under TLS takes a message.
+    pub async fn close(&mut self) -> Result {
+        Ok(self.sink.shutdown().await?)
+    }
 }
 
 fn fields(severity: &str, error: SqlError) -> Vec<(u8, String)> {

@@ -79,7 +79,8 @@ impl Newcomer<'_> {
                     let key = CancelKey { process_id: request.pid, secret };
                     gateway.relay.cancel(&gateway.database, key).await;
                 }
-                return Ok(None);
+                // libpq takes any other end for a failure of the request.
+                return self.outbox.close().await.map(|()| None);
             }
             _ => return Err(violation("expected a startup message")),
         };
@@ -111,7 +112,14 @@ impl Newcomer<'_> {
             };
             let proof =
                 self.authenticate(verifier.and_then(Verifier::parse).unwrap_or_else(decoy)).await?;
-            gateway.throttle.delay_verdict(self.arrival.address.ip(), user, proof.is_some()).await;
+            let delay =
+                gateway.throttle.delay_verdict(self.arrival.address.ip(), user, proof.is_some());
+            // A client that has given up leaves the queue, which would otherwise only grow.
+            tokio::select! {
+                biased;
+                () = self.arrival.wait_for(delay) => {}
+                Err(error) = self.inbox.read_a_little() => return Err(error.into()),
+            }
             let Some(proof) = proof else {
                 return refuse(
                     SqlState::INVALID_PASSWORD,

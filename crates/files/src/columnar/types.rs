@@ -29,7 +29,7 @@ pub struct FileColumn {
     annotation: Option<Annotation>,
     /// The nearest type to the file's.
     nearest: SqlType,
-    /// The type of text through which the values pass on their way to `nearest`.
+    /// A type through which the values pass on their way to `nearest`.
     by_way_of: Option<SqlType>,
     context: Context,
 }
@@ -55,14 +55,24 @@ impl FileColumn {
             sample = annotation.decode(&sample).map_err(|_| unsupported())?;
         }
         let held = sample.data_type();
-        let nearest = nearest_type(held, target)
-            .filter(|it| matches!(held, DataType::Struct(_)) || can_cast_types(held, &it.arrow()))
-            .ok_or_else(unsupported)?;
+        let nearest = nearest_type(held, target).ok_or_else(unsupported)?;
         // An assignment would keep six digits of a `real`, and make 12345.70 of 12345.67. The
         // fewest digits that tell it from every other are all kept of a `double precision`.
         let is_widened = nearest == SqlType::Float4 && target.unconstrained() == SqlType::Numeric;
         let nearest = if is_widened { SqlType::Float8 } else { nearest };
-        let by_way_of = is_widened.then_some(SqlType::Text);
+        let by_way_of = match held {
+            _ if is_widened => Some(SqlType::Text),
+            // Arrow has no cast from bytes of a fixed length to text.
+            DataType::FixedSizeBinary(_) => Some(SqlType::Bytea),
+            DataType::List(it) if matches!(it.data_type(), DataType::FixedSizeBinary(_)) => {
+                Some(SqlType::Bytea.array())
+            }
+            _ => None,
+        };
+        let first = by_way_of.unwrap_or(nearest).arrow();
+        if !matches!(held, DataType::Struct(_)) && !can_cast_types(held, &first) {
+            return Err(unsupported());
+        }
         let is_parsed = match nearest {
             SqlType::Text => !target.is_text(),
             SqlType::Bytea => target == SqlType::Uuid,
@@ -160,9 +170,9 @@ fn nearest_type(data_type: &DataType, target: SqlType) -> Option<SqlType> {
             let fits = precision <= 38 && (0..=precision as i8).contains(&scale);
             if fits { SqlType::Decimal { precision, scale } } else { SqlType::Text }
         }
-        DataType::FixedSizeBinary(_) => SqlType::Bytea,
         // Older writers do not mark their texts as such.
-        DataType::BinaryView if target.is_text() => SqlType::Text,
+        DataType::BinaryView | DataType::FixedSizeBinary(_) if target.is_text() => SqlType::Text,
+        DataType::FixedSizeBinary(_) => SqlType::Bytea,
         DataType::Struct(ref parts) => {
             let describe = |part: &Arc<Field>| (part.name().clone(), part.data_type().clone());
             let is_interval = parts.iter().map(describe).eq(interval_parts().iter().map(describe));

@@ -15,7 +15,7 @@ use understudy_sql::{
 use understudy_values::{Format, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::Connection;
-use super::results::Unsent;
+use super::results::{Unsent, Wanted, move_tag};
 use crate::Result;
 use crate::encoding::TextIn;
 use crate::failures::Excerpt;
@@ -46,7 +46,8 @@ enum Progress {
 }
 
 impl Connection<'_> {
-    pub async fn parse(&mut self, parse: Parse) -> Result {
+    pub async fn parse(&mut self, parse: Parse, is_repeated: bool) -> Result {
+        let described = is_repeated.then(|| self.session.named_statement("").ok()).flatten();
         self.current = Excerpt::of(&parse.query);
         let name = parse.name.unwrap_or_default();
         // If this one is refused, a client that goes on must not run the last one again.
@@ -67,7 +68,10 @@ impl Connection<'_> {
         };
         let declared =
             parse.type_oids.iter().map(declared).collect::<std::result::Result<Vec<_>, _>>()?;
-        let prepared = self.session.prepare(&statement, &declared).await;
+        let prepared = match &described {
+            Some(first) => Box::pin(self.session.prepare_again(first, &statement, &declared)).await,
+            None => self.session.prepare(&statement, &declared).await,
+        };
         let prepared = prepared.map_err(|error| error.located_in(&parse.query))?;
         self.session.name_statement(&name, prepared)?;
         if self.excerpts.len() == MAX_EXCERPTS {
@@ -164,6 +168,22 @@ impl Connection<'_> {
     pub async fn execute(&mut self, execute: Execute) -> Result {
         let name = execute.name.unwrap_or_default();
         let limit = u64::try_from(execute.max_rows).ok().and_then(NonZeroU64::new);
+        self.run_portal(name, limit.map_or(Wanted::All, Wanted::Sent)).await
+    }
+
+    /// Runs `statement` if it is a `MOVE` of a portal, which is how asyncpg skips a cursor's rows.
+    pub async fn move_portal(&mut self, statement: &Parsed) -> Result<bool> {
+        match statement.as_move() {
+            Some((name, count))
+                if self.portals.get(name).is_some_and(|it| it.statement.columns().is_some()) =>
+            {
+                self.run_portal(name.to_owned(), Wanted::Skipped(count)).await.map(|()| true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    async fn run_portal(&mut self, name: String, wanted: Wanted) -> Result {
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         self.current = portal.excerpt.clone();
         let unsent = match portal.progress {
@@ -181,14 +201,17 @@ impl Connection<'_> {
                     response = Box::pin(self.session.commit_definition(parsed, response)).await?;
                 }
                 check_columns(&response, &portal.statement)?;
-                self.respond(response, portal.formats.clone(), limit).await?
+                self.respond(response, portal.formats.clone(), wanted).await?
             }
             _ if self.session.status() == TransactionStatus::Failed => {
                 let complaint = "current transaction is aborted, commands ignored until end of \
                                  transaction block";
                 return Err(SqlState::IN_FAILED_SQL_TRANSACTION.error(complaint).into());
             }
-            Progress::Suspended(unsent) => self.send_rows(unsent, limit).await?,
+            Progress::Suspended(unsent) => self.send_rows(unsent, wanted).await?,
+            Progress::Ended if matches!(wanted, Wanted::Skipped(_)) => {
+                self.complete(move_tag(0)).await.map(|()| None)?
+            }
             Progress::Ended if portal.statement.columns().is_some() => {
                 self.outbox.put_tag("SELECT 0".into()).map(|()| None)?
             }

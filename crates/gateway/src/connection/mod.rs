@@ -235,6 +235,7 @@ impl Connection<'_> {
     }
 
     async fn dispatch(&mut self, message: Message) -> Result {
+        let is_repeated = self.preparation.is_repeated_by(&message) && !self.is_describe_next;
         if self.expecting == Expecting::Anything
             && self.preparation.ends_before(&message, self.is_describe_next)
         {
@@ -259,7 +260,7 @@ impl Connection<'_> {
             }
             (Expecting::Sync, _) => Ok(()),
             (_, Message::Query(query)) => self.simple_query(&query.query).await,
-            (_, Message::Parse(parse)) => self.parse(parse).await,
+            (_, Message::Parse(parse)) => self.parse(parse, is_repeated).await,
             (_, Message::Bind(bind)) => self.bind(bind).await,
             (_, Message::Describe(describe)) => self.describe(describe),
             (_, Message::Execute(execute)) => self.execute(execute).await,

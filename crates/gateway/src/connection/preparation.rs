@@ -13,13 +13,23 @@ pub(super) enum Preparation {
     /// At most named statements. One of those is refused if its columns have changed.
     Named,
     /// The unnamed statement. A driver may parse that again to run it, and still decode its rows by
-    /// the first description. So that run is part of the same request, and keeps its snapshot.
+    /// the first description. So the snapshot is kept, in case a new one should give other columns.
     Unnamed { text_hash: u64, is_flushed: bool },
     /// Something that runs a statement.
     Over,
 }
 
 impl Preparation {
+    /// Whether a message parses the unnamed statement again, after a pause of any length.
+    pub fn is_repeated_by(&self, message: &Message) -> bool {
+        let (Self::Unnamed { is_flushed: true, text_hash }, Message::Parse(parse)) =
+            (self, message)
+        else {
+            return false;
+        };
+        !is_named(&parse.name) && hash(&parse.query) == *text_hash
+    }
+
     /// Notes a message, and returns whether the transaction must end before it is handled.
     pub fn ends_before(&mut self, message: &Message, is_describe_next: bool) -> bool {
         use Preparation::{Named, Over, Unnamed};
@@ -30,8 +40,8 @@ impl Preparation {
             (Unnamed { is_flushed: true, .. }, Message::Bind(bind)) => {
                 is_named(&bind.statement_name)
             }
-            (Unnamed { is_flushed: true, text_hash }, Message::Parse(parse)) => {
-                is_describe_next || is_named(&parse.name) || hash(&parse.query) != text_hash
+            (Unnamed { is_flushed: true, .. }, Message::Parse(_)) => {
+                is_describe_next || !self.is_repeated_by(message)
             }
             _ => false,
         };

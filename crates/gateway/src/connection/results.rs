@@ -7,7 +7,7 @@ use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use understudy_sql::{CopyOut, Response, Rows};
-use understudy_values::{ColumnEncoder, Format, held_bytes, reserve};
+use understudy_values::{ColumnEncoder, Format, ResultColumn, held_bytes, reserve};
 
 use super::{Connection, Expecting};
 use crate::Result;
@@ -17,6 +17,14 @@ use crate::encoding::TextIn;
 const LARGE_BYTES: usize = 4 << 20;
 /// A byte may be encoded as two hexadecimal digits, and the output buffer may double as it grows.
 const MAX_ENCODED_GROWTH: usize = 4;
+
+/// How many of a statement's rows the client wants now, and what for.
+#[derive(Clone, Copy)]
+pub enum Wanted {
+    All,
+    Sent(NonZeroU64),
+    Skipped(NonZeroU64),
+}
 
 /// Rows that the client has not had yet.
 pub struct Unsent {
@@ -33,20 +41,26 @@ impl Unsent {
     }
 }
 
+pub fn move_tag(rows: u64) -> String {
+    format!("MOVE {rows}")
+}
+
 fn code_of(format: Format) -> i16 {
     i16::from(format == Format::Binary)
 }
 
 impl Connection<'_> {
-    /// Sends the response, or only its first `limit` rows, in which case the rest are returned.
+    /// Sends the response, and returns the rows that are not wanted yet.
     pub async fn respond(
         &mut self,
         response: Response,
         formats: Vec<Format>,
-        limit: Option<NonZeroU64>,
+        wanted: Wanted,
     ) -> Result<Option<Unsent>> {
         match response {
-            Response::Rows(rows) => return self.send_rows(Unsent::new(rows, formats), limit).await,
+            Response::Rows(rows) => {
+                return self.send_rows(Unsent::new(rows, formats), wanted).await;
+            }
             Response::Done(tag) => self.complete(tag).await?,
             Response::Empty => self.outbox.put(EmptyQueryResponse::new())?,
             Response::CopyOut(copy) => self.send_copy(copy).await?,
@@ -67,12 +81,12 @@ impl Connection<'_> {
     pub async fn send_rows(
         &mut self,
         mut unsent: Unsent,
-        limit: Option<NonZeroU64>,
+        wanted: Wanted,
     ) -> Result<Option<Unsent>> {
-        let (limit, time_zone) =
-            (limit.map_or(u64::MAX, NonZeroU64::get), self.session.context().time_zone);
-        let padding =
-            unsent.rows.columns().iter().map(|column| column.sql_type.max_padding()).sum();
+        let limit = match wanted {
+            Wanted::All => u64::MAX,
+            Wanted::Sent(count) | Wanted::Skipped(count) => count.get(),
+        };
         let mut sent = 0;
         self.outbox.encoding = self.session.encoding();
         while sent < limit {
@@ -82,7 +96,11 @@ impl Connection<'_> {
                 unsent.rows.next().await?
             };
             let Some(batch) = next else {
-                self.complete(unsent.rows.tag(sent)).await?;
+                let tag = match wanted {
+                    Wanted::Skipped(_) => move_tag(sent),
+                    _ => unsent.rows.tag(sent),
+                };
+                self.complete(tag).await?;
                 return Ok(None);
             };
             let count = (batch.num_rows() as u64).min(limit - sent) as usize;
@@ -90,26 +108,9 @@ impl Connection<'_> {
                 unsent.rows.check_resumed().await?;
             }
             unsent.rows.check(&batch, count)?;
-            // Arrow's view arrays can repeat one long value in many rows, so a batch may encode to
-            // far more than it occupies. Memory is therefore reserved one row at a time.
-            let is_large = batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>()
-                > LARGE_BYTES;
-            let encoders = (batch.columns().iter().zip(unsent.rows.columns()).zip(&unsent.formats))
-                .map(|((array, column), &format)| {
-                    let text = TextIn::of(column.sql_type, format, self.outbox.encoding);
-                    ColumnEncoder::new(&array.slice(0, count), column.sql_type, format, time_zone)
-                        .map(|encoder| (encoder, text))
-                })
-                .collect::<std::result::Result<Vec<_>, _>>()?;
-            for row in 0..count {
-                reserve(padding)?;
-                if is_large {
-                    let bytes: usize =
-                        batch.slice(row, 1).columns().iter().map(|it| held_bytes(it)).sum();
-                    reserve(padding + MAX_ENCODED_GROWTH * bytes)?;
-                }
-                self.outbox.put_row(&encoders, row)?;
-                self.send_rows_if_full().await?;
+            if !matches!(wanted, Wanted::Skipped(_)) {
+                self.send_batch(&batch.slice(0, count), unsent.rows.columns(), &unsent.formats)
+                    .await?;
             }
             sent += count as u64;
             unsent.remainder =
@@ -117,8 +118,43 @@ impl Connection<'_> {
         }
         self.session.leave_open(&mut unsent.rows);
         unsent.is_suspended = true;
-        self.outbox.put(PortalSuspended::new())?;
+        match wanted {
+            Wanted::Skipped(_) => self.complete(move_tag(sent)).await?,
+            _ => self.outbox.put(PortalSuspended::new())?,
+        }
         Ok(Some(unsent))
+    }
+
+    async fn send_batch(
+        &mut self,
+        batch: &RecordBatch,
+        columns: &[ResultColumn],
+        formats: &[Format],
+    ) -> Result {
+        let time_zone = self.session.context().time_zone;
+        let padding = columns.iter().map(|column| column.sql_type.max_padding()).sum();
+        // Arrow's view arrays can repeat one long value in many rows, so a batch may encode to
+        // far more than it occupies. Memory is therefore reserved one row at a time.
+        let is_large =
+            batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>() > LARGE_BYTES;
+        let encoders = (batch.columns().iter().zip(columns).zip(formats))
+            .map(|((array, column), &format)| {
+                let text = TextIn::of(column.sql_type, format, self.outbox.encoding);
+                ColumnEncoder::new(array, column.sql_type, format, time_zone)
+                    .map(|encoder| (encoder, text))
+            })
+            .collect::<std::result::Result<Vec<_>, _>>()?;
+        for row in 0..batch.num_rows() {
+            reserve(padding)?;
+            if is_large {
+                let bytes: usize =
+                    batch.slice(row, 1).columns().iter().map(|it| held_bytes(it)).sum();
+                reserve(padding + MAX_ENCODED_GROWTH * bytes)?;
+            }
+            self.outbox.put_row(&encoders, row)?;
+            self.send_rows_if_full().await?;
+        }
+        Ok(())
     }
 
     /// The statement keeps its locks and its memory while the client is slow, so it can be stopped.

@@ -7,6 +7,7 @@ use understudy_values::Format;
 
 use understudy_sql::Response;
 
+use super::results::Wanted;
 use super::{Connection, Expecting};
 use crate::failures::Excerpt;
 use crate::{Interruption, Result};
@@ -26,6 +27,9 @@ impl Connection<'_> {
     /// Runs statements until there are no more, or one waits for the client's `COPY` data.
     pub async fn continue_script(&mut self) -> Result {
         while let Some(statement) = self.script.as_mut().and_then(VecDeque::pop_front) {
+            if !self.portals.is_empty() && Box::pin(self.move_portal(&statement)).await? {
+                continue;
+            }
             self.start_queries_before(&statement).await?;
             let response = match self.script.as_ref().is_some_and(VecDeque::is_empty) {
                 true => self.session.run_last(&statement).await?,
@@ -37,7 +41,7 @@ impl Connection<'_> {
                 self.outbox.encoding = self.session.encoding();
                 self.outbox.put_columns(rows.columns(), &formats)?;
             }
-            self.respond(response, formats, None).await?;
+            self.respond(response, formats, Wanted::All).await?;
             if self.expecting == Expecting::CopyData {
                 return Ok(());
             }

@@ -9,8 +9,10 @@ use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlTy
 use super::Session;
 use super::run::{Execution, Retries};
 use super::utility::CREATE_STATEMENT;
+use crate::activity::{TransactionStatus, now};
 use crate::plan::Plan;
 use crate::results::{Tag, text_columns};
+use crate::scope::PastTimes;
 use crate::statements::{
     BindPoint, Candidate, Response, explain_columns, find_plan, shared_candidate,
 };
@@ -101,6 +103,33 @@ impl Session {
         let interrupt = self.start_statement(parsed)?;
         self.client.report_truncation(&parsed.truncated_names);
         interrupt.guard(self.describe_for_client(parsed, declared)).await
+    }
+
+    /// Prepares a statement that has been described and not run, for a client that will go by that
+    /// `first` description. An implicit transaction, which must have done nothing else, begins anew
+    /// unless the description would then be wrong.
+    pub async fn prepare_again(
+        &mut self,
+        first: &Prepared,
+        parsed: &Parsed,
+        declared: &[Option<SqlType>],
+    ) -> Result<Prepared> {
+        let session = self.client.identity.process_id;
+        if self.status() == TransactionStatus::Idle
+            && let Some(open) = self.open.as_mut().filter(|open| open.is_unseen())
+        {
+            let renewed = self.services.coordinator().begin_for(session);
+            let earlier = std::mem::replace(&mut open.transaction, renewed);
+            open.started = now();
+            *self.client.moments.as_of.lock() = PastTimes::from_now();
+            let again = self.prepare(parsed, declared).await?;
+            if (&again.parameter_types, &again.columns) == (&first.parameter_types, &first.columns)
+            {
+                return Ok(again);
+            }
+            self.open()?.transaction = earlier;
+        }
+        self.prepare(parsed, declared).await
     }
 
     /// As [`describe`](Self::describe), but the client may be told of a failure.

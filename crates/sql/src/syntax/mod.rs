@@ -23,6 +23,7 @@ mod queries;
 mod reader;
 mod shape;
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -82,6 +83,14 @@ impl Parsed {
             truncated_names: Vec::new(),
             bytes: 0,
             shortcut: None,
+        }
+    }
+
+    /// The cursor that it moves without giving rows, and by how many.
+    pub fn as_move(&self) -> Option<(&str, NonZeroU64)> {
+        match &*self.command {
+            Command::Fetch { name, count, send: false } => Some((name, NonZeroU64::new(*count)?)),
+            _ => None,
         }
     }
 

@@ -108,9 +108,9 @@ async fn intervals_uuids_and_lists_keep_their_values() {
     }
     let load = format!(
         "CREATE TABLE t (word text, words text[]); COPY t FROM '{path}/unmarked.parquet';
-        SELECT * FROM t"
+        COPY t FROM '{path}/fixed.parquet'; SELECT * FROM t ORDER BY word"
     );
-    assert_eq!(rows(&client, &load).await, ["a {a}"]);
+    assert_eq!(rows(&client, &load).await, ["a {a}", "b {b}"]);
 
     // No row is to blame when a sequence runs out.
     rows(&client, "CREATE TABLE u (n smallserial, name text)").await;

@@ -190,8 +190,7 @@ impl Secured {
         challenge.split_once(",s=").expect(&challenge).1.to_owned()
     }
 
-    /// Names the user, and gives a function that sends a message and returns the answer.
-    fn begin_login(&self, gateway: u16, user: &str) -> impl FnMut(&str, &str) -> String {
+    fn open_under_tls(&self, gateway: u16) -> impl Read + Write + use<> {
         let mut socket = TcpStream::connect(("127.0.0.1", self.system.port + gateway)).unwrap();
         socket.write_all(&TLS_REQUEST).unwrap();
         socket.read_exact(&mut [0]).unwrap();
@@ -214,7 +213,12 @@ impl Secured {
             Arc::new(config.with_no_client_auth()),
             "127.0.0.1".try_into().unwrap(),
         );
-        let mut stream = rustls::StreamOwned::new(client.unwrap(), socket);
+        rustls::StreamOwned::new(client.unwrap(), socket)
+    }
+
+    /// Names the user, and gives a function that sends a message and returns the answer.
+    fn begin_login(&self, gateway: u16, user: &str) -> impl FnMut(&str, &str) -> String {
+        let mut stream = self.open_under_tls(gateway);
         let mut exchange = move |tag: &str, body: &str| {
             let length = (body.len() as u32 + 4).to_be_bytes();
             stream.write_all(&[tag.as_bytes(), &length, body.as_bytes()].concat()).unwrap();
@@ -338,6 +342,37 @@ async fn a_login_has_a_deadline_and_a_session_has_none() {
     ];
     eventually("all are closed", || sockets.iter().all(is_closed));
     assert_eq!(rows(&session, "SELECT 1").await, ["1"]);
+}
+
+/// Sixteen get their verdict each second, so the last of these waits for about ten.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pool_with_an_old_password_keeps_nobody_out() {
+    let system = Arc::new(System::start(&["--workers=2", "--set=login_timeout=8s"]));
+    rows(&system.connect().await, "CREATE USER app PASSWORD 'new'").await;
+    let (log, mut pool) = (system.directory.path().join("logs/gateway-0.log"), Vec::new());
+    let given = || std::fs::read_to_string(&log).unwrap().matches("wrong password").count();
+    // They begin one by one, so that the deadline is ample for all but the wait.
+    for count in 1..=200 {
+        let system = system.clone();
+        let login = tokio::spawn(async move { refused_login(&system, "app:old").await });
+        while given() < count && !login.is_finished() {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        pool.push(login);
+    }
+    let newcomer = connect(&url_for(&system, "app:new")).await;
+    assert_eq!(rows(&newcomer, "SELECT current_user").await, ["app"]);
+    for login in pool {
+        assert_eq!(login.await.unwrap(), "28P01");
+    }
+}
+
+#[test]
+fn a_request_to_cancel_is_ended_as_tls_demands() {
+    let secured = Secured::start("--gateways=1");
+    let mut stream = secured.open_under_tls(0);
+    stream.write_all(&[0, 0, 0, 16, 0x04, 0xd2, 0x16, 0x2e, 0, 0, 0, 1, 0, 0, 0, 1]).unwrap();
+    assert_eq!(stream.read_to_end(&mut Vec::new()).unwrap(), 0);
 }
 
 #[test]

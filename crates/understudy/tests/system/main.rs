@@ -42,6 +42,7 @@ mod memory;
 mod misspellings;
 mod operating;
 mod packaging;
+mod parameters;
 mod plan_reuse;
 mod privacy;
 mod protocol;

@@ -5,22 +5,18 @@
 //! statement are only a constant, a parameter or a column, and those are evaluated without building
 //! an array.
 
-use std::sync::Arc;
+mod computed;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, ScalarValue};
+use arrow::array::ArrayRef;
+use datafusion::common::{Column, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::Expr;
-use datafusion::physical_expr::PhysicalExpr;
 use understudy_binder::{Binder, RelationColumn, RowTable, Typed, assign_value};
 use understudy_parser::ast;
-use understudy_rows::{ColumnType, Row, Value, array_of, value_at};
-use understudy_values::{
-    Context, Result, ResultColumn, SqlError, SqlType, checkpoint, held_bytes, reserve,
-};
+use understudy_rows::{Row, Value, array_of, value_at};
+use understudy_values::{Context, Result, ResultColumn, SqlError, SqlType, checkpoint, reserve};
 
+use self::computed::Computed;
 use crate::catalog::stored_value;
 use crate::scope::Scope;
 use crate::syntax::build;
@@ -61,23 +57,6 @@ enum Form {
     Parameter(usize, SqlType),
     Column(usize),
     Computed(Box<Computed>),
-}
-
-#[derive(Debug)]
-struct Computed {
-    expression: Arc<dyn PhysicalExpr>,
-    /// What fills each field of `schema`.
-    operands: Vec<Operand>,
-    schema: SchemaRef,
-    is_volatile: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Operand {
-    Parameter(usize),
-    /// The time at which the transaction began.
-    Now,
-    Column(usize, SqlType),
 }
 
 /// Binds the expressions of one statement, which share its parameters.
@@ -141,61 +120,23 @@ impl CompiledExpression {
             {
                 Form::Parameter(index, sql_type)
             }
-            (_, Some(index)) if is_storable => {
-                Form::Parameter(index, binder.expression(expr, &[], None)?.sql_type)
+            (_, Some(index))
+                if is_storable
+                    && let sent = binder.expression(expr, &[], None)?.sql_type
+                    && sent.column_type().is_ok() =>
+            {
+                Form::Parameter(index, sent)
             }
-            _ => Form::Computed(Box::new(Self::computed(state, bound, tables)?)),
+            _ => Form::Computed(Box::new(Computed::new(state, bound, tables)?)),
         };
         Ok(CompiledExpression { sql_type, form })
-    }
-
-    fn computed(state: &SessionState, bound: Expr, tables: &Tables) -> Result<Computed> {
-        let is_volatile = bound.is_volatile();
-        let (mut operands, mut fields) = (Vec::new(), Vec::new());
-        let mut field_for = |operand, data_type: DataType| {
-            let index = operands.iter().position(|known| *known == operand).unwrap_or_else(|| {
-                fields.push(Field::new(operands.len().to_string(), data_type, true));
-                operands.push(operand);
-                operands.len() - 1
-            });
-            Transformed::yes(Expr::Column(Column::new_unqualified(index.to_string())))
-        };
-        let rewritten = bound.transform_up(|expr| match &expr {
-            Expr::Column(column) => {
-                let (position, sql_type) = locate(tables, column)?;
-                Ok(field_for(Operand::Column(position, sql_type), sql_type.arrow()))
-            }
-            Expr::Placeholder(placeholder) if placeholder.id == Binder::NOW => {
-                Ok(field_for(Operand::Now, SqlType::TimestampTz.arrow()))
-            }
-            Expr::Placeholder(placeholder) => match (index_of(&placeholder.id), &placeholder.field)
-            {
-                (Some(index), Some(field)) => {
-                    Ok(field_for(Operand::Parameter(index), field.data_type().clone()))
-                }
-                _ => {
-                    Err(SqlError::internal(format!("parameter {} has no type", placeholder.id))
-                        .into())
-                }
-            },
-            _ => Ok(Transformed::no(expr)),
-        })?;
-        let schema = Arc::new(Schema::new(fields));
-        let rewritten = understudy_rewrite::with_lazy_logic(rewritten.data)?;
-        let expression =
-            state.create_physical_expr(rewritten.data, &DFSchema::try_from(schema.clone())?)?;
-        Ok(Computed { expression, operands, schema, is_volatile })
     }
 
     /// The positions of the columns that it reads.
     pub fn columns(&self) -> Vec<usize> {
         match &self.form {
             Form::Column(position) => vec![*position],
-            Form::Computed(computed) => (computed.operands.iter())
-                .filter_map(|operand| {
-                    if let Operand::Column(position, _) = operand { Some(*position) } else { None }
-                })
-                .collect(),
+            Form::Computed(computed) => computed.columns(),
             Form::Constant(_) | Form::Parameter(..) => Vec::new(),
         }
     }
@@ -235,38 +176,17 @@ impl CompiledExpression {
     }
 
     pub fn array(&self, inputs: Inputs, arguments: Arguments) -> Result<ArrayRef> {
-        let computed = match &self.form {
-            _ if inputs.len() == 0 => {
-                return Ok(arrow::array::new_empty_array(&self.sql_type.arrow()));
-            }
-            Form::Column(position) => return inputs.column(*position, self.sql_type),
-            Form::Computed(computed) => computed,
+        match &self.form {
+            _ if inputs.len() == 0 => Ok(arrow::array::new_empty_array(&self.sql_type.arrow())),
+            Form::Column(position) => inputs.column(*position, self.sql_type),
+            Form::Computed(computed) => computed.array(inputs, arguments),
             Form::Constant(_) | Form::Parameter(..) => {
                 let value = self.value(arguments)?;
                 reserve(value.heap_bytes() * inputs.len())?;
-                return Ok(array_of(
-                    self.sql_type.column_type()?,
-                    std::iter::repeat_n(&value, inputs.len()),
-                )?);
+                let values = std::iter::repeat_n(&value, inputs.len());
+                Ok(array_of(self.sql_type.column_type()?, values)?)
             }
-        };
-        let operand = |operand: &Operand| match *operand {
-            Operand::Parameter(index) => {
-                Ok(arguments.get(index)?.to_array_of_size(inputs.len())?)
-            }
-            Operand::Now => {
-                let now = Value::Integer(arguments.context.now);
-                Ok(array_of(ColumnType::TimestampTz, std::iter::repeat_n(&now, inputs.len()))?)
-            }
-            Operand::Column(position, sql_type) => inputs.column(position, sql_type),
-        };
-        let operands = computed.operands.iter().map(operand).collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(inputs.len()));
-        let batch = RecordBatch::try_new_with_options(computed.schema.clone(), operands, &options)?;
-        let results = computed.expression.evaluate(&batch)?.into_array(inputs.len())?;
-        // Every caller copies the results, and string views that share a buffer take far more
-        // memory once copied.
-        reserve(held_bytes(&results)).map(|()| results)
+        }
     }
 
     /// Keeps the rows for which this condition is true.
