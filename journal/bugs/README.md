@@ -168,6 +168,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A restored default drew from a temporary sequence](restored-default-names-a-temporary-sequence.md) |
 | [`convert` wrote values that nothing could read](convert-writes-private-bytes.md) |
 | [An upgrade in place did not say what had changed its meaning](upgrade-in-place-has-no-review.md) |
 | [A dump lost the views that group by a primary key](dump-loses-a-view-that-groups-by-a-key.md) |

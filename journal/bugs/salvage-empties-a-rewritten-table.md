@@ -38,15 +38,30 @@ converted so, or such a column, now stops the refill.
 The test of that found that one statement which dropped the primary key and changed a type got
 `42703`, since it looked for a hidden key in rows that had none.
 
+**What was still wrong.** Three things, of which an independent review, by a model, gave the first
+two as leads.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A table whose key was dropped, and which was rewritten again, got only some rows back, with no word of the rest. So did one whose first rewrite was not recorded. | Later versions were matched by the former key, which newer rows could share. Nothing compared the recorded rewrites with what the copy held. | A later rewrite that gained no rows cannot have those that are sought, so it is not consulted. If it gained some, the refill stops. A table whose stored rows were not all in the copies is reported, whether or not it has a record. |
+| A table of 200 rows without a key had 257, after a lost `DELETE` and reload and a change of distribution. | The redistribution had moved reloaded rows to healthy slices, and the refill added the deleted ones that the old copy still had. | Such *gained* rows stop the refill of a table without a key. |
+| No rows came back if the rewriting transaction had written any. | It was not recorded. | It is, unless it removed a key. Every earlier row is then in the new table under its old key, so absence still means loss. The rows come back without that transaction's updates, like any other of a salvaged slice. |
+
 **Rejected.** Converting the old table within the salvaged worker would need the query engine there,
 and misses the rows that a rewrite moved in from healthy slices. Trying a failed refill again later
-could double what the operator has put back by hand.
+could double what the operator has put back by hand. Recording the number of rows that a rewrite
+copied would show a surplus, but not a doubled row beside a lost one.
 
 **Tests.** `tests/system/salvaging.rs`, which also truncates, deletes and salvages repeatedly.
 
 **Cost.** A catalog entry for each table that has been rewritten. A salvage locks each such table,
-and reads it at least three times.
+and reads it at least three times, or five if it has no key. A table without a key that was
+redistributed after lost inserts no longer gets its rows back, since those look like a reload.
 
 **What is left.** [The manual](../../docs/operations.md#salvage) lists the cases in which the rows
-are not put back. Nor are they after a rewrite by an earlier release. One case is in
+are not put back. Nor are they after a rewrite by an earlier release. If the rewriting transaction
+deleted rows, a row that is absent was either deleted or lost, and only the lost disks knew which.
+Putting back all that belong in the salvaged slices would be no worse than a salvage without a
+rewrite, but only for a copy that is known to lack the commit. A copy that has it, and whose part of
+the table was emptied by it, looks the same, and would get deleted rows back. That case is in
 `tests/open_bugs/test_old_disks.py`.

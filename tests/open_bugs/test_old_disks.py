@@ -39,13 +39,13 @@ def salvage(system, workers):
 
 
 @is_open
-def test_the_rows_from_before_a_rewrite_with_an_update_outlive_a_salvage():
+def test_the_rows_from_before_a_rewrite_with_a_deletion_outlive_a_salvage():
     workers = ["worker-0", "worker-1"]
     with lab.System(workers=2) as system:
         with undone_on(system, workers) as session:
-            session.execute("ALTER TABLE stock ALTER n TYPE bigint; UPDATE stock SET n = 1")
+            session.execute("ALTER TABLE stock ALTER n TYPE bigint; DELETE FROM stock WHERE k = 1")
         salvage(system, workers)
-        assert lab.outcome(system.connect(), "SELECT count(*) FROM stock") == [(1000,)]
+        assert lab.outcome(system.connect(), "SELECT count(*) FROM stock WHERE k > 1") == [(999,)]
 
 
 @is_open

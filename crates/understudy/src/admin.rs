@@ -289,7 +289,7 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
                     Reply::Sentences(database.review_upgrade(from).await)
                 }
                 Request::Refill(salvage) => {
-                    Reply::Sentences(database.refill_rewritten(salvage).await)
+                    Reply::Sentences(database.refill_rewritten(&salvage).await)
                 }
                 Request::History(viewer, most) => Reply::History(database.history(&viewer, most)),
                 Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),

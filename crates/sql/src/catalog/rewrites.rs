@@ -1,7 +1,7 @@
 //! A table's latest rewrites, from which a salvage can tell what rows it has lost by them.
 //!
-//! Only a rewrite whose transaction changed none of the table's rows is listed. Each one in the
-//! list copied the rows that the one before it made.
+//! Only a rewrite whose transaction deleted no row and changed no row's key is listed. Each one in
+//! the list copied the rows that the one before it made.
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
@@ -17,7 +17,7 @@ const MAX_COPYINGS: usize = 32;
 /// A commit that copied a table's rows.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Copying {
-    /// `to` began with one row for each that `from` had.
+    /// `to` began with a row for each that `from` had.
     Rewrite { from: TableId, to: TableId },
     /// The rows that a salvage had taken from the earlier rewrites were put back.
     Refill,

@@ -29,12 +29,17 @@ impl AtCommit {
     }
 }
 
-/// When it had been `filled`, `to` had one row for each that was committed in `from`.
+/// When it had been `filled`, `to` had a row for each that was committed in `from`.
+#[derive(Clone)]
 pub struct Rewrite {
     pub table: Oid,
     pub from: TableId,
     pub to: TableId,
     pub filled: ReadPoint,
+    /// Whether the transaction had also written rows by then.
+    pub has_other_writes: bool,
+    /// Whether the table has had more than one key on the way.
+    pub is_rekeyed: bool,
 }
 
 /// A search, still to be run, for rows whose foreign key refers to no row. It identifies the table

@@ -6,46 +6,62 @@ use super::Database;
 use super::review::administrator;
 use crate::catalog::{self, Copying, Oid, Table};
 use crate::error::failed;
-use crate::statements::{Salvage, refill};
+use crate::statements::{Refilled, Salvage, refill};
 
 /// Clients are at work again, and may conflict with it.
 const MAX_ATTEMPTS: u32 = 5;
 
 impl Database {
-    /// Gives a sentence for each table that has got rows back, or may still lack some.
-    pub async fn refill_rewritten(&self, salvage: Salvage) -> Result<Vec<String>> {
+    /// Gives a sentence for each table that has got rows back, or may lack more than lost changes.
+    pub async fn refill_rewritten(&self, salvage: &Salvage) -> Result<Vec<String>> {
         let (catalog, mut report) = (self.begin_reading().await?.catalog().clone(), Vec::new());
-        for relation in catalog::relations(&catalog)?.into_iter().filter(|it| it.table().is_some())
-        {
+        let now = self.council().timestamp().await.map_err(failed)?.timestamp;
+        let relations = catalog::relations(&catalog)?.into_iter();
+        for relation in relations.filter(|it| it.table().is_some() && !it.is_temporary()) {
             let table = Table::new(relation)?;
-            if salvage.relevant(&table, Copying::all_of(&catalog, table.oid)?.items).is_empty() {
-                continue;
-            }
-            let mut outcome = self.refill_table(table.oid, salvage).await;
+            let copyings = salvage.relevant(&table, Copying::all_of(&catalog, table.oid)?.items);
+            let mut outcome = match copyings.is_empty() {
+                true => {
+                    let may_lack_others = !salvage.held.contains(&table.shape.id);
+                    Ok(Refilled { rows: 0, may_lack_others })
+                }
+                false => self.refill_table(table.oid, salvage).await,
+            };
             for _ in 1..MAX_ATTEMPTS {
                 if outcome.as_ref().is_err_and(|error| error.state.code().starts_with("40")) {
                     outcome = self.refill_table(table.oid, salvage).await;
                 }
             }
             let name = format!("{}.{}", table.schema, table.name).escape_debug().to_string();
-            match outcome {
-                Ok(0) => {}
-                Ok(rows) => {
-                    report.push(format!("{name} has got back {rows} rows from before its rewrite."))
+            let is_unchanged = async || {
+                let changed = self.council().last_changed(table.shape.id, now).await;
+                changed.is_ok_and(|it| it <= salvage.whole_until)
+            };
+            report.push(match outcome {
+                Ok(Refilled { rows: 0, may_lack_others }) => {
+                    if !may_lack_others || is_unchanged().await {
+                        continue;
+                    }
+                    format!("{name} may lack rows, of which none could be put back.")
                 }
-                Err(error) => report.push(format!(
+                Ok(Refilled { rows, may_lack_others }) => format!(
+                    "{name} has got back {rows} rows from before its rewrite{}.",
+                    if may_lack_others { ", but may lack rows besides" } else { "" }
+                ),
+                Err(error) => format!(
                     "{name} may lack rows from before its rewrite: {}.",
                     error.message.escape_debug()
-                )),
-            }
+                ),
+            });
         }
         Ok(report)
     }
 
-    async fn refill_table(&self, table: Oid, salvage: Salvage) -> Result<u64> {
+    async fn refill_table(&self, table: Oid, salvage: &Salvage) -> Result<Refilled> {
         let (mut transaction, mut client) = (self.begin_reading().await?, administrator()?);
-        let rows = refill(&mut self.context(&mut transaction, &mut client), table, salvage).await?;
+        let context = &mut self.context(&mut transaction, &mut client);
+        let refilled = refill(context, table, salvage).await?;
         transaction.commit().await.map_err(failed)?;
-        Ok(rows)
+        Ok(refilled)
     }
 }

@@ -28,7 +28,7 @@ pub use before_commit::before_commit;
 pub use bound_query::{BindPoint, plan_as_bound};
 pub use copy::{CopyIn, CopyOut, export, load, serve_loads};
 pub use ddl::{
-    Salvage, define, drop_relations, drop_temporary_relations, invented_name, refill,
+    Refilled, Salvage, define, drop_relations, drop_temporary_relations, invented_name, refill,
     remove_within, sweep_schemas,
 };
 pub use execute::{Candidate, execute, run_candidate};

@@ -109,7 +109,8 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
     }
     if let Some(whole_until) = reaches.iter().map(|it| it.0).min().filter(|_| left < stranded.len())
     {
-        let report = refill(system, &host, Salvage { whole_until, previous }).await;
+        let held = reaches[0].1.iter().copied().filter(|&id| is_in_all(&reaches, id)).collect();
+        let report = refill(system, &host, Salvage { whole_until, previous, held }).await;
         report.iter().for_each(|line| println!("{line}"));
     }
     if left == 0 { Ok(()) } else { Err(Error::NotSalvaged(left)) }
@@ -145,6 +146,10 @@ async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
 /// A timestamp up to which a copy has every commit, and the tables that are in it.
 type Reach = (Timestamp, Vec<TableId>);
 
+fn is_in_all(reaches: &[Reach], table: TableId) -> bool {
+    reaches.iter().all(|(_, tables)| tables.binary_search(&table).is_ok())
+}
+
 async fn reach_of(host: &Host, worker: WorkerId, slice: SliceId) -> Reach {
     match admin::ask(host, worker.into(), Request::Reach(slice), SILENCE_LIMIT).await {
         Some(Reply::Reach(Some(reach))) => reach,
@@ -162,8 +167,7 @@ async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<Strin
             && let Ok(table) = table_in_entry(&entry.value)
             && council.last_changed(id, now).await? > whole_until
         {
-            let is_in_all = reaches.iter().all(|(_, tables)| tables.binary_search(&id).is_ok());
-            let list = if is_in_all { &mut changed } else { &mut absent };
+            let list = if is_in_all(reaches, id) { &mut changed } else { &mut absent };
             list.push(format!("{}.{}", table.schema, table.name).escape_debug().to_string());
         }
     }

@@ -155,3 +155,65 @@ async fn rows_whose_keys_or_values_are_in_doubt_are_not_put_back() {
     let said = aged.salvage(0);
     assert_eq!(said.matches("may lack rows").count(), names.len(), "{said}");
 }
+
+#[tokio::test]
+async fn rows_come_back_if_the_rewriting_transaction_updated_or_inserted_others() {
+    let (keyed, keyless) = ("k int PRIMARY KEY, n int", "k int, n int");
+    let tables = [("a", keyed), ("b", keyed), ("c", keyless), ("moved", keyed), ("one", keyed)];
+    let (aged, client) = Aged::with(&tables).await;
+    for change in [
+        "ALTER TABLE a ALTER n TYPE bigint; UPDATE a SET n = 1",
+        "UPDATE b SET n = 1; INSERT INTO b SELECT -k FROM b; ALTER TABLE b ALTER k TYPE bigint",
+        "UPDATE c SET n = 1; ALTER TABLE c SET DISTRIBUTED BY (k); UPDATE c SET n = 2",
+        "ALTER TABLE moved ALTER n TYPE bigint; UPDATE moved SET k = -k",
+        "ALTER TABLE one ALTER n TYPE bigint; DELETE FROM one WHERE k IN (1, 2, 3, 4, 5, 6, 7, 8)",
+    ] {
+        rows(&client, change).await;
+    }
+    let said = aged.salvage(0);
+    for table in ["a", "b", "c"] {
+        let counts = format!("SELECT count(*), count(DISTINCT k) FROM {table} WHERE k > 0");
+        assert_eq!(rows(&client, &counts).await, ["600 600"], "{table}: {said}");
+    }
+    let revived = "SELECT k FROM moved WHERE k > 0; SELECT k FROM one WHERE k <= 8";
+    assert_eq!(rows(&client, revived).await, [""; 0], "{said}");
+    assert_eq!(said.matches("may lack rows").count(), 2, "{said}");
+}
+
+#[tokio::test]
+async fn a_table_has_each_row_once_after_a_salvage_or_is_said_to_lack_some() {
+    let (keyed, keyless) = ("k int PRIMARY KEY, n int", "k int, n int");
+    let tables = [
+        ("unkeyed", keyed),
+        ("twice", keyless),
+        ("reloaded", keyless),
+        ("reloaded_between", keyless),
+        ("unlisted", keyed),
+    ];
+    let (aged, client) = Aged::with(&tables).await;
+    for change in [
+        "ALTER TABLE unkeyed DROP CONSTRAINT unkeyed_pkey",
+        "INSERT INTO unkeyed SELECT k, 100 FROM unkeyed",
+        "ALTER TABLE unkeyed ALTER n TYPE bigint; ALTER TABLE twice ALTER n TYPE bigint",
+        "ALTER TABLE twice SET DISTRIBUTED BY (k)",
+        &format!("DELETE FROM reloaded; INSERT INTO reloaded {NUMBERS}"),
+        "ALTER TABLE reloaded SET DISTRIBUTED BY (k)",
+        "ALTER TABLE reloaded_between ALTER n TYPE bigint",
+        &format!("DELETE FROM reloaded_between; INSERT INTO reloaded_between {NUMBERS}"),
+        "ALTER TABLE reloaded_between SET DISTRIBUTED BY (k)",
+        "ALTER TABLE unlisted ALTER n TYPE bigint; DELETE FROM unlisted WHERE k = 0 OR k > 599",
+        "ALTER TABLE unlisted ALTER k TYPE text",
+    ] {
+        rows(&client, change).await;
+    }
+    let said = aged.salvage(0);
+    for (nth, (table, _)) in tables.into_iter().enumerate() {
+        let counts = format!("SELECT count(*) - count(DISTINCT k) FROM {table} WHERE n < 7");
+        assert_eq!(rows(&client, &counts).await, ["0"], "{table}: {said}");
+        let count = format!("SELECT count(*) FROM {table} WHERE n < 7");
+        let is_whole = rows(&client, &count).await == ["600"];
+        let line = said.lines().find(|line| line.starts_with(&format!("public.{table} ")));
+        let may_lack = line.is_some_and(|line| line.contains("may lack rows"));
+        assert_eq!((is_whole, may_lack), (nth < 2, nth >= 2), "{table}: {said}");
+    }
+}

@@ -181,6 +181,8 @@ async fn write_step(
     let mut grant = context.bulk_grant(write.table()).await?;
     if into.id != grant.table.id {
         grant = staging_grant(context, into).await?;
+    } else if outputs.iter().any(|output| output.action == BulkAction::Delete) {
+        context.transaction.note_removal(into.id);
     }
     grant.once_only = matches!(write.lowered.repeated_key, RepeatedKey::Fail(_));
     let view = context.transaction.view(&query.reads).await.map_err(failed)?;

@@ -40,7 +40,7 @@ pub use drop::{drop_relations, drop_temporary_relations, remove_within, sweep_sc
 use indexes::create_index;
 use materialized::{await_turn, refresh};
 pub use names::invented_name;
-pub use refilling::{Salvage, refill};
+pub use refilling::{Refilled, Salvage, refill};
 pub(super) use rewriting::record_rewrites;
 use roles::change_access;
 use sequences::{create_sequence, sequence_owner};

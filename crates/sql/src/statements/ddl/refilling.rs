@@ -1,13 +1,18 @@
 //! Giving a rewritten table back the rows that a salvage has taken from it.
 //!
 //! A salvaged copy from before a rewrite has its rows only in the old stored table. If the rewrite
-//! is [recorded](Copying), it changed no row. So the rows that the table had just before it, and
+//! is [recorded](Copying), it removed no row. So the rows that the table had just before it, and
 //! lacks just after it, are those that the salvage took.
 //!
 //! No row is put back if the table has it now, or had it just after any later rewrite or refill. If
 //! it is gone, it was then deleted. Nor is any put back from before a salvage whose refill did not
 //! commit, since the operator may have done that by hand.
+//!
+//! A rewrite that places rows anew can also show *gained* rows: it took them from a salvaged slice,
+//! whose copy never had them. They may have replaced rows that the copy does have. Only a key that
+//! the table has kept rules out that both are then there.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::NullEquality;
@@ -18,7 +23,7 @@ use datafusion::logical_expr::{
 use futures::TryStreamExt;
 use understudy_binder::explicit_cast;
 use understudy_placement::Timestamp;
-use understudy_rows::ColumnId;
+use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
@@ -32,12 +37,22 @@ use crate::scope::Scope;
 use crate::statements::validate_unique_index;
 
 /// What is known of a salvage that has just been done.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Salvage {
     /// All its copies had every commit up to this.
     pub whole_until: Timestamp,
     /// When the one before it was, if any.
     pub previous: Timestamp,
+    /// The stored tables that are in all its copies.
+    pub held: BTreeSet<TableId>,
+}
+
+/// What a refill has done.
+#[derive(Clone, Copy, Default)]
+pub struct Refilled {
+    pub rows: u64,
+    /// Whether the salvage may have taken other rows than these, and than those of lost changes.
+    pub may_lack_others: bool,
 }
 
 impl Salvage {
@@ -58,6 +73,20 @@ impl Salvage {
 #[derive(Clone)]
 struct Version(Arc<Table>, Timestamp);
 
+impl Version {
+    fn has_key_of(&self, table: &Table) -> bool {
+        self.0.identifying_columns().eq(table.identifying_columns())
+    }
+}
+
+/// A copying that the salvaged copies may have missed.
+#[derive(Clone)]
+struct Step {
+    /// A refill has none.
+    before: Option<Version>,
+    after: Version,
+}
+
 /// How the rows from before one rewrite are found again in later versions of `table`. Positions are
 /// those of today's columns.
 #[derive(Clone)]
@@ -67,11 +96,13 @@ struct Matching {
     known: Vec<usize>,
     /// The key that they had, if its columns are still there. Otherwise whole rows are compared.
     key: Option<Vec<usize>>,
-    is_key_kept: bool,
 }
 
-/// Gives the number of rows that were put back.
-pub async fn refill(context: &mut StatementContext<'_>, oid: Oid, salvage: Salvage) -> Result<u64> {
+pub async fn refill(
+    context: &mut StatementContext<'_>,
+    oid: Oid,
+    salvage: &Salvage,
+) -> Result<Refilled> {
     let table = context.scope().table_of(oid)?;
     let mut all = Copying::all_of(context.transaction.catalog(), oid)?;
     all.items = salvage.relevant(&table, all.items);
@@ -81,24 +112,27 @@ pub async fn refill(context: &mut StatementContext<'_>, oid: Oid, salvage: Salva
     if !missed.is_empty() {
         context.lock_table(&table, LockMode::Exclusive).await?;
     }
-    let (mut later, mut count) = (Vec::new(), 0);
-    // The latest version of a row is put back first, and keeps the earlier ones out.
-    for &(copying, date) in missed.iter().rev() {
+    let mut steps = Vec::new();
+    for &(copying, date) in missed {
         let after = version_at(context, oid, date).await?;
-        later.push(after.clone());
-        if let Copying::Rewrite { from, to } = copying {
-            let before = version_at(context, oid, Timestamp(date.0 - 1)).await?;
-            // Otherwise the same transaction had made the table, or truncated it.
-            if (before.0.shape.id, after.0.shape.id) == (from, to) {
-                count += put_back(context, &table, before, later.clone()).await?;
-            }
+        let Copying::Rewrite { from, to } = copying else {
+            steps.push(Step { before: None, after });
+            continue;
+        };
+        let before = version_at(context, oid, Timestamp(date.0 - 1)).await?;
+        // Otherwise the same transaction had made the table, truncated it or deleted from it.
+        if (before.0.shape.id, after.0.shape.id) == (from, to) {
+            steps.push(Step { before: Some(before), after });
         }
     }
-    for index in table.definition.indexes.iter().filter(|it| count > 0 && it.is_unique()) {
+    let sources = steps.iter().flat_map(|step| &step.before).map(|before| before.0.shape.id);
+    let is_held = sources.chain([table.shape.id]).any(|id| salvage.held.contains(&id));
+    let refilled = put_back(context, &table, &steps).await?;
+    for index in table.definition.indexes.iter().filter(|it| refilled.rows > 0 && it.is_unique()) {
         validate_unique_index(context, &table, index).await?;
     }
     Copying::Refill.add_to(all, context.transaction, context.services.council().history_horizon());
-    Ok(count)
+    Ok(Refilled { may_lack_others: refilled.may_lack_others || !is_held, ..refilled })
 }
 
 async fn version_at(
@@ -112,32 +146,50 @@ async fn version_at(
     Ok(Version(Table::new(catalog::decode(&entry.value)?)?, at))
 }
 
-/// Inserts the rows from `before` a rewrite that are neither in the table nor in a `later` version.
+/// Inserts the rows from before each rewrite that are neither in the table nor in a later version.
 async fn put_back(
     context: &mut StatementContext<'_>,
     table: &Arc<Table>,
-    before: Version,
-    later: Vec<Version>,
-) -> Result<u64> {
-    let (scope, today, former) = (context.scope(), table.clone(), before.clone());
-    let choose = move || Matching::of(&scope, &today, &former);
-    let matching = context.services.on_planning_thread(choose).await?;
-    if matching.key.is_none() {
-        // A row that has been updated could not be told from a new one, and would be doubled.
-        let [after] = &later[..] else { return Err(in_doubt()) };
-        let (matching, after, before) = (matching.clone(), after.clone(), before.clone());
-        let scope = context.scope();
-        let plan = move || matching.without(&scope, &after, &[before]);
-        let gained = context.services.on_planning_thread(plan).await?;
-        if has_rows(context, gained).await? {
+    steps: &[Step],
+) -> Result<Refilled> {
+    let (mut refilled, mut later_step_gained) = (Refilled::default(), false);
+    // The latest version of a row is put back first, and keeps the earlier ones out.
+    for (nth, step) in steps.iter().enumerate().rev() {
+        let Step { before: Some(before), after } = step.clone() else { continue };
+        let (earlier, mut later) = (&steps[..nth], steps[nth + 1..].to_vec());
+        let is_key_kept = before.has_key_of(table)
+            && steps[nth..].iter().all(|step| step.after.has_key_of(table));
+        let (scope, today, former) = (context.scope(), table.clone(), before.clone());
+        let choose = move || Matching::of(&scope, &today, &former, is_key_kept);
+        let matching = context.services.on_planning_thread(choose).await?;
+
+        // Whole rows that have since been updated could not be told from new ones.
+        if matching.key.is_none() && !later.is_empty() || !is_key_kept && later_step_gained {
             return Err(in_doubt());
         }
+        let is_keyless = before.0.row_id().is_some();
+        if is_keyless || matching.key.is_none() || !earlier.is_empty() {
+            let sources = earlier.iter().filter(|_| is_keyless && matching.key.is_some());
+            let sources = sources.flat_map(|step| &step.before);
+            let sources = sources.filter(|it| it.has_key_of(&before.0)).chain([&before]);
+            let gained = matching.plan(context, &after, sources.cloned().collect(), false).await?;
+            later_step_gained |= match has_rows(context, gained).await? {
+                true if is_keyless || matching.key.is_none() => return Err(in_doubt()),
+                has_gained => has_gained,
+            };
+        }
+        if !is_key_kept {
+            // Other rows may since have got the same values. A rewrite that gained nothing has none
+            // of those that are sought, but a refill does.
+            later.retain(|step| step.before.is_none());
+            refilled.may_lack_others |= !later.is_empty();
+        }
+        let others = later.into_iter().map(|step| step.after).chain([after]).collect();
+        let rows = matching.plan(context, &before, others, is_key_kept).await?;
+        context.next_statement().await?;
+        refilled.rows += fill_columns(context, table.clone(), Some(matching.known), rows).await?;
     }
-    let (scope, given) = (context.scope(), Some(matching.known.clone()));
-    let plan = move || matching.without(&scope, &before, &later);
-    let rows = context.services.on_planning_thread(plan).await?;
-    context.next_statement().await?;
-    fill_columns(context, table.clone(), given, rows).await
+    Ok(refilled)
 }
 
 async fn has_rows(context: &mut StatementContext<'_>, rows: LogicalPlan) -> Result<bool> {
@@ -152,7 +204,12 @@ fn in_doubt() -> SqlError {
 }
 
 impl Matching {
-    fn of(scope: &Scope, table: &Arc<Table>, Version(former, at): &Version) -> Result<Matching> {
+    fn of(
+        scope: &Scope,
+        table: &Arc<Table>,
+        Version(former, at): &Version,
+        is_key_kept: bool,
+    ) -> Result<Matching> {
         let columns = &table.definition.columns;
         let conversions = Conversion::after(scope, table.oid, *at)?;
         let is_converted =
@@ -173,7 +230,6 @@ impl Matching {
         };
         let position = |id: ColumnId| columns.iter().position(|it| it.id == id);
         let is_key = |id| former.identifying_columns().any(|it| it == id);
-        let is_key_kept = former.identifying_columns().eq(table.identifying_columns());
         // A converted key finds a row only if it is still unique, and no other column went into it.
         for conversion in &conversions {
             for (column, using) in conversion.outputs.iter().filter(|it| is_key(it.0.id)) {
@@ -186,19 +242,36 @@ impl Matching {
             }
         }
         Ok(Matching {
-            is_key_kept,
             table: table.clone(),
             known: (0..columns.len()).filter(is_known).collect(),
             key: former.identifying_columns().map(position).collect(),
         })
     }
 
-    /// The known columns of the rows of `version` that none of the `others` has. If their key is
-    /// still the table's, that must not have it now either.
-    fn without(&self, scope: &Scope, version: &Version, others: &[Version]) -> Result<LogicalPlan> {
+    /// The known columns of the rows of `version` that none of the `others` has, nor, if
+    /// `and_present`, the table.
+    async fn plan(
+        &self,
+        context: &mut StatementContext<'_>,
+        version: &Version,
+        others: Vec<Version>,
+        and_present: bool,
+    ) -> Result<LogicalPlan> {
+        let (matching, scope, version) = (self.clone(), context.scope(), version.clone());
+        let plan = move || matching.without(&scope, &version, &others, and_present);
+        context.services.on_planning_thread(plan).await
+    }
+
+    fn without(
+        &self,
+        scope: &Scope,
+        version: &Version,
+        others: &[Version],
+        and_present: bool,
+    ) -> Result<LogicalPlan> {
         let rows_of =
             |Version(former, at): &Version| scope.past_rows(&self.table, former, *at, &[]);
-        let present = self.is_key_kept.then(|| self.table.scan("present"));
+        let present = and_present.then(|| self.table.scan("present"));
         let width = self.known.len();
         let identity = |rows: &LogicalPlanBuilder| rows.schema().columns().split_off(width);
         let mut kept = self.with_identity(scope, rows_of(version)?)?.alias("kept")?;

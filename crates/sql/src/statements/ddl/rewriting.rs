@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
-use understudy_transaction::ReadPoint;
+use understudy_transaction::{ReadPoint, Transaction};
 use understudy_values::Result;
 
 use super::create::fill_columns;
@@ -24,29 +24,47 @@ pub(super) async fn copy_rows(
     new: Arc<Table>,
     rows: LogicalPlan,
 ) -> Result<()> {
-    let earlier = context.client.at_commit.rewrites.iter().find(|it| it.to == old.shape.id);
-    let (from, since) =
-        earlier.map_or((old.shape.id, ReadPoint::default()), |it| (it.from, it.filled.clone()));
-    let was_changed = context.transaction.has_written_since(&since, old.shape.id);
+    let (table, from) = (old.oid, old.shape.id);
+    let earlier = context.client.at_commit.rewrites.iter().find(|it| it.to == from).cloned();
+    let earlier = earlier.unwrap_or(Rewrite {
+        table,
+        from,
+        to: from,
+        filled: ReadPoint::default(),
+        has_other_writes: false,
+        is_rekeyed: false,
+    });
+    let is_rekeyed = earlier.is_rekeyed || old.identifying_columns().ne(new.identifying_columns());
+    let rewrite = with_later_writes(Rewrite { is_rekeyed, ..earlier }, context.transaction);
 
     let position = |at: usize| new.definition.position_of(old.definition.columns[at].id);
     let given = copied_columns(old, &new.definition).into_iter().map(position).collect();
     fill_columns(context, new.clone(), Some(given), rows).await?;
-    if !was_changed && !old.is_temporary {
+    if let Some(rewrite) = rewrite.filter(|_| !old.is_temporary) {
         let (to, filled) = (new.shape.id, context.transaction.read_point());
-        context.client.at_commit.rewrites.push(Rewrite { table: old.oid, from, to, filled });
+        context.client.at_commit.rewrites.push(Rewrite { to, filled, ..rewrite });
     }
     Ok(())
 }
 
-/// Records those of the transaction's rewrites whose rows it is about to commit unchanged.
+/// Takes in what has been written since it was filled. Gives nothing if a row of `from` may no
+/// longer be found in `to` by the key that it had.
+fn with_later_writes(mut rewrite: Rewrite, transaction: &Transaction) -> Option<Rewrite> {
+    rewrite.has_other_writes |= transaction.has_written_since(&rewrite.filled, rewrite.to);
+    let may_lose_keys = transaction.has_removed_since(&rewrite.filled, rewrite.to)
+        || rewrite.has_other_writes && rewrite.is_rekeyed;
+    (!may_lose_keys).then_some(rewrite)
+}
+
+/// Records those of the transaction's rewrites that are about to commit with every former key.
 pub fn record_rewrites(context: &mut StatementContext<'_>) -> Result<()> {
     for rewrite in std::mem::take(&mut context.client.at_commit.rewrites) {
-        let Rewrite { table, from, to, filled } = rewrite;
+        let Some(Rewrite { table, from, to, .. }) = with_later_writes(rewrite, context.transaction)
+        else {
+            continue;
+        };
         let relation = context.scope().find_oid(table)?;
-        if relation.is_some_and(|it| it.table().is_some_and(|it| it.id == to))
-            && !context.transaction.has_written_since(&filled, to)
-        {
+        if relation.is_some_and(|it| it.table().is_some_and(|it| it.id == to)) {
             let all = Copying::all_of(context.transaction.catalog(), table)?;
             let horizon = context.services.council().history_horizon();
             Copying::Rewrite { from, to }.add_to(all, context.transaction, horizon);

@@ -116,6 +116,7 @@ impl Transaction {
     /// Deletes the row, if any, whose key is locked. It is only buffered.
     pub fn delete(&mut self, table: &Arc<TableShape>, key: Key) {
         self.note_write(table.id);
+        self.note_removal(table.id);
         self.writes.buffer.set(table, self.writes.statement, key, None);
     }
 

@@ -28,6 +28,8 @@ pub(super) struct LastChanges {
     pub writes: BTreeMap<TableId, Statement>,
     /// Those that updated or deleted rows.
     overwrites: BTreeMap<TableId, Statement>,
+    /// Those that may have deleted rows, or moved them to other keys.
+    removals: BTreeMap<TableId, Statement>,
 }
 
 impl Transaction {
@@ -43,6 +45,17 @@ impl Transaction {
     pub fn note_overwrite(&mut self, table: TableId) {
         let Writes { last_changes, statement, .. } = &mut self.writes;
         Arc::make_mut(last_changes).overwrites.insert(table, *statement);
+    }
+
+    /// Notes that the running statement may remove keys, which a bulk grant does not tell.
+    pub fn note_removal(&mut self, table: TableId) {
+        let Writes { last_changes, statement, .. } = &mut self.writes;
+        Arc::make_mut(last_changes).removals.insert(table, *statement);
+    }
+
+    /// Whether it may have removed a key of the table since then.
+    pub fn has_removed_since(&self, point: &ReadPoint, table: TableId) -> bool {
+        self.writes.last_changes.removals.get(&table).is_some_and(|&last| last >= point.statement)
     }
 
     /// Whether it may have changed any row or catalog entry since then.

@@ -90,3 +90,20 @@ async fn a_restore_names_the_views_that_came_after_its_time() {
     let said = warnings_of(restore(&system, series.path()).args(["--at", &time]));
     assert!(matches!(&said[..], [only] if only.ends_with("not restored: public.v")), "{said:?}");
 }
+
+#[tokio::test]
+async fn a_restored_time_has_no_default_that_draws_from_a_temporary_sequence() {
+    let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "2"]));
+    let (client, restored, series) =
+        (old.connect().await, new.connect().await, TempDir::new().unwrap());
+    succeed(&mut add(&old, &series));
+    let objects = "CREATE TEMP SEQUENCE passing;
+        CREATE TABLE t (n int, lasting serial, drawn bigint DEFAULT nextval('passing'))";
+    rows(&client, objects).await;
+    let time = now(&client).await;
+    rows(&client, "DROP SEQUENCE passing CASCADE").await;
+    succeed(&mut add(&old, &series));
+    succeed(restore(&new, series.path()).args(["--at", &time]));
+    let insert = "INSERT INTO t VALUES (1) RETURNING lasting IS NOT NULL AND drawn IS NULL";
+    assert_eq!(rows(&restored, insert).await, ["t"]);
+}
