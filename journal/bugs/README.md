@@ -424,7 +424,11 @@ issues](../../docs/known-issues.md).
 | [A supervisor could panic as it stopped](supervisor-panics-as-it-stops.md) |
 | [A subquery waited for all the rows of an endless recursion](a-join-waits-for-an-endless-recursion.md) |
 | [A subquery on a fixed key needed every slice](a-subquery-on-a-fixed-key-needs-every-slice.md) |
-| [`restart` passed over a setting that was edited on a spare](restart-ignores-a-spares-file.md) (open) |
+| [`restart` passed over a setting that was edited on a spare](restart-ignores-a-spares-file.md) |
+| [A former directory that was kept stopped a resize](kept-directory-stops-a-resize.md) |
+| [After an upgrade, an old file undid a replacement](upgrade-undoes-a-replacement.md) |
+| [A lack of file descriptors was reported as a crash](few-descriptors-are-misreported.md) |
+| [Three refusals that guard the data](refusals-that-guard-the-data.md) (open) |
 | [Drains that were refused failed a bulk write at once](local-batch-awaits-no-third-worker.md) |
 | [A machine that started first went back to an old replacement's addresses](old-notice-undoes-a-later-edit.md) |
 | [Some distinct counts and percentiles never got their extra pass](aggregates-miss-their-extra-pass.md) |

@@ -21,6 +21,8 @@ dead machines, whose count stands still.
 whole and damaged, and catch-up takes it as it is, as in healing. The test is
 `a_worker_moves_although_a_file_is_damaged_in_both_copies_and_its_directory_stays`.
 
-**What is left.** The former directory stays, with an alert that names the file, since it may have
-pieces that the others lack. So its machine cannot leave until the table is dropped, or that history
-has expired. A file that is unreadable in a copy, and not intact in the other, still stops the move.
+The former directory stays, with an alert that names the file, since it may have pieces that the
+others lack. That once [kept its machine from leaving](kept-directory-stops-a-resize.md).
+
+**What is left.** A file that is unreadable in a copy, and not intact in the other, still stops the
+move.

@@ -75,3 +75,22 @@ def test_a_last_copy_serves_if_it_lacks_only_what_an_open_transaction_has_read_b
         old.rename(disk)
         system.run("start", "worker-0")
         assert lab.outcome(system.connect(), "SELECT sum(n) FROM stock") == [(0,)]
+
+
+@is_open
+def test_a_time_that_the_salvaged_copy_has_whole_can_be_restored(tmp_path):
+    workers = ["worker-0", "worker-1"]
+    with lab.System(workers=2, file_locations=tmp_path) as system:
+        system.run("backup", "--incremental", "--to", tmp_path)
+        session = system.connect()
+        session.execute("CREATE TABLE till AS SELECT 1 AS n")
+        ((time,),) = lab.outcome(session, "SELECT clock_timestamp()::text")
+        with undone_on(system, workers) as session:
+            session.execute("UPDATE stock SET n = 1")
+        salvage(system, workers)
+        system.run("backup", "--incremental", "--to", tmp_path)
+        system.connect().execute("DROP TABLE till, stock")
+        restored = system.run("restore", "--from", tmp_path, "--at", time, check=False)
+        if restored.returncode and " cover 20" not in restored.stdout:
+            pytest.fail(restored.stdout)
+        assert lab.outcome(system.connect(), "TABLE till") == [(1,)]

@@ -38,7 +38,7 @@ pub struct Attendance {
 pub struct KeptDirectory {
     /// The node after which it is named.
     pub node: NodeId,
-    /// It may have rows that are intact on fewer than two other disks.
+    /// The system may yet take rows from it, so its machine must keep running.
     pub may_be_needed: bool,
     /// Why it stays, if an operator should know.
     pub alert: Option<String>,

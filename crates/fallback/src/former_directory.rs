@@ -10,7 +10,8 @@
 //!
 //! A copy that lacks a file which is intact here is given it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use understudy_council::Client;
@@ -40,7 +41,16 @@ pub enum Need {
     /// The directory may be needed to bring the slice back.
     #[error("it has rows of {0}, which does not have two current copies")]
     FewCopies(SliceId),
-    /// The directory may have older files with the same rows.
+    /// A file that is intact elsewhere, or may be so here, has yet to reach a copy.
+    #[error("{file} has yet to be repaired on {worker}")]
+    Unrepaired {
+        /// A file that its slice names.
+        file: FilePath,
+        /// A worker that has a current copy of that slice.
+        worker: WorkerId,
+    },
+    /// A file is intact nowhere, and nothing else keeps the directory. It may have pieces of that
+    /// file, or older files with the same rows, which only an operator can make use of.
     #[error("it may have the rows of {file}, which is not intact on {worker}")]
     Damaged {
         /// A file that its slice names.
@@ -73,6 +83,8 @@ pub struct Examination {
     records: BTreeSet<SliceId>,
     /// A process is asked about each file only until it has found that file intact.
     verified: BTreeSet<(Member, FilePath)>,
+    /// In the latest pass, the files that are not intact here, and the workers that lack them.
+    lacking: BTreeMap<FilePath, Vec<WorkerId>>,
 }
 
 impl FormerDirectory {
@@ -83,7 +95,8 @@ impl FormerDirectory {
         let own = layout.slices_on(worker).map(|slice| slice.id).collect();
         let records =
             self.host.compute(move || records_in(&*disk, &layout, system, worker)).await?;
-        Ok(Examination { directory: self, is_intact, own, records, verified: BTreeSet::new() })
+        let (verified, lacking) = Default::default();
+        Ok(Examination { directory: self, is_intact, own, records, verified, lacking })
     }
 }
 
@@ -105,6 +118,7 @@ impl Examination {
                 outcome = outcome.and(self.require_intact(slice, copy).await);
             }
         }
+        self.lacking.clear();
         outcome?;
         // The reading may have taken long.
         for slice in slices {
@@ -116,7 +130,14 @@ impl Examination {
                 self.require_intact(slice, copy).await?;
             }
         }
-        Ok(())
+        let lacking = std::mem::take(&mut self.lacking).into_iter();
+        match lacking.min_by_key(|(_, workers)| workers.len()) {
+            Some((file, workers)) => Err(match workers[..] {
+                [worker] => Need::Unrepaired { file, worker },
+                _ => Need::Damaged { file, worker: workers[0] },
+            }),
+            None => Ok(()),
+        }
     }
 
     async fn current_copies(&self, slice: SliceId) -> Result<Vec<Member>, Need> {
@@ -138,27 +159,43 @@ impl Examination {
                 continue;
             }
             let lacks = ask::<bool>(host, worker, slice, Request::Lacks(file.clone())).await;
-            if !lacks.ok_or(Need::FewCopies(slice))? || self.give(worker, slice, &file).await {
+            if !lacks.ok_or(Need::FewCopies(slice))? {
                 self.verified.insert((copy, file));
-            } else {
-                outcome = Err(Need::Damaged { file, worker });
+                continue;
+            }
+            match self.intact_path(&file).await {
+                Ok(None) => self.lacking.entry(file).or_default().push(worker),
+                Ok(Some(path)) if self.give(worker, slice, &file, &path).await => {
+                    self.verified.insert((copy, file));
+                }
+                _ => outcome = Err(Need::Unrepaired { file, worker }),
             }
         }
         outcome
     }
 
-    /// Gives whether `worker` now has the file intact.
-    async fn give(&self, worker: WorkerId, slice: SliceId, file: &str) -> bool {
-        let FormerDirectory { host, disk, .. } = &self.directory;
+    /// Where the directory has the file intact, if it does.
+    async fn intact_path(&self, file: &str) -> io::Result<Option<String>> {
         let (is_intact, name) = (self.is_intact.clone(), file.to_owned());
         let find = move || {
-            [name.clone(), stored_path(&name)]
-                .into_iter()
-                .find(|it| matches!(is_intact(&name, it), Ok(true)))
+            let mut found = Ok(None);
+            for path in [name.clone(), stored_path(&name)] {
+                match is_intact(&name, &path) {
+                    Ok(true) => return Ok(Some(path)),
+                    Ok(false) => {}
+                    Err(error) => found = Err(error),
+                }
+            }
+            found
         };
-        let Some(path) = host.compute(find).await else { return false };
+        self.directory.host.compute(find).await
+    }
+
+    /// Gives whether `worker` now has the file intact.
+    async fn give(&self, worker: WorkerId, slice: SliceId, file: &str, path: &str) -> bool {
+        let FormerDirectory { host, disk, .. } = &self.directory;
         for offset in (0..).step_by(CHUNK_BYTES as usize) {
-            let (disk, path) = (disk.clone(), path.clone());
+            let (disk, path) = (disk.clone(), path.to_owned());
             let read = move || chunk_of(&*disk, &path, offset, BadSectors::Fail);
             let Ok(chunk) = host.compute(read).await else { break };
             let is_last = offset + CHUNK_BYTES >= chunk.file_bytes;

@@ -19,14 +19,16 @@ impl Host {
         retry.losses() >= MAX_CRASHES && Retry::blames_work(&self.crashes(retry, own).await)
     }
 
-    /// The same for a task that any worker can run.
-    pub async fn is_task_killing(&self, retry: &Retry, own: &[u64], layout: &Layout) -> bool {
-        retry.losses() > 1 && {
-            let crashes = self.crashes(retry, own).await.iter().map(|it| it.count).sum();
-            let answering = self.answering(retry.lost_workers().collect()).await;
-            let down = retry.lost_workers().filter(|worker| !answering.contains(worker));
-            Retry::blames_task(crashes, &Vec::from_iter(down), layout)
+    /// If a task that any worker can run may be killing them, gives the crashes that are known.
+    /// There are none if its workers have only fallen silent.
+    pub async fn blame_task(&self, retry: &Retry, own: &[u64], layout: &Layout) -> Option<usize> {
+        if retry.losses() <= 1 {
+            return None;
         }
+        let crashes = self.crashes(retry, own).await.iter().map(|it| it.count).sum();
+        let answering = self.answering(retry.lost_workers().collect()).await;
+        let down = retry.lost_workers().filter(|worker| !answering.contains(worker));
+        Retry::blames_task(crashes, &Vec::from_iter(down), layout).then_some(crashes)
     }
 
     /// A worker's supervisor notes its crashes, and its next process tells whoever asks.

@@ -131,9 +131,14 @@ impl Rounds {
         for task in tasks {
             let retry = self.suspects.entry(task).or_default();
             retry.note_loss(&map, worker, now);
-            if self.host.is_task_killing(retry, &[UNNUMBERED], &map.layout).await {
-                let message = format!("workers keep dying as they read one file, lastly {worker}");
-                let detail = "The file may be the cause, so it is not tried again.";
+            if let Some(crashes) = self.host.blame_task(retry, &[UNNUMBERED], &map.layout).await {
+                let (what, causes) = match crashes {
+                    0 => ("stop answering", "They may be dead, or out of file descriptors. "),
+                    _ => ("keep dying", ""),
+                };
+                let message = format!("workers {what} as they read one file, lastly {worker}");
+                let detail =
+                    format!("{causes}The file may be the cause, so it is not tried again.");
                 return Err(SqlState::SYSTEM_ERROR.error(message).with_detail(detail));
             }
         }

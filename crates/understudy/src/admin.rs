@@ -21,11 +21,11 @@ use understudy_worker::{SalvageOffer, Worker};
 
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
+use crate::program;
 use crate::settings::{Changes, Settings};
 use crate::system::{LaterEdits, System};
 use crate::topology::{Machine, Replacements};
 use crate::usage::Usage;
-use crate::{program, reconfiguration};
 
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 const GATEWAY_WAIT: Duration = Duration::from_secs(60);
@@ -201,10 +201,10 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                     Reply::Done(blocking(move || lifecycle.system.settle_layout()).await)
                 }
                 Request::PendingChanges => Reply::PendingChanges(
-                    blocking(move || reconfiguration::pending(&lifecycle.system)).await,
+                    blocking(move || lifecycle.unedited.pending(lifecycle.system.clone())).await,
                 ),
                 Request::SaveChanges(changes) => Reply::Done(
-                    blocking(move || reconfiguration::save(&lifecycle.system, &changes)).await,
+                    blocking(move || lifecycle.unedited.save(&lifecycle.system, &changes)).await,
                 ),
                 Request::Seats => Reply::Seats(lifecycle.seating.seats.borrow().clone()),
                 Request::Topology => {
@@ -248,7 +248,7 @@ pub async fn whereabouts(latest: impl FnOnce() -> System + Send + 'static) -> Re
 }
 
 /// Runs work that touches files, away from the threads that carry commits.
-async fn blocking<T: Send + 'static>(
+pub async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> crate::error::Result<T> + Send + 'static,
 ) -> Result<T, String> {
     tokio::task::spawn_blocking(work).await.map_err(words)?.map_err(words)

@@ -18,6 +18,7 @@ use understudy_placement::NodeId;
 use crate::admin::{self, Reply, Request};
 use crate::error::{Context, Result};
 use crate::joining;
+use crate::reconfiguration::Unedited;
 use crate::seeding::{self, Seeding};
 use crate::settings::Settings;
 use crate::system::System;
@@ -44,13 +45,18 @@ pub struct Attendant {
     tidying: Tidying,
     /// Those of the council's members, as last heard while this machine had no node.
     heard_settings: Option<Settings>,
+    unedited: Unedited,
     seeding: Seeding,
 }
 
 impl Attendant {
     /// It publishes each change of the seats in `latest`, once that has been saved, and in `heard`
     /// if it cannot be.
-    pub fn new(latest: watch::Sender<System>, heard: watch::Sender<System>) -> Result<Attendant> {
+    pub fn new(
+        latest: watch::Sender<System>,
+        heard: watch::Sender<System>,
+        unedited: Unedited,
+    ) -> Result<Attendant> {
         let system = latest.borrow().clone();
         let addresses = AddressBook::from(system.peers()?);
         let host = real::operator(&system.directory, addresses.clone())?;
@@ -65,6 +71,7 @@ impl Attendant {
             has_layout,
             tidying,
             heard_settings,
+            unedited,
             seeding,
         })
     }
@@ -184,8 +191,8 @@ impl Attendant {
         saved.is_ok()
     }
 
-    /// `replace` and `restart` tell only nodes, which save the news for their machine. So one that
-    /// has none must ask. Gives whether there was an answer.
+    /// `replace` tells only nodes, which save the news for their machine, and `restart` may miss
+    /// one that has none. So that must ask. Gives whether there was an answer.
     async fn follow_topology(&mut self) -> bool {
         let system = self.system();
         let mut heard = None;
@@ -198,7 +205,13 @@ impl Attendant {
             }
         }
         let follow = || -> Result<System> {
+            if let (Some(before), Some((_, now))) = (&self.heard_settings, &heard) {
+                self.unedited.follow(&system, &before.changes_to(now))?;
+            }
             let saved = System::open(&system.directory)?.topology;
+            if !system.local_nodes().is_empty() {
+                self.unedited.reset(&saved.settings);
+            }
             let (own, told) = (&system.topology.machines, heard.as_ref().map(|it| &it.0));
             let told = told.unwrap_or(&saved.machines);
             // Other shares are those of a roster, which comes with the seats. So does a notice.
@@ -207,14 +220,8 @@ impl Attendant {
                 && saved.replacements.revision <= system.topology.replacements.revision;
             let machines = if is_news { told } else { own };
             let mut latest = system.with_machines(machines.clone())?;
-            latest.topology.settings = match (&self.heard_settings, &heard) {
-                (Some(before), Some((_, now))) if before != now => {
-                    saved.settings.with(&before.changes_to(now))?
-                }
-                _ => saved.settings.clone(),
-            };
-            if is_news && *machines != saved.machines || latest.topology.settings != saved.settings
-            {
+            latest.topology.settings = saved.settings.clone();
+            if is_news && *machines != saved.machines {
                 latest.save()?;
             }
             if *machines != system.topology.machines {

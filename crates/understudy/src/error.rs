@@ -125,12 +125,14 @@ pub enum Error {
         file.display()
     )]
     NotASetting { key: String, file: PathBuf },
-    #[error("nothing was restarted, because {node} cannot take its topology: {reason}")]
-    NotReconfigured { node: NodeId, reason: String },
+    #[error("nothing was restarted, because {name} cannot take its topology: {reason}")]
+    NotReconfigured { name: String, reason: String },
     #[error(
         "nothing was restarted, because the machines' topologies give {0} different new values"
     )]
     ConflictingSetting(String),
+    #[error("the limit on open files is {limit}, and a node cannot start with less than {least}")]
+    FewOpenFiles { limit: u64, least: u64 },
     #[error(
         "nothing was restarted, because {0} has changed and the gateways use it. Add --gateways, \
          which breaks their clients' connections"

@@ -14,6 +14,7 @@ use understudy_host::real::AddressBook;
 use understudy_placement::{GatewayId, NodeId, Site};
 
 use crate::error::{Context, Result};
+use crate::reconfiguration::Unedited;
 use crate::system::{LaterEdits, System};
 use crate::topology::{Machine, NodeLocation};
 
@@ -34,6 +35,7 @@ pub enum Departure {
 pub struct Lifecycle {
     /// As it was when this process started.
     pub system: System,
+    pub unedited: Unedited,
     node: NodeId,
     /// With the latest machines and seats, from which the next four follow.
     latest: Mutex<System>,
@@ -50,6 +52,7 @@ impl Lifecycle {
         let (addresses, departing) = (system.peers()?.into(), AtomicBool::new(false));
         Ok(Arc::new(Lifecycle {
             system: system.clone(),
+            unedited: Unedited::of(system, Some(node)),
             node,
             latest: Mutex::new(system.clone()),
             addresses,

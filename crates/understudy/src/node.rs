@@ -33,12 +33,18 @@ const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
 const MAX_PENDING_SQL_LOGINS: usize = 2048;
 const MAX_PENDING_CONSOLE_LOGINS: usize = 256;
 
+/// A node's threads take about half of these as they start.
+const MIN_OPEN_FILES: u64 = 64;
+
 /// The part of a machine's cores for statements that overstay on the threads of its workers, or
 /// gateways.
 const THROTTLED_SHARE: f64 = 0.25;
 
 pub fn run(system: &System, node: NodeId) -> Result<()> {
     let location = system.local_seat(node)?;
+    if let Ok((limit @ ..MIN_OPEN_FILES, _)) = getrlimit(RLIMIT_NOFILE) {
+        return Err(Error::FewOpenFiles { limit, least: MIN_OPEN_FILES });
+    }
     let _claim = system.claim(&node.to_string())?;
     system.require_own_directories()?;
     system.close_to_others();

@@ -6,13 +6,16 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use understudy_placement::NodeId;
 
 use crate::error::{Context, Error, Result};
-use crate::settings::Changes;
+use crate::settings::{Changes, Settings};
 use crate::system::System;
-use crate::topology::{Topology, TopologyError};
+use crate::topology::{FormerHost, Topology, TopologyError};
 
 const RECORD: &str = "topology-source.toml";
 
@@ -26,22 +29,38 @@ struct Source {
 /// Records that `system` has taken all that the file at `path` now holds.
 pub fn record_source(system: &System, path: &Path) -> Result<()> {
     let path = std::path::absolute(path).doing(format!("find {}", path.display()))?;
-    let source = Source { applied: Topology::read(&path)?, path };
-    let text = toml::to_string(&source)
+    write_record(system, &Source { applied: Topology::read(&path)?, path })
+}
+
+fn write_record(system: &System, source: &Source) -> Result<()> {
+    let text = toml::to_string(source)
         .map_err(std::io::Error::other)
         .doing("record the topology's path")?;
     system.write_file(RECORD, &text)
 }
 
-/// The record of the source, and what that file holds now, unless there is no such file.
-fn read_source(system: &System) -> Result<Option<(Source, Topology)>> {
+fn read_record(system: &System) -> Result<Option<Source>> {
     let path = system.directory.join(RECORD);
     if !path.exists() {
         return Ok(None);
     }
     let text = fs::read_to_string(&path).doing(format!("read {}", path.display()))?;
     let malformed = |source| TopologyError::Malformed { path, source: Box::new(source) };
-    let source: Source = toml::from_str(&text).map_err(malformed)?;
+    Ok(Some(toml::from_str(&text).map_err(malformed)?))
+}
+
+/// The hosts that the source had when it was last applied, and that have since been replaced. The
+/// releases up to format 9 left no other record of that.
+pub fn replaced_hosts(system: &System) -> Vec<FormerHost> {
+    let Ok(Some(source)) = read_record(system) else { return Vec::new() };
+    let machines = source.applied.machines.into_iter().zip(&system.topology.machines).enumerate();
+    let replaced = machines.filter(|(_, (was, is))| was.host != is.host);
+    replaced.map(|(place, (was, _))| FormerHost { place, host: was.host }).collect()
+}
+
+/// The record of the source, and what that file holds now, unless there is no such file.
+fn read_source(system: &System) -> Result<Option<(Source, Topology)>> {
+    let Some(source) = read_record(system)? else { return Ok(None) };
     if !source.path.try_exists().doing(format!("find {}", source.path.display()))? {
         return Ok(None);
     }
@@ -74,14 +93,77 @@ pub fn pending(running: &System) -> Result<Changes> {
 }
 
 /// Saves `changes` for this machine's nodes to start with. All of them may do so at once.
-pub fn save(running: &System, changes: &Changes) -> Result<()> {
+fn save(running: &System, changes: &Changes) -> Result<()> {
+    save_settings(running, changes)?;
+    read_source(running)?.map_or(Ok(()), |(source, _)| record_source(running, &source.path))
+}
+
+fn save_settings(running: &System, changes: &Changes) -> Result<()> {
     let mut saved = System::open(&running.directory)?;
     let settings = saved.topology.settings.with(changes)?;
     if settings != saved.topology.settings {
         saved.topology.settings = settings;
         saved.save()?;
     }
-    read_source(running)?.map_or(Ok(()), |(source, _)| record_source(running, &source.path))
+    Ok(())
+}
+
+/// The settings with which a process compares its machine's files, to tell `restart` of edits. On a
+/// machine that has no nodes, the supervisor does that.
+#[derive(Clone)]
+pub struct Unedited {
+    settings: Arc<Mutex<Settings>>,
+    /// Whether the process runs with this setting, and so lacks a new value until it is restarted.
+    is_used: fn(&str) -> bool,
+}
+
+impl Unedited {
+    /// For a node, or else for a supervisor.
+    pub fn of(system: &System, node: Option<NodeId>) -> Unedited {
+        let is_used = match node {
+            Some(NodeId::Gateway(_)) => Settings::concerns_gateways,
+            Some(_) => |_: &str| true,
+            None => |_: &str| false,
+        };
+        Unedited { settings: Arc::new(Mutex::new(system.topology.settings.clone())), is_used }
+    }
+
+    /// While the machine has nodes, it is they that report its edits.
+    pub fn reset(&self, settings: &Settings) {
+        *self.settings.lock() = settings.clone();
+    }
+
+    pub fn pending(&self, mut system: System) -> Result<Changes> {
+        let settings = self.settings.lock();
+        system.topology.settings = settings.clone();
+        pending(&system)
+    }
+
+    pub fn save(&self, system: &System, changes: &Changes) -> Result<()> {
+        let mut settings = self.settings.lock();
+        save(system, changes)?;
+        let mut unused = changes.clone();
+        unused.retain(|name, _| !(self.is_used)(name));
+        *settings = settings.with(&unused)?;
+        Ok(())
+    }
+
+    /// Saves changes that the council's members have made. If the machine has missed the `restart`
+    /// that made them, they prevail over its own edits of those settings, which may be older.
+    pub fn follow(&self, system: &System, changes: &Changes) -> Result<()> {
+        let mut settings = self.settings.lock();
+        let missed = settings.changes_to(&settings.with(changes)?);
+        if missed.is_empty() {
+            return Ok(());
+        }
+        save_settings(system, &missed)?;
+        *settings = settings.with(&missed)?;
+        let Some((mut source, latest)) = read_source(system)? else { return Ok(()) };
+        let mut edits = source.applied.settings.changes_to(&latest.settings);
+        edits.retain(|name, _| missed.contains_key(name));
+        source.applied.settings = source.applied.settings.with(&edits)?;
+        write_record(system, &source)
+    }
 }
 
 /// Fails unless each key of `edited`, apart from its settings, is as one of `known` has it.

@@ -17,6 +17,7 @@ use understudy_placement::NodeId;
 use crate::attendance::Attendant;
 use crate::enrolment::signpost;
 use crate::error::{Context, Error, Result};
+use crate::reconfiguration::Unedited;
 use crate::system::{SUPERVISOR, System};
 use crate::waiting::within;
 use crate::{crashes, joining};
@@ -131,8 +132,9 @@ async fn attend(latest: watch::Sender<System>, heard: watch::Sender<System>) -> 
         }
     }
     let mut beside = JoinSet::new();
-    beside.spawn(signpost::keep(latest.subscribe()));
-    Attendant::new(latest, heard)?.run().await;
+    let unedited = Unedited::of(&latest.borrow(), None);
+    beside.spawn(signpost::keep(latest.subscribe(), unedited.clone()));
+    Attendant::new(latest, heard, unedited)?.run().await;
     Ok(())
 }
 

@@ -119,9 +119,10 @@ impl Tidying {
         deleted
     }
 
-    /// Whether the node has a directory here that is yet to be deleted, or to be used again.
+    /// Whether the node has a directory here for which no reason to stay has been found. One that
+    /// has a reason may be waiting for the node itself, as when that is down elsewhere.
     pub fn is_pending(&self, node: NodeId) -> bool {
-        self.kept.iter().any(|it| it.node == node && it.may_be_needed)
+        self.kept.iter().any(|it| it.node == node) && !self.reasons.contains_key(&node)
     }
 
     fn may_go(&mut self, node: NodeId, examiner: &Examiner) -> bool {
@@ -137,8 +138,9 @@ impl Tidying {
                 let may_pass = matches!(need, Need::FewCopies(_) | Need::NoCouncil);
                 let is_quiet = may_pass && examiner.began.elapsed() < QUIET_WAIT;
                 let alert = (!is_quiet).then(|| need.to_string());
+                let may_be_needed = !matches!(need, Need::Damaged { .. });
                 self.reasons.insert(node, need.to_string());
-                self.kept.push(KeptDirectory { node, may_be_needed: true, alert, records });
+                self.kept.push(KeptDirectory { node, may_be_needed, alert, records });
             }
         }
         false

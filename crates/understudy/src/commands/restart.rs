@@ -10,12 +10,15 @@ use understudy_host::Host;
 use understudy_placement::{Layout, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
+use crate::enrolment::signpost;
 use crate::error::{Error, Result};
 use crate::lifecycle::Departure;
 use crate::observer::{Nodes, Observer, can_be_spared};
 use crate::polling::{ASKED_AT_ONCE, StallTimer, State, not_serving};
+use crate::reconfiguration;
 use crate::settings::{Changes, Settings};
 use crate::system::System;
+use crate::topology::Machine;
 use crate::topology::racks::first_few;
 
 const DEPARTURE_LIMIT: Duration = Duration::from_secs(60);
@@ -45,11 +48,13 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
     if !can_begin && !observer.is_healing_at_hand().await {
         return Err(Error::NotWhole(absent(&nodes).unwrap_or_default()));
     }
-    for (node, reply) in ask_all(&host, &pending, || Request::CheckInstalled).await {
+    let mut keepers = Vec::from_iter(pending.iter().map(|&it| (it.to_string(), host.clone(), it)));
+    for (&(_, _, node), reply) in ask_all(&keepers, || Request::CheckInstalled).await {
         let Some(Reply::Done(checked)) = reply else { return Err(Error::Silent(node)) };
         checked.map_err(|reason| Error::NotRestartable { node, reason })?;
     }
-    save_changed_settings(&host, &pending, gateways_too).await?;
+    keepers.extend(spares(&observer.system).await?);
+    save_changed_settings(&keepers, gateways_too).await?;
     pending.retain(|node| gateways_too || !matches!(node, NodeId::Gateway(_)));
     // The leader goes after the other members, so that there is only one election.
     pending.sort_by_key(|it| {
@@ -115,13 +120,39 @@ async fn wait_for_healing(
     }
 }
 
+/// A process that keeps a machine's settings: its name, and how it is called.
+type Keeper = (String, Host, NodeId);
+
+/// The supervisors of the machines that have no nodes. As with nodes, those that are down are
+/// passed over, unless an edit on this very machine would be.
+async fn spares(system: &System) -> Result<Vec<Keeper>> {
+    let (locations, peers) = (system.locations(), system.peers()?);
+    let mut machines = Vec::from_iter((0..).zip(&system.topology.machines));
+    machines.retain(|(place, _)| {
+        !system.has_left(*place) && locations.iter().all(|it| it.place != *place)
+    });
+    let reach = async |(_, machine): (u32, &Machine)| {
+        let host = signpost::caller_of(system, &peers, machine.node_address(machine.node_port))?;
+        let (name, node) = (machine.host.clone(), NodeId::Operator);
+        if admin::ask(&host, node, Request::Nothing, SILENCE_LIMIT).await.is_some() {
+            Ok(Some((name, host, node)))
+        } else if name == system.machine.host && !reconfiguration::pending(system)?.is_empty() {
+            let reason = "its file has been edited, but `understudy up` is not running".to_owned();
+            Err(Error::NotReconfigured { name, reason })
+        } else {
+            Ok(None)
+        }
+    };
+    Ok(try_join_all(machines.into_iter().map(reach)).await?.into_iter().flatten().collect())
+}
+
 /// Gives every machine the settings that have been changed on any of them, or says why this restart
 /// could not bring them into effect.
-async fn save_changed_settings(host: &Host, nodes: &[NodeId], gateways_too: bool) -> Result<()> {
+async fn save_changed_settings(keepers: &[Keeper], gateways_too: bool) -> Result<()> {
     let (mut changes, mut stale_gateways) = (Changes::new(), None);
-    for (node, reply) in ask_all(host, nodes, || Request::PendingChanges).await {
-        let Some(Reply::PendingChanges(pending)) = reply else { return Err(Error::Silent(node)) };
-        for (name, value) in pending.map_err(|reason| Error::NotReconfigured { node, reason })? {
+    for (keeper, reply) in ask_all(keepers, || Request::PendingChanges).await {
+        let Some(Reply::PendingChanges(pending)) = reply else { return Err(silence_of(keeper)) };
+        for (name, value) in pending.map_err(|reason| refusal_by(keeper, reason))? {
             if changes.insert(name.clone(), value.clone()).is_some_and(|other| other != value) {
                 return Err(Error::ConflictingSetting(name));
             }
@@ -133,9 +164,9 @@ async fn save_changed_settings(host: &Host, nodes: &[NodeId], gateways_too: bool
     if let Some(name) = stale_gateways {
         return Err(Error::NeedsGateways(name));
     }
-    for (node, reply) in ask_all(host, nodes, || Request::SaveChanges(changes.clone())).await {
-        let Some(Reply::Done(saved)) = reply else { return Err(Error::Silent(node)) };
-        saved.map_err(|reason| Error::NotReconfigured { node, reason })?;
+    for (keeper, reply) in ask_all(keepers, || Request::SaveChanges(changes.clone())).await {
+        let Some(Reply::Done(saved)) = reply else { return Err(silence_of(keeper)) };
+        saved.map_err(|reason| refusal_by(keeper, reason))?;
     }
     for (name, value) in &changes {
         println!("Setting {name} to {}", value.as_deref().unwrap_or("its default"));
@@ -143,13 +174,24 @@ async fn save_changed_settings(host: &Host, nodes: &[NodeId], gateways_too: bool
     Ok(())
 }
 
+fn refusal_by((name, ..): &Keeper, reason: String) -> Error {
+    Error::NotReconfigured { name: name.clone(), reason }
+}
+
+fn silence_of(keeper: &Keeper) -> Error {
+    match keeper.2 {
+        NodeId::Operator => refusal_by(keeper, "it has stopped answering".to_owned()),
+        node => Error::Silent(node),
+    }
+}
+
 async fn ask_all(
-    host: &Host,
-    nodes: &[NodeId],
+    keepers: &[Keeper],
     request: impl Fn() -> Request,
-) -> Vec<(NodeId, Option<Reply>)> {
-    let ask = async |&node| (node, admin::ask_while_alive(host, node, request()).await);
-    stream::iter(nodes).map(ask).buffered(ASKED_AT_ONCE).collect().await
+) -> Vec<(&Keeper, Option<Reply>)> {
+    let ask = async |(_, host, node): &Keeper| admin::ask_while_alive(host, *node, request()).await;
+    let replies: Vec<_> = stream::iter(keepers).map(ask).buffered(ASKED_AT_ONCE).collect().await;
+    keepers.iter().zip(replies).collect()
 }
 
 /// Returns once the node's process has gone and, for a restart, another answers in its place.

@@ -225,7 +225,11 @@ async fn reconcile(
         if let Some(heard) = heard.as_ref().filter(|it| it.seats.supersedes(&wanted.seats)) {
             wanted.seats = heard.seats.clone();
         }
-        let existing = existing.map(|it| it.with_seats(wanted.seats.clone()));
+        let mut existing = existing.map(|it| it.with_seats(wanted.seats.clone()));
+        if let Some(existing) = &mut existing {
+            let replaced = reconfiguration::replaced_hosts(existing);
+            existing.topology.replacements.former.extend(replaced);
+        }
         let wanted = enrolment::old_files::correct(wanted, existing.as_ref(), heard.as_ref())?;
         existing.iter().for_each(|it| releases::warn_of_other_hosts(it, &wanted));
         existing.map(|it| require_same_machines(&it, &wanted)).transpose()?;

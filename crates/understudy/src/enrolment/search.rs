@@ -1,7 +1,6 @@
 //! Asks a topology's other machines whether they run its system.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,10 +8,11 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use understudy_host::real::{self, Peers};
+use understudy_host::real::Peers;
 use understudy_host::{NetworkError, Service};
 use understudy_placement::NodeId;
 
+use super::signpost;
 use crate::admin::{Reply, Request, Whereabouts};
 use crate::error::{Error, Result};
 use crate::system::System;
@@ -123,7 +123,7 @@ fn is_foreign(own: &System, answer: &Whereabouts) -> bool {
 }
 
 /// Tries only ports that the topology gives to the machine. A node or the
-/// [signpost](super::signpost) has the first, unless that node is down.
+/// [signpost] has the first, unless that node is down.
 async fn ask_machine(wanted: &System, peers: &Peers, machine: &Machine) -> Result<Finding> {
     let ask = async |(nth, port): (u32, u16)| {
         sleep(nth * BETWEEN_PORTS).await;
@@ -148,8 +148,7 @@ async fn ask_at(wanted: &System, peers: &Peers, address: String) -> Result<Findi
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Ok(Finding::Idle),
         Err(_) => return Ok(Finding::Silent),
     }
-    let addresses = Arc::new([(NodeId::Operator, address)].into());
-    let host = real::operator(&wanted.directory, Peers { addresses, ..peers.clone() })?;
+    let host = signpost::caller_of(wanted, peers, address)?;
     Ok(match host.call(NodeId::Operator, Service::Admin, &Request::Whereabouts).await {
         Ok(Reply::Whereabouts(answer)) => Finding::Answer(answer),
         Ok(_) | Err(NetworkError::Starting(_)) => Finding::Silent,

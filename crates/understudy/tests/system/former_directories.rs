@@ -56,8 +56,8 @@ fn a_machine_that_returns_after_healing_repairs_a_file_that_only_it_has_intact()
     assert_eq!(fleet.psql(TOTAL), ALL_SALES);
 }
 
-#[test]
-fn a_worker_moves_although_a_file_is_damaged_in_both_copies_and_its_directory_stays() {
+/// Two workers and a spare. A file that only the history of `sale` has is damaged in both copies.
+fn with_a_lost_file() -> Fleet {
     let fleet = Fleet::new(2);
     let machines = shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 0)]);
     fleet.start(&machines);
@@ -72,11 +72,57 @@ fn a_worker_moves_although_a_file_is_damaged_in_both_copies_and_its_directory_st
     }
     fleet.start(&machines);
     fleet.psql("TRUNCATE sale; INSERT INTO sale SELECT generate_series(1, 100)");
+    fleet
+}
+
+#[test]
+fn a_worker_moves_although_a_file_is_damaged_in_both_copies_and_its_directory_stays() {
+    let fleet = with_a_lost_file();
     fleet.write(&shares(&[(0, 1, 1), (1, 0, 0), (2, 0, 1)]));
     succeed(&mut resize(&fleet));
     assert_eq!(fleet.nodes_on(2), ["worker-1"]);
     assert_eq!(fleet.psql("SELECT count(*) FROM sale"), "100\n");
     eventually("the operator is told", || alerts(&fleet).contains("is not intact"));
+    assert!(fleet.has_directory(1, "worker-1/log"));
+}
+
+#[test]
+fn a_worker_moves_back_to_a_directory_that_is_kept_for_a_damaged_file() {
+    let fleet = with_a_lost_file();
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 0), (2, 0, 1)]));
+    succeed(&mut resize(&fleet));
+    eventually("it is kept", || alerts(&fleet).contains("is not intact"));
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 0)]));
+    succeed(&mut resize(&fleet));
+    assert_eq!(fleet.nodes_on(1), ["worker-1"]);
+    assert_eq!(fleet.psql("SELECT count(*) FROM sale"), "100\n");
+}
+
+#[test]
+fn a_worker_that_is_down_moves_back_to_a_directory_that_is_kept_until_it_serves() {
+    let fleet = Fleet::new(2);
+    fleet.start(&shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 0)]));
+    fleet.psql(SALES);
+    fleet.stop([1]);
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 0), (2, 0, 1)]));
+    succeed(&mut resize(&fleet));
+    fleet.destroy(2);
+    succeed(&mut fleet.up(1));
+    let log = directory_of(&fleet, 1, "logs/supervisor.log");
+    eventually("it is kept", || fs::read_to_string(&log).unwrap().contains("two current copies"));
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 1)]));
+    succeed(&mut resize(&fleet));
+    fleet.disks[0].check();
+    assert_eq!(fleet.psql(TOTAL), ALL_SALES);
+}
+
+#[test]
+fn a_machine_leaves_with_a_warning_if_it_keeps_a_directory_only_for_a_lost_file() {
+    let fleet = with_a_lost_file();
+    fleet.write(&shares(&[(0, 1, 1), (2, 0, 1)]));
+    let output = resize(&fleet).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && said.contains("is not intact"), "{said}");
     assert!(fleet.has_directory(1, "worker-1/log"));
 }
 

@@ -59,6 +59,7 @@ mod sessions;
 mod sharing;
 mod sick_nodes;
 mod sources;
+mod spares;
 mod spilling;
 mod sql;
 mod standard_queries;

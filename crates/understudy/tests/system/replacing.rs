@@ -5,7 +5,7 @@ use std::fs;
 use crate::fleet::{Fleet, entries, in_racks_of};
 use crate::founding::{ANSWER, up_until};
 use crate::resizing::{edit, resize, shares};
-use crate::support::{eventually, fail, succeed};
+use crate::support::{eventually, fail, succeed, understudy};
 
 #[test]
 fn neither_an_old_file_nor_a_join_brings_a_replaced_machine_back() {
@@ -188,4 +188,27 @@ fn machines_may_keep_their_disks_under_new_hosts() {
         assert!(starting.iter_mut().all(|up| up.wait().unwrap().success()));
         assert_eq!(fleet.psql("SELECT count(*) FROM sale"), "100\n");
     }
+}
+
+/// An earlier release changed the saved topologies, and kept no other record of a replacement.
+#[test]
+fn a_file_that_has_missed_an_unrecorded_replacement_does_not_undo_it() {
+    let (fleet, old) = (Fleet::new(3), entries(&[1, 1, 1]));
+    let mut new = old.clone();
+    new[2].host = 3;
+    fleet.start(&old);
+    fleet.stop(0..3);
+    let saved = fleet.disks[0].directory.path().join("topology.toml");
+    let replaced = fs::read_to_string(&saved).unwrap().replace("127.0.0.3", "127.0.0.4");
+    fs::write(&saved, replaced).unwrap();
+    let stale = tempfile::NamedTempFile::new().unwrap();
+    fs::copy(&fleet.file, &stale).unwrap();
+    fleet.destroy(2);
+    fleet.write(&new);
+
+    let mut first = understudy();
+    first.args(["up", "--detach", "--machine", "127.0.0.1", "--topology"]).arg(stale.path());
+    let starting = [first, fleet.up(1), fleet.up(3)].map(|mut it| it.spawn().unwrap());
+    starting.into_iter().for_each(|mut it| assert!(it.wait().unwrap().success()));
+    assert_eq!(fleet.nodes_on(3), ["council-2", "worker-2"]);
 }

@@ -7,7 +7,8 @@ use nix::libc;
 use nix::sys::signal::Signal;
 use tokio_postgres::error::SqlState;
 
-use crate::support::{System, eventually, rows, until};
+use crate::backup::{backup, restore};
+use crate::support::{System, eventually, fail, rows, succeed, until};
 
 /// Gives the limit that the process had.
 #[allow(unsafe_code)]
@@ -127,4 +128,27 @@ async fn a_large_message_waits_for_its_turn_no_longer_than_its_statement_may_tak
     assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED));
     assert!(error.as_db_error().unwrap().detail().unwrap().contains("large messages"));
     rows(&client, "RESET statement_timeout").await;
+}
+
+#[test]
+fn a_worker_that_may_open_too_few_files_says_so() {
+    let system = System::start(&["--workers=2"]);
+    system.kill("worker-1");
+    let mut node = std::process::Command::new("sh");
+    node.args(["-c", "ulimit -n 20 && exec \"$@\"", "sh", env!("CARGO_BIN_EXE_understudy")]);
+    node.args(["node", "worker-1", "--dir"]).arg(system.directory.path());
+    assert!(fail(&mut node).contains("the limit on open files is 20"));
+}
+
+#[tokio::test]
+async fn a_restore_does_not_say_that_workers_without_file_descriptors_have_died() {
+    let (system, saved) = (System::start(&["--workers=4"]), tempfile::TempDir::new().unwrap());
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE stock AS SELECT generate_series(1, 1000) k").await;
+    succeed(&mut backup(&system, saved.path()));
+    rows(&client, "DROP TABLE stock").await;
+    let processes = [0, 1, 2, 3].map(|nth| process_of(&system, &format!("worker-{nth}")));
+    processes.into_iter().for_each(|process| _ = limit_descriptors(process, 3));
+    let complaint = fail(&mut restore(&system, saved.path()));
+    assert!(!complaint.contains("dying"), "{complaint}");
 }

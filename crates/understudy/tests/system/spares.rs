@@ -1,0 +1,67 @@
+//! The settings of a machine that has no nodes.
+
+use std::fs;
+use std::path::PathBuf;
+
+use tempfile::NamedTempFile;
+
+use crate::fleet::Fleet;
+use crate::resizing::shares;
+use crate::support::{fail, succeed, understudy};
+
+/// Two machines with workers, which share a file, and a spare that has its own.
+fn with_a_spare() -> (Fleet, NamedTempFile) {
+    let (fleet, own) = (Fleet::new(2), NamedTempFile::new().unwrap());
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 0)]));
+    fs::copy(&fleet.file, &own).unwrap();
+    let mut spare = understudy();
+    spare.args(["up", "--detach", "--machine", "127.0.0.3", "--topology"]).arg(own.path());
+    let starting = [fleet.up(0), fleet.up(1), spare].map(|mut it| it.spawn().unwrap());
+    starting.into_iter().for_each(|mut it| assert!(it.wait().unwrap().success()));
+    (fleet, own)
+}
+
+fn saved(fleet: &Fleet, disk: usize) -> PathBuf {
+    fleet.disks[disk].directory.path().join("topology.toml")
+}
+
+fn set_retention(file: impl Into<PathBuf>, value: &str) {
+    let file = file.into();
+    let mut topology: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    let settings = topology["settings"].as_table_mut().unwrap();
+    settings.insert("history_retention".into(), value.into());
+    fs::write(file, topology.to_string()).unwrap();
+}
+
+/// Restarts from one machine, and gives the retention that all of them then have.
+fn retention_after_restart(fleet: &Fleet, disk: usize) -> String {
+    succeed(&mut fleet.disks[disk].command("restart"));
+    let [first, second, third] = [0, 1, 2].map(|disk| {
+        let topology: toml::Table =
+            fs::read_to_string(saved(fleet, disk)).unwrap().parse().unwrap();
+        topology["settings"]["history_retention"].as_str().unwrap().to_owned()
+    });
+    assert_eq!([&first, &first], [&second, &third]);
+    first
+}
+
+#[test]
+fn a_restart_takes_each_edit_on_a_spare_once() {
+    let (fleet, own) = with_a_spare();
+    set_retention(own.path(), "2h");
+    assert_eq!(retention_after_restart(&fleet, 2), "2h");
+    set_retention(fleet.file.path(), "3h");
+    assert_eq!(retention_after_restart(&fleet, 0), "3h");
+    assert_eq!(retention_after_restart(&fleet, 2), "3h");
+    set_retention(saved(&fleet, 2), "4h");
+    assert_eq!(retention_after_restart(&fleet, 0), "4h");
+}
+
+#[test]
+fn a_restart_on_a_spare_that_is_stopped_does_not_pass_over_its_edit() {
+    let (fleet, own) = with_a_spare();
+    fleet.stop([2]);
+    set_retention(own.path(), "2h");
+    assert!(fail(&mut fleet.disks[2].command("restart")).contains("its file has been edited"));
+    succeed(&mut fleet.disks[0].command("restart"));
+}
