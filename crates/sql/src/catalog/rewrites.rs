@@ -12,7 +12,7 @@ use understudy_values::Result;
 use super::dated::{Dated, UNCOMMITTED, forget_dates};
 use super::{Entries, Oid};
 
-const MAX_COPYINGS: usize = 32;
+const MAX_COPYINGS: usize = 256;
 
 /// A commit that copied a table's rows.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

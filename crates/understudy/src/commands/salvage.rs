@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IsTerminal, Write, stdin, stdout};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -29,6 +30,7 @@ use crate::topology::racks::first_few;
 
 /// How long a worker that is running is given to describe its copy, or to bring its slice back.
 const DESCRIPTION_LIMIT: Duration = Duration::from_secs(10);
+const QUIET_REFILL: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// A slice that seems to have no current copy, and what its workers have said of it.
@@ -119,7 +121,19 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
 /// Has a gateway put back the rows of the tables that were rewritten since the copies were whole.
 async fn refill(system: &System, host: &Host, salvage: Salvage) -> Vec<String> {
     let reply = match admin::a_gateway(system, host, false).await {
-        Some(gateway) => admin::ask_while_alive(host, gateway, Request::Refill(salvage)).await,
+        Some(gateway) => {
+            let mut asking = pin!(admin::ask_while_alive(host, gateway, Request::Refill(salvage)));
+            match tokio::time::timeout(QUIET_REFILL, &mut asking).await {
+                Ok(reply) => reply,
+                Err(_) => {
+                    println!(
+                        "Putting back the rows of rewritten tables. This waits for transactions \
+                         that have locks on them: see understudy.lock_waits."
+                    );
+                    asking.await
+                }
+            }
+        }
         None => None,
     };
     let reason = match reply {

@@ -189,6 +189,7 @@ async fn a_table_has_each_row_once_after_a_salvage_or_is_said_to_lack_some() {
         ("reloaded", keyless),
         ("reloaded_between", keyless),
         ("unlisted", keyed),
+        ("renumbered", keyed),
     ];
     let (aged, client) = Aged::with(&tables).await;
     for change in [
@@ -203,12 +204,16 @@ async fn a_table_has_each_row_once_after_a_salvage_or_is_said_to_lack_some() {
         "ALTER TABLE reloaded_between SET DISTRIBUTED BY (k)",
         "ALTER TABLE unlisted ALTER n TYPE bigint; DELETE FROM unlisted WHERE k = 0 OR k > 599",
         "ALTER TABLE unlisted ALTER k TYPE text",
+        "ALTER TABLE renumbered DROP CONSTRAINT renumbered_pkey",
+        "UPDATE renumbered SET k = k + 1000",
+        "ALTER TABLE renumbered SET DISTRIBUTED BY (n)",
     ] {
         rows(&client, change).await;
     }
     let said = aged.salvage(0);
     for (nth, (table, _)) in tables.into_iter().enumerate() {
-        let counts = format!("SELECT count(*) - count(DISTINCT k) FROM {table} WHERE n < 7");
+        let counts =
+            format!("SELECT count(*) - count(DISTINCT k::int % 1000) FROM {table} WHERE n < 7");
         assert_eq!(rows(&client, &counts).await, ["0"], "{table}: {said}");
         let count = format!("SELECT count(*) FROM {table} WHERE n < 7");
         let is_whole = rows(&client, &count).await == ["600"];
@@ -216,4 +221,53 @@ async fn a_table_has_each_row_once_after_a_salvage_or_is_said_to_lack_some() {
         let may_lack = line.is_some_and(|line| line.contains("may lack rows"));
         assert_eq!((is_whole, may_lack), (nth < 2, nth >= 2), "{table}: {said}");
     }
+}
+
+#[tokio::test]
+async fn rows_come_back_after_backdated_rewrites_and_after_many() {
+    let keyed = "k int PRIMARY KEY, n int";
+    let tables = [("parent", keyed), ("child", keyed), ("wide", keyed), ("keyed", "k int, n int")];
+    let (aged, client) = Aged::with(&tables).await;
+    for change in [
+        "ALTER TABLE child ADD FOREIGN KEY (k) REFERENCES parent",
+        "ALTER TABLE parent ALTER k TYPE bigint",
+        "ALTER TABLE child ALTER k TYPE bigint",
+        "ALTER TABLE keyed ADD PRIMARY KEY (k)",
+        "BEGIN; TABLE parent; ALTER TABLE keyed ALTER n TYPE bigint; COMMIT",
+    ] {
+        rows(&client, change).await;
+    }
+    for column in ["n", "k"].repeat(20) {
+        rows(&client, &format!("ALTER TABLE wide SET ORDER BY ({column})")).await;
+    }
+    let expected = contents(&client, &tables[..3]).await;
+    let said = aged.salvage(0);
+    assert!(contents(&client, &tables[..3]).await == expected, "{said}");
+    assert_eq!(rows(&client, "SELECT count(*) FROM keyed").await, ["600"], "{said}");
+}
+
+#[tokio::test]
+async fn a_refill_runs_only_a_columns_first_default_and_as_the_owner() {
+    let names = ["later", "within", "signed", "revoked"];
+    let (aged, client) = Aged::with(&names.map(|name| (name, "k int PRIMARY KEY, n int"))).await;
+    for change in [
+        "CREATE ROLE ann; ALTER TABLE signed OWNER TO ann; ALTER TABLE revoked OWNER TO ann",
+        "ALTER TABLE later ADD r float8 DEFAULT random()",
+        "ALTER TABLE later ALTER r SET DEFAULT -1 - random()",
+        "ALTER TABLE within ADD r float8 DEFAULT random();
+         ALTER TABLE within ALTER r SET DEFAULT -1 - random()",
+        "CREATE SEQUENCE invoice; GRANT USAGE ON invoice TO ann",
+        "SET ROLE ann; ALTER TABLE revoked ADD id bigint DEFAULT nextval('invoice');
+         ALTER TABLE signed ADD name text DEFAULT current_user || random(); RESET ROLE",
+        "REVOKE USAGE ON invoice FROM ann",
+    ] {
+        rows(&client, change).await;
+    }
+    let said = aged.salvage(0);
+    let wrong = "SELECT k FROM later WHERE r < 0; SELECT k FROM within WHERE r < 0";
+    assert_eq!(rows(&client, wrong).await, [""; 0], "{said}");
+    let signed = "SELECT count(*) FROM signed WHERE name LIKE 'ann%'";
+    assert_eq!(rows(&client, signed).await, ["600"], "{said}");
+    assert!(said.contains("permission denied for sequence invoice"), "{said}");
+    assert_eq!(said.matches("may lack rows").count(), 3, "{said}");
 }

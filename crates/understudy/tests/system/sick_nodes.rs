@@ -142,12 +142,13 @@ fn a_worker_that_may_open_too_few_files_says_so() {
 
 #[tokio::test]
 async fn a_restore_does_not_say_that_workers_without_file_descriptors_have_died() {
-    let (system, saved) = (System::start(&["--workers=4"]), tempfile::TempDir::new().unwrap());
+    let system = System::start(&["--workers=8", "--cluster-size=2"]);
+    let saved = tempfile::TempDir::new().unwrap();
     let client = system.connect().await;
-    rows(&client, "CREATE TABLE stock AS SELECT generate_series(1, 1000) k").await;
+    rows(&client, "CREATE TABLE stock AS SELECT generate_series(1, 600000) k").await;
     succeed(&mut backup(&system, saved.path()));
     rows(&client, "DROP TABLE stock").await;
-    let processes = [0, 1, 2, 3].map(|nth| process_of(&system, &format!("worker-{nth}")));
+    let processes = Vec::from_iter((0..8).map(|nth| process_of(&system, &format!("worker-{nth}"))));
     processes.into_iter().for_each(|process| _ = limit_descriptors(process, 3));
     let complaint = fail(&mut restore(&system, saved.path()));
     assert!(!complaint.contains("dying"), "{complaint}");

@@ -22,7 +22,7 @@ use super::drop::drop_relations;
 use super::indexes::{add_foreign_key, add_index, drop_broken_references, rename_index};
 use super::policies::{drop_policies, switch_policies};
 use super::retyping::set_types;
-use super::rewriting::{copied_columns, copy_rows};
+use super::rewriting::{copied_columns, copy_rows, note_new_default};
 use super::sequences::{
     default_for, identity_sequence, restart_sequence, sequence_owner, sequences_of,
     serves_an_identity,
@@ -275,12 +275,13 @@ async fn alter_table(
             table.column_mut(from)?.name.clone_from(to);
             table.rename_in_indexes(from, to)?;
         }
-        Alteration::SetDefault { column, default } => {
-            let column = table.column_mut(column)?;
+        Alteration::SetDefault { column: name, default } => {
+            let column = table.column_mut(name)?;
             refuse_identity(column)?;
             let fixed =
                 |default| compile_default(&context.scope(), &column.name, column.sql_type, default);
             column.default = default.as_ref().map(fixed).transpose()?.map(|(text, _)| text);
+            note_new_default(context, relation, name);
         }
         Alteration::SetNotNull { column, not_null } => {
             let id = table.column_mut(column)?.id;
@@ -309,6 +310,7 @@ async fn alter_table(
             let default = default_for(context, relation, column.id, &spec).await?;
             let column = relation.table_mut()?.column_mut(name)?;
             (column.default, column.identity) = (default, Some(*generated));
+            note_new_default(context, relation, name);
         }
         Alteration::Restart { column: Some(name), first } => {
             let column = table.column_mut(name)?;

@@ -160,7 +160,17 @@ pub(super) async fn fill_columns(
     given: Option<Vec<usize>>,
     rows: LogicalPlan,
 ) -> Result<u64> {
-    let scope = context.scope();
+    fill_in_scope(context.scope(), context, table, given, rows).await
+}
+
+/// The same, with the table's defaults and checks bound in `scope`.
+pub(super) async fn fill_in_scope(
+    scope: Scope,
+    context: &mut StatementContext<'_>,
+    table: Arc<Table>,
+    given: Option<Vec<usize>>,
+    rows: LogicalPlan,
+) -> Result<u64> {
     let write = context.services.on_planning_thread(move || {
         let compiler = &mut Compiler::new(&scope, &[]);
         let pattern = match given {

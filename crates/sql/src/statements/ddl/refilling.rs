@@ -27,7 +27,7 @@ use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
-use super::create::fill_columns;
+use super::create::fill_in_scope;
 use crate::bulk::project;
 use crate::catalog::{self, AddedWith, Conversion, Copying, Oid, Table};
 use crate::context::StatementContext;
@@ -96,6 +96,8 @@ struct Matching {
     known: Vec<usize>,
     /// The key that they had, if its columns are still there. Otherwise whole rows are compared.
     key: Option<Vec<usize>>,
+    /// Whether that has been the table's key ever since.
+    is_key_kept: bool,
 }
 
 pub async fn refill(
@@ -135,6 +137,8 @@ pub async fn refill(
     Ok(Refilled { may_lack_others: refilled.may_lack_others || !is_held, ..refilled })
 }
 
+/// While a backdated rewrite is undecided, this is the stored table that it copies. That is locked,
+/// so it has just the rows that are copied.
 async fn version_at(
     context: &mut StatementContext<'_>,
     oid: Oid,
@@ -142,8 +146,7 @@ async fn version_at(
 ) -> Result<Version> {
     let (key, seen_at) = (catalog::relation_key(oid), context.transaction.catalog().snapshot());
     let past = context.services.council().table_entry_at(key, at, seen_at).await.map_err(failed)?;
-    let entry = past.entry.filter(|_| past.at == at).ok_or_else(in_doubt)?;
-    Ok(Version(Table::new(catalog::decode(&entry.value)?)?, at))
+    Ok(Version(Table::new(catalog::decode(&past.entry.ok_or_else(in_doubt)?.value)?)?, at))
 }
 
 /// Inserts the rows from before each rewrite that are neither in the table nor in a later version.
@@ -152,51 +155,51 @@ async fn put_back(
     table: &Arc<Table>,
     steps: &[Step],
 ) -> Result<Refilled> {
-    let (mut refilled, mut later_step_gained) = (Refilled::default(), false);
+    // Only a later step that gained rows can have any that an earlier one lacks.
+    let (mut refilled, mut gainers) = (Refilled::default(), Vec::<Step>::new());
     // The latest version of a row is put back first, and keeps the earlier ones out.
     for (nth, step) in steps.iter().enumerate().rev() {
-        let Step { before: Some(before), after } = step.clone() else { continue };
-        let (earlier, mut later) = (&steps[..nth], steps[nth + 1..].to_vec());
-        let is_key_kept = before.has_key_of(table)
-            && steps[nth..].iter().all(|step| step.after.has_key_of(table));
+        let Step { before: Some(before), after } = step.clone() else {
+            gainers.push(step.clone());
+            continue;
+        };
         let (scope, today, former) = (context.scope(), table.clone(), before.clone());
-        let choose = move || Matching::of(&scope, &today, &former, is_key_kept);
+        let later = Vec::from_iter(steps[nth..].iter().map(|step| step.after.clone()));
+        let choose = move || Matching::of(&scope, &today, &former, &later);
         let matching = context.services.on_planning_thread(choose).await?;
+        if !matching.is_key_kept && !gainers.is_empty() {
+            // The values that are compared may since have been updated, or given to other rows. A
+            // refill has at least updated none, so going on can only leave rows out.
+            if matching.key.is_none() || gainers.iter().any(|it| it.before.is_some()) {
+                return Err(in_doubt());
+            }
+            refilled.may_lack_others = true;
+        }
+        let others = gainers.iter().map(|it| it.after.clone()).chain([after.clone()]).collect();
 
-        // Whole rows that have since been updated could not be told from new ones.
-        if matching.key.is_none() && !later.is_empty() || !is_key_kept && later_step_gained {
-            return Err(in_doubt());
+        let is_keyless = before.0.row_id().is_some() || matching.key.is_none();
+        if (is_keyless || nth > 0)
+            && matching.has_others(context, &after, vec![before.clone()]).await?
+        {
+            // Without a key, they must all be rows that an earlier rewrite is about to get back.
+            let earlier = steps[..=nth].iter().flat_map(|step| step.before.clone());
+            let earlier = earlier.filter(|it| it.has_key_of(&before.0)).collect();
+            if matching.key.is_none()
+                || is_keyless && matching.has_others(context, &after, earlier).await?
+            {
+                return Err(in_doubt());
+            }
+            gainers.push(step.clone());
         }
-        let is_keyless = before.0.row_id().is_some();
-        if is_keyless || matching.key.is_none() || !earlier.is_empty() {
-            let sources = earlier.iter().filter(|_| is_keyless && matching.key.is_some());
-            let sources = sources.flat_map(|step| &step.before);
-            let sources = sources.filter(|it| it.has_key_of(&before.0)).chain([&before]);
-            let gained = matching.plan(context, &after, sources.cloned().collect(), false).await?;
-            later_step_gained |= match has_rows(context, gained).await? {
-                true if is_keyless || matching.key.is_none() => return Err(in_doubt()),
-                has_gained => has_gained,
-            };
-        }
-        if !is_key_kept {
-            // Other rows may since have got the same values. A rewrite that gained nothing has none
-            // of those that are sought, but a refill does.
-            later.retain(|step| step.before.is_none());
-            refilled.may_lack_others |= !later.is_empty();
-        }
-        let others = later.into_iter().map(|step| step.after).chain([after]).collect();
-        let rows = matching.plan(context, &before, others, is_key_kept).await?;
+        let rows = matching.plan(context, &before, others, matching.is_key_kept).await?;
         context.next_statement().await?;
-        refilled.rows += fill_columns(context, table.clone(), Some(matching.known), rows).await?;
+        // The owner wrote the defaults and the checks that this evaluates.
+        let scope = context.scope();
+        let scope = scope.as_owner_of(&scope.relation_of(table.oid)?)?;
+        refilled.rows +=
+            fill_in_scope(scope, context, table.clone(), Some(matching.known), rows).await?;
     }
     Ok(refilled)
-}
-
-async fn has_rows(context: &mut StatementContext<'_>, rows: LogicalPlan) -> Result<bool> {
-    let query = context.optimize(LogicalPlanBuilder::new(rows).limit(0, Some(1))?.build()?).await?;
-    context.next_statement().await?;
-    let batches: Vec<_> = context.stream(&query).await?.try_collect().await?;
-    Ok(batches.iter().any(|batch| batch.num_rows() > 0))
 }
 
 fn in_doubt() -> SqlError {
@@ -204,12 +207,15 @@ fn in_doubt() -> SqlError {
 }
 
 impl Matching {
+    /// `later` has the versions just after the rewrite, and after each step that followed.
     fn of(
         scope: &Scope,
         table: &Arc<Table>,
-        Version(former, at): &Version,
-        is_key_kept: bool,
+        before: &Version,
+        later: &[Version],
     ) -> Result<Matching> {
+        let Version(former, at) = before;
+        let is_key_kept = later.iter().chain([before]).all(|it| it.has_key_of(table));
         let columns = &table.definition.columns;
         let conversions = Conversion::after(scope, table.oid, *at)?;
         let is_converted =
@@ -242,10 +248,25 @@ impl Matching {
             }
         }
         Ok(Matching {
+            is_key_kept,
             table: table.clone(),
             known: (0..columns.len()).filter(is_known).collect(),
             key: former.identifying_columns().map(position).collect(),
         })
+    }
+
+    /// Whether `version` has rows that none of the `others` has.
+    async fn has_others(
+        &self,
+        context: &mut StatementContext<'_>,
+        version: &Version,
+        others: Vec<Version>,
+    ) -> Result<bool> {
+        let rows = LogicalPlanBuilder::new(self.plan(context, version, others, false).await?);
+        let query = context.optimize(rows.limit(0, Some(1))?.build()?).await?;
+        context.next_statement().await?;
+        let batches: Vec<_> = context.stream(&query).await?.try_collect().await?;
+        Ok(batches.iter().any(|batch| batch.num_rows() > 0))
     }
 
     /// The known columns of the rows of `version` that none of the `others` has, nor, if

@@ -7,7 +7,7 @@ use understudy_transaction::{ReadPoint, Transaction};
 use understudy_values::Result;
 
 use super::create::fill_columns;
-use crate::catalog::{Copying, Table, TableDefinition};
+use crate::catalog::{AddedWith, Copying, Relation, Table, TableDefinition};
 use crate::context::{Rewrite, StatementContext};
 
 /// The positions in `old` of the columns that `new` has too. A row keeps its hidden key, by which
@@ -54,6 +54,21 @@ fn with_later_writes(mut rewrite: Rewrite, transaction: &Transaction) -> Option<
     let may_lose_keys = transaction.has_removed_since(&rewrite.filled, rewrite.to)
         || rewrite.has_other_writes && rewrite.is_rekeyed;
     (!may_lose_keys).then_some(rewrite)
+}
+
+/// Call it when a column has been given another default. If it was added with values that are not
+/// kept, a refill would draw them from that default, so the rewrites so far are forgotten.
+pub(super) fn note_new_default(
+    context: &mut StatementContext<'_>,
+    relation: &Relation,
+    name: &str,
+) {
+    let Some(table) = relation.table() else { return };
+    let mut columns = table.columns.iter().filter(|it| it.name == name && it.default.is_some());
+    if columns.any(|column| matches!(table.first_value_of(column), AddedWith::Unknown)) {
+        Copying::forget_all(context.transaction, relation.oid);
+        context.client.at_commit.rewrites.retain(|it| it.table != relation.oid);
+    }
 }
 
 /// Records those of the transaction's rewrites that are about to commit with every former key.
