@@ -24,7 +24,18 @@ views only in place.
 been dropped, whatever takes its name, as a table is. Otherwise each change to a dbt model would
 fail the reports beside it. A `REVOKE` before the drop ends that.
 
-**Still open.** A review of the fix, by a model, found two more swaps. A name that finds nothing
-goes back to its meaning at the snapshot, and not to its last one. And a table's own policies are
-not compared with its successor's. No fix has been tried. The cases are in
-`test_swaps_beneath_a_policy.py`.
+## A successor that is gone again, or has policies
+
+A review of that fix, by a model, found two more swaps. A name that found nothing went back to its
+meaning at the snapshot, and not to its last one. And a table passed for its predecessor although it
+had row security.
+
+**Fix.** The commits since the snapshot are replayed, and the verdict on the last relation that the
+name found stands. So a successor also counts as it was just before it was dropped, even within the
+commit that drops it. A table with row security is never taken for a rebuilt one.
+
+**Test.** Seven more changes in the same test. The earlier ones made one swap each.
+
+**Cost.** If a table with row security is built again, and a policy's function reads it, open
+transactions get `40001` even if its policies are the same. To compare those would take the names in
+their functions too. The replay is made only once such a name has changed.

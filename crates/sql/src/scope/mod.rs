@@ -115,8 +115,8 @@ pub struct Environment {
 #[derive(Clone, Debug, Default)]
 pub struct Dependencies {
     entries: HashMap<String, Option<Encoded>>,
-    /// The keys of the names that a [restriction](restrictions) has looked up.
-    watched_names: HashSet<String>,
+    /// The keys of the names that a [restriction](restrictions) uses, and of what has taken those.
+    watched_keys: HashSet<String>,
     temporary_tables: Vec<TableId>,
     /// Those whose rows `FOR UPDATE` or `FOR SHARE` locks.
     pub locked_tables: Vec<TableId>,
@@ -226,7 +226,7 @@ impl Dependencies {
 
     /// The keys whose changes since the snapshot may forbid the plan.
     pub fn keys_of_rules(&self) -> impl Iterator<Item = &String> {
-        self.entries.keys().filter(|key| !catalog::is_name(key)).chain(&self.watched_names)
+        self.entries.keys().filter(|key| !catalog::is_name(key)).chain(&self.watched_keys)
     }
 
     pub fn are_unchanged_in(&self, transaction: &Transaction) -> bool {

@@ -5,12 +5,17 @@
 //! name that it uses means something else at present. The rest of the statement hides nothing from
 //! its user, and so goes by the snapshot alone.
 
-use foldhash::HashSet;
+use std::cell::RefCell;
+
+use foldhash::{HashMap, HashSet};
+use understudy_council::CatalogChange;
+use understudy_formats::Encoded;
 use understudy_parser::SqlText;
+use understudy_transaction::{Catalog, CatalogEntry};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::Scope;
-use crate::access::{Object, Present};
+use crate::access::{Object, Present, RowSecurity};
 use crate::catalog::{
     self, Body, Entries, FunctionReads, Oid, Relation, ViewOptions, relation_key,
 };
@@ -21,6 +26,31 @@ pub struct Restriction {
     objects: HashSet<Oid>,
     /// The name of a function that a call would now find otherwise.
     changed_call: Option<String>,
+}
+
+/// The snapshot's entries with later commits applied, one at a time.
+struct Replay<'c> {
+    snapshot: &'c Catalog,
+    changes: HashMap<&'c str, Option<&'c CatalogEntry>>,
+    /// The keys that have been looked up in it.
+    read: RefCell<HashSet<String>>,
+}
+
+impl<'c> Replay<'c> {
+    /// Says whether an entry that has been looked up is among them.
+    fn apply(&mut self, changes: Vec<(&'c str, Option<&'c CatalogEntry>)>) -> bool {
+        let was_read = changes.iter().any(|(key, _)| self.read.get_mut().contains(*key));
+        self.changes.extend(changes);
+        was_read
+    }
+}
+
+impl Entries for Replay<'_> {
+    fn read(&self, key: String) -> Option<Encoded> {
+        let entry = self.changes.get(&*key).copied().unwrap_or_else(|| self.snapshot.peek(&key));
+        self.read.borrow_mut().insert(key);
+        entry.map(|entry| entry.value.clone())
+    }
 }
 
 fn replaced(what: impl std::fmt::Display, name: &str) -> SqlError {
@@ -58,7 +88,7 @@ impl Scope {
     pub(super) fn watch_call(&self, name: &str, key: &str) {
         let notes = &mut *self.notes.lock();
         if let Some(restriction) = &mut notes.restriction {
-            notes.dependencies.watched_names.insert(key.to_owned());
+            notes.dependencies.watched_keys.insert(key.to_owned());
             if self.catalog.changed_later(key).is_some() {
                 restriction.changed_call = Some(name.to_owned());
             }
@@ -80,15 +110,36 @@ impl Scope {
         if search(&|name| self.watched_oid(&present, name))? == Some(then) {
             return Ok(());
         }
-        // The present that a transaction follows has no tables and no materialized views.
-        let latest = self.services.council().latest_catalog();
-        match search(&|name| self.watched_oid(&latest, name))? {
-            Some(now) if !self.is_rebuilt_as(then, &latest, now)? => {
-                let old = self.relation_of(then)?;
-                Err(replaced(old.kind(), &old.name))
+        // The present that a transaction follows has no tables, and nothing that is gone again.
+        let commits = self.services.council().catalog_commits(self.catalog.snapshot());
+        let mut replay = Replay {
+            snapshot: &self.catalog,
+            changes: HashMap::default(),
+            read: RefCell::default(),
+        };
+        let verdict = |replay: &Replay| {
+            let found = search(&|name| self.watched_oid(replay, name))?;
+            found.map(|found| self.is_rebuilt_as(then, replay, found)).transpose()
+        };
+        let mut is_alike = verdict(&replay)?;
+        for (_, commit) in commits.iter().rev() {
+            // Its remarks have the last rules of what it drops.
+            let changes = commit.iter().map(|it| (it.key.as_str(), it.entry.as_ref()));
+            let remarks = changes
+                .clone()
+                .filter_map(|(key, entry)| Some((key.strip_prefix(CatalogChange::REMARK)?, entry)));
+            for step in [remarks.collect(), changes.collect()] {
+                if replay.apply(step) {
+                    is_alike = verdict(&replay)?.or(is_alike);
+                }
             }
-            _ => Ok(()),
         }
+        self.notes.lock().dependencies.watched_keys.extend(replay.read.into_inner());
+        if is_alike == Some(true) {
+            return Ok(());
+        }
+        let old = self.relation_of(then)?;
+        Err(replaced(old.kind(), &old.name))
     }
 
     fn watched_oid(&self, catalog: &impl Entries, name: &[String]) -> Result<Option<Oid>> {
@@ -96,12 +147,12 @@ impl Scope {
             return Err(SqlError::internal("a name in a restriction is sought without a schema"));
         };
         let key = catalog::name_key(schema, name);
-        self.notes.lock().dependencies.watched_names.insert(key.clone());
+        self.notes.lock().dependencies.watched_keys.insert(key.clone());
         catalog.decoded(key)
     }
 
     /// Whether `new` is defined as `old` is, down to the tables, as when dbt builds a model again.
-    /// A table's rows are no rule, so one table is as good as another.
+    /// A table's rows are no rule, so any table will do that has no row security.
     fn is_rebuilt_as(&self, old: Oid, latest: &impl Entries, new: Oid) -> Result<bool> {
         let (mut unvisited, mut seen) = (vec![(old, new)], HashSet::default());
         while let Some((old, new)) = unvisited.pop() {
@@ -113,6 +164,7 @@ impl Scope {
             let Some((ours, theirs)) = ours.zip(theirs) else { return Ok(false) };
             if (ours.kind(), &ours.schema) != (theirs.kind(), &theirs.schema)
                 || ours.function().is_some()
+                || RowSecurity::of(latest, new)?.is_enabled
             {
                 return Ok(false);
             }

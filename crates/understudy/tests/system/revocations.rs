@@ -281,13 +281,23 @@ async fn a_restriction_heeds_just_the_names_and_views_that_it_uses() {
         rows(client, "SET search_path = s").await;
     }
     let rename = "ALTER VIEW allowed RENAME TO old";
+    let rebuild = format!("DROP TABLE list CASCADE; CREATE TABLE list (k int); {allowed}");
+    let (guard, drop) = ("ALTER TABLE list ENABLE ROW LEVEL SECURITY", "DROP TABLE list CASCADE");
+    let narrow = "CREATE OR REPLACE VIEW allowed AS SELECT k FROM list WHERE k > 1";
     for (change, is_heeded) in [
         (&*format!("DROP VIEW allowed; {allowed} WHERE k > 1"), true),
         (&format!("{rename}; COMMIT; {allowed} WHERE k > 1"), true),
         (&format!("{rename}; CREATE MATERIALIZED VIEW allowed AS SELECT 2"), true),
         (&format!("DROP FUNCTION few; {few} 'SELECT false'"), true),
         (&format!("{rename}; {allowed}; COMMIT; DROP VIEW old"), false),
-        (&format!("DROP TABLE list CASCADE; CREATE TABLE list (k int); {allowed}"), false),
+        (&rebuild, false),
+        (&format!("{rebuild}; COMMIT; {drop}"), false),
+        (&format!("{rebuild}; {guard}"), true),
+        (&format!("{rebuild}; COMMIT; {guard}; COMMIT; {drop}"), true),
+        (&format!("{rebuild}; COMMIT; {guard}; {drop}"), true),
+        (&format!("DROP VIEW allowed; {narrow}; COMMIT; {drop}"), true),
+        (&format!("{rebuild}; COMMIT; {narrow}; {drop}"), true),
+        (&format!("DROP VIEW allowed; {narrow}; COMMIT; {rebuild}"), false),
         ("DROP VIEW allowed", false),
         ("CREATE OR REPLACE VIEW plain AS VALUES (2)", false),
         ("DROP VIEW plain; CREATE FUNCTION other() RETURNS int RETURN 1", false),
