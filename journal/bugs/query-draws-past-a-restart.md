@@ -20,6 +20,20 @@ the sequence only while a batch was being computed.
 **Cost.** One round trip for each `FETCH` of a cursor that calls `nextval`. It gets `40001` where
 PostgreSQL, which does not draw ahead, would go on.
 
-**Still open.** A review of the fix, by a model, found three more ways. A held cursor drops its
-draws, an uncommitted restart is not in the catalog that is checked, and only the latest setting is
-seen. No fix has been tried. The cases are in `test_numbers_that_a_cursor_drew_ahead.py`.
+## Five more ways
+
+A review of that fix, by a model, found three, and reading the check showed two more.
+
+| the cursor repeated a number if | fix |
+| --- | --- |
+| it was `WITH HOLD` | It keeps its draws until a check passes at its commit, which is when PostgreSQL would draw the rest. |
+| its own transaction ran the `RESTART` | That marks the session's open queries. |
+| the sequence was set forward again | Every setting since the draw is looked up in the recent commits. One that is forgotten counts as going back. |
+| the restarting transaction drew past it before it committed | Any restart counts, since the commit stores only where the counter has got to. |
+| the sequence was new in its transaction, which then set it back | Draws from a private counter are remembered too. |
+
+**Test.** `a_cursor_heeds_every_reset_until_its_transaction_has_committed`.
+
+**Cost.** A query of several numbers now gets `40001` beside a `RESTART` that goes forward too. In
+PostgreSQL the restart would wait for it. The commit of a held cursor that calls `nextval` takes one
+more round trip.

@@ -34,6 +34,18 @@ pub(super) struct Cursor {
     _spooled: Option<(Arc<Charge>, KeptOnDisk)>,
 }
 
+impl Cursor {
+    /// For a held cursor whose transaction commits. PostgreSQL draws the rest of its numbers now,
+    /// so no later setting concerns them. An earlier one goes on failing its fetches.
+    pub async fn settle_draws(&mut self) {
+        if let Some(draws) = &self.draws
+            && draws.check_again().await.is_ok()
+        {
+            self.draws = None;
+        }
+    }
+}
+
 struct Unread {
     remainder: Option<RecordBatch>,
     batches: Batches,
@@ -152,7 +164,7 @@ impl Session {
             columns: rows.columns,
             unread,
             has_lost_rows: Arc::default(),
-            draws: rows.draws.filter(|_| !is_held),
+            draws: rows.draws,
             _spooled: spooled,
         });
         Ok(())

@@ -11,7 +11,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use understudy_transaction::{Savepoint, Transaction};
 use understudy_values::{Result, SqlError, SqlState};
 
@@ -446,12 +446,15 @@ impl Session {
         self.note_ended(SavepointNumber::default());
         // The last statement may have had `NOWAIT`.
         transaction.set_lock_timeout(self.client.variables.lock_timeout);
-        let held = Vec::from_iter(cursors.into_iter().filter(|cursor| cursor.is_held));
+        let mut held = Vec::from_iter(cursors.into_iter().filter(|cursor| cursor.is_held));
         self.activity().count_wait(&self.registry.waits);
         let began = Instant::now();
         let avoidable = transaction.avoidable_reads();
         let failed = |error| failed_to_commit(error, &avoidable);
         let outcome = async {
+            for cursor in &mut held {
+                Box::pin(interrupt.guard(cursor.settle_draws().map(Ok))).await?;
+            }
             let preparing = std::pin::pin!(transaction.prepare());
             let prepared = interrupt.guard(preparing.map_err(failed)).await?;
             self.request.may_have_committed.store(prepared.has_changes(), Ordering::Relaxed);

@@ -48,3 +48,37 @@ async fn a_cursor_or_a_portal_gives_no_number_that_it_drew_ahead_of_a_reset() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_cursor_heeds_every_reset_until_its_transaction_has_committed() {
+    let system = System::start(&["--workers=2"]);
+    let (reader, setter) = (system.connect().await, system.connect().await);
+    let (back, restart) = ("SELECT setval('s', 3)", "ALTER SEQUENCE s RESTART 4");
+    let drawing = "SELECT nextval('s') FROM generate_series(1, 6)";
+    let plain = &*format!("DECLARE c CURSOR FOR {drawing}; FETCH 3 c");
+    let held = &*plain.replace("FOR", "WITH HOLD FOR");
+    let private = &*format!("ALTER SEQUENCE s RESTART; {plain}");
+    for (declared, theirs, ours, fails) in [
+        (held, back, "", true),
+        (held, back, "COMMIT", true),
+        (held, "", &*format!("{restart}; COMMIT"), true),
+        (held, "", &format!("COMMIT; {back}; {restart}"), false),
+        (plain, "", restart, true),
+        (&format!("DECLARE c CURSOR FOR {drawing}"), "", restart, true),
+        (plain, &format!("{back}; SELECT setval('s', 100)"), "", true),
+        (plain, &format!("{restart}; {drawing}"), "", true),
+        (private, "", back, true),
+        (private, "", "SELECT setval('s', 100)", false),
+    ] {
+        rows(&setter, "DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s").await;
+        rows(&reader, &format!("BEGIN; {declared}")).await;
+        rows(&setter, theirs).await;
+        rows(&reader, ours).await;
+        let case = format!("{declared}, {theirs}, {ours}");
+        match fails {
+            true => assert_eq!(refusal(&reader, "FETCH 3 c").await.0, "40001", "{case}"),
+            false => assert_eq!(rows(&reader, "FETCH 3 c").await, ["4", "5", "6"], "{case}"),
+        }
+        rows(&reader, "ROLLBACK; CLOSE ALL").await;
+    }
+}

@@ -104,6 +104,7 @@ pub(super) async fn restart_sequence(
     }
     sequence.counter = new_oid(context).await?;
     context.services.counters().create(sequence.counter, first);
+    context.client.moments.draws.lock().note_restart(relation.oid);
     context.client.at_commit.counters.push((relation.oid, sequence.counter));
     store_relation(context, relation);
     Ok(())

@@ -11,9 +11,11 @@
 //! lives in its gateway's memory, and that commit stores it. So an entry that no sequence names is
 //! dead, and is swept away when a gateway first uses some other counter.
 
+mod draws;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -28,6 +30,7 @@ use understudy_transaction::{
 };
 use understudy_values::{Result, SqlError, SqlState};
 
+pub use self::draws::{Drawer, DrawnFor, Draws, RowDraws};
 use crate::catalog::{self, Entries, Oid, Relation, SequenceDefinition};
 use crate::error::failed;
 
@@ -76,96 +79,6 @@ struct Lease {
     checked: Option<CatalogVersion>,
     /// The counter that a `RESTART` has put in the place of this one.
     successor: Option<Oid>,
-}
-
-/// What one statement has drawn from leases.
-#[derive(Default)]
-pub struct Draws {
-    /// For each counter and origin, its sequence, the last value and the increment.
-    last: HashMap<(Oid, u64), (Oid, i64, i64)>,
-    count: u64,
-    /// The count at the latest check.
-    checked: u64,
-    /// Those of the queries that are still open, and that may draw during later statements.
-    followers: Vec<Weak<Mutex<Draws>>>,
-    /// If it is set, draws that other plans make are left out.
-    only: Option<Drawer>,
-}
-
-/// Tells one plan's calls of `nextval` from those of other plans.
-#[derive(Clone, Debug, Default)]
-pub struct Drawer(Arc<()>);
-
-impl PartialEq for Drawer {
-    fn eq(&self, other: &Drawer) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-}
-
-impl Draws {
-    pub fn is_empty(&self) -> bool {
-        self.last.is_empty()
-    }
-
-    pub fn clear(&mut self) {
-        self.last.clear();
-        (self.count, self.checked) = (0, 0);
-    }
-
-    /// A copy that is told of later draws, and that later statements do not clear.
-    pub fn follow(&mut self, only: Option<Drawer>) -> Arc<Mutex<Draws>> {
-        let copy = Draws { last: self.last.clone(), count: self.count, only, ..Draws::default() };
-        let copy = Arc::new(Mutex::new(copy));
-        self.followers.retain(|follower| follower.strong_count() > 0);
-        self.followers.push(Arc::downgrade(&copy));
-        copy
-    }
-
-    /// For a plan that sets the counter itself, and must not fail for that.
-    fn forget(&mut self, counter: Oid, drawer: Option<&Drawer>) {
-        self.change(drawer, |draws| draws.last.retain(|(from, _), _| *from != counter));
-    }
-
-    /// Changes each record that answers for the plan's draws.
-    fn change(&mut self, drawer: Option<&Drawer>, change: impl Fn(&mut Draws)) {
-        change(self);
-        for follower in self.followers.iter().filter_map(Weak::upgrade) {
-            let mut follower = follower.lock();
-            if follower.only.is_none() || follower.only.as_ref() == drawer {
-                change(&mut follower);
-            }
-        }
-    }
-}
-
-/// The draws behind some rows. A query draws ahead of the rows that its client has asked for.
-#[derive(Clone)]
-pub struct RowDraws {
-    pub counters: Arc<Counters>,
-    pub draws: Arc<Mutex<Draws>>,
-}
-
-impl RowDraws {
-    /// Call it before new rows are handed on.
-    pub async fn check(&self) -> Result<()> {
-        self.counters.check(&self.draws, DrawnFor::Result).await
-    }
-
-    /// Call it before the first rows of a later request, even if they have been checked.
-    pub async fn check_again(&self) -> Result<()> {
-        self.draws.lock().checked = 0;
-        Box::pin(self.check()).await
-    }
-}
-
-/// What a statement does with the numbers that it draws.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum DrawnFor {
-    /// They are rows of a table. A statement draws before it waits for its table's lock, whose
-    /// holder may then use any number that it does not find there, and set the sequence past it.
-    Table,
-    /// They are a result, in which only a number that will be given again is wrong.
-    Result,
 }
 
 #[derive(Debug)]
@@ -312,53 +225,9 @@ impl Counters {
         let value = lease.origin.after(&sequence.definition, lease.left.start).first;
         let value = sequence.within_bounds(value)?;
         lease.left.start += 1;
-        if !lease.is_private {
-            let drawn = (sequence.oid, value, sequence.definition.increment);
-            draws.lock().change(drawer, |draws| {
-                draws.last.insert((counter, lease.origin.settings), drawn);
-                draws.count += 1;
-            });
-        }
+        let setting = (!lease.is_private).then_some((counter, lease.origin.settings));
+        draws.lock().note(sequence, setting, value, drawer);
         Ok(value)
-    }
-
-    /// Fails if a `setval` or a `RESTART` since the draws may lead to a second use of their
-    /// numbers. Call it before the client learns of them, since only a new timestamp shows that
-    /// their leases were in force. Only a query remembers them afterwards.
-    pub async fn check(&self, draws: &Mutex<Draws>, purpose: DrawnFor) -> Result<()> {
-        let (drawn, count, checked) = {
-            let draws = draws.lock();
-            (draws.last.clone(), draws.count, draws.checked)
-        };
-        // A single number is as good as drawn when its request arrived.
-        if drawn.is_empty() || count <= checked.max((purpose == DrawnFor::Result).into()) {
-            return Ok(());
-        }
-        self.coordinator.timestamp().await.map_err(failed)?;
-        let latest = self.coordinator.council().latest_catalog();
-        for (&(counter, settings), &(sequence, last, increment)) in &drawn {
-            let successor = successor_of(counter, sequence, &latest)?;
-            let Some(entry) = latest.get(&key(successor.unwrap_or(counter))) else { continue };
-            let origin = catalog::decode::<Origin>(&entry.value)?;
-            let ahead = (origin.first - i128::from(last)) * i128::from(increment.signum());
-            let was_set = successor.is_some() || origin.settings > settings;
-            if was_set && (ahead <= 0 || purpose == DrawnFor::Table) {
-                // The query may still be running, and be in the middle of a `setval` of its own.
-                drop(self.lease(counter).lock_owned().await);
-                if draws.lock().last.contains_key(&(counter, settings)) {
-                    return Err(SqlState::SERIALIZATION_FAILURE.error(
-                        "could not serialize access: a sequence was set while this statement drew \
-                         numbers from it",
-                    ));
-                }
-            }
-        }
-        let mut draws = draws.lock();
-        draws.checked = count;
-        if draws.only.is_none() {
-            draws.last.retain(|origin, last| drawn.get(origin) != Some(last));
-        }
-        Ok(())
     }
 
     async fn renew(
@@ -409,6 +278,7 @@ impl Counters {
         let (counter, mut lease) = self.current(sequence, Instant::now()).await?;
         if lease.is_private {
             *lease = Lease::private(first);
+            draws.lock().note_private_setting(sequence.oid, first, drawer);
             return Ok(());
         }
         lease.left = 0..0;
