@@ -35,3 +35,21 @@ A reader that began after the load got `72000` together with an older one. The h
 the removal, although the rows are exempt as soon as it passes the load. It now stops where the
 segments were filled, or where the table was made. The test is
 `a_reader_that_began_after_a_load_is_not_given_up_with_an_older_one`.
+
+## A writer was given up with the readers
+
+Another review, by a model, found that a batch which needed no old rows got `72000` at its commit,
+beside a job that filled and truncated a staging table. The council had forgotten the catalog's
+commits behind its horizon, and so could not tell that the batch's tables were unchanged.
+
+A gateway now keeps the commits after its oldest snapshot, whatever the horizon, until they take a
+quarter of a quota or the superusers' 128 MiB. It checks a transaction's entries against those, and
+the council checks only what came later. The test is
+`a_writer_that_needs_no_old_rows_outlives_its_snapshot`.
+
+A second horizon for rows alone would have changed the council's log. To compare the entries' values
+would have missed one that was changed and changed back.
+
+Such a commit still gets `72000` if its gateway was cut off while the horizon moved, if it has made
+a query of the catalog that cannot be run again, or if it refreshes a view. The council has then
+forgotten who used the old rows of that view.

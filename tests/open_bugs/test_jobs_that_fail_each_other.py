@@ -1,7 +1,5 @@
 """Jobs that share no row should not fail each other."""
 
-import time
-
 import lab
 import pytest
 
@@ -15,16 +13,3 @@ def test_a_fill_commits_beside_a_backup():
         feed.execute("INSERT INTO sale VALUES (1)")
         system.run("backup", "--to", system.dir / "backup")
         assert lab.outcome(job, "COMMIT") == "COMMIT"
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it gets 72000 after some seconds")
-def test_a_writer_that_needs_no_old_rows_commits_beside_reloads():
-    with lab.System(workers=2, undo_budget="2MiB") as system:
-        batch, job = system.connect(), system.connect()
-        job.execute("CREATE TABLE stock AS SELECT 0 AS n; CREATE TABLE staging (x text)")
-        batch.execute("BEGIN; UPDATE stock SET n = 2")
-        for _ in range(10):
-            job.execute("INSERT INTO staging SELECT random() FROM generate_series(1, 200000)")
-            job.execute("TRUNCATE staging")
-            time.sleep(2)
-        assert lab.outcome(batch, "COMMIT") == "COMMIT"

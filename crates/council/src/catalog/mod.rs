@@ -383,6 +383,18 @@ impl Catalog {
         disowned.into_iter().collect()
     }
 
+    /// For a gateway's copy. The council gives up a snapshot to free the rows that it keeps, but a
+    /// transaction that needs no old rows can still commit if its entries are unchanged. So the
+    /// commits after the `oldest_held` snapshot are kept for as long as there is room for them.
+    pub fn follow_horizon(&mut self, horizon: Timestamp, oldest_held: Option<Timestamp>) {
+        self.advance_horizon(match oldest_held.filter(|&held| held < horizon) {
+            Some(held) if !self.is_crowded_by_old_versions() => {
+                self.least_horizon().clamp(held, horizon)
+            }
+            _ => horizon,
+        });
+    }
+
     /// Each table that the newest catalog owns, with the key and the author of its entry.
     pub fn tables(&self) -> impl Iterator<Item = (TableId, &str, Author)> {
         let entries = self.latest.entries.iter();

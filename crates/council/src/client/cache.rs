@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use understudy_placement::{Epoch, GatewayId, Layout, Map, MapVersion, Roles, SliceId, Timestamp};
 
 use super::clock::Clock;
+use super::holds::Holds;
 use super::reservations::Reservations;
 use super::watched::WatchedTables;
 use crate::catalog::Catalog;
@@ -24,6 +25,7 @@ pub(super) struct StateCache {
     pub maybe_regained: Mutex<BTreeMap<SliceId, Epoch>>,
     pub seats: watch::Sender<Arc<Seats>>,
     pub catalog: RwLock<Catalog>,
+    pub holds: Holds,
     pub unsettled: RwLock<Unsettled>,
     pub reservations: Mutex<Reservations>,
     pub watched: Mutex<WatchedTables>,
@@ -68,6 +70,7 @@ impl StateCache {
             maybe_regained: Mutex::default(),
             seats: watch::Sender::default(),
             catalog: RwLock::default(),
+            holds: Holds::default(),
             unsettled: RwLock::default(),
             reservations: Mutex::default(),
             watched: Mutex::default(),
@@ -111,7 +114,7 @@ impl StateCache {
         self.learn_roles(&roles, whole_map.then_some(cursor.map));
         let mut known = self.catalog.write();
         catalog.into_iter().for_each(|delta| known.learn(delta));
-        known.advance_horizon(horizon);
+        known.follow_horizon(horizon, self.holds.oldest());
         drop(known);
         if let Some(unsettled) = update.unsettled {
             // After the map: a commit leaves the list without waiting for an evicted copy.

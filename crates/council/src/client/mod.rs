@@ -37,7 +37,6 @@ use self::cache::StateCache;
 use self::commits::Commits;
 use self::fast_path::FastPath;
 pub use self::holds::Hold;
-use self::holds::Holds;
 use self::link::Link;
 pub use self::seen::system_of_worker;
 use crate::batcher::Batcher;
@@ -60,7 +59,6 @@ use crate::{
 pub struct Client {
     link: Arc<Link>,
     cache: Arc<StateCache>,
-    holds: Holds,
     /// Tells this process's registration from another's, however often it is sent.
     process: u64,
     /// That of the seat at which this process was started.
@@ -94,7 +92,6 @@ impl Client {
         Client {
             link,
             cache,
-            holds: Holds::default(),
             process: host.random(),
             generation: 0,
             gateway,
@@ -191,7 +188,7 @@ impl Client {
     /// Keeps `snapshot` readable. Call this as soon as [`Client::timestamp`] returns, or while
     /// holding an older snapshot.
     pub fn hold(&self, snapshot: Timestamp) -> Hold {
-        self.holds.hold(snapshot)
+        self.cache.holds.hold(snapshot)
     }
 
     /// No live gateway reads below this.
@@ -527,7 +524,7 @@ impl Client {
     async fn keep_reporting(self, gateway: GatewayId, incarnation: Incarnation) {
         let mut taken = [Timestamp::default(); 2];
         while let Some(stamp) = self.stamps.call(()).await {
-            let oldest = self.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
+            let oldest = self.cache.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
             self.link.ask::<()>(Question::Report { gateway, incarnation, oldest }).await;
             let horizon = self.horizon();
             self.cache.reservations.lock().forget_before(horizon);

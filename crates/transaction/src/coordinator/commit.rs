@@ -208,7 +208,7 @@ impl Transaction {
             // them.
             return self.send_edits(edits, None, BTreeMap::new()).await.map(|()| None);
         }
-        if self.wrote_shared() || changes_catalog {
+        if self.relies_on_catalog() {
             // The council checks only what comes after the snapshot.
             self.check_catalog(self.snapshot())?;
         }
@@ -363,7 +363,8 @@ impl Transaction {
 
     async fn propose(&mut self, id: TransactionId) -> Result<Timestamp> {
         if !self.must_check_listings() || self.has_opaque_listing() {
-            return self.propose_from(id, self.snapshot()).await;
+            let checked = self.check_known_catalog()?;
+            return self.propose_from(id, checked).await;
         }
         // The council cannot run a query. It refuses the commit if any definition has changed since
         // the listings were checked, and leaves it undecided so that they can be checked again.
@@ -380,11 +381,25 @@ impl Transaction {
         }
     }
 
+    /// Gives a timestamp at which the entries that it uses still hold. The council checks only from
+    /// there on, since it may have forgotten the commits that the gateway keeps for this snapshot.
+    fn check_known_catalog(&self) -> Result<Timestamp> {
+        let known = self.council().last_catalog_change();
+        let needs_old_state = self.must_check_listings() || !self.replaced_copies().is_empty();
+        if known <= self.snapshot() || !self.relies_on_catalog() || needs_old_state {
+            return Ok(self.snapshot());
+        }
+        self.check_catalog(known).map(|()| known)
+    }
+
+    fn relies_on_catalog(&self) -> bool {
+        self.wrote_shared() || !self.catalog.own.is_empty()
+    }
+
     /// All that the transaction has read of the catalog must be known to hold at `checked`.
     async fn propose_from(&mut self, id: TransactionId, checked: Timestamp) -> Result<Timestamp> {
         let catalog_changes = self.catalog_changes();
-        let relies_on_catalog = self.wrote_shared() || !catalog_changes.is_empty();
-        let mut catalog_keys = if relies_on_catalog {
+        let mut catalog_keys = if self.relies_on_catalog() {
             self.catalog.used(&self.keys_of_mere_sources())
         } else {
             Vec::new()
@@ -463,6 +478,11 @@ impl Transaction {
 
     async fn decide(&mut self, id: TransactionId, when: When) -> Result<Timestamp> {
         let (proposal, council) = (self.proposal(id, when), self.council());
+        // The council forgets who has used a copy before its horizon.
+        let horizon = council.horizon();
+        if let Some(&(_, snapshot)) = proposal.replaced.iter().find(|(_, at)| *at < horizon) {
+            return Err(CouncilError::SnapshotTooOld { snapshot, horizon }.into());
+        }
         let _turn = council.wait_to_propose(&proposal.when).await?;
         committed_at(id, council.commit(proposal).await)
     }

@@ -112,6 +112,36 @@ async fn a_reader_that_began_after_a_load_is_not_given_up_with_an_older_one() {
 }
 
 #[tokio::test]
+async fn a_writer_that_needs_no_old_rows_outlives_its_snapshot() {
+    let system = System::start(&["--workers=2", "--set=undo_budget=1MiB"]);
+    let (job, reader) = (system.connect().await, system.connect().await);
+    let (writer, outdated) = (system.connect().await, system.connect().await);
+    let tables = "CREATE TABLE stock AS SELECT 0 AS n";
+    rows(&job, &format!("{LOAD}; {tables}")).await;
+    rows(&writer, "BEGIN; UPDATE stock SET n = 2").await;
+    rows(&outdated, "BEGIN; CREATE VIEW v AS SELECT 1").await;
+    rows(&job, "CREATE VIEW v AS SELECT 2; COMMIT; DROP VIEW v").await;
+    rows(&reader, "BEGIN; TABLE sale").await;
+    for _ in 0..8 {
+        rows(&job, &format!("INSERT INTO sale {}", wide_rows(8_000))).await;
+        rows(&job, "TRUNCATE sale").await;
+    }
+    let given_up = async {
+        loop {
+            match reader.simple_query("SELECT * FROM sale WHERE id = 1").await {
+                Ok(_) => sleep(Duration::from_millis(200)).await,
+                Err(error) => break error,
+            }
+        }
+    };
+    let error = timeout(Duration::from_secs(120), given_up).await.unwrap();
+    assert_eq!(error.code().unwrap().code(), "72000");
+    rows(&writer, "COMMIT").await;
+    assert_eq!(rows(&job, "TABLE stock").await, ["2"]);
+    assert_eq!(refusal(&outdated, "COMMIT").await.0, "40001");
+}
+
+#[tokio::test]
 async fn a_batch_within_the_budget_is_not_rolled_back_for_anothers_purge() {
     let system = System::start(&["--workers=2", "--set=undo_budget=2MiB"]);
     let (batch, job) = (system.connect().await, system.connect().await);
