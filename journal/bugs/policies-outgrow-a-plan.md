@@ -26,6 +26,14 @@ policy testing every row.
 
 **Cost.** In such a statement a policy's subquery can fail on a row that another policy has decided.
 
-**What remains.** An upsert tests its rows in three steps, whose sizes multiply. So it still reaches
-the limit under five such policies. A query and an `UPDATE` work under seven, the most that were
-tried.
+## Five or more
+
+An upsert tests its rows in three steps, whose sizes multiply. So it still reached the limit under
+five such policies, a `MERGE` under eight and an `UPDATE` under twenty. A statement that is too
+large for the second time is now planned a third, with each policy's subqueries as subplans, which
+copy nothing. All three work under twenty.
+
+**Test.** The same file, under thirteen policies.
+
+**Cost.** Such a statement runs each policy's subquery once for each row that it tests, from the
+gateway, so a bulk change is slow. It was refused before.

@@ -2,8 +2,10 @@
 //! has its own meanings for names, and may have subqueries.
 
 use datafusion::common::Column;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_parser::ast;
+use understudy_rewrite::markers::{as_marker, has_subquery};
 use understudy_values::Result;
 
 use super::scope::{Clause, Scope, ScopeColumn};
@@ -67,5 +69,28 @@ impl<'a> Binder<'a> {
     pub fn rows_for(&mut self, rows: LogicalPlan, conditions: &mut [Expr]) -> Result<LogicalPlan> {
         let join = |binder: &mut Self| binder.join_subqueries(rows, conditions);
         Ok(catch_stop(|| self.within(Scope::default(), Clause::Results, join))??.0)
+    }
+
+    /// Likewise, but each subquery is run for one row at a time. That is slow, but unlike a join it
+    /// does not copy the plan of `rows`.
+    pub fn rows_one_by_one_for(
+        &mut self,
+        mut rows: LogicalPlan,
+        conditions: &mut [Expr],
+    ) -> Result<LogicalPlan> {
+        let run = |binder: &mut Self| {
+            for condition in conditions.iter_mut().filter(|it| has_subquery(it)) {
+                let unjoin = |part: Expr| match as_marker(&part) {
+                    Some(_) => Ok(Transformed::yes(binder.as_subplan(&part, &rows)?)),
+                    None => Ok(Transformed::no(part)),
+                };
+                let mut answer = [std::mem::take(condition).transform_up(unjoin)?.data];
+                rows = binder.join_subqueries(rows, &mut answer)?;
+                let [answer] = answer;
+                *condition = binder.add_column(&mut rows, answer)?;
+            }
+            Ok(rows)
+        };
+        Ok(catch_stop(|| self.within(Scope::default(), Clause::Results, run))??.0)
     }
 }

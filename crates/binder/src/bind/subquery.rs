@@ -418,7 +418,7 @@ impl Binder<'_> {
         nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs))
     }
 
-    fn as_subplan(&self, marked: &Expr, outer: &LogicalPlan) -> Result<Expr> {
+    pub(super) fn as_subplan(&self, marked: &Expr, outer: &LogicalPlan) -> Result<Expr> {
         let (name, number, passes) = as_marker(marked).expect("the caller found a marker");
         self.check_references(number, outer)?;
         let call = |plan| localized(Subplan::call(plan, Runs::EachTime, &[])?, outer.schema());

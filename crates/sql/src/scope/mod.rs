@@ -296,8 +296,7 @@ pub struct Notes {
     needed: Needed,
     /// Set if the scope's catalog is an earlier one. A sequence is used as it is now.
     pub present_catalog: Option<Catalog>,
-    /// See [`Scope::with_policies_that_fit`].
-    policies_test_all_rows: bool,
+    policy_tests: policies::PolicyTests,
     /// The innermost one that is being bound.
     restriction: Option<restrictions::Restriction>,
     /// The functions written in SQL that are called, even within views.

@@ -30,6 +30,17 @@ pub(super) struct Policies {
     as_of: Option<Timestamp>,
 }
 
+/// How the subqueries of policies are planned. Each kind makes a smaller plan than the one before.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum PolicyTests {
+    /// Each is spared the rows that other policies have decided, and so copies their plans.
+    #[default]
+    Sparing,
+    /// Each copies only the plan of the rows, which has the tests of a change's earlier steps.
+    OfAllRows,
+    RowByRow,
+}
+
 /// A question for the policies: may `command` touch this row?
 pub struct RowTest {
     /// Where a plan has each of the table's columns.
@@ -72,18 +83,21 @@ impl Scope {
         Ok(Some(Policies { table: table.clone(), list, actor: actor.clone(), owners, as_of }))
     }
 
-    /// A policy's subquery is spared the rows that other policies have decided. That copies their
-    /// plans, so a few such policies outgrow any limit. `plan` is then called again without it.
+    /// Calls `plan` with each kind of [`PolicyTests`] in turn, until it is within the limits.
     pub fn with_policies_that_fit<T>(&self, plan: impl Fn() -> Result<T>) -> Result<T> {
-        plan().or_else(|error| {
-            let may_have_policies =
-                self.notes.lock().dependencies.concealment == Concealment::Everything;
-            if error.state != SqlState::FEATURE_NOT_SUPPORTED || !may_have_policies {
-                return Err(error);
-            }
-            self.notes.lock().policies_test_all_rows = true;
-            plan()
-        })
+        loop {
+            let error = match plan() {
+                Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => error,
+                planned => return planned,
+            };
+            let notes = &mut *self.notes.lock();
+            let may_have_policies = notes.dependencies.concealment == Concealment::Everything;
+            notes.policy_tests = match notes.policy_tests {
+                PolicyTests::Sparing if may_have_policies => PolicyTests::OfAllRows,
+                PolicyTests::OfAllRows => PolicyTests::RowByRow,
+                _ => return Err(error),
+            };
+        }
     }
 
     /// Those that bind the statement's own user.
@@ -222,10 +236,14 @@ impl Policies {
             .zip(required)
             .map(|(any, all)| all.into_iter().fold(any.unwrap_or(lit(false)), Expr::and));
         let mut verdicts = Vec::from_iter(verdicts);
-        if scope.notes.lock().policies_test_all_rows {
+        let kind = scope.notes.lock().policy_tests;
+        if kind != PolicyTests::Sparing {
             let conditions = Vec::from_iter(known.into_iter().map(|(.., bound)| bound));
             let mut answers = conditions.clone();
-            rows = binder.rows_for(rows, &mut answers)?;
+            rows = match kind {
+                PolicyTests::RowByRow => binder.rows_one_by_one_for(rows, &mut answers)?,
+                _ => binder.rows_for(rows, &mut answers)?,
+            };
             let pairs = Vec::from_iter(conditions.into_iter().zip(answers));
             nodes::rewrite_each(&mut verdicts, |verdict| nodes::substitute(verdict, &pairs))?;
         }
