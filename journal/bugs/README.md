@@ -144,6 +144,7 @@ issues](../../docs/known-issues.md).
 | [A query of the catalog failed all but four of the fills that were under way](listing-spares-only-four-fills.md) |
 | [A backup's sequence could be behind its rows](backup-reads-counters-too-early.md) |
 | [A short sequence that cycles asked the council for every number](cycling-sequence-leases-one-number.md) |
+| [A slow council left gaps in a sequence](slow-council-leaves-gaps.md) |
 | [A listing of the catalog was not validated](listing-not-validated.md) |
 | [A new table could be found missing by somebody who saw a later state of its source](new-table-found-missing.md) |
 | [`LOCK TABLE` and `DECLARE` were refused in a query string, and `LOCK TABLE` when read-only](lock-refused-in-a-query-string.md) |

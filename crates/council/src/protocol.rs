@@ -102,6 +102,8 @@ pub(crate) enum Question {
     TableEntryAt(String, Timestamp, Timestamp),
     /// Goes into the log as it is, and gives what the command gives.
     Propose(Command),
+    /// The same, but a leader logs only one of those that have this number.
+    ProposeOnce(u64, Command),
     /// Gives the encoding of what the command gives, and an `Update` from after it was applied.
     ProposeAndUpdate { command: Command, known: Cursor },
     /// The first question of a node that is starting. Gives `()`.

@@ -215,7 +215,8 @@ impl Client {
     /// Leases `count` numbers from the counter that belongs to the catalog's entry `key`, and gives
     /// the counter as it was before. `None` if there is no such entry.
     pub async fn lease(&self, key: String, count: u32) -> Result<Option<Counter>, CouncilError> {
-        self.propose(Command::Lease { key, count }).await
+        self.ask(Question::ProposeOnce(self.link.host.random(), Command::Lease { key, count }))
+            .await
     }
 
     /// The newest roles that this client has heard of. The `version` moves only when an update of

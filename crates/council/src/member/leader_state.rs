@@ -40,6 +40,7 @@ use super::handover::hand_over_if_unfit;
 use super::healing::Healer;
 use super::machine::Raft;
 use super::peers::Message;
+use super::repeats::Repeats;
 use super::{Leader, MemberContext, RETRY_PAUSE};
 use crate::batcher::Batcher;
 use crate::indirect::{Hearsay, second_opinion};
@@ -77,6 +78,7 @@ pub(super) struct LeaderState {
     issued_to: Mutex<BTreeMap<GatewayProcess, Timestamp>>,
     confirmations: Batcher<(), ()>,
     proposals: Arc<Batcher<Command, Bytes>>,
+    repeats: Repeats,
     /// Held while large proposals are logged. An entry with those of every gateway might never be
     /// replicated in time.
     large_turn: tokio::sync::Mutex<()>,
@@ -162,6 +164,7 @@ impl LeaderState {
             confirmations,
             healer: Healer::new(context.clone(), proposals.clone()),
             proposals,
+            repeats: Repeats::default(),
             large_turn: tokio::sync::Mutex::default(),
             detector,
             gateways: Mutex::default(),
@@ -345,6 +348,9 @@ impl LeaderState {
                 self.reconfigure(from, changes, suspicion).await
             }
             Question::Propose(ref command) => self.proposals.call(command.clone()).await,
+            Question::ProposeOnce(id, ref command) => {
+                self.repeats.propose(id, command, &self.proposals).await
+            }
             Question::ProposeAndUpdate { ref command, known } => {
                 let _turn = match command.large_size() {
                     0 => None,

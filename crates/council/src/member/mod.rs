@@ -17,6 +17,7 @@ mod machine;
 mod pace;
 mod peers;
 mod recovery;
+mod repeats;
 mod seating;
 mod store;
 mod suspicions;

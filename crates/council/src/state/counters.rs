@@ -2,7 +2,7 @@
 //!
 //! A counter belongs to an entry of the catalog, which is its *origin*, and counts the numbers
 //! leased since that entry last changed. A lease is one addition to the count. It conflicts with
-//! nothing, and no other gateway hears of it. If it is repeated, some numbers are never used.
+//! nothing, and no other gateway hears of it. If it is logged twice, some numbers are never used.
 
 use std::collections::BTreeMap;
 

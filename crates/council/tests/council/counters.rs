@@ -55,6 +55,20 @@ fn four_hundred_gateways_share_a_counter_without_a_failure_or_a_catalog_commit()
 }
 
 #[test]
+fn a_lease_that_is_asked_of_a_second_member_leaves_no_gap() {
+    simulate(1, 3, |system| async move {
+        let (client, id) = system.gateway(0).await;
+        set_origin(&client, id(1), Some("origin")).await;
+        system.world.set_latency_ms(100..=100);
+        for expected in [0, 10, 20] {
+            let began = Instant::now();
+            assert_eq!(client.lease(KEY.into(), 10).await.unwrap().unwrap().leased, expected);
+            assert!(began.elapsed() > Duration::from_millis(300), "only a late one is repeated");
+        }
+    });
+}
+
+#[test]
 fn a_counter_starts_again_with_its_entry_and_outlasts_it_only_for_old_snapshots() {
     simulate(1, 3, |system| async move {
         let (client, id) = system.gateway(0).await;
