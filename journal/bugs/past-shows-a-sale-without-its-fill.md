@@ -41,3 +41,26 @@ A later look found no narrower refusal, and built none. To refuse the target onl
 first write on leaves the times before that, and another regression case asks for just such a read.
 To refuse whichever is asked second contradicts the test above, which reads each of the two tables
 by itself.
+
+## Why no format would help
+
+A third look asked whether anything that the council could store would give both reads a right
+answer. Nothing would. Take a fill F that has read the source, a sale S that then commits, a time T,
+and F's commit, in that order.
+
+1. F lacks S, so every serial order has F before S.
+2. S was acknowledged before T, so the source as of T has it.
+3. F's commit was asked for after T, so the target as of T lacks it.
+
+Each answer is thus fixed by a promise of its own, and together they are no prefix of any serial
+order. That leaves the four refusals above. Each takes away a read or a commit that the documents
+promise, and the only one that spares `a_backdated_fill_is_not_seen_before_it_committed` and every
+fed table's history is the third, which makes one user's answer depend on what another has asked.
+
+What the two reads show is the state that was committed at T. A crash then would have left just
+that, since F would have been rolled back. So a restore to T is a system in which F never ran, and
+breaks no constraint. Each of the two transactions is serializable too, one before F and one after
+S. Only the claim that they are at one place is untrue.
+
+A backup that begins during a fill meets the same three facts with T as its snapshot. It is one
+reader of both tables, so there the fill is refused.
