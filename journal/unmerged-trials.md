@@ -21,12 +21,6 @@ limit of 600 s. But `a_write_on_a_slow_network_succeeds_with_one_worker_down` st
 5. That run had 13 terms in two minutes, where earlier ones had 22 to 32. Its leader also accepted
 suspicions of healthy workers, whose answers took longer than a ping's 750 ms.
 
-## Stale lists in the simulator
-
-[This patch](trials/simulated-stale-lists.patch) runs a replaced member with its old list of
-addresses, and catches a planted bug in the fences. Only 16 seeds were run without that bug, and
-none beside the later changes for slow networks.
-
 ## What an earlier prototype showed
 
 Its code was not kept, so these figures cannot be repeated. They are leads.

@@ -17,7 +17,11 @@ have any member at different addresses.
 **Tests.** `a_replacement_shuts_out_the_old_processes`,
 `a_member_that_missed_an_edit_of_the_topology_makes_no_majority` and
 `neither_an_old_file_nor_a_join_brings_a_replaced_machine_back`. In the earlier tests every node
-heard of the replacement.
+heard of the replacement. The simulator now runs both fences against stale lists, and catches the
+lack of the second in `catches_hearing_a_member_whose_list_is_stale`. That of the first is caught in
+`seats.rs`, as `HearFormerMember`. Seven of the first 700 or so such seeds complained of a refusal
+that was right: the checker did not know that a gateway with the old address cannot reach the new
+member.
 
 **What the first fix broke.** It logged the replacement as a roster, which ends the authority of the
 topology. An independent review of the fix, by a model, found four procedures that no longer worked.

@@ -39,6 +39,9 @@ pub enum Regime {
     InterruptedResizing,
     /// A machine that is healed away has the only intact copy of some files. No row may be lost.
     HealingBesideDamage,
+    /// A member of the council is replaced and runs on, and others start with the old list of
+    /// addresses. Answers must be right, and order must return.
+    StaleLists,
 }
 
 /// A family of transactions that is good at exposing one kind of anomaly.
@@ -109,6 +112,8 @@ pub const FIRST_RESIZING_SEED: u64 = 66_000_000_000;
 pub const FIRST_INTERRUPTED_RESIZING_SEED: u64 = 67_000_000_000;
 /// From this one up, the peer of a worker that is healed has damaged files.
 pub const FIRST_HEALING_BESIDE_DAMAGE_SEED: u64 = 68_000_000_000;
+/// From this one up, a member of the council is replaced, and some nodes miss that.
+pub const FIRST_STALE_LIST_SEED: u64 = 69_000_000_000;
 
 const SPARE_MACHINES: u32 = 2;
 
@@ -146,6 +151,10 @@ impl Plan {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
             return Plan { machines, has_views: seed >= FIRST_VIEW_SEED, ..plan };
+        }
+        if seed >= FIRST_STALE_LIST_SEED {
+            let (regime, undo_budget) = (Regime::StaleLists, Plan::AMPLE_BYTES);
+            return Plan { regime, gateways: plan.gateways.max(2), undo_budget, ..plan };
         }
         if seed >= FIRST_HEALING_SEED {
             let (workers, cluster_size, machines, council_members) =

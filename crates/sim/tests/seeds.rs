@@ -3,8 +3,8 @@
 use understudy_sim::{
     Bug, FIRST_DAMAGE_SEED, FIRST_HEALING_BESIDE_DAMAGE_SEED, FIRST_HEALING_SEED,
     FIRST_INTERRUPTED_HEALING_SEED, FIRST_INTERRUPTED_RESIZING_SEED, FIRST_LOSSY_SEED,
-    FIRST_RESIZING_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_VIEW_SEED, FIRST_WEAK_THIRD_COPY_SEED,
-    FIRST_WRONG_EVICTION_SEED, Violation, simulate, specimens, sweep,
+    FIRST_RESIZING_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_STALE_LIST_SEED, FIRST_VIEW_SEED,
+    FIRST_WEAK_THIRD_COPY_SEED, FIRST_WRONG_EVICTION_SEED, Violation, simulate, specimens, sweep,
 };
 
 const SEEDS: u64 = 400;
@@ -432,4 +432,20 @@ fn a_planned_move_costs_no_request_and_no_row_whatever_fails() {
 #[test]
 fn catches_a_copier_that_names_a_file_before_it_is_complete() {
     catches_as(FIRST_INTERRUPTED_RESIZING_SEED, Bug::SeedUnderFinalName, is_unreadable);
+}
+
+#[test]
+fn a_replaced_member_makes_no_majority_with_those_that_have_stale_lists() {
+    let totals = sweep(FIRST_STALE_LIST_SEED..FIRST_STALE_LIST_SEED + 16, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for way in ["through the log", "by the topology alone"] {
+        assert!(totals.counts.contains_key(&format!("faults: a member is replaced {way}")));
+    }
+}
+
+#[test]
+fn catches_hearing_a_member_whose_list_is_stale() {
+    catches_as(FIRST_STALE_LIST_SEED, Bug::HearOtherMembership, |it| {
+        matches!(it, Violation::WrongAnswer(_) | Violation::Cycle(_))
+    });
 }

@@ -8,8 +8,8 @@ use super::process::Process;
 use super::{SimulatedDisk, World};
 use crate::Disk;
 
-/// A node's former disk, and the process that ran on it. Nobody can call that process any more, but
-/// it still makes calls in the node's name.
+/// A node's former disk, and the process that ran on it. That still makes calls in the node's name,
+/// but only those who [keep its address](World::keep_old_address) can call it.
 pub struct LeftBehind {
     disk: SimulatedDisk,
     process: Option<Arc<Process>>,
@@ -30,7 +30,47 @@ impl LeftBehind {
     }
 }
 
+/// Some nodes that have missed the move of another.
+pub(super) struct OldAddress {
+    node: NodeId,
+    former: Arc<Process>,
+    kept_by: Vec<NodeId>,
+}
+
 impl World {
+    /// The nodes of `kept_by` talk to the former process of `node`, and not to its successor. The
+    /// other nodes do the opposite.
+    pub fn keep_old_address(&self, node: NodeId, left: &LeftBehind, kept_by: Vec<NodeId>) {
+        let former = left.process.clone().inspect(|process| process.accept_calls_again());
+        self.state.lock().old_address = former.map(|former| OldAddress { node, former, kept_by });
+    }
+
+    pub fn forget_old_address(&self) {
+        self.state.lock().old_address = None;
+    }
+
+    pub(super) fn has_old_address(&self, caller: NodeId, of: NodeId) -> bool {
+        let state = self.state.lock();
+        state.old_address.as_ref().is_some_and(|it| it.node == of && it.kept_by.contains(&caller))
+    }
+
+    /// The process that takes a call which `caller` makes now, in the name of `from`.
+    pub(super) fn listener(
+        &self,
+        caller: &Arc<Process>,
+        from: NodeId,
+        to: NodeId,
+    ) -> Option<Arc<Process>> {
+        if let Some(OldAddress { node, former, kept_by }) = &self.state.lock().old_address {
+            if to == *node && kept_by.contains(&from) {
+                return Some(former.clone());
+            } else if from == *node && Arc::ptr_eq(caller, former) != kept_by.contains(&to) {
+                return None;
+            }
+        }
+        self.process(to)
+    }
+
     /// An empty disk that the running process of `writer` can fill, for some node to take later.
     pub fn spare_disk(&self, writer: NodeId) -> (LeftBehind, Arc<dyn Disk>) {
         let disk = SimulatedDisk::new(self.dice.clone());

@@ -81,6 +81,7 @@ struct State {
     disks: BTreeMap<NodeId, SimulatedDisk>,
     processes: BTreeMap<NodeId, Arc<Process>>,
     left_behind: Vec<Arc<Process>>,
+    old_address: Option<left_behind::OldAddress>,
     latency_ms: RangeInclusive<u64>,
     loss_percent: u64,
     reply_bytes_per_second: Option<u64>,
@@ -134,6 +135,7 @@ impl World {
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
             left_behind: Vec::new(),
+            old_address: None,
             latency_ms: 0..=2,
             loss_percent: 0,
             reply_bytes_per_second: None,
@@ -227,8 +229,9 @@ impl World {
         self.state.lock().loss_percent
     }
 
+    /// Whether a call from the one's present process cannot reach the other's.
     pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
-        self.cuts.borrow().contains(&(from, to))
+        self.cuts.borrow().contains(&(from, to)) || self.has_old_address(from, to)
     }
 
     pub fn running(&self) -> Vec<NodeId> {

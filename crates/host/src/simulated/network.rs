@@ -80,7 +80,7 @@ impl Network for SimulatedNetwork {
         let call = Call {
             arrival,
             is_lost: delivery.is_err(),
-            listener: world.process(to),
+            listener: world.listener(&self.process, from, to),
             identity: self.process.identity.get().copied(),
             request,
             caller,

@@ -147,6 +147,11 @@ impl Process {
         state.frozen.iter().for_each(Waker::wake_by_ref);
     }
 
+    /// Some nodes have its address after all.
+    pub fn accept_calls_again(&self) {
+        self.state.lock().is_left_behind = false;
+    }
+
     /// Gives false if the process is left behind first, which breaks the connections to it.
     pub async fn unpaused(&self) -> bool {
         poll_fn(|context| match self.freezes(Thread::Heartbeats, context.waker()) {

@@ -105,6 +105,7 @@ impl<'a> Case<'a> {
                 | Regime::InterruptedHealing
                 | Regime::InterruptedResizing
                 | Regime::HealingBesideDamage
+                | Regime::StaleLists
         ) && self.outages.contains(&outage)
     }
 

@@ -11,6 +11,7 @@ mod healing;
 mod lossy;
 mod races;
 mod resizing;
+mod stale_lists;
 mod storm;
 mod tolerated;
 mod weak_third_copy;
@@ -64,6 +65,7 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
             Regime::Resizing => faults.worker_is_moved().await?,
             Regime::InterruptedResizing => faults.move_is_interrupted().await?,
             Regime::HealingBesideDamage => faults.source_is_damaged().await?,
+            Regime::StaleLists => faults.member_is_replaced().await?,
             Regime::UntimelyDamage => faults.untimely_damage().await?,
         }
         faults.end_round(began).await?;

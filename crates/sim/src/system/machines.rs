@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use understudy_council::{Attendance, Fleet, Room, Seating, Seats};
+use understudy_council::{Attendance, Fleet, MemberAddress, Room, Seating, Seats};
 use understudy_host::MachineId;
 use understudy_host::simulated::LeftBehind;
 use understudy_placement::{NodeId, Site};
@@ -36,6 +36,8 @@ struct State {
     /// The latest that any supervisor has heard of.
     seats: Arc<Seats>,
     seated_under: BTreeMap<NodeId, Arc<Seats>>,
+    /// The addresses that each member's topology has for them all.
+    lists: BTreeMap<NodeId, Vec<MemberAddress>>,
     /// The machines whose supervisors do not attend.
     away: BTreeSet<u32>,
     /// By machine and node.
@@ -61,8 +63,23 @@ impl Machines {
         Seating {
             seats: watch::Sender::new(seats),
             fleet: watch::Sender::new(self.fleet.clone()),
-            ..Seating::default()
+            members: watch::Sender::new(self.list_of(member)),
         }
+    }
+
+    /// It is empty unless one has been given.
+    pub fn list_of(&self, member: NodeId) -> Vec<MemberAddress> {
+        self.state.lock().lists.get(&member).cloned().unwrap_or_default()
+    }
+
+    /// The member will start with these addresses.
+    pub fn give_list(&self, member: NodeId, list: &[MemberAddress]) {
+        self.state.lock().lists.insert(member, list.to_vec());
+    }
+
+    /// The member will start under these seats.
+    pub fn give_seats(&self, member: NodeId, seats: Seats) {
+        self.state.lock().seated_under.insert(member, Arc::new(seats));
     }
 
     pub fn machine_of(&self, node: NodeId) -> u32 {
