@@ -45,3 +45,33 @@ new routes, so [a patch](../trials/shared-wake-ups.patch) put those looks, and t
 common ticks of 64 ms. In two alternating pairs of runs the queue drained after 14 and 12 s with it,
 and 5 and 11 s without. The gateways used about a tenth less. Reporting less often was not built,
 since a deadlock is confirmed only once each of its waits has been reported again.
+
+## On busy cores
+
+**Cause.** The kernel's figures for each thread showed what the flat profile had not. In a release
+build of `5ecab4d9`, beside six busy loops, each gateway woke 4,800 times a second and used a third
+of a core, for 40 commits a second. Nearly all of that was for waiters: each reported once a second,
+and looked for new routes eight times. A commit passes through some 25 threads in turn, and each of
+them waited behind that work. The priorities were not the cause, since every thread on that path has
+the same one.
+
+**Fix.** Once 32 requests wait on a gateway, those about which no search has asked *rest*. They
+report every 4 s and look for routes once a second, on shared ticks. The earlier objection to rare
+reports was that a deadlock is confirmed only by new ones. So a search that asks about a waiter ends
+its rest at once. So does an outage of the council.
+
+| development builds, six cores, load average 100 | before | after |
+| --- | --- | --- |
+| commits a second behind 1,500 waiters, in two alternating pairs of runs | 84, 68 | 153, 148 |
+| a gateway's wake-ups a second while the row is held | 4,300, 3,400 | 2,100, 2,100 |
+
+**Tests.** `a_waiter_in_a_crowd_reports_once_in_four_seconds`. Three more in `queues.rs` put such a
+crowd through a failover, an outage and a deadlock, and the last catches the planted bug
+`RestThroughSearches`.
+
+**Cost.** A resting waiter may take a second to follow a primary that has fallen silent, and the
+blockers that an operator sees for it may be 4 s old.
+
+**What is left.** On those cores the row took only 180 to 210 updates a second behind 20 waiters,
+and no queue can drain if 200 more keep arriving. Python's client also used two thirds of a core to
+poll its 1,500 connections. A shorter path for a commit would be work on speed, and was not tried.

@@ -37,6 +37,8 @@ pub enum Bug {
     IgnoreReadSets,
     /// A search for deadlock stops at the blockers, even if others are waiting for the searcher.
     SearchOneStep,
+    /// A waiter in a crowd rests on, although a search for deadlock has asked about it.
+    RestThroughSearches,
     /// Any lock of keys counts as an insert, so an insert can be backdated to before it.
     LockLikeAnInsert,
     /// An insert that is rolled back does not count as a read of its keys.
@@ -122,7 +124,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 57] = [
+    pub const ALL: [Bug; 58] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -141,6 +143,7 @@ impl Bug {
         Bug::KeepProvisionalSnapshot,
         Bug::IgnoreReadSets,
         Bug::SearchOneStep,
+        Bug::RestThroughSearches,
         Bug::LockLikeAnInsert,
         Bug::HideVacatedKeys,
         Bug::ActOnUnvalidatedCopy,

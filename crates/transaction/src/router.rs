@@ -21,7 +21,7 @@ use understudy_council::Client;
 use understudy_fallback::SyncGroups;
 use understudy_host::{
     DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry,
-    TAKEOVER_TIMEOUT, WaitTimer, codec, probe,
+    TAKEOVER_TIMEOUT, WaitTimer, coarsely, codec, probe,
 };
 use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
 
@@ -33,6 +33,10 @@ const SHORT_PAUSE: Duration = Duration::from_millis(20);
 
 /// How often a request that is still under way looks for new routes.
 const LONG_PAUSE: Duration = Duration::from_millis(125);
+
+/// One that may be kept waiting for longer than this looks only once in each such time. Otherwise
+/// the looks of a long queue would cost more than its transactions.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Both pauses grow by this for each request sent at the same time, or thousands would swamp their
 /// sender.
@@ -60,6 +64,17 @@ impl Route {
     fn direct(to: Member) -> Route {
         Route { to, through: to.worker }
     }
+}
+
+/// How long a request is left alone while it is under way.
+#[derive(Clone, Copy)]
+struct Pace {
+    extra_delay: Duration,
+    look_every: Duration,
+}
+
+impl Pace {
+    const ALONE: Pace = Pace { extra_delay: Duration::ZERO, look_every: LONG_PAUSE };
 }
 
 /// The failures that one request has met so far.
@@ -92,7 +107,7 @@ impl Router {
         let map = self.council.map();
         let route = Route::direct(map.roles(slice).acting);
         let (requests, groups) = (vec![(slice, request)], SyncGroups::default());
-        let message = self.first_message(&map, route, requests, &groups, Duration::ZERO);
+        let message = self.first_message(&map, route, requests, &groups, Pace::ALONE);
         match message.await.remove(0) {
             Progress::Answered((_, answer)) => answer,
             Progress::Retrying(retrying) => retrying.await.1,
@@ -104,17 +119,28 @@ impl Router {
         &'r self,
         requests: &'r BTreeMap<SliceId, Request>,
     ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
+        self.ask_all_to_wait(requests, Duration::ZERO)
+    }
+
+    /// The same for requests that a slice may keep for `max_wait` before it answers.
+    pub fn ask_all_to_wait<'r>(
+        &'r self,
+        requests: &'r BTreeMap<SliceId, Request>,
+        max_wait: Duration,
+    ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
         let map = self.council.map();
         let mut by_worker = BTreeMap::<Member, Vec<_>>::new();
         for (&slice, request) in requests {
             by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
         }
         let extra_delay = PAUSE_PER_REQUEST * requests.len() as u32;
+        let pause = if max_wait > LONGEST_PAUSE { LONGEST_PAUSE } else { LONG_PAUSE };
+        let pace = Pace { extra_delay, look_every: pause.max(extra_delay) };
         let synced = requests.iter().filter(|(_, request)| request.joins_sync_group());
         let groups =
             SyncGroups::of(self.host.random() as u32, synced.map(|(&slice, _)| map.roles(slice)));
         let send = |(member, requests)| {
-            self.first_message(&map, Route::direct(member), requests, &groups, extra_delay)
+            self.first_message(&map, Route::direct(member), requests, &groups, pace)
         };
         let mut messages = FuturesUnordered::from_iter(by_worker.into_iter().map(send));
         let (mut replied, mut retries) = (Vec::new().into_iter(), FuturesUnordered::new());
@@ -192,7 +218,7 @@ impl Router {
         route: Route,
         requests: Vec<(SliceId, &'r Request)>,
         groups: &SyncGroups,
-        extra_delay: Duration,
+        Pace { extra_delay, look_every }: Pace,
     ) -> impl Future<Output = Vec<Progress<'r>>> + Send + use<'r> {
         let (mut reply, started) = (self.send(map, route, &requests, groups), Instant::now());
         // A read has another copy to go to. A slice with one copy may lie behind a partition.
@@ -206,7 +232,7 @@ impl Router {
                 request,
                 retry_state,
                 first,
-                (started, extra_delay),
+                (started, look_every),
             );
             Progress::Retrying(retrying.map(move |answer| (slice, answer)).boxed())
         };
@@ -239,7 +265,7 @@ impl Router {
         request: &Request,
         mut retry_state: RetryState,
         first: Option<(Route, Attempt)>,
-        (started, extra_delay): (Instant, Duration),
+        (started, look_every): (Instant, Duration),
     ) -> Result<Answer> {
         let (mut under_way, mut attempts): (BTreeSet<_>, FuturesUnordered<_>) =
             first.into_iter().unzip();
@@ -265,7 +291,7 @@ impl Router {
                     attempts.push(reply.map(move |mut answers| (route, answers.pop())).boxed());
                 }
             }
-            let mut next_look = Instant::now() + LONG_PAUSE.max(extra_delay);
+            let mut next_look = coarsely(Instant::now() + look_every);
             while let Ok(Some((route, result))) = timeout_at(next_look, attempts.next()).await {
                 under_way.remove(&route);
                 if let Some(answered) = self.classify(slice, result, &mut retry_state) {

@@ -21,6 +21,7 @@ mod snapshot;
 mod sources;
 mod sparing;
 mod transaction;
+mod waiting;
 mod writing;
 
 use std::collections::BTreeMap;
@@ -66,6 +67,8 @@ pub struct Coordinator(Arc<Shared>);
 struct Shared {
     router: Router,
     registry: Mutex<Registry>,
+    /// How many transactions have reported a wait, and still wait.
+    waiters: AtomicUsize,
     unsettled: settling::Queue,
     /// The commits whose outcomes are still being asked for, each with its session.
     in_doubt: Mutex<BTreeMap<TransactionId, Option<i32>>>,
@@ -85,6 +88,7 @@ impl Coordinator {
         let coordinator = Coordinator(Arc::new(Shared {
             router: Router::new(host.clone(), council),
             registry: Mutex::new(Registry::new(gateway, incarnation)),
+            waiters: AtomicUsize::default(),
             unsettled: settling::Queue::default(),
             in_doubt: Mutex::default(),
             newest_timestamp: Mutex::default(),

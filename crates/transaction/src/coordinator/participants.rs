@@ -12,16 +12,12 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 use understudy_council::Positions;
 use understudy_host::Bug;
-use understudy_placement::{SliceId, Statement, TransactionId};
+use understudy_placement::{SliceId, Statement};
 
-use super::{Coordinator, Transaction};
+use super::Transaction;
+use super::waiting::{MAX_WAIT_TIMEOUT, MIN_WAIT_TIMEOUT, REST, Waiting};
 use crate::protocol::{Advice, Answer, Caller, LockOrder, Request, RequestNumber, WriteRequest};
 use crate::{Result, TransactionError};
-
-/// A request that is kept waiting reports back, which starts a search for deadlock. It does so less
-/// and less often, or a long queue would spend more on reporting than on moving.
-const MIN_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Participants {
@@ -165,10 +161,11 @@ impl Transaction {
         let mut answered = Vec::with_capacity(requests.len());
         let (mut waiting, mut max_wait) = (None, MIN_WAIT_TIMEOUT);
         let mut search: Option<BoxFuture<Result<Advice>>> = None;
-        let began = Instant::now();
+        let (began, mut rest) = (Instant::now(), None);
         loop {
             let (round_began, mut blockers, mut gives_way) = (answered.len(), Vec::new(), false);
-            let (mut answers, mut advice) = (coordinator.router().ask_all(&requests), Advice::Wait);
+            let mut answers = coordinator.router().ask_all_to_wait(&requests, max_wait);
+            let mut advice = Advice::Wait;
             // The requests are out while the search runs, so that no granted lock lies idle.
             while !gives_way && advice == Advice::Wait {
                 let next = tokio::select! {
@@ -176,6 +173,10 @@ impl Transaction {
                     next = answers.next() => next,
                     Some(found) = OptionFuture::from(search.as_mut()) => {
                         (advice, search) = (found?, None);
+                        continue;
+                    }
+                    Some(()) = OptionFuture::from(rest.as_mut()) => {
+                        advice = Advice::AskAgainSoon;
                         continue;
                     }
                 };
@@ -206,16 +207,22 @@ impl Transaction {
             if time_left == Some(Duration::ZERO) && !blockers.is_empty() {
                 return Err(TransactionError::LockTimeout);
             }
-            waiting.get_or_insert_with(|| Waiting(&coordinator, id));
+            let waiting = waiting.get_or_insert_with(|| Waiting::new(&coordinator, id, began));
+            rest =
+                (advice == Advice::Wait && !blockers.is_empty()).then(|| waiting.rest()).flatten();
             match advice {
                 Advice::Wait => {
                     let advise = || coordinator.advise(id, None, blockers, began.elapsed()).boxed();
                     search.get_or_insert_with(advise);
-                    max_wait = MAX_WAIT_TIMEOUT.min(2 * max_wait);
+                    max_wait =
+                        if rest.is_some() { REST } else { MAX_WAIT_TIMEOUT.min(2 * max_wait) };
                 }
                 Advice::AskAgainSoon => max_wait = MIN_WAIT_TIMEOUT,
                 Advice::GiveUp => return Err(TransactionError::Deadlock),
-                Advice::PassBarriers => self.start_order = LockOrder::default(),
+                Advice::PassBarriers => {
+                    (self.start_order, max_wait) =
+                        (LockOrder::default(), max_wait.min(MAX_WAIT_TIMEOUT));
+                }
             }
             max_wait = time_left.map_or(max_wait, |left| left.clamp(MIN_WAIT_TIMEOUT, max_wait));
             for caller in requests.values_mut().filter_map(Request::caller) {
@@ -235,15 +242,5 @@ impl Transaction {
             (progress.acknowledged, progress.is_prepared) = (caller.number, is_prepared);
             progress.has_deferred_sync &= !is_durable;
         }
-    }
-}
-
-/// Takes a wait off the record however it ends, so that it cannot be mistaken for part of a
-/// deadlock.
-struct Waiting<'c>(&'c Coordinator, TransactionId);
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        self.0.stop_waiting(self.1, None);
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use understudy_council::{CatalogChange, GatewayProcess, Positions};
 use understudy_placement::{
@@ -19,7 +20,7 @@ use understudy_rows::TableId;
 use crate::protocol::{Blocker, Finding, ListingId, LockOrder, Waiter};
 
 /// A wait that has not been reported again for this long is over, or its bulk writer is dead.
-const WAIT_EXPIRY: Duration = Duration::from_secs(5);
+pub const WAIT_EXPIRY: Duration = Duration::from_secs(5);
 
 /// How far a transaction has got in two-phase commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +50,8 @@ pub struct ActiveTransaction {
     pub is_awaited: bool,
     /// A search for deadlock has asked about it, so it may be in a cycle.
     pub is_followed: bool,
+    /// Dropping this ends the transaction's [rest](super::waiting).
+    alarm: Option<oneshot::Sender<()>>,
     /// By bulk writer, or `None` for the coordinator's own requests.
     pub waits: BTreeMap<Option<u64>, Wait>,
     pub bulk: Option<BulkStatement>,
@@ -137,6 +140,7 @@ impl Registry {
             bulk_rows: 0,
             is_awaited: false,
             is_followed: false,
+            alarm: None,
             waits: BTreeMap::new(),
             bulk: None,
             findings: Vec::new(),
@@ -200,10 +204,19 @@ impl Registry {
     /// Answers a search that has found somebody waiting for each of these.
     pub fn waiters(&mut self, transactions: &[TransactionId]) -> Vec<Option<Waiter>> {
         let follow = |active: &mut ActiveTransaction| {
-            active.is_followed = true;
+            (active.is_followed, active.alarm) = (true, None);
             active.as_waiter()
         };
         transactions.iter().map(|&transaction| self.update(transaction, follow)).collect()
+    }
+
+    /// Ends when a search first asks about the transaction. `None` if one already has.
+    pub fn until_followed(&mut self, transaction: TransactionId) -> Option<oneshot::Receiver<()>> {
+        let (alarm, rung) = oneshot::channel();
+        self.update(transaction, |active| {
+            (!active.is_followed).then(|| active.alarm = Some(alarm))
+        })??;
+        Some(rung)
     }
 
     pub fn open_transactions(&self) -> Vec<OpenTransaction> {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use understudy_host::{Bug, Service};
-use understudy_placement::{GatewayId, NodeId};
+use understudy_host::{Bug, REFUSAL_DUE, Service};
+use understudy_placement::{CouncilId, GatewayId, NodeId};
 use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Result, Transaction};
 
@@ -77,6 +77,78 @@ fn a_waiter_in_a_long_queue_costs_one_call_a_second() {
         drop(idle);
         assert_eq!(outcomes(tasks).await, ["00000"; 105]);
         assert_eq!(system.balances(&[5]).await, [101]);
+    });
+}
+
+/// Enough waiters for account 0 that those of gateways 0 and 1 rest.
+async fn crowd(system: &System) -> Vec<Task<Result<()>>> {
+    let waiter = |n: u32| system.spawn(n % 2, |it| add_and_commit(it, vec![(0, 1)]));
+    let crowd = (0..100).map(waiter).collect();
+    sleep(Duration::from_millis(500)).await;
+    crowd
+}
+
+#[test]
+fn a_waiter_in_a_crowd_reports_once_in_four_seconds() {
+    transcript(async |system| {
+        start_gateways(&system).await;
+        let mut holder = system.begin(2).await;
+        holder.add(&[(0, 1)]).await.unwrap();
+        let crowd = crowd(&system).await;
+        let calls = calls_between_gateways(&system).await;
+        assert!((50..=105).contains(&calls), "{calls} calls");
+        for gateway in 0..2 {
+            let open = system.gateway(gateway).open_transactions();
+            assert_eq!(open.iter().filter(|it| it.blockers.len() == 1).count(), 50);
+        }
+        drop(holder);
+        assert_eq!(outcomes(crowd).await, ["00000"; 100]);
+    });
+}
+
+#[test]
+fn a_deadlock_through_a_waiter_that_rests_is_found_at_once() {
+    catches(Bug::RestThroughSearches, (true, false), async |system| {
+        start_gateways(&system).await;
+        let mut holders = holders(&system, 3).await;
+        let crowd = crowd(&system).await;
+        let (third, second) = (holders.remove(2), holders.remove(1));
+        let rests = ask_for(&system, second, 2);
+        sleep(Duration::from_millis(500)).await;
+        let began = Instant::now();
+        let mut pair = outcomes(vec![rests, ask_for(&system, third, 1)]).await;
+        let is_prompt = began.elapsed() < Duration::from_secs(1);
+        pair.sort();
+        assert_eq!(pair, ["00000", "40P01"]);
+        drop(holders);
+        assert_eq!(outcomes(crowd).await, ["00000"; 100]);
+        is_prompt
+    });
+}
+
+#[test]
+fn a_crowd_is_refused_in_time_without_a_council() {
+    transcript(async |system| {
+        let _holder = holders(&system, 1).await;
+        let crowd = crowd(&system).await;
+        let members = [0, 1].map(CouncilId);
+        members.into_iter().for_each(|member| system.world.pause(member));
+        let refused = timeout(REFUSAL_DUE, outcomes(crowd)).await;
+        assert_eq!(refused.unwrap(), ["58000"; 100]);
+        members.into_iter().for_each(|member| system.world.resume(member));
+    });
+}
+
+#[test]
+fn a_crowd_follows_its_row_to_the_other_copy() {
+    transcript(async |system| {
+        let holder = holders(&system, 1).await;
+        let crowd = crowd(&system).await;
+        let primary = system.slice_of(0).primary;
+        system.world.pause(primary);
+        drop(holder);
+        assert_eq!(timeout(REFUSAL_DUE, outcomes(crowd)).await.unwrap(), ["00000"; 100]);
+        system.world.resume(primary);
     });
 }
 
