@@ -14,7 +14,9 @@ mod modifying_with;
 mod own_numbers;
 mod policies;
 mod returning;
+mod select_list;
 mod stars;
+mod upserts;
 mod write;
 
 pub use conflicts::numbered;
