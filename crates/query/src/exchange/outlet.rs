@@ -2,7 +2,8 @@
 //!
 //! When exchanges are pipelined, a page is read once and is then dropped. The task stops once it is
 //! a few pages ahead, unless some reader is waiting. That reader may need the end of its rows
-//! before any other can go on, so the task then carries on, and shelves the others' pages.
+//! before any other can go on, so the task then carries on, and shelves the others' pages. A lane
+//! that has been abandoned counts for nothing, and its pages never reach the shelf.
 //!
 //! When they are spooled, the task runs to its end before any page is read, and all are kept.
 //!
@@ -25,9 +26,9 @@ use super::shelf::{Shelf, Shelved};
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::pools::PriorityPool;
-use crate::transport::{Bounds, StageRun};
+use crate::transport::Bounds;
 
-/// How many pages may wait for each lane, on average, before the task stops.
+/// How many pages may wait for each open lane, on average, before the task stops.
 const PAGES_AHEAD: usize = 2;
 
 /// The pages of one task stay in memory up to this fraction of the node's memory for queries.
@@ -54,6 +55,8 @@ pub(crate) struct Outlet {
 #[derive(Default)]
 struct State {
     queues: Vec<Queue>,
+    /// Those that have not been abandoned.
+    open_lanes: usize,
     unread_pages: usize,
     awaited_lanes: usize,
     has_spilled: bool,
@@ -73,7 +76,7 @@ impl Outlet {
     pub fn new(lanes: Bounds, spools: bool) -> Outlet {
         let queues = vec![Queue::default(); lanes.groups()];
         let has_news = queues.iter().map(|_| Notify::new()).collect();
-        let state = State { queues, ..State::default() }.into();
+        let state = State { open_lanes: queues.len(), queues, ..State::default() }.into();
         Outlet { lanes, spools, state, has_news, has_demand: Notify::new() }
     }
 
@@ -131,7 +134,8 @@ impl Outlet {
         let queue = std::mem::replace(&mut state.queues[lane], abandoned);
         state.unread_pages -= queue.pages.len();
         state.awaited_lanes -= usize::from(queue.is_awaited);
-        let is_unwanted = state.queues.iter().all(|queue| queue.is_abandoned);
+        state.open_lanes -= usize::from(!queue.is_abandoned);
+        let is_unwanted = state.open_lanes == 0;
         drop(state);
         self.has_news[lane].notify_waiters();
         is_unwanted
@@ -149,7 +153,7 @@ impl Outlet {
 
     async fn until_wanted(&self) {
         let is_wanted = |state: &State| {
-            state.awaited_lanes > 0 || state.unread_pages < PAGES_AHEAD * state.queues.len()
+            state.awaited_lanes > 0 || state.unread_pages < PAGES_AHEAD * state.open_lanes
         };
         while !self.spools && !is_wanted(&self.state.lock()) {
             self.has_demand.notified().await;
@@ -184,8 +188,8 @@ pub(crate) struct OutletWriter<'o> {
 }
 
 impl<'o> OutletWriter<'o> {
-    pub fn new(outlet: &'o Outlet, node: &Node, run: &StageRun, page_bytes: usize) -> Self {
-        let is_sparing = run.spools || run.handle.query.is_frugal;
+    pub fn new(outlet: &'o Outlet, node: &Node, is_frugal: bool, page_bytes: usize) -> Self {
+        let is_sparing = outlet.spools || is_frugal;
         let shelf = Shelf::new(node, if is_sparing { SPARING_SHARE } else { PIPELINED_SHARE });
         let filling = vec![Vec::new(); outlet.lanes.groups() + 1];
         OutletWriter { outlet, shelf, page_bytes, filling, filled: Vec::new() }
@@ -258,10 +262,16 @@ impl<'o> OutletWriter<'o> {
         if page.is_empty() {
             return Ok(());
         }
+        let (is_unwanted, open_lanes) = {
+            let state = self.outlet.state.lock();
+            (state.queues[self.lanes_at(place)].iter().all(|it| it.is_abandoned), state.open_lanes)
+        };
+        if is_unwanted {
+            return Ok(());
+        }
         // A task with one reader stops for it, so its pages never pile up.
         let leaves_soon = !self.outlet.spools
-            && (self.outlet.lanes.groups() == 1
-                || (self.lanes_at(place).len() == 1 && self.is_awaited(place)));
+            && (open_lanes == 1 || (self.lanes_at(place).len() == 1 && self.is_awaited(place)));
         let page = if leaves_soon {
             Shelved::InMemory(page.into(), None)
         } else {

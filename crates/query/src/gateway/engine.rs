@@ -333,6 +333,11 @@ impl Engine {
     }
 
     #[cfg(test)]
+    pub(crate) fn node(&self) -> &Node {
+        &self.gateway.node
+    }
+
+    #[cfg(test)]
     pub(crate) fn kept_hash_tables(&self) -> usize {
         self.gateway.node.hash_tables().len()
     }

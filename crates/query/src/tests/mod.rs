@@ -13,6 +13,7 @@ mod labelling;
 mod limits;
 mod long_queries;
 mod measure;
+mod outlets;
 mod plans;
 mod pushback;
 mod shop;

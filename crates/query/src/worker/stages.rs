@@ -199,7 +199,8 @@ impl InstalledTask {
         };
         #[cfg(test)]
         let parcels = rationed(parcels, self.server.node.settings.rows_allowed.clone());
-        let mut writer = OutletWriter::new(&self.outlet, &self.server.node, &self.run, page_bytes);
+        let is_frugal = self.run.handle.query.is_frugal;
+        let mut writer = OutletWriter::new(&self.outlet, &self.server.node, is_frugal, page_bytes);
         writer.write(yielding(parcels)).await?;
         sources.iter().for_each(|sources| self.abandon_unopened(sources));
         // The last pages may leave before this poll has been charged.
