@@ -26,6 +26,7 @@ tests had each kind of aggregate alone.
 | what got `53200` | cause | fix |
 | --- | --- | --- |
 | `count(DISTINCT ..)` of a volatile value, beside another aggregate | Any volatile call ruled out the passes. | Only one pass computes each argument, so only volatile keys and calls with effects rule them out. No task of such a query's exchanges is run again by itself. |
+| a percentile or `mode` of a volatile value | The same. | The value becomes a column of rows that are computed once. Its tasks are not run again singly either. |
 | `sum(DISTINCT ..)` of a plain `numeric` | It was the total of a list. | It is a distinct aggregate like the others, and gets a pass. |
 | a percentile of a cluster among thousands of scattered values | All of the cluster fell into one bucket of the first pass. | A cautious plan narrows the bounds in two more passes. |
 
@@ -38,7 +39,3 @@ with each merge, so it would keep far more values of a large and even table.
 **Cost.** A percentile that has run out of memory reads its rows four times, and not twice. The
 partial states have changed, and with them the messages. Clusters that are nested three deep, each
 among thousands of other values, can still be refused.
-
-**What is left.** A percentile of a volatile value still gets no first pass. [A
-patch](../trials/volatile-percentiles.patch) computes the value first, and also tightens two tests
-of spilling and of waiting for locks. It has been neither compiled nor run.

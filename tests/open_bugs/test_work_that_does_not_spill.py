@@ -20,7 +20,6 @@ def system():
     [
         """SELECT bool_or(digits > others) FROM (SELECT digits, max(digits) OVER (ROWS BETWEEN
             UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) others FROM t) s""",
-        """SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY digits || random()) > '' FROM t""",
     ],
 )
 def test_the_work_spills(system, query):

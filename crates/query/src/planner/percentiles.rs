@@ -17,6 +17,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::execution_plan::reset_plan_states;
@@ -26,9 +27,9 @@ use understudy_functions::{GATHER, OrderStatistic};
 
 use super::aggregation::{Call, MAX_KEYS_OF_SETS, aggregate, beside_groups, call, group_by};
 use super::estimate::Estimator;
-use super::lineage::{column_of, is_deterministic, is_repeatable};
+use super::lineage::{column_of, is_repeatable};
 use super::materialized::ReadOften;
-use crate::operators::{Concat, Expression, Operation, Plan, nodes_of};
+use crate::operators::{Concat, Expression, Operation, Plan, effects_of, nodes_of};
 
 /// Each grouping set gets passes of its own.
 const MAX_SETS: usize = 16;
@@ -53,14 +54,15 @@ pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_values: f64) -> Res
 fn with_bounds(node: &Plan, estimator: &Estimator, max_values: f64) -> Result<Option<Plan>> {
     let Some(partial) = node.downcast_ref::<AggregateExec>() else { return Ok(None) };
     let (rows, groups) = (partial.input(), partial.group_expr());
-    let calls: Vec<Call> =
+    let mut calls: Vec<Call> =
         partial.aggr_expr().iter().cloned().zip(partial.filter_expr().iter().cloned()).collect();
     let bounds_needed = |(function, _): &Call| {
         let bounds = OrderStatistic::of(function.fun())?.bounds()?;
         let estimate = estimator.of(rows);
         let group_rows = estimate.rows / estimate.combinations(&groups.input_exprs());
-        let values = estimate.combinations(&function.expressions()[..1]).min(group_rows);
-        (values > max_values).then_some(bounds)
+        let value = &function.expressions()[0];
+        let values = if is_volatile(value) { f64::MAX } else { estimate.combinations([value]) };
+        (values.min(group_rows) > max_values).then_some(bounds)
     };
     let needed = Vec::from_iter(calls.iter().map(bounds_needed));
     // Two scans for each set are too costly to be chosen on an estimate.
@@ -72,14 +74,21 @@ fn with_bounds(node: &Plan, estimator: &Estimator, max_values: f64) -> Result<Op
         calls.iter().any(|(it, _)| *it.fun() == **GATHER && it.order_bys().is_empty())
             && nodes_of(rows).any(|it| it.is::<SortExec>())
     };
+    let filters = calls.iter().filter_map(|(_, filter)| filter.clone());
+    let fractions = calls.iter().flat_map(|(it, _)| it.expressions().into_iter().skip(1));
+    // Every pass computes these, whereas the values can be computed first.
+    let passes_differ =
+        groups.input_exprs().into_iter().chain(filters).chain(fractions).any(|it| is_volatile(&it));
     if needed.iter().all(Option::is_none)
         || *partial.mode() != AggregateMode::Partial
         || !(groups.is_single() || splits_sets)
-        || !is_deterministic(node)
+        || passes_differ
+        || effects_of(node).is_observable()
         || relies_on_order()
     {
         return Ok(None);
     }
+    let rows = &with_volatile_values(rows, &mut calls, &needed)?;
     let is_read_again = is_repeatable(rows) || ReadOften::of(rows).is_some();
     let Some(rows) = is_read_again.then(|| rows.clone()).or_else(|| ReadOften::over(rows)) else {
         return Ok(None);
@@ -88,6 +97,27 @@ fn with_bounds(node: &Plan, estimator: &Estimator, max_values: f64) -> Result<Op
     let by =
         |groups| in_passes(&reset_plan_states(rows.clone())?, groups, &calls, &needed, narrowings);
     if groups.is_single() { by(groups.clone()) } else { set_by_set(partial, by) }.map(Some)
+}
+
+/// `rows` with a column for each volatile value that needs bounds, which its call now takes.
+fn with_volatile_values(
+    rows: &Plan,
+    calls: &mut [Call],
+    needed: &[Option<OrderStatistic>],
+) -> Result<Plan> {
+    let mut rows = rows.clone();
+    for ((function, _), _) in calls.iter_mut().zip(needed).filter(|(_, it)| it.is_some()) {
+        let (mut arguments, schema) = (function.expressions(), rows.schema());
+        if is_volatile(&arguments[0]) {
+            let fields = schema.fields().iter().enumerate();
+            let columns = fields.map(|(at, field)| (column_of(&rows, at), field.name().clone()));
+            let value = (arguments[0].clone(), function.name().to_owned());
+            rows = Arc::new(ProjectionExec::try_new(columns.chain([value]), rows.clone())?);
+            arguments[0] = column_of(&rows, schema.fields().len());
+            *function = call(Arc::new(function.fun().clone()), arguments, function.name(), &rows)?;
+        }
+    }
+    Ok(rows)
 }
 
 /// An aggregation, of whose calls each first gets any bounds that are `needed` for it.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
+use understudy_functions::OrderStatistic;
 use understudy_rewrite::{is_repeatable, is_repeatable_expression, nodes};
 
 use super::with_materializations;
@@ -22,8 +23,8 @@ pub(crate) fn exchanges_repeat(plan: &LogicalPlan, sink: Option<&Sink>) -> Resul
         Ok(match node {
             LogicalPlan::Join(_) => !is_repeatable(node),
             LogicalPlan::Aggregate(aggregate) => {
-                // The passes of a distinct aggregate exchange its argument, and the other results.
-                let has_passes = aggregate.aggr_expr.iter().any(is_distinct);
+                // Several passes exchange the arguments and the results of the calls too.
+                let has_passes = aggregate.aggr_expr.iter().any(may_take_passes);
                 let calls = aggregate.aggr_expr.iter().filter(|_| has_passes);
                 !is_repeatable(&aggregate.input)
                     || !aggregate.group_expr.iter().chain(calls).all(is_repeatable_expression)
@@ -41,8 +42,11 @@ pub(crate) fn exchanges_repeat(plan: &LogicalPlan, sink: Option<&Sink>) -> Resul
     shuffled_to_writers.map_or(Ok(true), |sink| written_rows_repeat(&plan, sink))
 }
 
-fn is_distinct(call: &Expr) -> bool {
-    nodes::contains(call, |part| matches!(part, Expr::AggregateFunction(it) if it.params.distinct))
+fn may_take_passes(call: &Expr) -> bool {
+    nodes::contains(call, |part| {
+        matches!(part, Expr::AggregateFunction(it)
+            if it.params.distinct || OrderStatistic::of(&it.func).is_some())
+    })
 }
 
 /// The position of the table's row id, if new ids alone place the rows that `plan` inserts, and may

@@ -92,6 +92,8 @@ async fn distinct_values_spill_if_they_are_volatile_or_plain_numerics() {
     let (_system, client) = start_with_notes().await;
     let counts = "SELECT count(DISTINCT note || random()), count(*) FROM t";
     assert_eq!(rows(&client, counts).await, ["400000 400000"]);
+    let median = "SELECT left(percentile_disc(0.5) WITHIN GROUP (ORDER BY note || random()), 6)";
+    assert_eq!(rows(&client, &format!("{median} FROM t")).await, ["200000"]);
     let long = "repeat('123', 100)::numeric";
     let sum =
         format!("SELECT sum(DISTINCT k % 390000 + {long}) - 390000 * {long}, count(*) FROM t");
