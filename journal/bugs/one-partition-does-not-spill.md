@@ -20,6 +20,31 @@ reader would hold a batch of all the columns.
 **Cost.** A window now spills at about a quarter of its node, where it could have held half. Calls
 that share an argument each write it.
 
-**What is left.** A moving frame keeps its values, a ranking keeps 8 bytes for each waiting group of
-peers, and `RANGE` with an offset 16 for each waiting row. `EXCLUDE`, lists, and ranges of floats or
-months are left to DataFusion, which cannot spill a window.
+## Moving frames and `EXCLUDE`
+
+**How it showed.** `min(note) OVER (ORDER BY k ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)`
+over the same rows was still refused, and so was any aggregate under `EXCLUDE`.
+
+**Cause.** Nothing is ever subtracted from a total, so a moving frame kept all of its values.
+`EXCLUDE` was left to DataFusion, which cannot spill a window.
+
+**Fix.** Only a frame's oldest values can leave it. Past the first megabyte, the rest are folded in
+blocks, and each full block is [parked](../../crates/functions/src/total/long_frame.rs) in a queue
+that can spill. A frame with `EXCLUDE` is two or three ranges, none of which ever moves back. So
+each is followed as a frame of its own, and their totals are combined in order. A frame of up to 400
+floats is still folded value by value, so its digits are PostgreSQL's.
+
+**Not chosen.** Reading the arguments a second time at the frame's start would park nothing. But
+every moving frame would then keep a second queue, however short it is.
+
+**Test.** `a_long_moving_frame_spills_and_so_does_one_with_a_hole`, the unit tests of
+`long_frame.rs`, and `frame_exclusion.slt`. `gathered_texts_and_windows_are_charged_to_memory`
+expected the refusal of a count under `EXCLUDE`, and now asks for `last_value`.
+
+**Cost.** A frame of over a megabyte copies each value twice more. `EXCLUDE` no longer takes
+quadratic time.
+
+**What is left.** A ranking keeps 8 bytes for each waiting group of peers, and `RANGE` with an
+offset 16 for each waiting row. Lists, ranges of floats or months, and `first_value` and its kin
+under `EXCLUDE` are left to DataFusion. The row that those pick can move back, so a queue does not
+serve them. One group's list is a single value, which has to fit in memory wherever it is used.

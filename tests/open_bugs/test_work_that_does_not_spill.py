@@ -18,8 +18,11 @@ def system():
 @pytest.mark.parametrize(
     "query",
     [
-        """SELECT bool_or(digits > others) FROM (SELECT digits, max(digits) OVER (ROWS BETWEEN
-            UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) others FROM t) s""",
+        """SELECT bool_or(digits > last) FROM (SELECT digits, last_value(digits) OVER (ROWS BETWEEN
+            CURRENT ROW AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) AS last FROM t) s""",
+        """SELECT bool_or(digits = last) FROM (SELECT digits, max(digits) OVER (ORDER BY n::float
+            RANGE BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING) AS last FROM t) s""",
+        "SELECT string_agg(digits, '') > '' FROM t",
     ],
 )
 def test_the_work_spills(system, query):

@@ -1,6 +1,7 @@
 //! Window functions over a frame with an `EXCLUDE` clause, which DataFusion does not have.
 //!
-//! Such a frame has a hole, so no running total serves. As in PostgreSQL, each row's frame is
+//! Such a frame has a hole. The query engine follows the [parts](Exclusion::parts) on either side
+//! of it by itself, for the aggregates that it can. Here, as in PostgreSQL, each row's frame is
 //! aggregated afresh.
 
 use std::ops::Range;
@@ -30,6 +31,23 @@ pub enum Exclusion {
     Ties,
 }
 
+impl Exclusion {
+    /// The inverse of `as u8`.
+    pub fn numbered(number: u8) -> Option<Exclusion> {
+        let all = [Exclusion::CurrentRow, Exclusion::Group, Exclusion::Ties];
+        all.into_iter().find(|&it| it as u8 == number)
+    }
+
+    /// What is left of a row's frame: before its hole, within it and after it. As rows follow one
+    /// another, no end of any part moves back.
+    pub fn parts(self, frame: &Range<usize>, row: usize, peers: Range<usize>) -> [Range<usize>; 3] {
+        let hole = if self == Exclusion::CurrentRow { row..row + 1 } else { peers };
+        let own = row..row + usize::from(self == Exclusion::Ties);
+        let within = |row: usize| row.max(frame.start).min(frame.end);
+        [0..hole.start, own, hole.end..usize::MAX].map(|it| within(it.start)..within(it.end))
+    }
+}
+
 /// One for each function that depends on the frame. It takes an [`Exclusion`] as a number, and then
 /// that function's arguments.
 pub static EXCLUDING: LazyLock<Vec<Arc<WindowUDF>>> = LazyLock::new(|| {
@@ -48,6 +66,11 @@ pub static EXCLUDING: LazyLock<Vec<Arc<WindowUDF>>> = LazyLock::new(|| {
 /// What stands in for the function of this name, unless that ignores its frame.
 pub fn excluding(name: &str) -> Option<Arc<WindowUDF>> {
     EXCLUDING.iter().find(|known| known.name().strip_suffix("_excluding") == Some(name)).cloned()
+}
+
+/// The aggregate that one of [`EXCLUDING`] stands in for.
+pub fn aggregate_behind(function: &WindowUDF) -> Option<&AggregateUDF> {
+    function.inner().downcast_ref::<Excluding>()?.aggregate.as_deref()
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -111,24 +134,20 @@ impl Evaluator {
     /// The parts of `frame` that are left for the next row. `order` are the window's sort keys.
     fn next_frame(
         &mut self,
-        exclusion: u8,
+        exclusion: Exclusion,
         frame: &Range<usize>,
         order: &[ArrayRef],
         rows: usize,
     ) -> Result<[Range<usize>; 3]> {
         let row = self.row;
         self.row += 1;
-        if exclusion == Exclusion::CurrentRow as u8 {
-            self.peers = row..row + 1;
-        } else if row == self.peers.end {
+        if exclusion != Exclusion::CurrentRow && row == self.peers.end {
             let comparators = order.iter().map(|key| make_comparator(key, key, Default::default()));
             let comparators = comparators.collect::<Result<Vec<_>, _>>()?;
             let differs = |&other: &usize| comparators.iter().any(|it| it(row, other).is_ne());
             self.peers = row..(row + 1..rows).find(differs).unwrap_or(rows);
         }
-        let own = row..row + usize::from(exclusion == Exclusion::Ties as u8);
-        let parts = [0..self.peers.start, own, self.peers.end..rows];
-        Ok(parts.map(|part| part.start.max(frame.start)..part.end.min(frame.end)))
+        Ok(exclusion.parts(frame, row, self.peers.clone()))
     }
 }
 
@@ -141,7 +160,8 @@ impl PartitionEvaluator for Evaluator {
     fn evaluate(&mut self, columns: &[ArrayRef], frame: &Range<usize>) -> Result<ScalarValue> {
         understudy_values::checkpoint()?;
         let (arguments, order) = columns.split_at(self.arguments);
-        let exclusion = arguments[0].as_primitive::<UInt8Type>().value(0);
+        let exclusion = Exclusion::numbered(arguments[0].as_primitive::<UInt8Type>().value(0));
+        let exclusion = exclusion.expect("the binder gives the number");
         let parts = self.next_frame(exclusion, frame, order, arguments[0].len())?;
         let Some(aggregate) = &self.aggregate else {
             let nth = arguments.get(2).map_or(1, |nth| nth.as_primitive::<Int64Type>().value(0));

@@ -100,7 +100,7 @@ pub use copies::compact_column;
 pub use distinct_values::COUNT_TEXTS;
 pub use effects::{Declared, Effects, Failure, Sequences, can_fail, has_effect, is_volatile_call};
 pub use encoding::{Encoding, Transcoder};
-pub use exclusion::{EXCLUDING, Exclusion, excluding};
+pub use exclusion::{EXCLUDING, Exclusion, aggregate_behind, excluding};
 pub use fields::{EXTRACT, EXTRACT_TO_COMPARE, Field};
 pub use gathering::{GATHER, GATHER_FRAME};
 use kernel::{Call, Kernel, Returns};
@@ -111,7 +111,7 @@ pub use packed_order::sorted_positions;
 pub use packing::{pack_column, packed, rounded, unknown_value, unpacked};
 pub use row_format::{encoding_bytes, for_each_encoded_row};
 pub use total::{
-    Arguments, CHECKED_COUNT, CHECKED_SUM, FOLDS, OverFrames, fold, next_arguments, over_frames,
+    Arguments, CHECKED_COUNT, CHECKED_SUM, FOLDS, FramePart, OverFrames, Parking, fold, over_frames,
 };
 pub use unless_it_fails::{UNLESS_IT_FAILS, quick_form, unless_it_fails};
 pub use with_value::{WITH_VALUE, is_large, variable, with_value};

@@ -3,7 +3,6 @@
 //! Rows are numbered from the first that the window takes, across all its partitions. The premise
 //! is that neither end of a frame is ever before the same end of an earlier row's frame.
 
-use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::marker::PhantomData;
 use std::ops::Range;
@@ -16,26 +15,32 @@ use datafusion_expr::AggregateUDF;
 use datafusion_functions_aggregate::count::Count;
 use datafusion_functions_aggregate::min_max::{Max, Min};
 use understudy_values::calendar::{Date, Time, Timestamp};
-use understudy_values::{Result, SqlError, SqlType, held_bytes, reserve};
+use understudy_values::{Result, SqlType, held_bytes, reserve};
 
-use super::{Fold, Frame, absent, fold_over_frames};
+use super::long_frame::{LongFrame, Parking};
+use super::{Fold, absent, fold_over_frames};
 use crate::{Input, Output};
 
-/// A call's arguments for one batch of rows after another, as far as those have come.
-pub type Arguments<'a> = &'a mut dyn Iterator<Item = Vec<ArrayRef>>;
+/// A call's arguments for one batch of rows after another.
+pub trait Arguments: Parking {
+    /// The next batch, which a frame is known to reach.
+    fn next_batch(&mut self) -> Result<Vec<ArrayRef>>;
+}
+
+/// One range of rows from each frame of a batch. Only a frame with `EXCLUDE` has several.
+pub struct FramePart<'a> {
+    pub frames: &'a [Range<usize>],
+    /// Each part reads all the arguments for itself.
+    pub unread: &'a mut dyn Arguments,
+}
 
 /// One call of a function whose answer depends on the values in a frame.
 pub trait OverFrames: Send {
-    /// The answers for the frames of the next batch. `unread` reaches to the end of all of them.
-    fn answer(&mut self, frames: &[Range<usize>], unread: Arguments) -> Result<ArrayRef>;
+    /// The answers for the frames of the next batch, whose parts are in the order of their rows.
+    fn answer(&mut self, first: FramePart, later: &mut [FramePart]) -> Result<ArrayRef>;
 
     /// What it keeps of the arguments that it has read.
     fn memory_bytes(&self) -> usize;
-}
-
-/// The next batch, which a frame is known to reach.
-pub fn next_arguments(unread: Arguments) -> Result<Vec<ArrayRef>> {
-    unread.next().ok_or_else(|| SqlError::internal("a frame ends beyond the rows of its window"))
 }
 
 /// Gives `None` for an aggregate that cannot be computed so. `slides` is false if every frame
@@ -79,39 +84,51 @@ fn extreme<const IS_GREATEST: bool>(of: &DataType, slides: bool) -> Option<Box<d
 pub(super) struct Folded<F: Fold> {
     data_type: DataType,
     of_nothing: Option<F::Value>,
-    /// The values of the rows just after `rows`.
+    first: Cursor<F>,
+    /// These always slide.
+    later: Vec<Cursor<F>>,
+}
+
+/// Follows one part of the frames.
+struct Cursor<F: Fold> {
+    /// The values of the rows just after `rows`, and about how much memory each takes.
     next: std::vec::IntoIter<Option<F::Value>>,
-    /// The latest frame, and its total.
+    row_bytes: usize,
+    /// The latest range.
     rows: Range<usize>,
+    /// Its values, if frames slide.
+    queue: Option<LongFrame<F>>,
+    /// Its total. Whoever moves a cursor that slides must see to this.
     total: Option<F::Value>,
-    /// If frames slide: the values of `rows`, and which of the rows have one.
-    queue: Option<(Frame<F>, VecDeque<bool>)>,
 }
 
 impl<F: Fold> Folded<F> {
     pub fn new(data_type: &DataType, slides: bool) -> Folded<F> {
-        Folded {
-            data_type: data_type.clone(),
-            of_nothing: None,
-            next: Vec::new().into_iter(),
-            rows: 0..0,
-            total: None,
-            queue: slides.then(|| (Frame::new(data_type.clone()), VecDeque::new())),
-        }
+        let first = Cursor::new(data_type, slides);
+        Folded { data_type: data_type.clone(), of_nothing: None, first, later: Vec::new() }
+    }
+}
+
+impl<F: Fold> Cursor<F> {
+    fn new(data_type: &DataType, slides: bool) -> Cursor<F> {
+        let queue = slides.then(|| LongFrame::new(data_type));
+        Cursor { next: Vec::new().into_iter(), row_bytes: 0, rows: 0..0, queue, total: None }
     }
 
     #[cold]
-    fn read_batch(&mut self, unread: Arguments) -> Result<()> {
-        let arguments = next_arguments(unread)?;
-        reserve(arguments.iter().map(|it| held_bytes(it)).sum())?;
+    fn read_batch(&mut self, unread: &mut dyn Arguments) -> Result<()> {
+        let arguments = unread.next_batch()?;
+        let (rows, bytes) = (arguments[0].len(), arguments.iter().map(|it| held_bytes(it)).sum());
+        reserve(bytes)?;
+        self.row_bytes = size_of::<F::Value>() + bytes / rows.max(1);
         let (value, absent) = (F::reader(&arguments)?, absent(&arguments, None));
         let present = |row| absent.as_ref().is_none_or(|it| it.is_valid(row)).then(|| value(row));
-        self.next = Vec::from_iter((0..arguments[0].len()).map(present)).into_iter();
+        self.next = Vec::from_iter((0..rows).map(present)).into_iter();
         Ok(())
     }
 
     #[inline(always)]
-    fn next_value(&mut self, unread: Arguments) -> Result<Option<F::Value>> {
+    fn next_value(&mut self, unread: &mut dyn Arguments) -> Result<Option<F::Value>> {
         while self.next.len() == 0 {
             self.read_batch(unread)?;
         }
@@ -119,51 +136,57 @@ impl<F: Fold> Folded<F> {
     }
 
     #[inline(always)]
-    fn move_to(&mut self, frame: &Range<usize>, unread: Arguments) -> Result<()> {
+    fn move_to(&mut self, frame: &Range<usize>, unread: &mut dyn Arguments) -> Result<()> {
         let Range { start, end } = std::mem::replace(&mut self.rows, frame.clone());
         if frame.start > start {
             self.total = None;
-            if let Some((values, present)) = &mut self.queue {
-                let leaving = (start..end.min(frame.start)).filter_map(|_| present.pop_front());
-                values.drop_oldest(leaving.filter(|&is_present| is_present).count());
+            if let Some(queue) = &mut self.queue {
+                queue.drop_oldest(end.min(frame.start) - start, unread)?;
             }
         }
         for row in end..frame.end {
             match (self.next_value(unread)?, &mut self.queue) {
                 _ if row < frame.start => {}
-                (value, Some((values, present))) => {
-                    present.push_back(value.is_some());
-                    value.into_iter().for_each(|value| values.push(value));
-                }
+                (value, Some(queue)) => queue.push(value, self.row_bytes, unread)?,
                 (Some(value), None) => F::add(&mut self.total, value)?,
                 (None, None) => {}
             }
-        }
-        if let Some((values, _)) = &mut self.queue {
-            self.total = values.total()?;
         }
         Ok(())
     }
 }
 
 impl<F: Fold> OverFrames for Folded<F> {
-    fn answer(&mut self, frames: &[Range<usize>], unread: Arguments) -> Result<ArrayRef> {
-        let answers = F::Value::collect(frames.len(), &self.data_type.clone(), |row| {
-            if frames[row] != self.rows {
-                self.move_to(&frames[row], unread)?;
+    fn answer(&mut self, part: FramePart, later_parts: &mut [FramePart]) -> Result<ArrayRef> {
+        let Folded { data_type, of_nothing, first, later } = self;
+        later.resize_with(later_parts.len(), || Cursor::new(data_type, true));
+        let answers = F::Value::collect(part.frames.len(), data_type, |row| {
+            if part.frames[row] != first.rows {
+                first.move_to(&part.frames[row], part.unread)?;
+                if let Some(queue) = &mut first.queue {
+                    first.total = queue.total_after(None)?;
+                }
             }
-            Ok(self.total.as_ref().or(self.of_nothing.as_ref()).cloned())
+            let mut total = first.total.clone();
+            for (cursor, part) in later.iter_mut().zip(&mut *later_parts) {
+                cursor.move_to(&part.frames[row], part.unread)?;
+                total = cursor.queue.as_mut().expect("it slides").total_after(total)?;
+            }
+            Ok(total.or_else(|| of_nothing.clone()))
         });
         // Hundreds of calls must not each keep the room for a batch that they have read.
-        if self.next.len() == 0 {
-            self.next = Vec::new().into_iter();
+        for cursor in later.iter_mut().chain([first]).filter(|it| it.next.len() == 0) {
+            cursor.next = Vec::new().into_iter();
         }
         answers
     }
 
     fn memory_bytes(&self) -> usize {
-        let queued = self.queue.as_ref().map(|(values, of)| values.memory_bytes() + of.capacity());
-        size_of_val(self.next.as_slice()) + queued.unwrap_or(0)
+        let of_cursor = |cursor: &Cursor<F>| {
+            let queued = cursor.queue.as_ref().map_or(0, LongFrame::memory_bytes);
+            size_of_val(cursor.next.as_slice()) + queued
+        };
+        self.later.iter().chain([&self.first]).map(of_cursor).sum()
     }
 }
 

@@ -5,6 +5,7 @@
 //! cannot undo a NaN or a rounding. Nothing here is ever subtracted.
 
 mod frames;
+mod long_frame;
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
@@ -29,7 +30,8 @@ use super::moments::Moments;
 use super::numbers::check_float;
 use super::{Input, Output};
 use frames::Folded;
-pub use frames::{Arguments, OverFrames, next_arguments, over_frames};
+pub use frames::{Arguments, FramePart, OverFrames, over_frames};
+pub use long_frame::Parking;
 
 /// A frame or a batch of up to so many floats is folded from its first value to its last, and so
 /// has exactly the digits that PostgreSQL gives. It covers a year of days.
@@ -463,6 +465,11 @@ impl<F: Fold> Frame<F> {
     }
 
     #[inline]
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    #[inline]
     pub fn push(&mut self, value: F::Value) {
         self.values.push_back(value);
     }
@@ -482,10 +489,10 @@ impl<F: Fold> Frame<F> {
         entries * size_of::<F::Value>()
     }
 
+    /// The total of some earlier values, which is given, and of its own.
     #[inline]
-    pub fn total(&mut self) -> Result<Option<F::Value>> {
+    pub fn total_after(&mut self, mut total: Option<F::Value>) -> Result<Option<F::Value>> {
         understudy_values::checkpoint()?;
-        let mut total = None;
         if F::ROUNDS && self.values.len() <= MAX_ROWS_IN_ORDER {
             self.values.iter().try_for_each(|value| F::add(&mut total, value.clone()))?;
             return Ok(total);
@@ -532,7 +539,7 @@ impl<F: Fold> Accumulator for Frame<F> {
     }
 
     fn evaluate(&mut self) -> EngineResult<ScalarValue> {
-        F::scalar(self.total()?, &self.data_type)
+        F::scalar(self.total_after(None)?, &self.data_type)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> EngineResult<()> {

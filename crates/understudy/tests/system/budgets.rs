@@ -111,7 +111,7 @@ async fn gathered_texts_and_windows_are_charged_to_memory() {
     let texts = "(SELECT n, repeat('x', 200) || n AS s FROM generate_series(1, 1000000) n) texts";
     for result in [
         "length(string_agg(s, ','))",
-        "s, count(*) OVER (ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW)",
+        "last_value(s) OVER (ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW)",
         "array_agg(n) OVER (PARTITION BY n / 50000)",
     ] {
         assert_eq!(

@@ -134,6 +134,28 @@ async fn one_partition_of_a_window_spills() {
 }
 
 #[tokio::test]
+async fn a_long_moving_frame_spills_and_so_does_one_with_a_hole() {
+    let (_system, client) = start_with_notes().await;
+    let all = "BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING";
+    for (call, window, expected) in [
+        ("min", "ORDER BY k ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING", "k"),
+        ("min", "ORDER BY k ROWS 350000 PRECEDING", "greatest(k - 350000, 1)"),
+        ("max", &format!("ROWS {all} EXCLUDE CURRENT ROW"), "400000 - k / 400000"),
+        (
+            "min",
+            &format!("ORDER BY k / 10 RANGE {all} EXCLUDE TIES"),
+            "CASE WHEN k < 10 THEN k ELSE 1 END",
+        ),
+    ] {
+        let right = format!(
+            "SELECT count(*) FROM (SELECT k, {call}(note) OVER ({window}) answer FROM t OFFSET 0) s
+            WHERE left(answer, 6)::int = {expected}"
+        );
+        assert_eq!(rows(&client, &right).await, ["400000"], "{window}");
+    }
+}
+
+#[tokio::test]
 async fn a_grouping_by_many_small_arrays_of_texts_fits_small_workers() {
     let (_system, client) = start("128MiB").await;
     let tags = "ARRAY['long long text ' || n % 50000, 'x'] tags";

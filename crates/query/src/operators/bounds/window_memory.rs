@@ -1,5 +1,5 @@
 //! Bounds on DataFusion's windows, which take memory without asking the pool. They compute what
-//! [our own](SortedWindow) cannot, such as `EXCLUDE` and `array_agg`.
+//! [our own](SortedWindow) cannot, such as `array_agg`.
 //!
 //! A window keeps rows until it can answer for them, and one over whole partitions keeps its entire
 //! input. It also gives each row its own copy of its answer.

@@ -1,5 +1,6 @@
 //! The window functions that are not aggregates, and what each call needs of its window.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,13 +9,17 @@ use datafusion::arrow::array::{
 };
 use datafusion::arrow::compute::{concat, take};
 use datafusion::arrow::datatypes::{DataType, Schema};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::window::{
     PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
 };
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::windows::WindowUDFExpr;
-use understudy_functions::{Arguments, OverFrames, next_arguments, over_frames};
+use understudy_functions::{
+    Arguments, Exclusion, FramePart, OverFrames, aggregate_behind, over_frames,
+};
 use understudy_values::{Result, checkpoint, held_bytes, reserve};
 
 use super::framing::Bound;
@@ -27,6 +32,7 @@ pub(super) struct Call {
     pub arguments: Vec<Expression>,
     /// The rows that must have come before a row is answered.
     pub bounds: [Bound; 2],
+    exclusion: Option<Exclusion>,
 }
 
 pub(super) enum Function {
@@ -39,15 +45,25 @@ impl Call {
     pub fn of(call: &dyn WindowExpr, input: &Schema) -> Option<Call> {
         let frame = || Bound::both(call.get_window_frame(), call.order_by(), input);
         let (any, result) = (call.as_any(), call.field().ok()?.data_type().clone());
+        let folding = |aggregate: &AggregateUDF, arguments, exclusion| {
+            let bounds = frame()?;
+            let function = over_frames(aggregate, &result, bounds[0] != Bound::Unbounded)?;
+            Some(Call { function: Function::OfFrame(function), arguments, bounds, exclusion })
+        };
         let Some(standard) = any.downcast_ref::<StandardWindowExpr>() else {
             let plain = any.downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
             let sliding = any.downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr);
-            let (aggregate, bounds) = (plain.or(sliding)?, frame()?);
-            let function = over_frames(aggregate.fun(), &result, bounds[0] != Bound::Unbounded)?;
-            let arguments = aggregate.expressions();
-            return Some(Call { function: Function::OfFrame(function), arguments, bounds });
+            let aggregate = plain.or(sliding)?;
+            return folding(aggregate.fun(), aggregate.expressions(), None);
         };
         let own = standard.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>()?;
+        if let Some(aggregate) = aggregate_behind(own.fun()) {
+            let (number, arguments) = own.args().split_first()?;
+            let &ScalarValue::UInt8(number) = number.downcast_ref::<Literal>()?.value() else {
+                return None;
+            };
+            return folding(aggregate, arguments.to_vec(), Some(Exclusion::numbered(number?)?));
+        }
         let count = |given: &[Expression]| match given {
             [] => Some(1),
             [count] => {
@@ -59,12 +75,12 @@ impl Call {
         let positive = |given| usize::try_from(count(given)?).ok().filter(|&count| count > 0);
         let ranking = |ranking, bound| {
             let function = Function::OfPlace(ranking);
-            Some(Call { function, arguments: Vec::new(), bounds: [bound; 2] })
+            Some(Call { function, arguments: Vec::new(), bounds: [bound; 2], exclusion: None })
         };
         let picking = |value: &Expression, nth, bounds: [Bound; 2]| {
             let stays = bounds[0] == Bound::Unbounded;
             let function = Function::OfFrame(Box::new(Pick::new(nth, stays, result.clone())));
-            Some(Call { function, arguments: vec![value.clone()], bounds })
+            Some(Call { function, arguments: vec![value.clone()], bounds, exclusion: None })
                 .filter(|_| value.data_type(input).is_ok_and(|it| it == result))
         };
         match (own.fun().name(), own.args()) {
@@ -87,8 +103,38 @@ impl Call {
     pub fn asks_about_peers(&self) -> bool {
         match self.function {
             Function::OfPlace(ranking) => !matches!(ranking, Ranking::RowNumber | Ranking::Tile(_)),
-            Function::OfFrame(_) => self.bounds.iter().any(|it| matches!(it, Bound::Groups(_))),
+            Function::OfFrame(_) => {
+                self.bounds.iter().any(|it| matches!(it, Bound::Groups(_)))
+                    || self.exclusion.is_some_and(|it| it != Exclusion::CurrentRow)
+            }
         }
+    }
+
+    /// Which of the [parts](Exclusion::parts) of its frames can have rows. It reads its arguments
+    /// once for each.
+    pub fn parts(&self) -> &'static [usize] {
+        match (&self.function, self.exclusion) {
+            (Function::OfPlace(_), _) => &[],
+            (_, None) => &[0],
+            (_, Some(Exclusion::CurrentRow | Exclusion::Group)) => &[0, 2],
+            (_, Some(Exclusion::Ties)) => &[0, 1, 2],
+        }
+    }
+
+    /// Each of those parts of these rows' frames.
+    pub fn split<'f>(
+        &self,
+        frames: &'f [Range<usize>],
+        rows: Range<usize>,
+        places: &Places,
+    ) -> Vec<Cow<'f, [Range<usize>]>> {
+        let Some(exclusion) = self.exclusion else { return vec![frames.into()] };
+        let split = |(frame, Place { at, .. })| {
+            let peers = places.start_of_group(at.group)..places.start_of_group(at.group + 1);
+            exclusion.parts(frame, at.row, peers)
+        };
+        let all = Vec::from_iter(frames.iter().zip(places.of(rows)).map(split));
+        self.parts().iter().map(|&part| all.iter().map(|it| it[part].clone()).collect()).collect()
     }
 }
 
@@ -152,9 +198,9 @@ impl Pick {
     }
 
     /// Reads a batch, and keeps it unless it begins after the `wanted` row.
-    fn read_batch(&mut self, wanted: usize, unread: Arguments) -> Result<()> {
+    fn read_batch(&mut self, wanted: usize, unread: &mut dyn Arguments) -> Result<()> {
         checkpoint()?;
-        let (first, values) = (self.read, next_arguments(unread)?.remove(0));
+        let (first, values) = (self.read, unread.next_batch()?.remove(0));
         self.read += values.len();
         if first <= wanted {
             (self.first, self.values) = (first, values);
@@ -174,7 +220,11 @@ impl Pick {
     }
 
     /// The answers for as many of the first frames as pick from one batch.
-    fn of_one_batch(&mut self, frames: &[Range<usize>], unread: Arguments) -> Result<ArrayRef> {
+    fn of_one_batch(
+        &mut self,
+        frames: &[Range<usize>],
+        unread: &mut dyn Arguments,
+    ) -> Result<ArrayRef> {
         let Some(first) = frames.iter().find_map(|it| self.picked(it)) else {
             return Ok(new_null_array(&self.data_type, frames.len()));
         };
@@ -200,7 +250,9 @@ impl Pick {
 }
 
 impl OverFrames for Pick {
-    fn answer(&mut self, frames: &[Range<usize>], unread: Arguments) -> Result<ArrayRef> {
+    fn answer(&mut self, whole: FramePart, later: &mut [FramePart]) -> Result<ArrayRef> {
+        assert!(later.is_empty(), "DataFusion picks from a frame with a hole");
+        let FramePart { frames, unread } = whole;
         let (mut parts, mut rest) = (Vec::new(), frames);
         while !rest.is_empty() {
             let part = self.of_one_batch(rest, unread)?;

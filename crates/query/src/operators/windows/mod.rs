@@ -3,13 +3,15 @@
 //! Rows are numbered as they come. A batch waits until the frames of its last row are complete, and
 //! then leaves with a column for each call. So a ranking or a running total holds a batch or two
 //! however large its partition is, and only a frame that ends with its partition holds all of that.
-//! If the pool refuses them, the waiting rows and the arguments that no call has read go to disk.
+//! If the pool refuses them, the waiting rows and the arguments that no call has read go to disk,
+//! as does the middle of a long moving frame.
 //!
 //! The premise is that the rows come sorted by the partition's keys and then by the order's. A node
 //! with a call that is not known here is [left to DataFusion](super::bounds::window_memory).
 
 mod backlog;
 mod calls;
+mod feed;
 pub(super) mod foremost;
 mod framing;
 mod places;
@@ -28,12 +30,14 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use futures::{StreamExt, TryStreamExt, stream};
+use understudy_functions::FramePart;
 use understudy_values::checkpoint;
 
 use super::{Operation, Plan, columns_for};
 use crate::batches::Batches;
 use backlog::Backlog;
 use calls::{Call, Function};
+use feed::{Feed, Feeding};
 use framing::{Bound, Framing};
 use places::Places;
 
@@ -81,6 +85,7 @@ impl Operation for SortedWindow {
                 .with_can_spill(can_spill)
                 .register(context.memory_pool())
         };
+        let feeds_of = |call: &Call| call.parts().iter().map(|_| Feed::default()).collect();
         let running = Running {
             places: Places::new(self.0[0].partition_by(), peer_keys),
             memory: reservation(false),
@@ -89,7 +94,7 @@ impl Operation for SortedWindow {
             input: Some(inputs[0].execute(0, context)?),
             waiting: VecDeque::new(),
             columns: Backlog::default(),
-            unread: calls.iter().map(|_| Backlog::default()).collect(),
+            feeds: calls.iter().map(feeds_of).collect(),
             calls,
             framings,
             schema,
@@ -116,8 +121,8 @@ struct Running {
     waiting: VecDeque<std::ops::Range<usize>>,
     /// The columns of those batches.
     columns: Backlog,
-    /// For each call, the arguments that it has not read.
-    unread: Vec<Backlog>,
+    /// For each call, one for each part of its frames.
+    feeds: Vec<Vec<Feed>>,
     runtime: Arc<RuntimeEnv>,
     memory_of_backlogs: MemoryReservation,
     /// For what cannot spill.
@@ -148,11 +153,10 @@ impl Running {
         let rows = self.places.rows..self.places.rows + batch.num_rows();
         self.places.push(&batch)?;
         self.framings.iter_mut().try_for_each(|framing| framing.push(&batch))?;
-        for (call, unread) in self.calls.iter().zip(&mut self.unread) {
-            if let Function::OfFrame(_) = call.function {
-                checkpoint()?;
-                unread.push(columns_for(&call.arguments, &batch)?);
-            }
+        for (call, feeds) in self.calls.iter().zip(&mut self.feeds) {
+            checkpoint()?;
+            let arguments = columns_for(&call.arguments, &batch)?;
+            feeds.iter_mut().for_each(|feed| feed.unread.push(arguments.clone()));
         }
         self.waiting.push_back(rows);
         self.columns.push(batch.into_parts().1);
@@ -171,16 +175,21 @@ impl Running {
         let (mut answers, mut kept_groups) = (vec![None; self.calls.len()], 0);
         for framing in framings {
             let frames = framing.frames(rows.clone(), places);
-            let calls = self.calls.iter_mut().zip(self.unread.iter_mut().zip(&mut answers));
-            for (call, (unread, answer)) in calls.filter(|(it, _)| it.bounds == framing.bounds) {
+            let calls = self.calls.iter_mut().zip(self.feeds.iter_mut().zip(&mut answers));
+            for (call, (feeds, answer)) in calls.filter(|(it, _)| it.bounds == framing.bounds) {
                 checkpoint()?;
+                let parts = call.split(&frames, rows.clone(), places);
                 *answer = Some(match &mut call.function {
                     Function::OfPlace(ranking) => ranking.answer(rows.clone(), places),
                     Function::OfFrame(function) => {
-                        // A failure of the disk must keep its type, by which the query is retried.
-                        let mut failure = None;
-                        let next = || unread.pop().map_err(|error| failure = Some(error)).ok()?;
-                        let answer = function.answer(&frames, &mut std::iter::from_fn(next));
+                        let (memory, runtime) = (&self.memory_of_backlogs, &self.runtime);
+                        let feeding = |feed| Feeding { feed, memory, runtime, failure: None };
+                        let mut feeds = Vec::from_iter(feeds.iter_mut().map(feeding));
+                        let parts = parts.iter().zip(&mut feeds);
+                        let mut parts = parts.map(|(frames, unread)| FramePart { frames, unread });
+                        let first = parts.next().expect("a frame has a part");
+                        let answer = function.answer(first, &mut Vec::from_iter(parts));
+                        let failure = feeds.into_iter().find_map(|it| it.failure);
                         answer.map_err(|error| failure.unwrap_or_else(|| error.into()))?
                     }
                 });
@@ -198,17 +207,20 @@ impl Running {
     }
 
     fn reserve(&self) -> Result<()> {
-        let of_call = |(call, unread): (&Call, &Backlog)| {
+        let of_call = |(call, feeds): (&Call, &Vec<Feed>)| {
             let is_shared = call.arguments.iter().all(|it| it.is::<Column>());
-            unread.bytes_without(if is_shared { self.columns.batches_in_memory() } else { 0 })
+            let shared = if is_shared { self.columns.batches_in_memory() } else { 0 };
+            let of_feed = |it: &Feed| it.unread.bytes_without(shared) + it.parked.bytes_without(0);
+            feeds.iter().map(of_feed).sum::<usize>()
         };
-        let of_calls: usize = self.calls.iter().zip(&self.unread).map(of_call).sum();
+        let of_calls: usize = self.calls.iter().zip(&self.feeds).map(of_call).sum();
         self.memory_of_backlogs.try_resize(self.columns.bytes_without(0) + of_calls)?;
         self.memory.try_resize(self.memory_bytes())
     }
 
     fn spill(&mut self) -> Result<()> {
-        for backlog in self.unread.iter_mut().chain([&mut self.columns]) {
+        let feeds = self.feeds.iter_mut().flatten().flat_map(|it| [&mut it.unread, &mut it.parked]);
+        for backlog in feeds.chain([&mut self.columns]) {
             backlog.spill(&self.runtime)?;
         }
         self.reserve()
