@@ -495,6 +495,7 @@ issues](../../docs/known-issues.md).
 | [An unreadable message ended a session, or left it silent](unreadable-message-ends-a-session.md) |
 | [Nothing said that an upgraded system's clusters may share a rack](upgraded-clusters-share-racks-unsaid.md) |
 | [Above 128 workers, a silent machine stalled queries until it was evicted](aggregator-on-a-silent-machine.md) |
+| [An array of 10,000 elements got `53200` beside its own subscripts](array-is-copied-for-all-its-elements.md) |
 | [A shuffle wrote to disk the rows that nobody would read](lanes-that-are-never-opened.md) |
 | [A backup was lost to a few seconds of a store's faults, or of its gateway's pause](backup-gives-up-too-soon.md) |
 | [A summary could not be rebuilt while its source was fed and somebody read it](summary-cannot-be-rebuilt.md) |

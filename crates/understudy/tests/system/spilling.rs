@@ -156,6 +156,20 @@ async fn a_long_moving_frame_spills_and_so_does_one_with_a_hole() {
 }
 
 #[tokio::test]
+async fn a_long_array_is_copied_for_a_few_of_its_elements_at_a_time() {
+    let (_system, client) = start("96MiB").await;
+    let arrays = "array_agg(n ORDER BY n) a, array_agg(n ORDER BY n) FILTER (WHERE n < 100) b";
+    rows(&client, &format!("CREATE TABLE t AS SELECT {arrays} FROM generate_series(1, 8000) n"))
+        .await;
+    rows(&client, "INSERT INTO t VALUES ('{1}', NULL), (NULL, '{1}'), ('{}', '{}')").await;
+    let by_subscript = "SELECT sum(a[i]) FROM t, generate_series(1, cardinality(a)) i";
+    assert_eq!(rows(&client, by_subscript).await, ["32004001"]);
+    let side_by_side = "SELECT count(*), count(*) FILTER (WHERE a[n] = x), count(y),
+        count(*) FILTER (WHERE x = y) FROM t, unnest(a, b) WITH ORDINALITY e (x, y, n)";
+    assert_eq!(rows(&client, side_by_side).await, ["8002 8001 100 99"]);
+}
+
+#[tokio::test]
 async fn a_grouping_by_many_small_arrays_of_texts_fits_small_workers() {
     let (_system, client) = start("128MiB").await;
     let tags = "ARRAY['long long text ' || n % 50000, 'x'] tags";

@@ -3,13 +3,16 @@
 //! Repeating a text costs only a view, but repeating an array copies its elements. A join does that
 //! for each pair of a batch, `unnest` for each element, and a constant for each row. Grouping sets
 //! likewise repeat a whole batch. No checkpoint comes before the damage is done. So such an
-//! operator is given few rows at a time, and only after room has been found for the copies.
+//! operator is given few rows at a time, and only after room has been found for the copies. If even
+//! one row has too many elements for `unnest`, it is given as several with a run of them each.
 
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, make_array};
+use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use datafusion::common::scalar::copy_array_data;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
@@ -186,6 +189,65 @@ impl Copies {
             }
         }
     }
+
+    /// Two batches from which the operator makes the same rows, if it can be divided further.
+    fn halves(&self, batch: &RecordBatch) -> Result<Option<[RecordBatch; 2]>> {
+        let (Copies::ForElements(positions), rows) = (self, batch.num_rows()) else {
+            return Ok(None);
+        };
+        if rows > 1 {
+            return Ok(Some([batch.slice(0, rows / 2), batch.slice(rows / 2, rows - rows / 2)]));
+        }
+        let lists = positions.iter().map(|&it| Some((it, batch.column(it).as_list_opt::<i32>()?)));
+        let Some(mut lists) = lists.collect::<Option<Vec<_>>>() else { return Ok(None) };
+        lists.retain(|(_, list)| list.is_valid(0));
+        let longest = lists.iter().map(|(_, list)| list.value(0).len()).max().unwrap_or(0);
+        // Arrays that are unnested side by side are cut at the same places.
+        let with_elements = |start: usize, end: usize| {
+            let mut columns = batch.columns().to_vec();
+            for &(position, list) in &lists {
+                let (all, (field, ..)) = (list.value(0), list.clone().into_parts());
+                let (start, end) = (start.min(all.len()), end.min(all.len()));
+                let (offsets, run) =
+                    (OffsetBuffer::from_lengths([end - start]), all.slice(start, end - start));
+                columns[position] = Arc::new(ListArray::try_new(field, offsets, run, None)?);
+            }
+            RecordBatch::try_new(batch.schema(), columns)
+        };
+        if longest < 2 {
+            return Ok(None);
+        }
+        Ok(Some([with_elements(0, longest / 2)?, with_elements(longest / 2, longest)?]))
+    }
+
+    /// The first part of `batch` whose copies are of a safe size, once there is room for them. The
+    /// rest are added to `later_parts`, last first.
+    fn first_part(
+        &self,
+        mut batch: RecordBatch,
+        later_parts: &mut Vec<RecordBatch>,
+    ) -> Result<RecordBatch> {
+        while self.bytes(&batch) > MAX_EXPANDED_BYTES
+            && let Some([first, second]) = self.halves(&batch)?
+        {
+            later_parts.push(second);
+            batch = first;
+        }
+        reserve(self.bytes(&batch))?;
+        let Copies::ForElements(positions) = self else { return Ok(batch) };
+        // Arrow makes room for the copies of a slice as if it had all the elements of its batch.
+        let own = |(position, column): (usize, &ArrayRef)| {
+            let is_slice = column.as_list_opt::<i32>().is_some_and(|lists| {
+                lists.values().len() > 2 * lists.offsets().lengths().sum::<usize>()
+            });
+            match is_slice && !positions.contains(&position) {
+                true => make_array(copy_array_data(&column.to_data())),
+                false => column.clone(),
+            }
+        };
+        let columns = batch.columns().iter().enumerate().map(own).collect();
+        Ok(RecordBatch::try_new(batch.schema(), columns)?)
+    }
 }
 
 impl Operation for Metered {
@@ -198,12 +260,11 @@ impl Operation for Metered {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let slices = move |batch: RecordBatch| {
-            let metered = self.clone();
-            stream::iter((0..batch.num_rows()).step_by(self.rows)).map(move |start| {
-                let slice = batch.slice(start, metered.rows.min(batch.num_rows() - start));
-                reserve(metered.copies.bytes(&slice))?;
-                Ok(slice)
-            })
+            let (metered, rows) = (self.clone(), batch.num_rows());
+            let slice = |start| batch.slice(start, self.rows.min(rows - start));
+            let mut parts = Vec::from_iter((0..rows).step_by(self.rows).rev().map(slice));
+            let next = move || Some(metered.copies.first_part(parts.pop()?, &mut parts));
+            stream::iter(std::iter::from_fn(next))
         };
         let batches = inputs[0].execute(0, with_batch_rows(&context, USUAL_BATCH_ROWS)?)?;
         Ok(batches.map_ok(slices).try_flatten().boxed())
