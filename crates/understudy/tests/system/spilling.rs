@@ -92,6 +92,8 @@ async fn distinct_values_spill_if_they_are_volatile_or_plain_numerics() {
     let (_system, client) = start_with_notes().await;
     let counts = "SELECT count(DISTINCT note || random()), count(*) FROM t";
     assert_eq!(rows(&client, counts).await, ["400000 400000"]);
+    let median = "SELECT left(percentile_disc(0.5) WITHIN GROUP (ORDER BY note || random()), 6)";
+    assert_eq!(rows(&client, &format!("{median} FROM t")).await, ["200000"]);
     let long = "repeat('123', 100)::numeric";
     let sum =
         format!("SELECT sum(DISTINCT k % 390000 + {long}) - 390000 * {long}, count(*) FROM t");
@@ -129,6 +131,42 @@ async fn one_partition_of_a_window_spills() {
         );
         assert_eq!(rows(&client, &right).await, ["400000"], "{call}");
     }
+}
+
+#[tokio::test]
+async fn a_long_moving_frame_spills_and_so_does_one_with_a_hole() {
+    let (_system, client) = start_with_notes().await;
+    let all = "BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING";
+    for (call, window, expected) in [
+        ("min", "ORDER BY k ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING", "k"),
+        ("min", "ORDER BY k ROWS 350000 PRECEDING", "greatest(k - 350000, 1)"),
+        ("max", &format!("ROWS {all} EXCLUDE CURRENT ROW"), "400000 - k / 400000"),
+        (
+            "min",
+            &format!("ORDER BY k / 10 RANGE {all} EXCLUDE TIES"),
+            "CASE WHEN k < 10 THEN k ELSE 1 END",
+        ),
+    ] {
+        let right = format!(
+            "SELECT count(*) FROM (SELECT k, {call}(note) OVER ({window}) answer FROM t OFFSET 0) s
+            WHERE left(answer, 6)::int = {expected}"
+        );
+        assert_eq!(rows(&client, &right).await, ["400000"], "{window}");
+    }
+}
+
+#[tokio::test]
+async fn a_long_array_is_copied_for_a_few_of_its_elements_at_a_time() {
+    let (_system, client) = start("96MiB").await;
+    let arrays = "array_agg(n ORDER BY n) a, array_agg(n ORDER BY n) FILTER (WHERE n < 100) b";
+    rows(&client, &format!("CREATE TABLE t AS SELECT {arrays} FROM generate_series(1, 8000) n"))
+        .await;
+    rows(&client, "INSERT INTO t VALUES ('{1}', NULL), (NULL, '{1}'), ('{}', '{}')").await;
+    let by_subscript = "SELECT sum(a[i]) FROM t, generate_series(1, cardinality(a)) i";
+    assert_eq!(rows(&client, by_subscript).await, ["32004001"]);
+    let side_by_side = "SELECT count(*), count(*) FILTER (WHERE a[n] = x), count(y),
+        count(*) FILTER (WHERE x = y) FROM t, unnest(a, b) WITH ORDINALITY e (x, y, n)";
+    assert_eq!(rows(&client, side_by_side).await, ["8002 8001 100 99"]);
 }
 
 #[tokio::test]
