@@ -228,7 +228,8 @@ issues](../../docs/known-issues.md).
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |
 | [A result missed the key of `GROUP BY` that it used](a-result-misses-its-key.md) |
 | [A list lost the order of its rows when its grouping spilled](a-spilled-list-loses-its-order.md) |
-| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (open) |
+| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (partly open) |
+| [Grouping sets mistook our casts, and a function's spelling, for PostgreSQL's](grouping-sets-mistake-casts-and-calls.md) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
 | [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |
 | [A `RANGE` frame that ends before it starts was refused](reversed-range-is-refused.md) |

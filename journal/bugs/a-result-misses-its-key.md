@@ -30,3 +30,6 @@ expressions with PostgreSQL also showed the opposite mistake: our own cast of a 
 If one key calls an SQL function and another is that body written out, PostgreSQL takes whichever
 comes first in its plan. An expression of either now gets `0A000`. Such a call also has a label of
 its own, since two functions with one body had been taken for one key.
+
+**Later,** [resolving each form as PostgreSQL does](grouping-sets-mistake-casts-and-calls.md) took
+the place of the noted types, and left only a few forms refused.

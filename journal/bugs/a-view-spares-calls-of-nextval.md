@@ -27,7 +27,16 @@ function's rows now pass a sort if it has effects.
 
 **Cost.** Rows are computed singly between a limit and a filter of drawn numbers.
 
-**Views are still open.** They took the step once more. An independent review, by a model, showed
-that a join, a cursor or a sort of sorted rows still takes a whole batch, and so used up a sequence
-that the reader did not even select. That part was undone again. The cases are in
-`tests/open_bugs/test_rare_corners_of_queries.py`.
+**What failed next.** Views took the step once more. An independent review, by a model, showed that
+a join or a sort of sorted rows still took a whole batch, and so used up a sequence that the reader
+did not even select. That part was undone again.
+
+**The fix of views.** They take the step, and the limit now passes those nodes too. A sort whose
+input is known to be in order becomes a plain limit. A join asks the side that it streams for one
+row at a time, and is run with batches of one row, since it would otherwise wait to fill one.
+Swapping a join's sides to stream the one that draws was rejected: the other may not fit in memory.
+
+**Still open.** The side that a join keeps is read whole, as it is in PostgreSQL, whose plan may
+keep the other. So is a sorted subquery that is joined, since its order is restored by a sort.
+A cursor draws a batch ahead, now also of a view whose number it does not select.
+That case is in `tests/open_bugs/test_rare_corners_of_queries.py`.

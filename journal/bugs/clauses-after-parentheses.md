@@ -13,3 +13,9 @@ the greatest. `(.. LIMIT 2) OFFSET 1` gave one row for two.
 **Test.** `tests/sql/parentheses.slt`. No case had clauses on both sides whose order mattered.
 
 **Cost.** A view that is written so now gives PostgreSQL's rows, and not its former ones.
+
+**A relative,** found by an independent review of that fix, by a model: without a limit the order
+stayed outside, so `(SELECT DISTINCT ON (b) ..) ORDER BY b, a` picked any row of each group, and an
+order by a column that is no result was refused. The binder now hands the order to the `SELECT`
+within. Moving it in the parser was rejected, since a stored view may sort by an expression of its
+results' aliases, which only the outer query can bind. Such an order is still applied outside.

@@ -14,6 +14,11 @@ or a dump would lose a table whose check an earlier release had accepted.
 
 **Cost.** One more walk over each statement's tree. Not measured.
 
-**What is left.** An alias such as `year` without `AS`, a change of type for a column that the same
-statement adds, and an `avg` near `1e308` are still answered. Each has only one meaning, so refusing
-it would only break programs that work.
+**Definitions and aliases.** New views, checks and the like were let off too at first. Now the
+parser notes the form, and the statement is refused unless `check_function_bodies` is off, as it is
+in every dump. An alias such as `year` or `day` without `AS` is refused in the same way. A program
+that has one must add the `AS`, which the error's hint says.
+
+**What is left.** A change of type for a column that the same statement adds is still made. It has
+only one meaning, and PostgreSQL refuses it only because of the order in which it works. An `avg`
+near `1e308` was listed here too, but three such cases now end as they do in PostgreSQL.

@@ -31,8 +31,8 @@ def test_a_table_as_a_type_is_called_unsupported(client):
 
 
 def test_grouping_sets_may_have_a_column_both_bare_and_cast(client):
-    query = "SELECT n, n::numeric FROM t GROUP BY ROLLUP (n, n::numeric) HAVING n > 19.5 ORDER BY 2"
-    assert lab.outcome(client, query) == [(20, 20), (20, None)]
+    query = "SELECT n FROM t GROUP BY ROLLUP (n, n::numeric) HAVING n BETWEEN 20 AND 20.5"
+    assert lab.outcome(client, query) == [(20,)]
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is near the limit of memory")
@@ -47,22 +47,8 @@ def test_a_list_beside_a_distinct_count_over_a_sorted_subquery_spills():
         assert lab.outcome(client, query) == [(400, 400)] * 1000
 
 
-@pytest.mark.parametrize(
-    ("query", "draws"),
-    [("SELECT count(*) FROM numbered", 20), ("SELECT z FROM numbered ORDER BY n LIMIT 2", 2)],
-)
-def test_a_number_is_drawn_for_just_the_rows_that_are_read(client, query, draws):
+def test_a_cursor_draws_a_number_for_just_the_rows_that_are_fetched(client):
     client.execute("DROP SEQUENCE IF EXISTS ticket CASCADE; CREATE SEQUENCE ticket")
     client.execute("CREATE VIEW numbered AS SELECT n, nextval('ticket') z FROM t ORDER BY n")
-    client.execute(query)
-    assert lab.outcome(client, "SELECT nextval('ticket')") == [(draws + 1,)]
-
-
-def test_the_cast_of_a_windows_argument_is_no_key(client):
-    query = "SELECT sum(n) OVER () FROM t GROUP BY ROLLUP (n, n::bigint) LIMIT 1"
-    assert lab.outcome(client, query) == [(420,)]
-
-
-def test_distinct_on_heeds_an_order_outside_its_parentheses(client):
-    query = "(SELECT DISTINCT ON (b) * FROM (VALUES (0, 1), (0, 2)) v (b, a)) ORDER BY b, a "
-    assert [lab.outcome(client, query + way) for way in ("ASC", "DESC")] == [[(0, 1)], [(0, 2)]]
+    client.execute("BEGIN; DECLARE c CURSOR FOR SELECT z FROM numbered; FETCH 2 FROM c; COMMIT")
+    assert lab.outcome(client, "SELECT nextval('ticket')") == [(3,)]

@@ -30,12 +30,5 @@ def test_a_valid_statement_is_answered(client, statement):
     assert isinstance(lab.outcome(client, statement), list)
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "SELECT a year FROM t",
-        "CREATE VIEW v AS SELECT a = 1 = true FROM t",
-    ],
-)
-def test_an_invalid_statement_is_refused(client, statement):
-    assert lab.outcome(client, statement) == "42601"
+def test_a_change_of_type_does_not_see_a_column_that_its_statement_adds(client):
+    assert lab.outcome(client, "ALTER TABLE t ADD added int, ALTER added TYPE bigint") == "42703"

@@ -1,18 +1,59 @@
 //! Forms that `sqlparser` reads and PostgreSQL refuses, since they could mean more than one thing.
 //!
-//! A text that the catalog keeps is not tested. An earlier release may have stored it, and it must
-//! still open, and load from a dump.
+//! In a text for the catalog to keep they are only noted. An earlier release may have stored it,
+//! and it must still open, and load from a dump.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Location, Token};
 use understudy_values::SqlError;
 
-use crate::ast::{BinaryOperator, Expr, Query, VisitorMut};
+use super::expressions::keyword;
+use crate::ast::{BinaryOperator, Expr, Query, Select, SelectItem, VisitorMut};
 
-pub struct Refusal;
+pub struct Refusal {
+    /// Where there is a word that only `AS` can make a result's name, with no `AS` before it.
+    bare_words: HashSet<Location>,
+}
+
+impl Refusal {
+    /// For what the parser has read since the token at `start`.
+    pub fn since(start: usize, parser: &Parser) -> Refusal {
+        use Keyword::{
+            AS, CHAR, CHARACTER, DAY, FILTER, HOUR, MINUTE, MONTH, OVER, PRECISION, SECOND, TO,
+            VARYING, WITHIN, WITHOUT, YEAR,
+        };
+        let needs_as = [
+            CHAR, CHARACTER, DAY, FILTER, HOUR, MINUTE, MONTH, OVER, PRECISION, SECOND, TO,
+            VARYING, WITHIN, WITHOUT, YEAR,
+        ];
+        let token = |at: usize| &parser.token_at(at).token;
+        let is_bare = |&at: &usize| {
+            matches!(token(at), Token::Word(word) if needs_as.contains(&word.keyword))
+                && keyword(token(at - 1)) != Some(AS)
+        };
+        let bare = (start + 1..parser.index()).filter(is_bare);
+        Refusal { bare_words: bare.map(|at| parser.token_at(at).span.start).collect() }
+    }
+}
 
 impl VisitorMut for Refusal {
     type Break = SqlError;
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
+        for item in &select.projection {
+            if let SelectItem::ExprWithAlias { alias, .. } = item
+                && self.bare_words.contains(&alias.span.start)
+            {
+                let error = SqlError::syntax(format!("syntax error at or near \"{alias}\""));
+                return ControlFlow::Break(error.with_hint(format!("Write AS {alias}.")));
+            }
+        }
+        ControlFlow::Continue(())
+    }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
         let near = match &*expr {

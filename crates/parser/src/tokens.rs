@@ -23,6 +23,8 @@ pub struct Tokens<'t> {
     pub truncated_names: Vec<String>,
     /// Whether what is read is for the catalog to keep, and so may have a few invalid forms.
     pub is_kept: bool,
+    /// The error that one of those would otherwise have got.
+    pub invalid_form: Option<SqlError>,
     text: &'t str,
     effort: Effort,
     may_be_deep: bool,
@@ -66,6 +68,7 @@ impl<'t> Tokens<'t> {
             parser: parser.with_tokens_with_locations(tokens),
             truncated_names,
             is_kept: false,
+            invalid_form: None,
             text,
             effort,
             may_be_deep,
@@ -81,6 +84,7 @@ impl<'t> Tokens<'t> {
         &mut self,
         step: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
     ) -> Result<T> {
+        let start = self.parser.index();
         let tree = self.effort.spend_on(self.may_be_deep, || step(&mut self.parser))?;
         let mut tree =
             tree.map_err(|error| self.explaining(with_position(error.into(), self.text)))?;
@@ -93,8 +97,10 @@ impl<'t> Tokens<'t> {
         if self.may_misread_names {
             let _ = tree.visit(&mut references::Repair);
         }
-        if !self.is_kept {
-            tree.visit(&mut invalid::Refusal).break_value().map_or(Ok(()), Err)?;
+        match tree.visit(&mut invalid::Refusal::since(start, &self.parser)).break_value() {
+            Some(error) if self.is_kept => self.invalid_form = Some(error),
+            Some(error) => return Err(error),
+            None => {}
         }
         if self.may_split_clauses {
             let _ = tree.visit(&mut clauses::Repair);

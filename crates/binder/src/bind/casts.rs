@@ -161,7 +161,7 @@ fn widen(expr: Expr, to: SqlType) -> Result<Expr> {
 
 impl Binder<'_> {
     pub(super) fn coerce(&mut self, value: Typed, to: SqlType) -> Result<Typed> {
-        self.cast(self.before_coercion(value, to), to, Coercion::Implicit)
+        self.cast(value, to, Coercion::Implicit)
     }
 
     /// What is still of unknown type when nothing else will give it one is text.

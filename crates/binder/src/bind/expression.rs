@@ -55,9 +55,8 @@ impl Binder<'_> {
     pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
         understudy_values::checkpoint()?;
         let pause = self.pause;
-        let bound = self.with_operands_once(expr, |binder| {
-            binder.matchable(expr, |binder| binder.bind_form(expr))
-        })?;
+        let form = |binder: &mut Self| binder.matchable(expr, |binder| binder.bind_form(expr));
+        let bound = self.as_operand(expr, |binder| binder.with_operands_once(expr, form))?;
         if matches!(expr, ast::Expr::Case { .. })
             && nodes::contains(&bound.expr, |part| matches!(part, Expr::Unnest(_)))
         {

@@ -31,6 +31,11 @@ pub fn parameter_lists(name: &str, count: usize) -> impl Iterator<Item = Vec<&'s
     lists_in(signatures_of(name).unwrap_or_default(), count)
 }
 
+/// Likewise for an operator.
+pub fn operand_lists(symbol: &str, count: usize) -> impl Iterator<Item = Vec<&'static str>> {
+    lists_in(entry(OPERATORS, symbol).unwrap_or_default(), count)
+}
+
 pub fn has_operator(symbol: &str, operands: &[SqlType], converts: Converts) -> bool {
     entry(OPERATORS, symbol).is_some_and(|signatures| any_accepts(signatures, operands, converts))
 }

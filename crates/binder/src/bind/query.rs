@@ -100,12 +100,36 @@ pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> Result<LogicalPlan> {
     })
 }
 
+/// Whether it is a `SELECT`, in any number of parentheses, with no order or limit of its own.
+fn takes_outer_order(query: &ast::Query) -> bool {
+    (query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none())
+        && match &*query.body {
+            ast::SetExpr::Query(inner) => takes_outer_order(inner),
+            body => matches!(body, ast::SetExpr::Select(_)),
+        }
+}
+
+/// Whether a sort key that is right for a query's results can get this error within the query.
+fn is_of_a_key(error: &SqlError) -> bool {
+    error.state.code().starts_with("42")
+}
+
 impl Binder<'_> {
-    #[recursive::recursive]
     pub(super) fn rows_of_query(
         &mut self,
         query: &ast::Query,
         targets: &[Option<ResultColumn>],
+    ) -> Result<Rows> {
+        self.rows_in_order(query, targets, &[])
+    }
+
+    /// `outer_order` is an `ORDER BY` that follows the query's parentheses.
+    #[recursive::recursive]
+    fn rows_in_order(
+        &mut self,
+        query: &ast::Query,
+        targets: &[Option<ResultColumn>],
+        outer_order: &[ast::OrderByExpr],
     ) -> Result<Rows> {
         refuse(&[
             (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE here"),
@@ -126,7 +150,8 @@ impl Binder<'_> {
         let was_read_in_part = self.is_read_in_part;
         self.is_read_in_part = (was_read_in_part || has_limit(query)) && query.order_by.is_none();
         self.query_depth += 1;
-        let rows = self.padding_scale(false, |binder| binder.query_with_tables(query, targets));
+        let rows = self
+            .padding_scale(false, |binder| binder.query_with_tables(query, targets, outer_order));
         self.query_depth -= 1;
         self.is_read_in_part = was_read_in_part;
         self.common_tables.truncate(outer_tables);
@@ -137,11 +162,12 @@ impl Binder<'_> {
         &mut self,
         query: &ast::Query,
         targets: &[Option<ResultColumn>],
+        outer_order: &[ast::OrderByExpr],
     ) -> Result<Rows> {
         let first = self.common_tables.len();
         self.declare_common_tables(query.with.as_ref())?;
         let order = match &query.order_by {
-            None => &[],
+            None => outer_order,
             Some(ast::OrderBy {
                 kind: ast::OrderByKind::Expressions(order),
                 interpolate: None,
@@ -150,10 +176,16 @@ impl Binder<'_> {
         };
         let mut rows = match &*query.body {
             ast::SetExpr::Select(select) => self.select(select, order)?,
-            body => {
-                let rows = self.rows_of_body(body, targets)?;
-                self.order_result(rows, order)?
+            ast::SetExpr::Query(inner) if !order.is_empty() && takes_outer_order(inner) => {
+                match self.rows_in_order(inner, targets, order) {
+                    // A stored view may sort by what only its results have, as `x + 1` of an alias.
+                    Err(error) if query.order_by.is_some() && is_of_a_key(&error) => {
+                        self.ordered_body(&query.body, targets, order).or(Err(error))?
+                    }
+                    rows => rows?,
+                }
             }
+            body => self.ordered_body(body, targets, order)?,
         };
         self.bind_unused_common_tables(first)?;
         Ok(Rows { plan: self.limit(rows.plan, &mut rows.columns, query)?, ..rows })
@@ -187,7 +219,14 @@ impl Binder<'_> {
         Ok(Rows { plan: nodes::project(rows.plan, exprs)?, ..rows })
     }
 
-    fn order_result(&mut self, rows: Rows, order: &[ast::OrderByExpr]) -> Result<Rows> {
+    /// Sorts by expressions of the results.
+    fn ordered_body(
+        &mut self,
+        body: &ast::SetExpr,
+        targets: &[Option<ResultColumn>],
+        order: &[ast::OrderByExpr],
+    ) -> Result<Rows> {
+        let rows = self.rows_of_body(body, targets)?;
         if order.is_empty() {
             return Ok(rows);
         }

@@ -16,6 +16,15 @@ struct Candidate {
     position: Option<usize>,
 }
 
+impl Candidate {
+    fn built_in(parameters: Vec<&str>) -> Candidate {
+        Candidate {
+            parameters: parameters.into_iter().map(str::to_owned).collect(),
+            position: None,
+        }
+    }
+}
+
 /// The position of the function that gets the call, unless a built-in one does or none can.
 /// `name` is as the call has it, and `functions` are in the order of the search path.
 pub fn choose(name: &str, functions: &[SqlFunction], given: &[SqlType]) -> Result<Option<usize>> {
@@ -28,10 +37,7 @@ pub fn choose(name: &str, functions: &[SqlFunction], given: &[SqlType]) -> Resul
             },
         )
     };
-    let built_in = parameter_lists(name, given.len()).map(|parameters| Candidate {
-        parameters: parameters.into_iter().map(str::to_owned).collect(),
-        position: None,
-    });
+    let built_in = parameter_lists(name, given.len()).map(Candidate::built_in);
     let mut candidates = Vec::<Candidate>::new();
     for next in written(true).chain(built_in).chain(written(false)) {
         let is_hidden = candidates.iter().any(|earlier| earlier.parameters == next.parameters);
@@ -57,6 +63,35 @@ pub fn choose(name: &str, functions: &[SqlFunction], given: &[SqlType]) -> Resul
                 .error(format!("function {name}({types}) is not unique")))
         }
     }
+}
+
+/// The type that each argument is converted to, by whichever of the built-in parameter `lists` gets
+/// the call. It is `None` if that cannot be told.
+pub fn wanted_types(lists: Vec<Vec<&str>>, given: &[SqlType]) -> Vec<Option<String>> {
+    let accepting = lists.into_iter().filter(|list| accepts_all(list, given, converts));
+    let mut candidates = Vec::from_iter(accepting.map(Candidate::built_in));
+    keep_best_for_known(&mut candidates, given);
+    keep_best_for_unknown(&mut candidates, given);
+    let wanted = |candidate: &Candidate, at: usize| match &*candidate.parameters[at] {
+        "anycompatible" => {
+            let pairs = candidate.parameters.iter().zip(given);
+            let alike = pairs.filter(|(wanted, _)| wanted.starts_with("anycompatible"));
+            spelled(widest(alike.map(|(_, &given)| given.element().unwrap_or(given))))
+        }
+        name if name.starts_with("any") => spelled(given[at]),
+        name => name.to_owned(),
+    };
+    let agreed = |at| {
+        let mut names = candidates.iter().map(|candidate| wanted(candidate, at));
+        names.next().filter(|first| names.all(|other| other == *first))
+    };
+    (0..given.len()).map(agreed).collect()
+}
+
+/// The type that the others convert to.
+pub fn widest(types: impl Iterator<Item = SqlType>) -> SqlType {
+    let wider = |known, next| if converts(next, known) { known } else { next };
+    types.reduce(wider).unwrap_or(SqlType::Unknown)
 }
 
 /// The most exact matches win, and then the most conversions to a category's preferred type.

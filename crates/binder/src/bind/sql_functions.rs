@@ -25,7 +25,7 @@ use super::catalog::{BuiltInRival, Catalog, Returns, SqlFunction};
 use super::from::Source;
 use super::postgres_signatures::has_signature;
 use super::query::{Output, Rows, refuse, sorted};
-use super::scope::{Clause, Scope};
+use super::scope::Clause;
 use super::subquery::is_one_aggregated_row;
 use super::volatility::{with_all_effects_kept, with_effects_for_all_rows};
 use super::{Binder, Typed};
@@ -96,7 +96,7 @@ impl<'a> Binder<'a> {
     }
 
     /// Whether one of the user's functions has this call's name and number of arguments.
-    pub(super) fn has_namesake(&self, call: &ast::Function) -> Result<bool> {
+    fn has_namesake(&self, call: &ast::Function) -> Result<bool> {
         let Ok(written) = super::calls::plain_arguments(call) else { return Ok(false) };
         let name = understudy_parser::name_parts(&call.name);
         Ok(!functions_named(self.catalog, &name, written.len(), rival_by_name(&name))?.is_empty())
@@ -145,10 +145,11 @@ impl<'a> Binder<'a> {
         let any_is_null = any_is_null(&arguments);
         let value = match only_expression {
             Some(expr) => {
-                let bind = |binder: &mut Self| binder.bind(expr);
-                let mut value = self.in_body(function, arguments.clone(), |binder| {
-                    Ok(binder.within(Scope::default(), Clause::SingleRow, bind)?.0)
+                let (scope, bind) = (self.scope_for_body(), |binder: &mut Self| binder.bind(expr));
+                let (mut value, scope) = self.in_body(function, arguments.clone(), |binder| {
+                    binder.within(scope, Clause::SingleRow, bind)
                 })?;
+                self.note_called(function, Some(scope));
                 value = self.as_declared(function, value, *result)?;
                 // An aggregate makes the query one of groups, even if the body ignores it.
                 let is_aggregate = |part: &Expr| matches!(part, Expr::AggregateFunction(_));
@@ -164,6 +165,7 @@ impl<'a> Binder<'a> {
             }
             None => {
                 refuse(&[(clause == Clause::SingleRow, "a subquery here")])?;
+                self.note_called(function, None);
                 self.call_as_subquery(function, arguments)?
             }
         };

@@ -3,7 +3,9 @@
 //! Binding loses distinctions: `mod(i, 2)` becomes `i % 2`, a cast between text types vanishes, and
 //! `nullif(i, 1)` gains an `i = 1`. Under grouping sets that matters, since one key may be null
 //! where another is not. So if two keys share a column, each form is *labelled* with its spelling
-//! as it is bound. Once the results are matched, only the keys keep their labels.
+//! as it is bound. Once the results are matched, only the keys keep their labels. Two keys are one
+//! if their labels are equal, so a call of a function in SQL is labelled with that function's oid.
+//! [Implicit casts](super::implicit_casts) are labelled as if they had been written.
 //!
 //! Binding also makes a distinction: each mention of a volatile subquery has a value of its own. So
 //! a key that has one is bound only once.
@@ -18,20 +20,19 @@ use understudy_parser::ast;
 use understudy_rewrite::nodes::{self, text};
 use understudy_values::{Result, SqlType, identifier};
 
-use super::doubtful_keys::TypesMet;
+use super::catalog::SqlFunction;
 use super::expression::unparenthesized;
 use super::grouping::{GROUP_BY, has_sets, is_aggregate, written_keys};
-use super::scope::Clause;
+use super::implicit_casts::{ImplicitCasts, cast_type};
+use super::scope::{Clause, Scope};
 use super::{Binder, Typed};
 
 /// PostgreSQL keeps these forms whole, so no part that we spell them out with is one of its keys.
 /// An implicit cast or a half of `BETWEEN` is.
-pub const KEPT_WHOLE: &str = "case distinct nullif coalesce greatest least concat concat_ws format";
+const KEPT_WHOLE: &str = "case distinct nullif coalesce greatest least concat concat_ws format";
 pub const CAST: &str = "::";
 /// Begins the spelling of a call of a function in SQL.
 const INLINED: &str = "inlined ";
-/// PostgreSQL has these for integers of any two sizes, and likewise for floats.
-pub const MIXES_SIZES: &str = "+ - * / = <> < <= > >= AND OR ANY ALL";
 /// With one argument, each of these functions is the cast to its type.
 const CASTS: &str = "date timestamptz int2 int4 int8 float4 float8 numeric text varchar name bool";
 
@@ -40,8 +41,19 @@ const CASTS: &str = "date timestamptz int2 int4 int8 float4 float8 numeric text 
 pub struct WrittenKeys {
     with_subqueries: Vec<ast::Expr>,
     need_labels: bool,
-    /// Noted only if the keys need labels.
-    pub types_met: TypesMet,
+    pub implicit_casts: ImplicitCasts,
+    /// The function in SQL that the form being bound has called.
+    pub called: Option<Called>,
+    /// Whether the scope is that of a body which takes a call's place in such a query.
+    is_of_body: bool,
+}
+
+#[derive(Clone)]
+pub struct Called {
+    oid: u64,
+    pub parameters: Vec<SqlType>,
+    /// Whether its body is a query, and so is not labelled.
+    pub is_query: bool,
 }
 
 impl WrittenKeys {
@@ -53,7 +65,8 @@ impl WrittenKeys {
         // A name may be that of a column as well as of a result.
         let keys = written_keys(items)?;
         for key in keys.iter().flat_map(|key| [Some(key), named_result(key, select)]).flatten() {
-            let (own, mut has_subquery) = (spelling_of(key), false);
+            let (own, mut has_subquery) = ((spelling_of(key), calls_in(key)), false);
+            found.implicit_casts.targets.extend(cast_type(key));
             let _ = ast::visit_expressions(key, |part| {
                 use ast::Expr::{CompoundIdentifier, Exists, Identifier, InSubquery, Subquery};
                 has_subquery |= matches!(part, Subquery(_) | Exists { .. } | InSubquery { .. });
@@ -76,8 +89,25 @@ impl WrittenKeys {
         found.need_labels |= select.projection.iter().any(is_star)
             && keys.iter().any(|key| matches!(key, ast::Expr::Value(_)));
         found.need_labels &= has_sets(items) && found.with_subqueries.is_empty();
+        found.implicit_casts.targets.retain(|_| found.need_labels);
         Ok(found)
     }
+}
+
+/// The spellings of the functions that an expression calls, each with its position.
+fn calls_in(expr: &ast::Expr) -> Vec<(usize, String)> {
+    let (mut calls, mut position) = (Vec::new(), 0);
+    let _ = ast::visit_expressions(expr, |part| {
+        calls.extend(spelling_of(part).filter(|it| is_call(it)).map(|it| (position, it)));
+        position += 1;
+        ControlFlow::<()>::Continue(())
+    });
+    calls
+}
+
+/// Operators and casts can be written in too many ways for their spellings to tell keys apart.
+fn is_call(spelling: &str) -> bool {
+    spelling.starts_with(char::is_lowercase)
 }
 
 /// The result that a key may stand for, by its position or its alias.
@@ -144,8 +174,11 @@ pub fn split_label(part: &Expr) -> Option<(&Expr, &[Expr])> {
 /// Whether it is labelled as the call of a function in SQL. PostgreSQL, too, puts the body in place
 /// of the call before it matches keys, so any spelling of that body can match.
 pub fn is_inlined(part: &Expr) -> bool {
-    let spelling = split_label(part).and_then(|(_, label)| label[0].as_literal()?.try_as_str()?);
-    spelling.is_some_and(|it| it.starts_with(INLINED))
+    spelling_in_label(part).is_some_and(|it| it.starts_with(INLINED))
+}
+
+fn spelling_in_label(part: &Expr) -> Option<&str> {
+    split_label(part)?.1[0].as_literal()?.try_as_str()?
 }
 
 pub fn without_labels(expr: &Expr) -> Result<Expr> {
@@ -154,61 +187,50 @@ pub fn without_labels(expr: &Expr) -> Result<Expr> {
     })
 }
 
-/// The form in which an expression is a key: with no label but its own.
+/// The form in which an expression is a key: with no labels but its own, and those of its calls.
 pub fn as_key(expr: &Expr) -> Result<Expr> {
-    let bare = without_labels(expr)?;
-    Ok(match split_label(expr) {
-        Some((_, label)) => labelled(bare, label),
-        None => bare,
-    })
+    let (value, label) = split_label(expr).unwrap_or((expr, &[]));
+    let inner = nodes::replace(value.clone(), |part| match split_label(part) {
+        Some(_) if spelling_in_label(part).is_some_and(is_call) => as_key(part).map(Some),
+        Some(_) => as_key(part).map(|key| split_label(&key).map(|(value, _)| value.clone())),
+        None => Ok(None),
+    })?;
+    Ok(if label.is_empty() { inner } else { labelled(inner, label) })
 }
 
 struct Key<'k> {
     labelled: &'k Expr,
     bare: Expr,
-    /// Whether it casts an integer or a float, which is a key too, to another size.
-    is_resized: bool,
-}
-
-impl Key<'_> {
-    fn of<'k>(key: &'k Typed, all: &[Typed]) -> Result<Key<'k>> {
-        let kind = |it: &Typed| (it.sql_type.is_integer(), it.sql_type.is_float());
-        let is_source = |other: &Typed| {
-            kind(other) == kind(key)
-                && other.expr.try_as_col().is_some_and(|it| key.expr.column_refs().contains(it))
-        };
-        let is_resized = kind(key) != (false, false)
-            && split_label(&key.expr).is_some_and(|(_, label)| label[0] == text(CAST))
-            && all.iter().any(is_source);
-        Ok(Key { labelled: &key.expr, bare: without_labels(&key.expr)?, is_resized })
-    }
 }
 
 /// Puts the `keys` in place of the parts that mean them. `form` is the spelling in the nearest
 /// label above `part`.
 #[recursive::recursive]
-fn with_keys(part: Expr, keys: &[Key], form: Option<&Expr>) -> Result<Expr> {
+fn with_keys(part: Expr, keys: &[Key], form: Option<&str>) -> Result<Expr> {
     understudy_values::checkpoint()?;
     let (whole, bare) = (as_key(&part)?, without_labels(&part)?);
     let is_key = |part: &Expr| keys.iter().any(|key| key.labelled == part);
-    let is_within = |forms: &str| forms.split(' ').any(|it| form == Some(&text(it)));
-    let is_only_ours = |key: &Key| {
-        is_within(KEPT_WHOLE) || (key.is_resized && (is_within(MIXES_SIZES) || is_within(CAST)))
+    if is_key(&whole) {
+        return Ok(whole);
+    } else if matches!(&part, Expr::AggregateFunction(call) if call.func.name() != "grouping") {
+        return Ok(bare);
+    }
+    let spelling = spelling_in_label(&part);
+    let has_body = |it: &Expr| nodes::contains(it, is_inlined);
+    let is_meant = |key: &&Key| match (spelling, spelling_in_label(key.labelled)) {
+        (None, _) if KEPT_WHOLE.split(' ').any(|it| form == Some(it)) => false,
+        // A cast without a label is ours alone.
+        (None, Some(CAST)) => false,
+        (None, _) | (_, None) => true,
+        (own, other) if own == other => has_body(&part) || has_body(key.labelled),
+        _ => is_inlined(&part) || is_inlined(key.labelled),
     };
-    let alike = keys.iter().find(|key| key.bare == bare);
-    let (value, form) = match (split_label(&part), alike, &part) {
-        _ if is_key(&whole) => return Ok(whole),
-        (_, _, Expr::AggregateFunction(call)) if call.func.name() != "grouping" => return Ok(bare),
-        (label, Some(key), _) if is_inlined(&part) || (label.is_none() && !is_only_ours(key)) => {
-            return Ok(key.labelled.clone());
-        }
-        (Some(_), Some(key), _) if *key.labelled == bare || is_inlined(key.labelled) => {
-            return Ok(key.labelled.clone());
-        }
-        (None, ..) => (part.clone(), form),
-        (Some((value, label)), ..) => (value.clone(), label.first()),
-    };
-    let rewrite = |part| with_keys(part, keys, form);
+    let mut alike = keys.iter().filter(|key| key.bare == bare);
+    if let Some(key) = alike.clone().find(is_meant) {
+        return Ok(key.labelled.clone());
+    }
+    let value = split_label(&part).map_or(&part, |(value, _)| value).clone();
+    let rewrite = |part| with_keys(part, keys, spelling.or(form));
     let computed = match split_label(&value) {
         Some(_) => rewrite(value)?,
         None => value.map_children(|child| Ok(Transformed::yes(rewrite(child)?)))?.data,
@@ -217,7 +239,7 @@ fn with_keys(part: Expr, keys: &[Key], form: Option<&Expr>) -> Result<Expr> {
     let is_leaf = |it: &Expr| is_key(it) || is_aggregate(it) || matches!(it, Expr::Column(_));
     let is_grouped =
         || nodes::find_all([&computed], is_leaf).iter().all(|it| is_key(it) || is_aggregate(it));
-    Ok(alike.filter(|_| !is_grouped()).map_or(computed, |key| key.labelled.clone()))
+    Ok(alike.next().filter(|_| !is_grouped()).map_or(computed, |key| key.labelled.clone()))
 }
 
 /// An `extract` that is compared with an integer is bound to another function. Where it is one of
@@ -242,27 +264,40 @@ pub fn match_extracts(keys: &mut [Typed], exprs: &mut [Expr]) -> Result<()> {
 
 impl Binder<'_> {
     /// The query's keys, if what is being bound is one of them or is computed from them.
-    fn keys_to_match(&self) -> Option<&WrittenKeys> {
+    pub(super) fn keys_to_match(&self) -> Option<&WrittenKeys> {
         let is_of_groups = |clause| matches!(clause, Clause::Results | Clause::Having | GROUP_BY);
-        self.scopes.last().filter(|it| is_of_groups(it.clause)).map(|it| &it.written_keys)
+        let scope = self.scopes.last()?;
+        (is_of_groups(scope.clause) || scope.written_keys.is_of_body).then_some(&scope.written_keys)
     }
 
-    /// Labels a value whose implicit cast would otherwise leave no trace.
-    pub(super) fn before_coercion(&self, mut value: Typed, to: SqlType) -> Typed {
-        if matches!((value.sql_type, to), (SqlType::Varchar(_), SqlType::Text))
-            && self.keys_to_match().is_some_and(|keys| keys.need_labels)
-            && value.expr.try_as_col().is_some()
-        {
-            value.expr = labelled(value.expr, &[text(CAST), text(to.to_string())]);
+    /// In which to bind a body that is only an expression, so that its parts can be keys too.
+    pub(super) fn scope_for_body(&self) -> Scope {
+        let mut scope = Scope::default();
+        if let Some(keys) = self.keys_to_match().filter(|keys| keys.need_labels) {
+            let own = &mut scope.written_keys;
+            (own.need_labels, own.is_of_body) = (true, true);
+            own.implicit_casts.targets.clone_from(&keys.implicit_casts.targets);
         }
-        value
+        scope
+    }
+
+    /// Has the call that is being bound labelled as one of this function. `body` is the scope in
+    /// which that was bound, unless it is a query.
+    pub(super) fn note_called(&mut self, function: &SqlFunction, body: Option<Scope>) {
+        if self.keys_to_match().is_some_and(|keys| keys.need_labels) {
+            let parameters = function.parameters.iter().map(|it| it.1.unconstrained()).collect();
+            let own = &mut self.scope().written_keys;
+            own.called = Some(Called { oid: function.oid, parameters, is_query: body.is_none() });
+            let in_doubt = body.into_iter().flat_map(|it| it.written_keys.implicit_casts.in_doubt);
+            own.implicit_casts.in_doubt.extend(in_doubt);
+        }
     }
 
     /// Binds a form by means of `bind`, so that it can be matched with the keys of its query.
     pub(super) fn matchable(
         &mut self,
         form: &ast::Expr,
-        bind: impl FnOnce(&mut Self) -> Result<Typed>,
+        bind: impl Fn(&mut Self) -> Result<Typed>,
     ) -> Result<Typed> {
         let Some(keys) = self.keys_to_match() else { return bind(self) };
         if keys.with_subqueries.contains(form) {
@@ -272,11 +307,10 @@ impl Binder<'_> {
         if !keys.need_labels {
             return bind(self);
         }
-        let bound = self.noting_types(form, bind)?;
-        let Some(mut spelling) = spelling_of(form) else { return Ok(bound) };
-        if matches!(form, ast::Expr::Function(call) if self.has_namesake(call)?) {
-            spelling.insert_str(0, INLINED);
-        }
+        let bound = self.with_implicit_casts(form, bind);
+        let called = self.scope().written_keys.called.take();
+        let (bound, inlined) = (bound?, called.map(|it| format!("{INLINED}{}", it.oid)));
+        let Some(spelling) = inlined.or_else(|| spelling_of(form)) else { return Ok(bound) };
         let label = [text(spelling.as_str()), text(bound.sql_type.to_string())];
         let has_type = split_label(&bound.expr).is_some_and(|(_, inner)| inner[1] == label[1])
             || self.scope().columns.iter().any(|column| column.value() == bound);
@@ -295,7 +329,8 @@ impl Binder<'_> {
         if !self.scope().written_keys.need_labels {
             return Ok(());
         }
-        let forms = keys.iter().map(|key| Key::of(key, keys));
+        let forms = keys.iter().map(|key| &key.expr);
+        let forms = forms.map(|labelled| Ok(Key { labelled, bare: without_labels(labelled)? }));
         let forms = forms.collect::<Result<Vec<_>>>()?;
         nodes::rewrite_each(exprs.iter_mut(), |expr| with_keys(expr, &forms, None))?;
         self.refuse_doubtful_keys(keys, exprs)

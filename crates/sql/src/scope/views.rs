@@ -239,7 +239,8 @@ impl Scope {
             hidden: false,
             precision,
         };
-        let plan = LogicalPlanBuilder::new(planned.plan).project(named)?.build()?;
+        let rows = binder::with_all_effects_kept(planned.plan)?;
+        let plan = LogicalPlanBuilder::new(rows).project(named)?.build()?;
         Ok((plan, view.columns.iter().zip(planned.precisions).map(column).collect()))
     }
 }

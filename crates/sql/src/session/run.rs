@@ -206,6 +206,12 @@ impl Session {
     pub(super) async fn dispatch(&mut self, execution: &Execution<'_>) -> Result<Response> {
         let Execution { statement, prepared, values, bound_at, .. } = *execution;
         if !statement.command.has_plan() {
+            // A dump turns this off.
+            if let Some(error) = &statement.invalid_form
+                && self.client.variables.get("check_function_bodies")?.1 == "on"
+            {
+                return Err(SqlError::clone(error));
+            }
             // Boxed, so that the futures of the common statements stay small.
             return Box::pin(self.utility(execution)).await;
         }

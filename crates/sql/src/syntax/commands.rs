@@ -29,7 +29,8 @@ impl Reader<'_> {
             _ => None,
         };
         let parsed = Parsed::new(harmless.as_deref().unwrap_or(text), command);
-        Ok(Parsed { bytes: current_bytes().saturating_sub(bytes_before), ..parsed })
+        let invalid_form = self.tokens.invalid_form.take().map(Box::new);
+        Ok(Parsed { bytes: current_bytes().saturating_sub(bytes_before), invalid_form, ..parsed })
     }
 
     fn command(&mut self) -> Result<Command> {

@@ -29,7 +29,7 @@ use datafusion::common::ScalarValue;
 use understudy_binder::LockedTables;
 use understudy_parser::ast;
 use understudy_transaction::LockMode;
-use understudy_values::{Result, SqlType};
+use understudy_values::{Result, SqlError, SqlType};
 
 pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
@@ -62,6 +62,8 @@ pub struct Parsed {
     /// The identifiers of the whole query string that were too long. Only its first statement has
     /// them.
     pub(crate) truncated_names: Vec<String>,
+    /// The error for a form in a definition that only a dump of an earlier release may have.
+    pub(crate) invalid_form: Option<Box<SqlError>>,
     /// Present if the text was not parsed. `command` is then the shortcut's, which tells what kind
     /// of statement this is but lacks its values.
     pub(crate) shortcut: Option<Shortcut>,
@@ -80,6 +82,7 @@ impl Parsed {
             text: text.into(),
             command: Arc::new(command),
             truncated_names: Vec::new(),
+            invalid_form: None,
             bytes: 0,
             shortcut: None,
         }
@@ -124,6 +127,7 @@ impl From<Shortcut> for Parsed {
             command: shared.command.clone(),
             bytes: shared.bytes + text.len() + of_rows,
             truncated_names: Vec::new(),
+            invalid_form: None,
             shortcut: Some(shortcut),
         }
     }

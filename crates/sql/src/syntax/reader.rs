@@ -220,10 +220,12 @@ impl<'t> Reader<'t> {
         let skipped = before.chars().count() as u32;
         let read = |mut own: Reader| {
             own.tokens.is_kept = self.tokens.is_kept;
-            own.tokens.read(|parser| {
+            let query = own.tokens.read(|parser| {
                 let query = parser.parse_query()?;
                 parser.expect_token(&Token::EOF).map(|_| query)
-            })
+            });
+            self.tokens.invalid_form = own.tokens.invalid_form;
+            query
         };
         Reader::new(query)
             .and_then(read)

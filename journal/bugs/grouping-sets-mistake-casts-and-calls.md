@@ -1,0 +1,27 @@
+# Grouping sets mistook our casts, and a function's spelling, for PostgreSQL's
+
+**Found by** two independent reviews of [the fixes of keys](a-result-misses-its-key.md), by models.
+
+**How it showed.** Under `ROLLUP (id, id::bigint)`, `sum(id) OVER ()` was half of PostgreSQL's.
+`ROLLUP (f(b), public.f(b))` was two keys, which the last fix had caused, and `ROLLUP (b + 1,
+same(b) + 1)` was one. `d + s` under `ROLLUP (s, s::int)` got `0A000`.
+
+**Cause.** PostgreSQL tells keys apart by their analysed trees, with its own implicit casts and
+before it inlines a function. We compared our bound trees, with a label for the top of each as it
+was spelled, and a list of the places where our casts differ from PostgreSQL's.
+
+**Fix.** A cast of ours never matches a key. If a key is a cast, each form is resolved against
+PostgreSQL's signatures, and bound again with the casts that it would get there, from the operands
+that are already bound. An inlined body is treated alike. A key keeps the labels of the calls within
+it, and a function in SQL is labelled with its oid.
+
+Lengthening the list of exceptions was rejected. It had been done twice, and each review found more.
+
+**Test.** `tests/sql/written_keys.slt`. It had no window over a cast key and no qualified call. A
+model also generated 905 statements from about 110 forms, 16 casts and 20 pairs of keys. Before the
+fix 558 differed from PostgreSQL, 514 of them by `0A000`. Now 25 do, 22 of them by `0A000`. Of the
+other three, one has an unordered list, one an order that PostgreSQL refuses, and one names by their
+positions two results that differ only as `BETWEEN` does from its two comparisons.
+
+**Cost.** Such a form is computed as PostgreSQL computes it, as in plain `numeric`, which is slower.
+It runs once for each group.
