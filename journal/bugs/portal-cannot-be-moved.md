@@ -13,3 +13,7 @@ sought.
 
 **Cost.** None. `FETCH` and `CLOSE` still know only declared cursors. No driver that we test sends
 them for a portal.
+
+**What a review of the fix, by a model, found.** In one string, `ROLLBACK; MOVE ..` still ran the
+portal, since ended ones were closed only afterwards. And a `MOVE` in a failed block destroyed its
+portal.

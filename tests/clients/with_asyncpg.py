@@ -81,6 +81,13 @@ async def main():
             raise AssertionError("a duplicate key was accepted")
         except asyncpg.UniqueViolationError:
             assert await connection.fetchval("SELECT min(id) FROM item") == 1
+
+    # A portal is not moved once its transaction has ended.
+    await connection.transaction().start()
+    cursor = await connection.cursor("UPDATE item SET big = -1 WHERE id = 2 RETURNING id")
+    late_move = connection.execute(f"ROLLBACK; MOVE 1 {cursor._portal_name}")
+    [refusal] = await asyncio.gather(late_move, return_exceptions=True)
+    assert isinstance(refusal, asyncpg.InvalidCursorNameError)
     await connection.close()
 
     # A pool resets each connection that it takes back.

@@ -173,7 +173,9 @@ impl Connection<'_> {
 
     /// Runs `statement` if it is a `MOVE` of a portal, which is how asyncpg skips a cursor's rows.
     pub async fn move_portal(&mut self, statement: &Parsed) -> Result<bool> {
-        match statement.as_move() {
+        // An earlier statement of the same query string may have rolled back.
+        self.close_ended_portals();
+        match statement.as_move().filter(|_| self.session.status() != TransactionStatus::Failed) {
             Some((name, count))
                 if self.portals.get(name).is_some_and(|it| it.statement.columns().is_some()) =>
             {
