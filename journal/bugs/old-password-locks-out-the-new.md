@@ -17,3 +17,7 @@ queue at once, since the deadline no longer removes it.
 
 **Rejected.** A bound on the wait would let it in sooner. But at 10 s, a guesser with 2,048
 connections would get 186 verdicts a second in place of 16.
+
+**What a review of the fix, by a model, found.** A login went by its role as it was before the wait,
+which now had no bound. So it got in after a change of password, or `NOLOGIN`. One that has taken
+over 200 ms now reads its role again. The test is `a_slow_login_heeds_a_change_of_its_role`.

@@ -1,6 +1,7 @@
 //! The opening of a connection: encryption, the password, and the session.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use pgwire::messages::PgWireFrontendMessage as Message;
@@ -18,6 +19,8 @@ use crate::outbox::Outbox;
 use crate::scram::{MECHANISM, Verifier};
 use crate::{Access, Arrival, Gateway, Interruption, Result, Socket};
 
+/// A login that takes longer looks at its role again, which may have been locked meanwhile.
+const MAX_ACCOUNT_AGE: Duration = Duration::from_millis(200);
 const PROTOCOL_3_0: i32 = 3 << 16;
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 const KERBEROS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x30];
@@ -101,7 +104,8 @@ impl Newcomer<'_> {
         if gateway.access.is_some() && !self.encrypted {
             return refuse(unauthorized, "this system accepts only TLS connections");
         }
-        let account = gateway.account(user).await.map_err(Interruption::Fatal)?;
+        let (began, mut account) =
+            (Instant::now(), gateway.account(user).await.map_err(Interruption::Fatal)?);
         let verifier = account.as_ref().and_then(|account| account.verifier.as_deref());
         if gateway.access.is_some() || verifier.is_some() {
             let decoy = || {
@@ -110,7 +114,8 @@ impl Newcomer<'_> {
                     .as_ref()
                     .map_or_else(|| Verifier::decoy(&[], user), |it| it.decoy(user))
             };
-            let proof =
+            let proved = verifier.map(str::to_owned);
+            let mut proof =
                 self.authenticate(verifier.and_then(Verifier::parse).unwrap_or_else(decoy)).await?;
             let delay =
                 gateway.throttle.delay_verdict(self.arrival.address.ip(), user, proof.is_some());
@@ -119,6 +124,10 @@ impl Newcomer<'_> {
                 biased;
                 () = self.arrival.wait_for(delay) => {}
                 Err(error) = self.inbox.read_a_little() => return Err(error.into()),
+            }
+            if proof.is_some() && began.elapsed() > MAX_ACCOUNT_AGE {
+                account = gateway.account(user).await.map_err(Interruption::Fatal)?;
+                proof = proof.filter(|_| account.as_ref().is_some_and(|it| it.verifier == proved));
             }
             let Some(proof) = proof else {
                 return refuse(

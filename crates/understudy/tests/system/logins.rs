@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::access::credentials;
 use crate::roles::{denied, refused_login, url_for};
@@ -364,6 +365,30 @@ async fn a_pool_with_an_old_password_keeps_nobody_out() {
     assert_eq!(rows(&newcomer, "SELECT current_user").await, ["app"]);
     for login in pool {
         assert_eq!(login.await.unwrap(), "28P01");
+    }
+}
+
+#[tokio::test]
+async fn a_slow_login_heeds_a_change_of_its_role() {
+    let system = System::start(&["--workers=2"]);
+    let administrator = system.connect().await;
+    for (change, state) in [("PASSWORD 'new'", "28P01"), ("NOLOGIN", "28000")] {
+        rows(&administrator, "DROP USER IF EXISTS app; CREATE USER app PASSWORD 'old'").await;
+        let (client, mut relay) = tokio::io::duplex(4096);
+        let slow_network = async {
+            let mut server =
+                tokio::net::TcpStream::connect(("127.0.0.1", system.port)).await.unwrap();
+            let mut startup = [0; 4096];
+            let length = relay.read(&mut startup).await.unwrap();
+            server.write_all(&startup[..length]).await.unwrap();
+            server.peek(&mut [0]).await.unwrap();
+            rows(&administrator, &format!("ALTER USER app {change}; SELECT pg_sleep(0.3)")).await;
+            _ = tokio::io::copy_bidirectional(&mut relay, &mut server).await;
+        };
+        let config = url_for(&system, "app:old").parse::<tokio_postgres::Config>().unwrap();
+        let login = async { config.connect_raw(client, tokio_postgres::NoTls).await.err() };
+        let (refusal, ()) = tokio::join!(login, slow_network);
+        assert_eq!(refusal.expect(change).code().unwrap().code(), state);
     }
 }
 
