@@ -11,7 +11,6 @@ use futures::future::try_join_all;
 use understudy_council::CatalogChange;
 use understudy_formats::{Encoded, Format};
 use understudy_jobs::backup::{Image, NamedTable, RESTORING, Tables};
-use understudy_parser::SqlText;
 use understudy_rows::Filter;
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 use understudy_values::{Result, SqlState, SqlType};
@@ -98,13 +97,7 @@ impl Database {
         for mut relation in catalog::relations(transaction.catalog())? {
             match &mut relation.body {
                 Body::Table(table) => {
-                    table.id = transaction.create_table().await.map_err(failed)?;
-                    // Only a temporary sequence can be missing, and a default ends with it.
-                    let is_missing =
-                        |oid| transaction.catalog().peek(&catalog::relation_key(oid)).is_none();
-                    for column in &mut table.columns {
-                        column.default.take_if(|it| sequences_called(it).any(is_missing));
-                    }
+                    table.id = transaction.create_table().await.map_err(failed)?
                 }
                 Body::Sequence(sequence) => {
                     let id = self.council().allocate_ids(1).await.map_err(failed)?.start;
@@ -126,14 +119,6 @@ impl Database {
 pub(super) fn is_bookkeeping(key: &str) -> bool {
     [RESTORED, LAST_BACKUP].contains(&key)
         || [RESTORING, RESTORED_BY].iter().any(|prefix| key.starts_with(prefix))
-}
-
-/// The relations that a default names, if it calls a function of sequences.
-fn sequences_called(default: &SqlText) -> impl Iterator<Item = Oid> {
-    let is_call = |token| catalog::is_word(token, &["nextval", "currval", "setval"]);
-    let tokens = default.tokens().unwrap_or_default();
-    let named = tokens.iter().any(is_call).then(|| catalog::oid_literals(default).ok());
-    named.flatten().unwrap_or_default().into_iter().map(|(_, oid)| oid)
 }
 
 pub(super) fn named_table(relation: catalog::Relation) -> Result<NamedTable> {

@@ -5,6 +5,7 @@ use std::time::UNIX_EPOCH;
 
 use understudy_formats::{Encoded, Format};
 use understudy_jobs::backup::{Image, NamedTable, RestorePlan, Tables};
+use understudy_parser::SqlText;
 use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, CatalogEntry, Coordinator, Transaction};
@@ -14,7 +15,7 @@ use super::image::{RESTORED_BY, is_bookkeeping, named_table, tables_of};
 use super::review::{administrator, title};
 use super::{Database, TableChoice};
 use crate::access::{Object, Rights, RowSecurity};
-use crate::catalog::{self, Body, Entries, LAST_BACKUP, Relation, TableDefinition};
+use crate::catalog::{self, Body, Entries, LAST_BACKUP, Oid, Relation, TableDefinition};
 use crate::error::failed;
 use crate::sequences;
 use crate::statements::drop_relations;
@@ -54,7 +55,8 @@ impl Database {
         match choice {
             Some(choice) => self.begin_restore_of_table(image, choice).await,
             None => {
-                let made = self.begin_restore(image, Format::CURRENT).await?;
+                let mut made = self.begin_restore(image, Format::CURRENT).await?;
+                drop_defaults_of_temporary_sequences(&mut made.transaction, plan)?;
                 let mut made = self.leave_out(made.transaction, &plan.left_out).await?;
                 made.warnings.extend(later_views(plan)?);
                 Ok(made)
@@ -184,6 +186,36 @@ fn later_views(plan: &RestorePlan) -> Result<Option<String>> {
     let list = (!names.is_empty()).then(|| names.join(", "));
     Ok(list
         .map(|list| format!("these views were made after that time, so are not restored: {list}")))
+}
+
+/// The catalog's history has no temporary sequences, but it has the defaults that called them. A
+/// [reverted](revert) table is not of the catalog's time, and may lack a permanent sequence too.
+fn drop_defaults_of_temporary_sequences(
+    transaction: &mut Transaction,
+    plan: &RestorePlan,
+) -> Result<()> {
+    for mut relation in catalog::relations(transaction.catalog())? {
+        let key = catalog::relation_key(relation.oid);
+        let is_reverted = plan.former_entries.iter().any(|(reverted, _)| *reverted == key);
+        let Body::Table(table) = &mut relation.body else { continue };
+        let is_missing = |oid| transaction.catalog().peek(&catalog::relation_key(oid)).is_none();
+        let columns = table.columns.iter_mut().filter(|_| !is_reverted);
+        let dropped = columns.filter_map(|column| {
+            column.default.take_if(|default| sequences_called(default).any(is_missing))
+        });
+        if dropped.count() > 0 {
+            catalog::store(transaction, &relation);
+        }
+    }
+    Ok(())
+}
+
+/// The relations that a default names, if it calls a function of sequences.
+fn sequences_called(default: &SqlText) -> impl Iterator<Item = Oid> {
+    let is_call = |token| catalog::is_word(token, &["nextval", "currval", "setval"]);
+    let tokens = default.tokens().unwrap_or_default();
+    let named = tokens.iter().any(is_call).then(|| catalog::oid_literals(default).ok());
+    named.flatten().unwrap_or_default().into_iter().map(|(_, oid)| oid)
 }
 
 fn restored_by(command: u64) -> String {
