@@ -60,10 +60,6 @@ impl CatalogReads {
     fn keys(&self) -> impl Iterator<Item = &String> {
         self.used.0.values().chain(self.loose.0.values()).flatten()
     }
-
-    fn to_check<'r>(&'r self, key: &'r String, sources: &BTreeSet<&str>) -> &'r String {
-        self.sources.get(key).filter(|_| sources.contains(key.as_str())).unwrap_or(key)
-    }
 }
 
 /// Which changes count against a listing.
@@ -260,10 +256,23 @@ impl Catalog {
         (self.own.is_empty() && !self.committed.has_gaps()).then(|| self.committed.version())
     }
 
+    /// The key that stands for what must not have changed of an entry. One that the transaction has
+    /// changed names the old storage still, and would bring that back.
+    fn to_check<'r>(
+        &self,
+        reads: &'r CatalogReads,
+        key: &'r String,
+        sources: &BTreeSet<&str>,
+    ) -> &'r String {
+        let is_only_read = sources.contains(key.as_str()) && !self.own.contains_key(key);
+        reads.sources.get(key).filter(|_| is_only_read).unwrap_or(key)
+    }
+
     /// The keys to check. The entries of `sources` may have been given new storage.
     pub(super) fn used(&self, sources: &BTreeSet<&str>) -> Vec<String> {
         let reads = self.reads.lock();
-        reads.used.0.values().flatten().map(|key| reads.to_check(key, sources)).cloned().collect()
+        let keys = reads.used.0.values().flatten();
+        keys.map(|key| self.to_check(&reads, key, sources)).cloned().collect()
     }
 
     /// Fails if one of [those](Self::used) has changed by `upto`.
@@ -275,7 +284,8 @@ impl Catalog {
     ) -> Result<(), CouncilError> {
         let reads = self.reads.lock();
         reads.used.0.range(..upto).try_for_each(|(&read_at, keys)| {
-            council.check_catalog(keys.iter().map(|it| reads.to_check(it, sources)), read_at, upto)
+            let keys = keys.iter().map(|key| self.to_check(&reads, key, sources));
+            council.check_catalog(keys, read_at, upto)
         })
     }
 

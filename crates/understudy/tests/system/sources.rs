@@ -448,3 +448,26 @@ async fn nor_does_a_function_a_policy_or_a_name() {
         assert_eq!(refusal(&job, "COMMIT").await.0, "40001", "{pointing}");
     }
 }
+
+#[tokio::test]
+async fn a_change_to_a_sources_definition_does_not_undo_its_reload() {
+    let system = System::start(&["--workers", "2"]);
+    let (job, loader) = (system.connect().await, system.connect().await);
+    rows(&job, "SET sources_as_of_start = on").await;
+    let tables = "DROP TABLE IF EXISTS s, y; CREATE TABLE s AS SELECT 1 AS k;
+        CREATE INDEX i ON s (k); CREATE TABLE y (k int PRIMARY KEY, n int)";
+    for (before, after) in [
+        ("", ""),
+        ("SELECT count(*) FROM pg_namespace", ""),
+        // The newer row moves the snapshot.
+        ("", "SELECT n FROM y WHERE k = 1 FOR UPDATE"),
+    ] {
+        rows(&loader, tables).await;
+        rows(&job, &format!("BEGIN; ALTER INDEX i RENAME TO j; {before}; TABLE s")).await;
+        rows(&loader, "TRUNCATE s; INSERT INTO s VALUES (7); INSERT INTO y VALUES (1, 1)").await;
+        let (state, _) = refusal(&job, &format!("{after}; COMMIT")).await;
+        assert_eq!(state, "40001", "{before}, {after}");
+        rows(&job, "ROLLBACK").await;
+        assert_eq!(rows(&loader, "TABLE s").await, ["7"]);
+    }
+}
