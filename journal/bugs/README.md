@@ -142,6 +142,8 @@ issues](../../docs/known-issues.md).
 | [A query of the catalog conflicted with all DDL](listing-conflicts-with-unrelated-ddl.md) |
 | [DDL in the extended protocol was not run again after a conflict at its commit](extended-ddl-is-not-run-again.md) |
 | [A query of the catalog failed all but four of the fills that were under way](listing-spares-only-four-fills.md) |
+| [Beside queries of the catalog, the commits of many fills stalled](fills-stall-beside-listings.md) |
+| [A commit undid another's `TRUNCATE`, and lost the rows since](commit-undoes-a-truncate.md) |
 | [A backup's sequence could be behind its rows](backup-reads-counters-too-early.md) |
 | [A short sequence that cycles asked the council for every number](cycling-sequence-leases-one-number.md) |
 | [A slow council left gaps in a sequence](slow-council-leaves-gaps.md) |

@@ -25,6 +25,7 @@ use understudy_council::{CatalogChange, CatalogView, CouncilError};
 use understudy_host::{Service, probe};
 use understudy_placement::{NodeId, Timestamp, TransactionId};
 
+use super::catalog::Extent;
 use super::listings::{Query, all_hold};
 use super::registry::ActiveTransaction;
 use super::{Coordinator, Transaction};
@@ -36,6 +37,11 @@ const MAX_SPARED: usize = 4;
 const MAX_WAIT_FOR_CHANGES: Duration = Duration::from_secs(1);
 /// A holder waits no longer than this for listings to be run again.
 const MAX_WAIT_FOR_LISTINGS: Duration = Duration::from_secs(10);
+/// Nor longer than this for all its trials. The longer it waits, the more listings it meets.
+const MAX_WAIT_FOR_TRIALS: Duration = Duration::from_secs(20);
+/// Nor longer than this, if it can commit without being backdated. It does not do so at once, since
+/// a write to its source at the last moment would then fail it.
+const MAX_NEEDLESS_WAIT: Duration = Duration::from_millis(250);
 /// A gateway keeps no more listings than this, and no more bytes of them.
 const MAX_KEPT: usize = 256;
 const MAX_KEPT_BYTES: usize = 16 << 20;
@@ -115,11 +121,29 @@ impl Transaction {
     }
 
     /// Asks for its place in each listing that has it on trial. Its changes must be final, and
-    /// published.
+    /// published. If that takes too long, it can no longer be backdated.
     pub(super) async fn end_trials(&mut self) {
         let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
         // It stays so if this is cut short.
         let was_ruled_out = std::mem::replace(&mut self.backdating.is_ruled_out, true);
+        let is_needless = async {
+            sleep(MAX_NEEDLESS_WAIT).await;
+            let Ok(now) = coordinator.timestamp().await else { return false };
+            self.check_listings(Extent::Definitions, now).await.is_ok()
+                && self.check_reads(now).await.is_ok()
+        };
+        let placing = timeout(MAX_WAIT_FOR_TRIALS, coordinator.take_places(id));
+        let is_placed = tokio::select! {
+            biased;
+            placed = placing => placed == Ok(true),
+            true = is_needless => false,
+        };
+        self.backdating.is_ruled_out = was_ruled_out || !is_placed;
+    }
+}
+
+impl Coordinator {
+    async fn take_places(&self, holder: TransactionId) -> bool {
         // Listings go on taking it on trial while it waits for its places.
         for rounds_left in (0..MAX_ROUNDS_OF_TRIALS).rev() {
             let take = |active: &mut ActiveTransaction| {
@@ -127,19 +151,17 @@ impl Transaction {
                 active.trials = (rounds_left > 0 && !trials.is_empty()).then(BTreeSet::new);
                 trials
             };
-            let Some(trials) = coordinator.registry().update(id, take) else { return };
+            let Some(trials) = self.registry().update(holder, take) else { return false };
             // All holders ask the oldest first, lest each wait for a place that another is keeping.
             for (listing, gateway) in trials {
-                if !coordinator.ask_for_place(gateway, listing, id).await {
-                    return;
+                if !self.ask_for_place(gateway, listing, holder).await {
+                    return false;
                 }
             }
         }
-        self.backdating.is_ruled_out = was_ruled_out;
+        true
     }
-}
 
-impl Coordinator {
     /// Those of `holders` that cannot be backdated so as to alter a query's answer. The queries
     /// take at most `bytes`, and `committed` is the catalog at `at`.
     pub(super) async fn unnoticed(

@@ -1,6 +1,10 @@
 //! A query of the catalog conflicts with the DDL that changes its answer, and with no other.
 
+use std::time::Duration;
+
 use futures::future::join_all;
+use nix::sys::signal::Signal;
+use tokio::time::timeout;
 use tokio_postgres::Client;
 
 use crate::support::{System, connect, rows};
@@ -320,6 +324,21 @@ async fn a_listing_spares_any_number_of_copies_unless_together_they_would_change
         let told = join_all(copiers.iter().map(|copier| outcome(copier, "COMMIT"))).await;
         assert_eq!(told.iter().filter(|it| *it == "ok").count(), expected, "{told:?}");
     }
+}
+
+#[tokio::test]
+async fn a_copy_of_an_unchanged_source_does_not_wait_for_a_listing_on_a_paused_gateway() {
+    let (system, [first, far, others @ ..]) = start::<6>().await;
+    rows(&far, TABLES).await;
+    for (nth, copier) in others.iter().chain([&first]).enumerate() {
+        rows(copier, &format!("BEGIN; CREATE TABLE new{nth} AS TABLE source")).await;
+    }
+    rows(&far, "SELECT 1 FROM pg_class WHERE relname = 'absent'").await;
+    system.signal("gateway-1", Signal::SIGSTOP);
+    // A listing that does not answer is given up after 10 s.
+    let told = timeout(Duration::from_secs(9), outcome(&first, "COMMIT")).await;
+    system.signal("gateway-1", Signal::SIGCONT);
+    assert_eq!(told.as_deref(), Ok("ok"));
 }
 
 #[tokio::test]
