@@ -13,3 +13,13 @@ def test_a_fill_commits_beside_a_backup():
         feed.execute("INSERT INTO sale VALUES (1)")
         system.run("backup", "--to", system.dir / "backup")
         assert lab.outcome(job, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the child is not locked")
+def test_a_referenced_key_changes_its_type_beside_inserts_of_children():
+    with lab.System(workers=2) as system, system.connect() as job, system.connect() as feed:
+        feed.execute("CREATE TABLE p (k int PRIMARY KEY); INSERT INTO p VALUES (1)")
+        feed.execute("CREATE TABLE c (k int REFERENCES p); SET lock_timeout = 100")
+        job.execute("BEGIN; ALTER TABLE p ALTER k TYPE bigint")
+        lab.outcome(feed, "INSERT INTO c VALUES (1)")
+        assert lab.outcome(job, "COMMIT") == "COMMIT"
