@@ -27,7 +27,7 @@ A review of that fix, by a model, found three, and reading the check showed two 
 | the cursor repeated a number if | fix |
 | --- | --- |
 | it was `WITH HOLD` | It keeps its draws until a check passes at its commit, which is when PostgreSQL would draw the rest. |
-| its own transaction ran the `RESTART` | That marks the session's open queries. |
+| its own transaction ran the `RESTART` | That marks the session's open queries. A rollback to a savepoint removes the mark, which a review, by a model, found it did not at first. |
 | the sequence was set forward again | Every setting since the draw is looked up in the recent commits. One that is forgotten counts as going back. |
 | the restarting transaction drew past it before it committed | Any restart counts, since the commit stores only where the counter has got to. |
 | the sequence was new in its transaction, which then set it back | Draws from a private counter are remembered too. |

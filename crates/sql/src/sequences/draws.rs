@@ -12,7 +12,7 @@ use understudy_placement::Timestamp;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Counters, Origin, Sequence, key, successor_of};
-use crate::catalog::{self, Oid};
+use crate::catalog::{self, Entries, Oid};
 use crate::error::failed;
 
 /// A counter, and the number of one of its origins.
@@ -43,8 +43,10 @@ pub struct Draws {
     last: HashMap<Setting, Draw>,
     /// The same for each sequence whose counter is private.
     last_private: HashMap<Oid, Draw>,
-    /// The sequences that later statements of its session have reset, unknown to the council.
-    reset: HashSet<Oid>,
+    /// The sequences whose private counters later statements of its session have set back.
+    set_back: HashSet<Oid>,
+    /// Those that they have restarted, each with the counter that it had before.
+    restarted: HashMap<Oid, Oid>,
     count: u64,
     /// The count at the latest check.
     checked: u64,
@@ -104,8 +106,15 @@ impl Draws {
     }
 
     /// The open queries go on drawing from the old counter, so even their later draws count.
-    pub fn note_restart(&mut self, sequence: Oid) {
-        self.for_open_queries(|query| _ = query.reset.insert(sequence));
+    pub fn note_restart(&mut self, sequence: Oid, old_counter: Oid) {
+        self.for_open_queries(|query| _ = query.restarted.entry(sequence).or_insert(old_counter));
+    }
+
+    /// Forgets the restarts that are no longer in the transaction's `catalog`.
+    pub fn note_rollback(&mut self, catalog: &impl Entries) {
+        self.for_open_queries(|query| {
+            query.restarted.retain(|&it, old| !matches!(successor_of(*old, it, catalog), Ok(None)));
+        });
     }
 
     pub(super) fn note_private_setting(
@@ -117,7 +126,7 @@ impl Draws {
         self.change(drawer, |draws| _ = draws.last_private.remove(&sequence));
         self.for_open_queries(|query| {
             if query.last_private.get(&sequence).is_some_and(|it| it.comes_again_from(first)) {
-                query.reset.insert(sequence);
+                query.set_back.insert(sequence);
             }
         });
     }
@@ -133,7 +142,9 @@ impl Draws {
 
     fn was_reset_by_its_session(&self) -> bool {
         let mut all = self.last.values().chain(self.last_private.values());
-        all.any(|draw| self.reset.contains(&draw.sequence))
+        all.any(|it| {
+            self.set_back.contains(&it.sequence) || self.restarted.contains_key(&it.sequence)
+        })
     }
 
     /// For a plan that sets the counter itself, and must not fail for that.

@@ -512,7 +512,9 @@ impl Session {
         let saved = &open.savepoints[index];
         open.transaction.rollback_to(&saved.savepoint).await.map_err(failed)?;
         (open.has_failed, open.variables_to_keep) = (false, saved.variables_to_keep.clone());
+        let catalog = open.transaction.catalog().clone();
         self.client.variables = saved.variables.clone();
+        self.client.moments.draws.lock().note_rollback(&catalog);
         Ok(())
     }
 

@@ -64,6 +64,8 @@ async fn a_cursor_heeds_every_reset_until_its_transaction_has_committed() {
         (held, "", &*format!("{restart}; COMMIT"), true),
         (held, "", &format!("COMMIT; {back}; {restart}"), false),
         (plain, "", restart, true),
+        (plain, "", &format!("SAVEPOINT a; {restart}; {restart}; ROLLBACK TO a"), false),
+        (plain, "", &format!("{restart}; SAVEPOINT a; {restart}; ROLLBACK TO a"), true),
         (&format!("DECLARE c CURSOR FOR {drawing}"), "", restart, true),
         (plain, &format!("{back}; SELECT setval('s', 100)"), "", true),
         (plain, &format!("{restart}; {drawing}"), "", true),

@@ -102,9 +102,9 @@ pub(super) async fn restart_sequence(
             "the first value ({first}) is outside the sequence's range"
         )));
     }
-    sequence.counter = new_oid(context).await?;
+    let old_counter = std::mem::replace(&mut sequence.counter, new_oid(context).await?);
+    context.client.moments.draws.lock().note_restart(relation.oid, old_counter);
     context.services.counters().create(sequence.counter, first);
-    context.client.moments.draws.lock().note_restart(relation.oid);
     context.client.at_commit.counters.push((relation.oid, sequence.counter));
     store_relation(context, relation);
     Ok(())
