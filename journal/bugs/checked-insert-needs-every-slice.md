@@ -78,11 +78,24 @@ table. The scan in the recursive term took the last round's rows as its source o
 those outside the recursion gave `XX000`. They no longer count as a source. The test is at the end
 of `tests/sql/subqueries_in_recursion.slt`.
 
+## Thousands of values
+
+A writer listed at most 256 distribution values, and a check at most 2,000 parents. Among 3,200
+workers, two that are down hold about one value in 5,000, so larger changes often miss them. During
+an outage both lists now go as far as a filter can still pick slices, which is 10,000 combinations.
+The gateway holds every writer's list, so the writers on workers share a million values between
+them. The test is `with_two_workers_down_a_bulk_change_may_name_thousands_of_values_and_parents`.
+Its cost is a check with an `IN` list of that length, during an outage only.
+
+This moves the limit, and does not remove it. That would take a filter that names slices, in plans,
+locks and read sets alike. It was not built.
+
 ## What is left
 
 A change is still refused in these ways. Each has a case in `tests/open_bugs`.
 
-- A writer has more than 256 distribution values, or the rows name more than 2,000 parents.
+- Its distribution values, or the parents that it names, have over 10,000 combinations. Beyond 100
+  workers a writer lists fewer, and at 3,200 only 327.
 - It is a `COPY`, and other rows with its distribution values refer to parents that are down.
 - It is the first to meet the outage and cannot be run again, because it is a `COPY` or a later
   statement of its transaction. A transaction that has asked a slice for a lock cannot commit

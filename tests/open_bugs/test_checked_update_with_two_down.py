@@ -10,17 +10,17 @@ import lab
 
 
 @contextlib.contextmanager
-def stores(count=40):
+def stores():
     """A system, a connection, and the ids of the stores that worker 3 holds."""
     with lab.System() as system, system.connect() as connection:
         connection.execute("CREATE TABLE store (id int PRIMARY KEY)")
-        connection.execute(f"INSERT INTO store SELECT generate_series(1, {count})")
+        connection.execute("INSERT INTO store SELECT generate_series(1, 40)")
         connection.execute(
             "CREATE TABLE sale (id int, seller int REFERENCES store) DISTRIBUTED BY (id)"
         )
         locate = "SELECT primary_worker FROM understudy.locate('store', {})"
         is_safe = lambda id: lab.outcome(connection, locate.format(id)) == [("worker-3",)]
-        yield system, connection, list(filter(is_safe, range(1, count + 1)))
+        yield system, connection, list(filter(is_safe, range(1, 41)))
 
 
 def insert(id):
@@ -33,21 +33,16 @@ def lose_two(system, connection, id):
     connection.execute(insert(id))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_bulk_insert_has_many_distribution_values():
-    with stores(1600) as (system, connection, ids):
-        connection.execute("CREATE TABLE line (id int, n int, UNIQUE (id, n)) DISTRIBUTED BY (id)")
-        lose_two(system, connection, ids[0])
-        many = f"INSERT INTO line SELECT unnest(ARRAY{ids[:300]}), 1"
-        assert lab.outcome(connection, many) == "INSERT 0 300"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_bulk_insert_names_many_parents():
-    with stores(9000) as (system, connection, ids):
-        lose_two(system, connection, ids[0])
-        many = f"INSERT INTO sale SELECT {ids[0]}, unnest(ARRAY{ids[:2100]})"
-        assert lab.outcome(connection, many) == "INSERT 0 2100"
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SystemError)
+def test_the_distribution_values_of_a_bulk_insert_have_many_combinations():
+    with stores() as (system, connection, [id, *_]):
+        connection.execute("CREATE TABLE line (a int, b int, UNIQUE (a, b)) DISTRIBUTED BY (a, b)")
+        locate = "SELECT primary_worker FROM understudy.locate('line', {0}, {0})"
+        is_safe = lambda n: connection.execute(locate.format(n)).fetchall() == [("worker-3",)]
+        safe = list(filter(is_safe, range(800)))[:120]
+        lose_two(system, connection, id)
+        many = f"INSERT INTO line SELECT n, n FROM unnest(ARRAY{safe}) n"
+        connection.execute(many)
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.SystemError)

@@ -25,6 +25,6 @@ pub use hash::{BUCKETS, Bucket, hash_alike};
 pub use ids::*;
 pub use layout::{Layout, LayoutError, MAX_CLUSTER_SIZE, Slice, even_clusters};
 pub use map::{Map, Member, Position, Roles};
-pub use partitioning::Hashing;
+pub use partitioning::{Hashing, MAX_PRUNING_COMBINATIONS};
 pub use sites::Site;
 pub use watermark::Watermark;

@@ -18,7 +18,7 @@ use crate::{BUCKETS, Bucket, Layout, SliceId};
 
 /// Past this many combinations of distribution values, hashing each costs more than visiting every
 /// slice.
-const MAX_PRUNING_COMBINATIONS: usize = 10_000;
+pub const MAX_PRUNING_COMBINATIONS: usize = 10_000;
 
 /// How the values of a distribution key become a slice. Rows of two tables that have equal keys are
 /// sure to share a slice only if the tables' hashings are equal.

@@ -29,7 +29,8 @@ use tokio::time::{Instant, sleep};
 use understudy_council::{Client, CouncilError, Positions};
 use understudy_host::{DOWN_AFTER, Host, PING_TIMEOUT, Service};
 use understudy_placement::{
-    Hashing, MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId,
+    Hashing, MAX_PRUNING_COMBINATIONS, MapVersion, NodeId, SliceId, Statement, Timestamp,
+    TransactionId,
 };
 use understudy_rows::{Condition, Filter, TableShape, Test, Value, split_batch, value_at};
 use understudy_storage::{BulkAction, bounds_of};
@@ -52,6 +53,9 @@ const MAX_PENDING_BYTES: usize = 256 << 20;
 const MAX_PIECE_BYTES: usize = 4 << 20;
 /// Beyond these, a writer reports only the range of the values that it has written in a column.
 pub const MAX_LISTED_VALUES: usize = 256;
+/// Watched writers may list more, since the lists keep a check away from slices that are down. They
+/// share this many between them, because their gateway holds every list.
+const MAX_WATCHED_VALUES: usize = 1 << 20;
 const MAX_LISTED_VALUE_BYTES: usize = 256;
 const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
 const GRANT_CHECK_GAP: Duration = Duration::from_millis(250);
@@ -221,9 +225,13 @@ impl BulkWriter {
                 None => bounds.collect(),
                 Some(earlier) => bounds.zip(earlier).map(widest).collect(),
             });
+            let is_on_gateway = matches!(self.batch_sender.router.host.node, NodeId::Gateway(_));
+            let writers = if is_on_gateway { 1 } else { layout.worker_count() };
+            let share = if lists_values { MAX_WATCHED_VALUES / writers } else { 0 };
+            let most = share.clamp(MAX_LISTED_VALUES, MAX_PRUNING_COMBINATIONS);
             for (&position, array) in table.distribution.iter().zip(&distribution) {
                 let listed = self.listed.entry(position).or_insert(Some(BTreeSet::new()));
-                *listed = listed.take().and_then(|values| with_values_of(values, array));
+                *listed = listed.take().and_then(|values| with_values_of(values, array, most));
             }
         }
 
@@ -562,14 +570,18 @@ impl BatchSender {
 }
 
 /// Adds an array's values, unless that makes too many or one is null or long.
-fn with_values_of(mut values: BTreeSet<Value>, array: &ArrayRef) -> Option<BTreeSet<Value>> {
+fn with_values_of(
+    mut values: BTreeSet<Value>,
+    array: &ArrayRef,
+    most: usize,
+) -> Option<BTreeSet<Value>> {
     if array.null_count() > 0 {
         return None;
     }
     for run in partition(std::slice::from_ref(array)).ok()?.ranges() {
         let is_new = values.insert(value_at(array, run.start).ok()?);
         let is_long = || bytes_of(&array.slice(run.start, 1)) > MAX_LISTED_VALUE_BYTES;
-        if is_new && (values.len() > MAX_LISTED_VALUES || is_long()) {
+        if is_new && (values.len() > most || is_long()) {
             return None;
         }
     }

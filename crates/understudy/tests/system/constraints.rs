@@ -316,6 +316,40 @@ async fn with_two_workers_down_a_bulk_change_needs_only_the_parents_that_it_name
     assert_eq!(refusal(&client, &update("n % 40 + 1")).await.0, "58000");
 }
 
+#[tokio::test]
+async fn with_two_workers_down_a_bulk_change_may_name_thousands_of_values_and_parents() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    let tables = "CREATE TABLE store (id int PRIMARY KEY);
+        INSERT INTO store SELECT generate_series(1, 10000);
+        CREATE TABLE till (id int REFERENCES store, n int, UNIQUE (id, n)) DISTRIBUTED BY (id);
+        CREATE TABLE sale (id int, seller int REFERENCES store) DISTRIBUTED BY (id)";
+    rows(&client, tables).await;
+    let locate = |id| {
+        format!(
+            "SELECT {id} FROM understudy.locate('store', {id}) \
+        WHERE primary_worker = 'worker-3';"
+        )
+    };
+    let mut safe = rows(&client, &String::from_iter((1..=10_100).map(locate))).await;
+    let absent = safe.pop().unwrap();
+    safe.retain(|id| id.parse::<i32>().unwrap() <= 10_000);
+    assert!(safe.len() > 2_100 && absent.parse::<i32>().unwrap() > 10_000);
+    system.kill("worker-0");
+    system.kill("worker-1");
+
+    let (one, all) = (&safe[0], safe.join(", "));
+    let tills = |more: &str, n| format!("INSERT INTO till SELECT unnest(ARRAY[{all}{more}]), {n}");
+    rows(&client, &tills("", 1)).await;
+    assert_eq!(refusal(&client, &tills(&format!(", {one}"), 2)).await.0, "23505");
+    assert_eq!(refusal(&client, &tills(&format!(", {absent}"), 2)).await.0, "23503");
+    let sales = |more: &str| format!("INSERT INTO sale SELECT {one}, unnest(ARRAY[{all}{more}])");
+    rows(&client, &sales("")).await;
+    assert_eq!(refusal(&client, &sales(&format!(", {absent}"))).await.0, "23503");
+    let count = format!("SELECT count(*) FROM sale WHERE id = {one}");
+    assert_eq!(rows(&client, &count).await, [safe.len().to_string()]);
+}
+
 /// The child's column rounds the new key to the old one, so the cascade leaves its row as it was.
 #[tokio::test]
 async fn with_two_workers_down_a_cascade_that_changes_nothing_is_checked() {

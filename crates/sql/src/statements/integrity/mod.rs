@@ -26,7 +26,7 @@ use understudy_values::{Result, SqlError, SqlState};
 pub use referred::{note_referred, write_for_checks};
 use search::{Cascade, Children, Progress, References, all_values, first_text, run_action};
 pub use table_change::TableChange;
-use table_change::{Event, Turn, can_be_bounded, useful_bound};
+use table_change::{Event, MAX_VALUES, MAX_VALUES_IN_OUTAGE, Turn, can_be_bounded, useful_bound};
 
 use super::outage::is_outage;
 use crate::catalog::{ForeignKey, Index, Oid, Table};
@@ -253,7 +253,12 @@ pub async fn locate(context: &mut StatementContext<'_>, change: &mut TableChange
     if change.is_bulk() && context.transaction.watches_writes(table.shape.id) {
         context.next_statement().await?;
         let bound = |(at, values): (usize, _)| {
-            useful_bound(table.definition.columns[at].id, table.columns[at].sql_type, values)
+            useful_bound(
+                table.definition.columns[at].id,
+                table.columns[at].sql_type,
+                values,
+                MAX_VALUES_IN_OUTAGE,
+            )
         };
         let listed = context.transaction.take_written_values(&table.shape);
         change.written = Bounds(listed.into_iter().filter_map(bound).collect());
@@ -269,14 +274,16 @@ async fn bound_references(
     key: &ForeignKey,
     bounds: &mut Bounds,
 ) -> Result<bool> {
+    let most = if is_outage(context.services) { MAX_VALUES_IN_OUTAGE } else { MAX_VALUES };
     for &column in &key.columns {
         let sql_type = table.columns[table.definition.position_of(column)].sql_type;
         if can_be_bounded(sql_type) && bounds.0.iter().all(|bound| bound.column != column) {
-            let values = all_values(context, search::distinct(table, column, bounds)?).await?;
+            let values =
+                all_values(context, search::distinct(table, column, bounds, most)?).await?;
             if values.is_empty() {
                 return Ok(false);
             }
-            bounds.0.extend(useful_bound(column, sql_type, values));
+            bounds.0.extend(useful_bound(column, sql_type, values, most));
         }
     }
     Ok(true)

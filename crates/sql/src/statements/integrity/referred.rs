@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use understudy_transaction::BulkAction;
 use understudy_values::Result;
 
-use super::table_change::{MAX_VALUES, TableChange, can_be_bounded};
+use super::table_change::{MAX_VALUES_IN_OUTAGE, TableChange, can_be_bounded};
 use crate::bulk::BulkWrite;
 use crate::context::{Bound, StatementContext};
 use crate::expression::values_of;
@@ -53,13 +53,13 @@ pub async fn note_referred(
             .filter(value.clone().is_not_null().and(needs_check))?
             .project([value])?
             .distinct()?
-            .limit(0, Some(MAX_VALUES + 1))?;
+            .limit(0, Some(MAX_VALUES_IN_OUTAGE + 1))?;
         let query = context.optimize(distinct.build()?).await?;
         context.next_statement().await?;
         let batches: Vec<_> = context.stream(&query).await?.try_collect().await?;
         let values = batches.iter().map(|batch| values_of(batch.column(0)));
         let values = values.collect::<Result<Vec<_>>>()?.concat();
-        if values.len() <= MAX_VALUES {
+        if values.len() <= MAX_VALUES_IN_OUTAGE {
             let column = change.table.definition.columns[position].id;
             let sql_type = change.table.columns[position].sql_type;
             change.referred.push(Bound { column, sql_type, values });

@@ -15,7 +15,7 @@ use understudy_transaction::ReadsFor;
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::repeatable::run_repeatable;
-use super::table_change::{Event, MAX_VALUES, TableChange, can_be_bounded};
+use super::table_change::{Event, TableChange, can_be_bounded};
 use super::{redact_detail, write_for_checks};
 use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bound, Bounds, StatementContext};
@@ -119,8 +119,13 @@ pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Resul
 }
 
 /// Returns the values that the rows within `bounds` have in a column, or enough of them to show
-/// that there are too many for a bound.
-pub(super) fn distinct(table: &Table, column: ColumnId, bounds: &Bounds) -> Result<Statement> {
+/// that there are more than `most`.
+pub(super) fn distinct(
+    table: &Table,
+    column: ColumnId,
+    bounds: &Bounds,
+    most: usize,
+) -> Result<Statement> {
     let (mut parameters, value) = (Parameters::default(), table.column_with_id(CHILD, column));
     let mut tests = vec![build::is_not_null(value.clone())];
     for bound in bounds.within(table) {
@@ -132,7 +137,7 @@ pub(super) fn distinct(table: &Table, column: ColumnId, bounds: &Bounds) -> Resu
         select.distinct = Some(ast::Distinct::Distinct);
     }
     Ok(Statement {
-        command: limited(query, MAX_VALUES + 1),
+        command: limited(query, most + 1),
         parameters,
         table: table.oid,
         privileges: vec![(table.oid, Privileges::SELECT)],

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use understudy_placement::MAX_PRUNING_COMBINATIONS;
 use understudy_rows::TableShape;
 use understudy_rows::{ColumnId, Filter, Row, Test, Value};
 use understudy_transaction::MAX_LISTED_VALUES;
@@ -18,6 +19,8 @@ use crate::transition::{NewReferences, Transition};
 
 /// More values than this are no quicker to look for than all.
 pub(super) const MAX_VALUES: usize = 2000;
+/// While slices are down, a list is worth its cost for as long as it can keep a search from them.
+pub(super) const MAX_VALUES_IN_OUTAGE: usize = MAX_PRUNING_COMBINATIONS;
 
 pub struct TableChange {
     pub table: Arc<Table>,
@@ -328,7 +331,7 @@ impl TableChange {
             let mut values: Vec<Value> = rows.iter().map(|row| row[position].clone()).collect();
             values.sort();
             values.dedup();
-            useful_bound(column, self.table.columns[position].sql_type, values)
+            useful_bound(column, self.table.columns[position].sql_type, values, MAX_VALUES)
         };
         (!rows.is_empty()).then(|| Bounds(pairs.filter_map(bound).collect()))
     }
@@ -413,9 +416,10 @@ pub(super) fn useful_bound(
     column: ColumnId,
     sql_type: SqlType,
     values: Vec<Value>,
+    most: usize,
 ) -> Option<Bound> {
     let is_useful = can_be_bounded(sql_type)
-        && (1..=MAX_VALUES).contains(&values.len())
+        && (1..=most).contains(&values.len())
         && !values.iter().any(Value::is_null);
     is_useful.then_some(Bound { column, sql_type, values })
 }
