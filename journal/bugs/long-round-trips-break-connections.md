@@ -15,8 +15,9 @@ would pass for a slow path, and delay the way round a later partition. The test 
 takes one round trip less, and is left out if the round trips explain the timeout.
 
 **Test.** Real processes ran in network namespaces, with a relay that delayed their packets. With
-round trips of 1.6 and 2.2 s, three of four runs failed before, and none after. That needs root and
-minutes, and is not in the suite.
+round trips of 1.6 and 2.2 s, three of four runs failed before, and none after.
+`a_connection_outlasts_round_trips_of_over_two_seconds` does the same to one connection.
+`scripts/test` runs it if it is root.
 
 **Cost.** One more system call for each connection, and one more descriptor while it is slow.
 
