@@ -19,14 +19,23 @@ pub fn is_exhaustion(error: &io::Error) -> bool {
         || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
 }
 
-/// Makes an attempt again for as long as it fails by [exhaustion](is_exhaustion).
+/// Makes an attempt again for as long as it fails by [exhaustion](is_exhaustion), and says
+/// so in the log now and then.
 pub async fn outlast_exhaustion<T, Attempt: Future<Output = io::Result<T>>>(
     attempt: impl Fn() -> Attempt,
 ) -> io::Result<T> {
     const PAUSE: Duration = Duration::from_millis(50);
+    const WARNING_PERIOD: Duration = Duration::from_secs(10);
+    let mut next_warning = tokio::time::Instant::now();
     loop {
         match attempt().await {
-            Err(error) if is_exhaustion(&error) => tokio::time::sleep(PAUSE).await,
+            Err(error) if is_exhaustion(&error) => {
+                if next_warning <= tokio::time::Instant::now() {
+                    next_warning = tokio::time::Instant::now() + WARNING_PERIOD;
+                    tracing::warn!(%error, "nothing is saved here until a file can be opened");
+                }
+                tokio::time::sleep(PAUSE).await;
+            }
             outcome => return outcome,
         }
     }
