@@ -11,7 +11,8 @@
 use std::os::fd::RawFd;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
+use understudy_host::coarsely;
 
 /// As long as the keepalives of an idle connection take.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
@@ -41,7 +42,8 @@ impl Watch {
 
     async fn until_silent(&self, limit: Duration, period: Duration) {
         while self.outlast(limit, period).await.is_none() {
-            sleep(period).await;
+            // Thousands of waiting statements then share their wake-ups.
+            sleep_until(coarsely(Instant::now() + period)).await;
         }
     }
 
