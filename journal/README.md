@@ -91,6 +91,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Relays and spooling do; the next row replaces the library |
 | [Can a shuffle cost the same among many workers?](exchanges-between-machines.md) | Our own stages, whose relays pass parcels between machines undecoded | 10 million rows among 128 workers: 3.3 s of processor, against 11.9 | Yes |
 | [Where does the wide day's processor time go?](wide-day.md) | Lookups on stored blocks, and fewer probes | Three reports that join products took two fifths of the queries' time | Only the lookups' gain is measured |
+| [What does a gateway do with thousands of connections to open?](thousands-of-connections.md) | It opens them all at once, unpaced | 12 s for 3,200 nodes on one core, with pacing or without | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
 | [How do joins on `OR` or ranges, skewed joins and distinct counts scale?](joins-and-distinct-counts.md) | Indexes from the condition; spread keys; a grouping for each count | Quadratic or `53200` before | Yes |
 | [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |

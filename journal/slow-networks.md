@@ -46,7 +46,9 @@ now allows no change of leader after the first 20 s, and three elections before.
 
 ## Limits
 
-- Delays that begin suddenly have cost up to three elections before they have been measured.
+- Delays that begin suddenly have cost up to three elections before they have been measured. With
+  real round trips of 1.6 s between all three machines, which also break every connection once, the
+  first writes took 29 s and the next 11 s. None failed.
 - Real round trips [must stay below 3 s](bugs/long-round-trips-break-connections.md).
 - A request still gives up after two minutes. A change of leader takes about ten syncs in a row, so
   with syncs of over 10 s it can fail requests.

@@ -42,7 +42,7 @@ down, so it does not reproduce the prototype's `58000`.
 
 Each connection that was 250 ms late sorted all the nodes and began up to six more handshakes. That
 patch paces new connections and searches for a proxy, and with it a node is not silent until its
-first ping has had its turn. The example has not been run since.
+first ping has had its turn. [A later measurement](thousands-of-connections.md) found no such storm.
 
 One machine of 17 was also cut off, among 136 workers. That system was overloaded before the fault,
 so the run says nothing of the stall of 20 s. No answer was wrong.

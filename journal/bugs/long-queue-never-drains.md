@@ -69,7 +69,7 @@ its rest at once. So does an outage of the council.
 crowd through a failover, an outage and a deadlock, and the last catches the planted bug
 `RestThroughSearches`.
 
-**Cost.** A resting waiter may take a second to follow a primary that has fallen silent, and the
+**Cost.** A resting waiter may take a second to notice that its primary has fallen silent, and the
 blockers that an operator sees for it may be 4 s old.
 
 **What is left.** On those cores the row took only 180 to 210 updates a second behind 20 waiters,

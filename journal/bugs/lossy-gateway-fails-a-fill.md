@@ -21,3 +21,8 @@ timestamp in the first 10 s. The test still failed, at its fifth seed.
 while the gateway's machine is in quarantine. It would hold its locks meanwhile. A gateway of which
 nothing is heard cannot be told from one that is paused, for which
 `a_fill_does_not_wait_for_a_gateway_for_ever` allows only 11 s.
+
+**Why no fix is known.** In the failing runs nothing of the lossy gateway arrives for 10 s, and its
+loss begins only with the commit, so there is no earlier sign either. The fill sees exactly what it
+sees of a paused or powerless gateway. Any rule that waits for the one therefore keeps its locks for
+as long beside the other.

@@ -30,3 +30,7 @@ locks 1.5 s longer.
 
 **What is left.** Like any silent gateway, it loses the transactions that others have waited 2 s
 for. It cannot say whether it still knows them, nor answer a search for deadlocks.
+
+Workers could spare it for as long as the council hears from it. That was not built, since a
+deadlock through its transactions would then last for ever, where it now costs a retry. A fix needs
+calls that travel back over the gateway's own connections.

@@ -137,6 +137,37 @@ fn a_lossy_gateway_holds_silence_against_nobody_but_one_that_is_cut_off_does() {
     });
 }
 
+/// Among thousands of workers, some connections are opened again seconds after the first.
+#[test]
+fn a_gateway_that_was_cut_off_gives_each_worker_time_to_answer() {
+    simulate(3, 3, |system| async move {
+        spread_over_machines(&system);
+        system.world.place(GatewayId(0), MachineId(8));
+        let (_workers, host) = (pair(&system).await, system.world.boot(GatewayId(0)));
+        let gateway = Client::new(&host, system.config.clone());
+        gateway.register().await.unwrap();
+        let map = gateway.map();
+        let time_to_refusal = async || {
+            let began = Instant::now();
+            while !host.is_slice_down(&map, SliceId(0)) {
+                sleep(seconds(1) / 10).await;
+            }
+            began.elapsed()
+        };
+
+        system.world.isolate(GatewayId(0));
+        assert!(time_to_refusal().await < seconds(10));
+        system.world.heal();
+        (0..2).for_each(|worker| system.world.cut(GatewayId(0), WorkerId(worker)));
+        while host.hears_no_other_machine() {
+            host.is_slice_down(&map, SliceId(0));
+            sleep(seconds(1) / 10).await;
+        }
+        let waited = time_to_refusal().await;
+        assert!((DOWN_AFTER - seconds(1)..seconds(10)).contains(&waited), "{waited:?}");
+    });
+}
+
 #[test]
 fn a_node_knows_whether_it_may_have_been_cut_off() {
     simulate(1, 3, |system| async move {
