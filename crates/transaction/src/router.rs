@@ -34,8 +34,8 @@ const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// How often a request that is still under way looks for new routes.
 const LONG_PAUSE: Duration = Duration::from_millis(125);
 
-/// One that may be kept waiting for longer than this looks only once in each such time. Otherwise
-/// the looks of a long queue would cost more than its transactions.
+/// One that may be kept waiting for longer than this looks only once in each such time, while its
+/// worker answers pings. Otherwise the looks of a long queue would cost more than its transactions.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Both pauses grow by this for each request sent at the same time, or thousands would swamp their
@@ -134,8 +134,8 @@ impl Router {
             by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
         }
         let extra_delay = PAUSE_PER_REQUEST * requests.len() as u32;
-        let pause = if max_wait > LONGEST_PAUSE { LONGEST_PAUSE } else { LONG_PAUSE };
-        let pace = Pace { extra_delay, look_every: pause.max(extra_delay) };
+        let look_every = if max_wait > LONGEST_PAUSE { LONGEST_PAUSE } else { LONG_PAUSE };
+        let pace = Pace { extra_delay, look_every };
         let synced = requests.iter().filter(|(_, request)| request.joins_sync_group());
         let groups =
             SyncGroups::of(self.host.random() as u32, synced.map(|(&slice, _)| map.roles(slice)));
@@ -218,7 +218,7 @@ impl Router {
         route: Route,
         requests: Vec<(SliceId, &'r Request)>,
         groups: &SyncGroups,
-        Pace { extra_delay, look_every }: Pace,
+        pace: Pace,
     ) -> impl Future<Output = Vec<Progress<'r>>> + Send + use<'r> {
         let (mut reply, started) = (self.send(map, route, &requests, groups), Instant::now());
         // A read has another copy to go to. A slice with one copy may lie behind a partition.
@@ -227,17 +227,13 @@ impl Router {
         // If it is known to, a pause for every request would add up along each queue for a lock.
         let pause = if is_degraded && self.is_silent(route.to) { Duration::ZERO } else { pause };
         let retry = move |(slice, request), retry_state, first| {
-            let retrying = self.retry_until_answered(
-                slice,
-                request,
-                retry_state,
-                first,
-                (started, look_every),
-            );
+            let retrying =
+                self.retry_until_answered(slice, request, retry_state, first, (started, pace));
             Progress::Retrying(retrying.map(move |answer| (slice, answer)).boxed())
         };
         async move {
-            let Ok(answers) = timeout_at(started + pause + extra_delay, &mut reply).await else {
+            let Ok(answers) = timeout_at(started + pause + pace.extra_delay, &mut reply).await
+            else {
                 let reply = reply.map(Arc::new).shared();
                 let still_waiting = |(nth, request): (usize, _)| {
                     let first =
@@ -265,7 +261,7 @@ impl Router {
         request: &Request,
         mut retry_state: RetryState,
         first: Option<(Route, Attempt)>,
-        (started, look_every): (Instant, Duration),
+        (started, Pace { extra_delay, look_every }): (Instant, Pace),
     ) -> Result<Answer> {
         let (mut under_way, mut attempts): (BTreeSet<_>, FuturesUnordered<_>) =
             first.into_iter().unzip();
@@ -281,8 +277,8 @@ impl Router {
             }
             // A large answer that nobody awaits any longer is outside its gateway's limit on them.
             let has_failed = retry_state.was_refused || retry_state.damage.is_some();
-            let is_overdue =
-                started.elapsed() >= DOUBTFUL_AFTER || self.is_silent(map.roles(slice).acting);
+            let is_silent = self.is_silent(map.roles(slice).acting);
+            let is_overdue = started.elapsed() >= DOUBTFUL_AFTER || is_silent;
             let hedges =
                 request.is_read() && (!request.is_large_read() || has_failed || is_overdue);
             for route in self.routes(&map, slice, hedges) {
@@ -291,7 +287,8 @@ impl Router {
                     attempts.push(reply.map(move |mut answers| (route, answers.pop())).boxed());
                 }
             }
-            let mut next_look = coarsely(Instant::now() + look_every);
+            let pause = if is_silent { LONG_PAUSE } else { look_every };
+            let mut next_look = coarsely(Instant::now() + pause.max(extra_delay));
             while let Ok(Some((route, result))) = timeout_at(next_look, attempts.next()).await {
                 under_way.remove(&route);
                 if let Some(answered) = self.classify(slice, result, &mut retry_state) {
