@@ -333,7 +333,7 @@ impl Engine {
     }
 
     #[cfg(test)]
-    pub(crate) fn node(&self) -> &Node {
+    pub(crate) fn node(&self) -> &Arc<Node> {
         &self.gateway.node
     }
 

@@ -20,3 +20,4 @@ mod shop;
 mod system;
 mod table_cache;
 mod tpch;
+mod wide_plans;
