@@ -13,6 +13,10 @@ pub const MAX_FETCHED_BYTES: usize = 8 << 20;
 const FREE_MEMORY_SHARE: usize = 128;
 /// This much is allowed however little is free, so that the feed goes on.
 const ALWAYS_ALLOWED_BYTES: usize = 128 << 10;
+/// As a requester's own limit, it asks for rows of any size once the node has room for them.
+pub const AS_MEMORY_ALLOWS: usize = usize::MAX;
+/// Such rows may take this fraction of its free memory.
+const SPARE_MEMORY_SHARE: usize = 8;
 /// Every value takes room, even a null. The limits on keys and rows bound this many for each row.
 const UNCOUNTED_COLUMNS: usize = 32;
 
@@ -26,7 +30,7 @@ pub struct FetchTooLarge;
 
 /// Counts the bytes that one request has fetched.
 #[derive(Debug, Default)]
-pub struct FetchedBytes(usize);
+pub struct FetchedBytes(pub usize);
 
 impl FetchedBytes {
     /// What one row counts for.
@@ -37,10 +41,7 @@ impl FetchedBytes {
 
     /// Fails if the earlier rows have passed the limit, so a single row of any size is allowed.
     pub fn add(&mut self, row: &[Value]) -> Result<(), FetchTooLarge> {
-        if self.0 > ALWAYS_ALLOWED_BYTES
-            && (self.0 > MAX_FETCHED_BYTES
-                || self.0 > understudy_budget::free_memory_bytes() / FREE_MEMORY_SHARE)
-        {
+        if self.0 > MAX_FETCHED_BYTES || self.exceed_share(FREE_MEMORY_SHARE) {
             return Err(FetchTooLarge);
         }
         self.0 += Self::of(row);
@@ -49,6 +50,14 @@ impl FetchedBytes {
 
     /// Whether the rows so far have passed a limit of the requester's own.
     pub fn exceed(&self, max_bytes: Option<usize>) -> bool {
-        max_bytes.is_some_and(|max_bytes| self.0 > max_bytes)
+        match max_bytes {
+            Some(AS_MEMORY_ALLOWS) => self.exceed_share(SPARE_MEMORY_SHARE),
+            _ => max_bytes.is_some_and(|max_bytes| self.0 > max_bytes),
+        }
+    }
+
+    fn exceed_share(&self, of_free_memory: usize) -> bool {
+        self.0 > ALWAYS_ALLOWED_BYTES
+            && self.0 > understudy_budget::free_memory_bytes() / of_free_memory
     }
 }

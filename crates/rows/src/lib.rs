@@ -13,7 +13,7 @@ mod shape;
 mod value;
 
 pub use arrays::{ValueError, array_of, batch_of, rows_of, split_batch, value_at};
-pub use fetch_limit::{FetchTooLarge, FetchedBytes, MAX_FETCHED_BYTES};
+pub use fetch_limit::{AS_MEMORY_ALLOWS, FetchTooLarge, FetchedBytes, MAX_FETCHED_BYTES};
 pub use filter::{Condition, Filter, Test};
 pub use shape::{Column, ColumnId, ColumnType, Spread, TableId, TableShape};
 pub use value::{Float, Interval, Key, Row, Value};

@@ -132,7 +132,8 @@ pub enum Request {
 
 impl Request {
     pub fn is_large_read(&self) -> bool {
-        matches!(self, Self::Get { max_bytes: None, .. } | Self::Scan { max_bytes: None, .. })
+        matches!(self, Self::Get { max_bytes, .. } | Self::Scan { max_bytes, .. }
+            if max_bytes.is_none_or(|it| it == understudy_rows::AS_MEMORY_ALLOWS))
     }
 
     /// Whether either current copy can answer.

@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use understudy_placement::{Epoch, SliceId};
@@ -59,6 +60,26 @@ fn filling(parts: &[PartView], column: ColumnId) -> Vec<(Value, f64)> {
     rows.iter().take(MAX_FILLING).map(|&(value, rows)| (value.clone(), rows as f64 / all)).collect()
 }
 
+/// A sample has no budget, so of a long value it keeps only enough to tell it from others.
+#[derive(PartialEq, Eq, Hash)]
+enum Sampled {
+    Short(Value),
+    Long(u64),
+}
+
+impl Sampled {
+    fn of(value: Value) -> Sampled {
+        match value.heap_bytes() {
+            ..MAX_POPULAR_BYTES => Sampled::Short(value),
+            _ => Sampled::Long(BuildHasherDefault::<DefaultHasher>::new().hash_one(value)),
+        }
+    }
+
+    fn value(&self) -> Option<&Value> {
+        if let Sampled::Short(value) = self { Some(value) } else { None }
+    }
+}
+
 async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
     let mut samples = Vec::with_capacity(table.columns.len());
     for (position, column) in table.columns.iter().enumerate() {
@@ -69,27 +90,29 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
                 continue;
             };
             let rows = (0..batch.num_rows()).step_by(batch.num_rows().div_ceil(ROWS_PER_PART));
-            values.extend(rows.filter_map(|row| value_at(batch.column(0), row).ok()));
+            let found = rows.filter_map(|row| value_at(batch.column(0), row).ok());
+            values.extend(found.map(Sampled::of));
+            drop(batch);
             tokio::task::yield_now().await;
         }
         let bounds =
             parts.iter().filter_map(|part| part.bounds(column.id)).flat_map(<[&Value; 2]>::from);
-        let known = || values.iter().chain(bounds.clone()).filter(|value| !value.is_null());
+        let known = values.iter().filter_map(Sampled::value).chain(bounds);
+        let known = known.filter(|value| !value.is_null());
         let mut counts = HashMap::new();
         values.iter().for_each(|value| *counts.entry(value).or_insert(0) += 1);
         let mut counts = Vec::from_iter(counts);
         counts.sort_unstable_by_key(|&(_, count)| Reverse(count));
-        let popular = counts.iter().take(MAX_POPULAR).filter(|(value, count)| {
-            *count > 1 && understudy_host::codec::encode(value).len() <= MAX_POPULAR_BYTES
-        });
+        let repeated = counts.iter().take(MAX_POPULAR).filter(|(_, count)| *count > 1);
+        let popular = repeated.filter_map(|&(it, count)| Some((it.value()?.clone(), count)));
         samples.push(ColumnSample {
             column: column.id,
-            range: known().min().cloned().zip(known().max().cloned()),
+            range: known.clone().min().cloned().zip(known.max().cloned()),
             filling: filling(parts, column.id),
             sampled: values.len(),
             different: counts.len(),
             commonest: counts.first().map_or(0, |&(_, count)| count),
-            popular: popular.map(|&(value, count)| (value.clone(), count)).collect(),
+            popular: popular.collect(),
         });
     }
     samples

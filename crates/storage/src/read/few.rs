@@ -10,15 +10,22 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use understudy_budget::free_memory_bytes;
 use understudy_rows::{ColumnId, Filter};
 
 use super::{ScanPlan, TableView};
 use crate::column::missing_values;
 use crate::encoding::{StoredColumn, gather};
+use crate::store::Decoded;
 use crate::{Result, StorageError};
 
 /// Opening a part or a block takes about as long as testing this many rows.
 const TESTS_PER_VISIT: usize = 2048;
+
+/// The blocks that a read brings from the disk are outside any budget, and are held to its end.
+/// Past the first megabyte, they may take this fraction of the node's free memory.
+const FREE_MEMORY_SHARE: usize = 8;
+const ALWAYS_ALLOWED_BYTES: usize = 1 << 20;
 
 /// Room is made for so many at the start, since growing costs as much as filling it does.
 const USUAL_BLOCKS: usize = 32;
@@ -73,6 +80,7 @@ impl TableView {
         let mut found = Found {
             count: 0,
             blocks: 0,
+            bytes: 0,
             arrays: Vec::with_capacity(USUAL_BLOCKS * projection.len()),
             rows: Vec::with_capacity(USUAL_ROWS),
         };
@@ -100,6 +108,8 @@ struct Found {
     count: usize,
     /// How many blocks have had some.
     blocks: usize,
+    /// What `arrays` hold, if the disk may be read.
+    bytes: usize,
     /// For each of those blocks in turn, an array for each projected column.
     arrays: Vec<Arc<StoredColumn>>,
     /// For each row, the number of its block and its index there, unless rows are only counted.
@@ -134,13 +144,20 @@ impl Found {
                     continue;
                 }
                 for column in projection.iter().map(|&position| &view.shape().columns[position]) {
-                    self.arrays.push(match block.index_of(column) {
+                    let array = match block.index_of(column) {
                         Some(index) => query.column(block, index)?,
                         None => {
                             let values = missing_values(column, block.positions().len())?;
                             Arc::new(StoredColumn::plain(column.column_type, values))
                         }
-                    });
+                    };
+                    self.bytes += if query.cached_only { 0 } else { array.memory_bytes() };
+                    if self.bytes > ALWAYS_ALLOWED_BYTES
+                        && self.bytes > free_memory_bytes() / FREE_MEMORY_SHARE
+                    {
+                        return Ok(None);
+                    }
+                    self.arrays.push(array);
                 }
                 self.rows.extend(chosen.rows().iter().map(|&row| (self.blocks, row as usize)));
                 self.blocks += 1;

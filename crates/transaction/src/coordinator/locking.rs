@@ -36,7 +36,7 @@ use understudy_host::{Bug, probe};
 use understudy_placement::{MapVersion, SliceId, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
-use super::reading::{KeysBySlice, Reads, small_share};
+use super::reading::{KeysBySlice, PAUSES_FOR_ROOM_MS, Reads, small_share};
 use super::{ReadPoint, Transaction};
 use crate::protocol::{
     Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow,
@@ -175,14 +175,17 @@ impl Transaction {
         let share = small_share(keys_by_slice.slice_count());
         let mut answers = self.queue_for(table, &keys_by_slice, false, Some(share)).await;
         let lacks_rows = |(_, answer): &(_, Answer)| matches!(answer, Answer::LockedWithoutRows);
-        if answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_rows)) {
+        for earlier in 0..=PAUSES_FOR_ROOM_MS.len() {
+            if !answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_rows)) {
+                break;
+            }
             // Large rows take a turn, as those of a snapshot read do. The keys are held by now, so
             // the turn is not spent waiting for them.
             probe!("transaction: a lock call asks again for its large rows");
             drop(answers);
             let coordinator = self.coordinator.clone();
-            let _turn = coordinator.0.large_reads.acquire().await;
-            answers = Box::pin(self.queue_for(table, &keys_by_slice, false, None)).await;
+            let (_turn, max_bytes) = Box::pin(coordinator.large_read(earlier)).await;
+            answers = Box::pin(self.queue_for(table, &keys_by_slice, false, max_bytes)).await;
         }
         match answers {
             // The statement goes on, so it must not keep its place in the queues of these keys.

@@ -15,14 +15,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::try_join;
 use indexmap::IndexSet;
-use tokio::time::Instant;
+use tokio::sync::SemaphorePermit;
+use tokio::time::{Instant, sleep};
 use understudy_host::Bug;
 use understudy_placement::{Layout, SliceId, Statement, Timestamp};
-use understudy_rows::{Filter, Key, Row, TableId, TableShape};
+use understudy_rows::{AS_MEMORY_ALLOWS, Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
 use super::searches::MAX_SEARCH_TIME;
@@ -210,6 +212,8 @@ impl<'k> KeysBySlice<'k> {
 const SMALL_READ_BYTES: usize = 32 << 10;
 const MIN_BYTES_FOR_A_SLICE: usize = 2 << 10;
 pub(super) const MAX_LARGE_READS: usize = 16;
+/// A worker that has no room for a large read is asked again after each of these pauses.
+pub(super) const PAUSES_FOR_ROOM_MS: [u64; 6] = [0, 20, 40, 80, 160, 320];
 
 /// What each of so many slices may give to a small read.
 pub(super) fn small_share(slices: usize) -> usize {
@@ -217,6 +221,18 @@ pub(super) fn small_share(slices: usize) -> usize {
 }
 
 impl super::Coordinator {
+    /// Waits for the turn of a large read that has had so many already, and gives the limit to ask
+    /// with. A worker may stay full, so the last has no limit. Only two of those are in flight.
+    pub(super) async fn large_read(&self, earlier: usize) -> (SemaphorePermit<'_>, Option<usize>) {
+        let pause = PAUSES_FOR_ROOM_MS.get(earlier);
+        if let Some(&milliseconds @ 1..) = pause {
+            sleep(Duration::from_millis(milliseconds)).await;
+        }
+        let places = if pause.is_some() { 1 } else { MAX_LARGE_READS as u32 / 2 };
+        let turn = self.0.large_reads.acquire_many(places).await.expect("it is never closed");
+        (turn, pause.map(|_| AS_MEMORY_ALLOWS))
+    }
+
     /// An answer in flight is outside every budget, both at its worker and here, and nobody knows
     /// its size beforehand. So each slice is first asked for a small one. A read that proves larger
     /// asks again once it has a turn, by when it has no decision left to wait for.
@@ -235,11 +251,14 @@ impl super::Coordinator {
         allow(&mut requests, Some(share));
         let mut answers = self.router().gather(&requests).await?;
         let is_refused = |(_, answer): &(SliceId, Answer)| matches!(answer, Answer::Refused);
-        if answers.iter().any(is_refused) {
+        for earlier in 0..=PAUSES_FOR_ROOM_MS.len() {
+            if !answers.iter().any(is_refused) {
+                break;
+            }
             answers.retain(|answer| !is_refused(answer));
             answers.iter().for_each(|(slice, _)| drop(requests.remove(slice)));
-            allow(&mut requests, None);
-            let _turn = self.0.large_reads.acquire().await;
+            let (_turn, max_bytes) = Box::pin(self.large_read(earlier)).await;
+            allow(&mut requests, max_bytes);
             answers.extend(Box::pin(self.router().gather(&requests)).await?);
         }
         Ok(answers)

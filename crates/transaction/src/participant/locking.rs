@@ -183,7 +183,7 @@ impl SliceRequest<'_> {
             return Ok(StepResult::Blocked(blocked));
         }
         let sizes = found.iter().filter_map(|current| current.row.as_deref()).map(FetchedBytes::of);
-        if request.max_bytes.is_some_and(|max_bytes| sizes.sum::<usize>() > max_bytes) {
+        if FetchedBytes(sizes.sum()).exceed(request.max_bytes) {
             return Ok(StepResult::Done(Answer::LockedWithoutRows));
         }
         let forgotten = Some(since).filter(|since| *since > request.snapshot);
