@@ -144,6 +144,7 @@ issues](../../docs/known-issues.md).
 | [A query of the catalog failed all but four of the fills that were under way](listing-spares-only-four-fills.md) |
 | [A backup's sequence could be behind its rows](backup-reads-counters-too-early.md) |
 | [A short sequence that cycles asked the council for every number](cycling-sequence-leases-one-number.md) |
+| [A slow council left gaps in a sequence](slow-council-leaves-gaps.md) |
 | [A listing of the catalog was not validated](listing-not-validated.md) |
 | [A new table could be found missing by somebody who saw a later state of its source](new-table-found-missing.md) |
 | [`LOCK TABLE` and `DECLARE` were refused in a query string, and `LOCK TABLE` when read-only](lock-refused-in-a-query-string.md) |
@@ -168,6 +169,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A restored default drew from a temporary sequence](restored-default-names-a-temporary-sequence.md) |
 | [`convert` wrote values that nothing could read](convert-writes-private-bytes.md) |
 | [An upgrade in place did not say what had changed its meaning](upgrade-in-place-has-no-review.md) |
 | [A dump lost the views that group by a primary key](dump-loses-a-view-that-groups-by-a-key.md) |
@@ -178,6 +180,7 @@ issues](../../docs/known-issues.md).
 | [Bytes that an encoding lacks were loaded as control characters](encodings-are-the-webs.md) |
 | [An export that began like a byte-order mark did not load back](export-begins-like-another-file.md) |
 | [A function made with `RETURN` went by its caller's path, and lost its names in a dump](function-with-return-is-half-bound.md) |
+| [A Parquet `FLOAT` lost its cents in a `numeric` column](parquet-float-loses-cents.md) |
 | [What a Parquet file said of its values was ignored](parquet-notes-are-ignored.md) |
 | [A restore did not warn of some changed meanings](restore-misses-changed-meanings.md) |
 | [A restored table took an index's name, or none](restored-table-takes-an-index-name.md) |
@@ -208,6 +211,7 @@ issues](../../docs/known-issues.md).
 | [`MERGE` and upserts failed on a value that belonged to another arm](merge-converts-other-arms-values.md) |
 | [Columns of type `name` and `"char"` kept values of any length](name-and-char-not-cut.md) |
 | [Loading a Parquet `INTERVAL` dropped its years and months](parquet-interval-loses-months.md) |
+| [Parquet's bytes of a fixed length were loaded into a text as `\x474250`](fixed-bytes-loaded-as-hex.md) |
 | [A Parquet `UUID` was loaded into a text column as `\x550e..`](parquet-uuid-loaded-as-bytes.md) |
 | [A file that was replaced during its load was mixed with its successor](replaced-file-is-mixed.md) |
 | [`restore --table` changed a default that used the table's own sequence](restored-table-loses-its-default.md) |
@@ -228,7 +232,8 @@ issues](../../docs/known-issues.md).
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |
 | [A result missed the key of `GROUP BY` that it used](a-result-misses-its-key.md) |
 | [A list lost the order of its rows when its grouping spilled](a-spilled-list-loses-its-order.md) |
-| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (open) |
+| [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (partly open) |
+| [Grouping sets mistook our casts, and a function's spelling, for PostgreSQL's](grouping-sets-mistake-casts-and-calls.md) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
 | [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |
 | [A `RANGE` frame that ends before it starts was refused](reversed-range-is-refused.md) |
@@ -410,6 +415,8 @@ issues](../../docs/known-issues.md).
 | [An export, a long path or a grown manifest killed a gateway](exports-have-no-budget.md) |
 | [A huge `array_agg` took a gateway past its memory](huge-array-passes-the-memory.md) |
 | [Cancelled DDL and many window aggregates kept a gateway's thread for good](search-for-a-name-never-ends.md) |
+| [An `UPDATE` with many parameters froze its gateway](parameters-freeze-the-gateway.md) |
+| [A pool with an old password locked out the new one](old-password-locks-out-the-new.md) |
 | [A stranger could shut out logins, fill a log, or hold memory in handshakes](strangers-repeat-themselves.md) |
 | [A window over millions of rows took its node past its memory](window-answers-are-not-counted.md) |
 
@@ -423,7 +430,11 @@ issues](../../docs/known-issues.md).
 | [A supervisor could panic as it stopped](supervisor-panics-as-it-stops.md) |
 | [A subquery waited for all the rows of an endless recursion](a-join-waits-for-an-endless-recursion.md) |
 | [A subquery on a fixed key needed every slice](a-subquery-on-a-fixed-key-needs-every-slice.md) |
-| [`restart` passed over a setting that was edited on a spare](restart-ignores-a-spares-file.md) (open) |
+| [`restart` passed over a setting that was edited on a spare](restart-ignores-a-spares-file.md) |
+| [A former directory that was kept stopped a resize](kept-directory-stops-a-resize.md) |
+| [After an upgrade, an old file undid a replacement](upgrade-undoes-a-replacement.md) |
+| [A lack of file descriptors was reported as a crash](few-descriptors-are-misreported.md) |
+| [Three refusals that guard the data](refusals-that-guard-the-data.md) (open) |
 | [Drains that were refused failed a bulk write at once](local-batch-awaits-no-third-worker.md) |
 | [A machine that started first went back to an old replacement's addresses](old-notice-undoes-a-later-edit.md) |
 | [Some distinct counts and percentiles never got their extra pass](aggregates-miss-their-extra-pass.md) |
@@ -587,6 +598,9 @@ issues](../../docs/known-issues.md).
 | [Extra parentheses, and columns named `interval`, were refused](ordinary-spellings-are-refused.md) |
 | [Two things that are not supported were reported as mistakes](refusals-blame-the-statement.md) |
 | [`ALTER FUNCTION` and `COMMENT ON FUNCTION` needed the parameters](function-needs-its-parameters.md) |
+| [An array parameter for a text column got `XX000`](array-parameter-for-a-text.md) |
+| [asyncpg's `Cursor.forward` got `34000`](portal-cannot-be-moved.md) |
+| [Under TLS, libpq took every cancel for a failure](cancel-under-tls-seems-to-fail.md) |
 | [Some of psql's listings failed where they should have been empty](psql-listings-fail.md) |
 | [A second `replace` said that the new machine had the old addresses](replace-blames-the-new-machine.md) |
 | [A gateway whose connections all stall says that the council is down](stalled-gateway-blames-the-council.md) |

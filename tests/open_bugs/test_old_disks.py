@@ -39,13 +39,13 @@ def salvage(system, workers):
 
 
 @is_open
-def test_the_rows_from_before_a_rewrite_with_an_update_outlive_a_salvage():
+def test_the_rows_from_before_a_rewrite_with_a_deletion_outlive_a_salvage():
     workers = ["worker-0", "worker-1"]
     with lab.System(workers=2) as system:
         with undone_on(system, workers) as session:
-            session.execute("ALTER TABLE stock ALTER n TYPE bigint; UPDATE stock SET n = 1")
+            session.execute("ALTER TABLE stock ALTER n TYPE bigint; DELETE FROM stock WHERE k = 1")
         salvage(system, workers)
-        assert lab.outcome(system.connect(), "SELECT count(*) FROM stock") == [(1000,)]
+        assert lab.outcome(system.connect(), "SELECT count(*) FROM stock WHERE k > 1") == [(999,)]
 
 
 @is_open
@@ -75,3 +75,22 @@ def test_a_last_copy_serves_if_it_lacks_only_what_an_open_transaction_has_read_b
         old.rename(disk)
         system.run("start", "worker-0")
         assert lab.outcome(system.connect(), "SELECT sum(n) FROM stock") == [(0,)]
+
+
+@is_open
+def test_a_time_that_the_salvaged_copy_has_whole_can_be_restored(tmp_path):
+    workers = ["worker-0", "worker-1"]
+    with lab.System(workers=2, file_locations=tmp_path) as system:
+        system.run("backup", "--incremental", "--to", tmp_path)
+        session = system.connect()
+        session.execute("CREATE TABLE till AS SELECT 1 AS n")
+        ((time,),) = lab.outcome(session, "SELECT clock_timestamp()::text")
+        with undone_on(system, workers) as session:
+            session.execute("UPDATE stock SET n = 1")
+        salvage(system, workers)
+        system.run("backup", "--incremental", "--to", tmp_path)
+        system.connect().execute("DROP TABLE till, stock")
+        restored = system.run("restore", "--from", tmp_path, "--at", time, check=False)
+        if restored.returncode and " cover 20" not in restored.stdout:
+            pytest.fail(restored.stdout)
+        assert lab.outcome(system.connect(), "TABLE till") == [(1,)]

@@ -23,13 +23,14 @@ mod queries;
 mod reader;
 mod shape;
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use understudy_binder::LockedTables;
 use understudy_parser::ast;
 use understudy_transaction::LockMode;
-use understudy_values::{Result, SqlType};
+use understudy_values::{Result, SqlError, SqlType};
 
 pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
@@ -62,6 +63,8 @@ pub struct Parsed {
     /// The identifiers of the whole query string that were too long. Only its first statement has
     /// them.
     pub(crate) truncated_names: Vec<String>,
+    /// The error for a form in a definition that only a dump of an earlier release may have.
+    pub(crate) invalid_form: Option<Box<SqlError>>,
     /// Present if the text was not parsed. `command` is then the shortcut's, which tells what kind
     /// of statement this is but lacks its values.
     pub(crate) shortcut: Option<Shortcut>,
@@ -80,8 +83,17 @@ impl Parsed {
             text: text.into(),
             command: Arc::new(command),
             truncated_names: Vec::new(),
+            invalid_form: None,
             bytes: 0,
             shortcut: None,
+        }
+    }
+
+    /// The cursor that it moves without giving rows, and by how many.
+    pub fn as_move(&self) -> Option<(&str, NonZeroU64)> {
+        match &*self.command {
+            Command::Fetch { name, count, send: false } => Some((name, NonZeroU64::new(*count)?)),
+            _ => None,
         }
     }
 
@@ -124,6 +136,7 @@ impl From<Shortcut> for Parsed {
             command: shared.command.clone(),
             bytes: shared.bytes + text.len() + of_rows,
             truncated_names: Vec::new(),
+            invalid_form: None,
             shortcut: Some(shortcut),
         }
     }

@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IsTerminal, Write, stdin, stdout};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -29,6 +30,7 @@ use crate::topology::racks::first_few;
 
 /// How long a worker that is running is given to describe its copy, or to bring its slice back.
 const DESCRIPTION_LIMIT: Duration = Duration::from_secs(10);
+const QUIET_REFILL: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// A slice that seems to have no current copy, and what its workers have said of it.
@@ -109,7 +111,8 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
     }
     if let Some(whole_until) = reaches.iter().map(|it| it.0).min().filter(|_| left < stranded.len())
     {
-        let report = refill(system, &host, Salvage { whole_until, previous }).await;
+        let held = reaches[0].1.iter().copied().filter(|&id| is_in_all(&reaches, id)).collect();
+        let report = refill(system, &host, Salvage { whole_until, previous, held }).await;
         report.iter().for_each(|line| println!("{line}"));
     }
     if left == 0 { Ok(()) } else { Err(Error::NotSalvaged(left)) }
@@ -118,7 +121,19 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
 /// Has a gateway put back the rows of the tables that were rewritten since the copies were whole.
 async fn refill(system: &System, host: &Host, salvage: Salvage) -> Vec<String> {
     let reply = match admin::a_gateway(system, host, false).await {
-        Some(gateway) => admin::ask_while_alive(host, gateway, Request::Refill(salvage)).await,
+        Some(gateway) => {
+            let mut asking = pin!(admin::ask_while_alive(host, gateway, Request::Refill(salvage)));
+            match tokio::time::timeout(QUIET_REFILL, &mut asking).await {
+                Ok(reply) => reply,
+                Err(_) => {
+                    println!(
+                        "Putting back the rows of rewritten tables. This waits for transactions \
+                         that have locks on them: see understudy.lock_waits."
+                    );
+                    asking.await
+                }
+            }
+        }
         None => None,
     };
     let reason = match reply {
@@ -145,6 +160,10 @@ async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
 /// A timestamp up to which a copy has every commit, and the tables that are in it.
 type Reach = (Timestamp, Vec<TableId>);
 
+fn is_in_all(reaches: &[Reach], table: TableId) -> bool {
+    reaches.iter().all(|(_, tables)| tables.binary_search(&table).is_ok())
+}
+
 async fn reach_of(host: &Host, worker: WorkerId, slice: SliceId) -> Reach {
     match admin::ask(host, worker.into(), Request::Reach(slice), SILENCE_LIMIT).await {
         Some(Reply::Reach(Some(reach))) => reach,
@@ -162,8 +181,7 @@ async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<Strin
             && let Ok(table) = table_in_entry(&entry.value)
             && council.last_changed(id, now).await? > whole_until
         {
-            let is_in_all = reaches.iter().all(|(_, tables)| tables.binary_search(&id).is_ok());
-            let list = if is_in_all { &mut changed } else { &mut absent };
+            let list = if is_in_all(reaches, id) { &mut changed } else { &mut absent };
             list.push(format!("{}.{}", table.schema, table.name).escape_debug().to_string());
         }
     }
