@@ -569,7 +569,9 @@ left in doubt. No commit was lost, no answer was wrong, and nothing hung. The us
 upgrade found no difference in 117 comparisons.
 
 `beyond-memory` with seed 9701 was run once more on a release build of `5ecab4d9`, and kept P96.
-That does not show the cause to be gone, since a seed fixes no timing.
+That does not show the cause to be gone, since a seed fixes no timing. Nor does a later attempt on
+`c6043cb0`, in which two gateways ran the grouping and the join of 1.6 million rows side by side for
+five minutes, while one worker after another was killed or paused. All 77 answers were right.
 
 **P102. A system's first resize can kill most of its workers at once.** It did in five runs of nine,
 and in at least two it killed all eight. They start again within a few seconds, so requests mostly

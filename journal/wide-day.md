@@ -108,7 +108,9 @@ session. The figures are the longest waits, in seconds.
 No request failed, so neither the prototype's `58000` nor its stall of 20 s after a cut was
 reproduced. In the second run, the cut caused just its own 48 failovers. But seven slices failed
 over from healthy workers during the start and the first insert. In the first, two `UPDATE .. FROM`
-a grouped subquery changed 200,000 and 100,000 rows.
+a grouped subquery changed 200,000 and 100,000 rows. The query of such a statement has since been
+planned, though not run, for 3,200 workers and 4 billion rows. With any of 10 to a billion groups
+its join stays on the workers (`a_large_table_is_not_gathered_to_meet_the_groups_of_another`).
 
 With 200 workers on each large machine, `up` had not ended after 120 s, and the load average rose to
 about 2,000. Why was not examined. So nothing was learned about thousands of workers, and nothing

@@ -382,6 +382,7 @@ issues](../../docs/known-issues.md).
 | [A function named `"current_date"` took the place of the keyword](function-named-like-a-keyword.md) |
 | [The history of queries showed values that a view hides](history-shows-hidden-values.md) |
 | [Large rows took both copies far past their memory](large-rows-fill-workers.md) |
+| [Readers of large rows took a worker to four times its memory](readers-of-large-rows-fill-workers.md) |
 | [A restore did not notice a file that changed, and other suspects](limits-that-were-suspected.md) |
 | [A load had no budget, and went on after its statement had ended](loads-have-no-budget.md) |
 | [One transaction's locks could kill both copies](locks-are-charged-to-nobody.md) |

@@ -35,3 +35,8 @@ longer](../slow-networks.md) for heartbeats when all its peers answer late. A re
 `5ecab4d9` passed the overload of 280 workers once, beside compilers and at a load average of over
 100. So did the cases of a batch and of reports beside a flood. One run does not show that it is
 cured.
+
+**A test of behaviour.** `a_long_query_keeps_its_share_of_a_core_that_short_ones_flood` demands that
+a long query get a fifth of the processor time that a flood of short ones gets, and that none of
+those fail. The overload of hundreds of workers is still not in the suite, since it would fail with
+the machine's other load.
