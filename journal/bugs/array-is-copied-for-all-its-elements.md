@@ -19,3 +19,8 @@ make room for all of that batch's elements in each copy.
 
 **Cost.** The time is still quadratic, since each element gets its copy: 1.6 GB are copied for
 20,000 integers. Rows that carry over 500 bytes of arrays are unnested in smaller batches.
+
+**A flaw in that fix.** An array of a million elements, which had been refused at once, was now
+copied a million times, and `a_greedy_statement_is_refused` did not end. A row whose copies would
+pass 16 GiB, as those of 65,000 integers do, is therefore not divided, and gets `53200` as before.
+To answer it, the elements would have to share one array.

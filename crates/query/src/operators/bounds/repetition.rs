@@ -37,6 +37,9 @@ const FRUGAL_ARRAY_JOIN_ROWS: usize = 2;
 /// The same for a frugal hash join that gives texts.
 const FRUGAL_JOIN_ROWS: usize = 16;
 const VALUE_BYTES: usize = size_of::<u128>();
+/// The copies of one row take a time that grows as the square of its arrays' length. Past this many
+/// bytes it is not divided, and so is refused at once.
+const MAX_COPIED_BYTES: usize = 16 << 30;
 
 /// Puts a [`Metered`] node over those of `plan`'s inputs that need one. Gives the size of batch
 /// that `plan` must then be run with, if that is not the usual.
@@ -214,7 +217,7 @@ impl Copies {
             }
             RecordBatch::try_new(batch.schema(), columns)
         };
-        if longest < 2 {
+        if longest < 2 || self.bytes(batch) > MAX_COPIED_BYTES {
             return Ok(None);
         }
         Ok(Some([with_elements(0, longest / 2)?, with_elements(longest / 2, longest)?]))
