@@ -1,5 +1,9 @@
 //! No user can fill the catalog or, with temporary tables, the disks.
 
+use std::time::Duration;
+
+use nix::time::clock_getcpuclockid;
+use nix::unistd::Pid;
 use tokio_postgres::Client;
 
 use crate::support::{System, connect, refusal, rows, succeed};
@@ -19,7 +23,7 @@ async fn with_two_users(settings: &[&str]) -> (System, [Client; 2]) {
 async fn once_there_is_room(client: &Client, sql: &str) {
     while let Err(error) = client.simple_query(sql).await {
         assert_eq!(error.code().map(|state| state.code()), Some("53400"), "{error:?}");
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 
@@ -106,11 +110,13 @@ async fn another_sessions_temporary_definitions_are_not_listed() {
     assert!(rows(&bob, shown).await.is_empty());
 }
 
-/// Showing a text means parsing it, so a listing that shows none must not take as long as one that
-/// does.
+/// Showing a text means parsing it, so a listing that shows none must not take as much processor
+/// time as one that does.
 #[tokio::test]
 async fn stored_sql_is_parsed_only_for_a_query_that_shows_it() {
-    let (_system, [ann, _]) = with_two_users(&[]).await;
+    let (system, [ann, _]) = with_two_users(&[]).await;
+    let gateway = Pid::from_raw(system.node("gateway-0")["pid"].as_i64().unwrap() as i32);
+    let used = || Duration::from(clock_getcpuclockid(gateway).unwrap().now().unwrap());
     let long = format!("length(ARRAY['f'::regclass::int{}]::text)", ",1".repeat(20_000));
     rows(&ann, "CREATE TEMP SEQUENCE f").await;
     for number in 0..4 {
@@ -121,11 +127,11 @@ async fn stored_sql_is_parsed_only_for_a_query_that_shows_it() {
         rows(&ann, &objects).await;
     }
     let best_time = async |query| {
-        let mut best = std::time::Duration::MAX;
+        let mut best = Duration::MAX;
         for _ in 0..5 {
-            let began = std::time::Instant::now();
+            let before = used();
             rows(&ann, query).await;
-            best = best.min(began.elapsed());
+            best = best.min(used() - before);
         }
         best
     };

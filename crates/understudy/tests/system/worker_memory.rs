@@ -1,8 +1,11 @@
 //! What a worker keeps between statements: the summaries of segments, recent rows and locks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio_postgres::Client;
 
 use crate::memory::{list, start};
@@ -78,6 +81,33 @@ async fn large_rows_that_come_all_at_once_take_turns() {
     let check = "SELECT sum((left(v, 1)::int = k % 10)::int) FROM big";
     assert_eq!(rows(&client, check).await, ["500"]);
     system.check();
+}
+
+/// Neither a read by key, a read of a few rows nor a sample has a budget.
+#[tokio::test]
+async fn large_rows_that_are_read_all_at_once_wait_for_room() {
+    let memory = ["--set", "worker_memory=128MiB", "--set", "gateway_memory=4GiB"];
+    let system = System::start(&[&["--workers", "2"][..], &memory].concat());
+    let client = system.connect().await;
+    let table = "CREATE TABLE big (g int, k int, v bytea, PRIMARY KEY (g, k)) DISTRIBUTED BY (g)";
+    rows(&client, table).await;
+    // It cannot be compressed.
+    let mut value = vec![0u8; 8_000_000];
+    ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut value);
+    for key in 0..24i32 {
+        client.execute("INSERT INTO big VALUES (1, $1, $2)", &[&key, &value]).await.unwrap();
+    }
+    let assert_within = |after| system.assert_each_within(128, &["worker-0", "worker-1"], after);
+    assert_eq!(rows(&client, "SELECT sum(length(v)) FROM big WHERE g = 1").await, ["192000000"]);
+    assert_within("one query");
+    for locking in ["", "FOR UPDATE"] {
+        let read = async |key| {
+            let sql = format!("SELECT length(v) FROM big WHERE g = 1 AND k = {key} {locking}");
+            assert_eq!(rows(&system.connect().await, &sql).await, ["8000000"]);
+        };
+        join_all((0..24).map(read)).await;
+    }
+    assert_within("many reads by key");
 }
 
 #[tokio::test]
@@ -162,8 +192,13 @@ async fn calls_for_long_keys_wait_without_them() {
         rows(&system.connect().await, &sql).await;
     };
     let release = async {
-        let waiting = "SELECT count(*) > 0 FROM understudy.lock_waits";
-        crate::support::until(&system.connect().await, waiting, &["t"]).await;
+        let (watcher, mut have_waited) = (system.connect().await, BTreeSet::new());
+        let began = std::time::Instant::now();
+        while have_waited.len() < 100 {
+            assert!(began.elapsed().as_secs() < 300, "only {} have waited", have_waited.len());
+            have_waited.extend(rows(&watcher, "SELECT pid FROM understudy.lock_waits").await);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
         tokio::time::sleep(Duration::from_secs(4)).await;
         rows(&client, "COMMIT").await;
     };
