@@ -36,7 +36,8 @@ longer](../slow-networks.md) for heartbeats when all its peers answer late. A re
 100. So did the cases of a batch and of reports beside a flood. One run does not show that it is
 cured.
 
-**A test of behaviour.** `a_long_query_keeps_its_share_of_a_core_that_short_ones_flood` demands that
-a long query get a fifth of the processor time that a flood of short ones gets, and that none of
-those fail. The overload of hundreds of workers is still not in the suite, since it would fail with
-the machine's other load.
+**A test of behaviour failed to fail.** [It](../trials/long-query-beside-a-flood.patch) demanded
+that a long query get a fifth of the processor time of eight clients' short ones, on one core. It
+still passed with the long threads at a niceness of 18, probably because the clients did not keep
+the quick threads busy. So it is not in the suite. Nor is the overload of hundreds of workers, which
+would fail with the machine's other load.

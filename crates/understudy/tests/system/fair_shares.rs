@@ -1,34 +1,25 @@
 //! One user's heavy queries delay only that user's.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use nix::libc;
 
 use crate::roles::url_for;
 use crate::support::{System, connect, eventually, keep_to_one_core, rows, until};
 
-/// The name of each thread of the nodes in a role, and the later fields of its `stat` file.
-fn stats_of(system: &System, role: &str) -> Vec<(String, Vec<i64>)> {
-    let mut threads = Vec::new();
+/// The name and niceness of each kind of thread that the nodes in a role have.
+fn threads_of(system: &System, role: &str) -> BTreeSet<(String, i32)> {
+    let mut threads = BTreeSet::new();
     for node in system.nodes().iter().filter(|node| node["role"] == role) {
         for task in std::fs::read_dir(format!("/proc/{}/task", node["pid"])).unwrap().flatten() {
             let Ok(stat) = std::fs::read_to_string(task.path().join("stat")) else { continue };
             let (name, fields) = stat.split_once('(').unwrap().1.rsplit_once(") ").unwrap();
-            let fields = fields.split(' ').map(|field| field.parse().unwrap_or(0));
-            threads.push((name.to_owned(), fields.collect()));
+            let field = |nth| fields.split(' ').nth(nth).unwrap().parse::<i32>().unwrap();
+            assert_ne!(field(38), libc::SCHED_IDLE, "{name} can starve");
+            threads.insert((name.to_owned(), field(16)));
         }
     }
     threads
-}
-
-/// The name and niceness of each kind of thread that the nodes in a role have.
-fn threads_of(system: &System, role: &str) -> BTreeSet<(String, i32)> {
-    let niceness = |(name, fields): (String, Vec<i64>)| {
-        assert_ne!(fields[38] as i32, libc::SCHED_IDLE, "{name} can starve");
-        (name, fields[16] as i32)
-    };
-    stats_of(system, role).into_iter().map(niceness).collect()
 }
 
 /// A thread that starves while it holds a lock, even the allocator's, stops all who need that lock.
@@ -95,45 +86,6 @@ async fn with_many_workers_on_a_core_all_queries_have_one_share() {
             && (has("steady-pool") || has("heavy-pool"))
             && pools.iter().all(|(_, niceness)| (7..=least.max(7)).contains(niceness))
     });
-}
-
-/// Shares are compared in processor time, which other busy programs take from both alike.
-#[tokio::test]
-async fn a_long_query_keeps_its_share_of_a_core_that_short_ones_flood() {
-    keep_to_one_core();
-    let system = System::start(&["--workers=2"]);
-    let client = system.connect().await;
-    rows(&client, "CREATE TABLE r AS SELECT i AS n FROM generate_series(1, 20000) i").await;
-    let long = "SELECT count(*) FROM r a, r b, r c WHERE (a.n + b.n < c.n) = (c.n <= a.n + b.n)";
-    let flood = async |_| {
-        let analyst = system.connect().await;
-        loop {
-            let short = "SELECT count(*) FROM r WHERE n <= 8000 AND md5(n::text || random()) > ''";
-            assert_eq!(rows(&analyst, short).await, ["8000"]);
-        }
-    };
-    let ticks_of = |pools: &[&str]| -> i64 {
-        let threads = stats_of(&system, "worker").into_iter();
-        threads.filter(|(name, _)| pools.contains(&&**name)).map(|(_, it)| it[11] + it[12]).sum()
-    };
-    let ticks = || (ticks_of(&["quick-pool"]), ticks_of(&["heavy-pool"]));
-    let measuring = async {
-        let until = async |is_due: &dyn Fn((i64, i64)) -> bool| loop {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-            if let Some(now) = Some(ticks()).filter(|&it| is_due(it)) {
-                return now;
-            }
-        };
-        let before = until(&|(_, long)| long > 0).await;
-        let after = until(&|(short, _)| short >= before.0 + 50).await;
-        (after.0 - before.0, after.1 - before.1)
-    };
-    tokio::select! {
-        (short, long) = measuring => assert!(5 * long >= short, "{long} ticks beside {short}"),
-        () = tokio::time::sleep(Duration::from_secs(300)) => panic!("only {:?} ticks", ticks()),
-        _ = futures::future::join_all((0..8).map(flood)) => {}
-        answer = rows(&client, long) => panic!("the long query has ended with {answer:?}"),
-    }
 }
 
 #[tokio::test]
