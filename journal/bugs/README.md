@@ -234,6 +234,7 @@ issues](../../docs/known-issues.md).
 | [A list lost the order of its rows when its grouping spilled](a-spilled-list-loses-its-order.md) |
 | [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (partly open) |
 | [Grouping sets mistook our casts, and a function's spelling, for PostgreSQL's](grouping-sets-mistake-casts-and-calls.md) |
+| [`FILTER` did not keep rows from a volatile argument](filter-misses-a-volatile-argument.md) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
 | [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |
 | [A `RANGE` frame that ends before it starts was refused](reversed-range-is-refused.md) |
@@ -596,6 +597,8 @@ issues](../../docs/known-issues.md).
 | [A key of `ROLLUP` that began with a parenthesis was refused](leading-parenthesis-is-misread.md) |
 | [A join was refused if two of its keys differed only in their casts](join-keys-differ-only-in-casts.md) |
 | [Extra parentheses, and columns named `interval`, were refused](ordinary-spellings-are-refused.md) |
+| [`LIKE ANY` of a subquery, and two other spellings, were refused](three-spellings-are-refused.md) |
+| [A `WITH` query that was named twice did not protect a cast](with-query-does-not-protect-a-cast.md) (partly open) |
 | [Two things that are not supported were reported as mistakes](refusals-blame-the-statement.md) |
 | [`ALTER FUNCTION` and `COMMENT ON FUNCTION` needed the parameters](function-needs-its-parameters.md) |
 | [An array parameter for a text column got `XX000`](array-parameter-for-a-text.md) |

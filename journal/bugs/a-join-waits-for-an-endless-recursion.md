@@ -29,3 +29,9 @@ Those are commoner than the hang, so both were undone.
 
 **What an independent review of the fix, by a model, found.** A recursion that its own `LIMIT` had
 ended was run again for each outer row: over 20 s, for 8 ms. It is joined again.
+
+**A limit whose count is a subquery** did not end one either, as a later independent review, by a
+model, found. It was a test of the rows' positions. Over such a recursion the counts are now
+computed first, and given to a subplan with a plain limit. That review's other case, a correlated
+`LIMIT` over a recursion with a condition, stays open: running it for each row would slow a finite
+countdown as the undone fixes did.

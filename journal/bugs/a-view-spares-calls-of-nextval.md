@@ -31,12 +31,15 @@ function's rows now pass a sort if it has effects.
 a join or a sort of sorted rows still took a whole batch, and so used up a sequence that the reader
 did not even select. That part was undone again.
 
-**The fix of views.** They take the step, and the limit now passes those nodes too. A sort whose
-input is known to be in order becomes a plain limit. A join asks the side that it streams for one
-row at a time, and is run with batches of one row, since it would otherwise wait to fill one.
-Swapping a join's sides to stream the one that draws was rejected: the other may not fit in memory.
+**What failed the third time.** Views took the step again, and the limit was made to pass a needless
+sort, and a join, which then ran with batches of one row. An independent review, by a model, found
+that a join of 300,000 rows under a limit that it never reached went from 0.2 s to 5 s. And a lookup
+of one row by way of a join drew a number for each of the view's 3,000, where PostgreSQL draws one.
 
-**Still open.** The side that a join keeps is read whole, as it is in PostgreSQL, whose plan may
-keep the other. So is a sorted subquery that is joined, since its order is restored by a sort.
-A cursor draws a batch ahead, now also of a view whose number it does not select.
-That case is in `tests/open_bugs/test_rare_corners_of_queries.py`.
+**The fix of views.** Only the part for sorts stayed: one whose input is known to be in order
+becomes a plain limit. A view's unused calls are kept by a pass over the finished statement, where
+no join lies above the view, nor a grouping under a limit. There the count depends on no plan.
+
+**Still open.** A view that is joined draws nothing if its number is not used, and too much under a
+limit if it is. A cursor draws a batch ahead, now also of a view whose number it does not select.
+The cases are in `tests/open_bugs/test_rare_corners_of_queries.py`.

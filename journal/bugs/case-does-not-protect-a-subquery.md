@@ -39,3 +39,9 @@ subquery if it takes any of the paths to it, up to 64 of them. The cases are in
 A condition with one subquery within another's test, as `(SELECT ..) IN (SELECT ..)` has, was taken
 for unanswered, so neither it nor any later one protected anything. Its answers are now looked up
 from the inside out.
+
+**A test of an outer query's column** protected nothing, so `CASE WHEN x > 0 THEN (SELECT .. / x
+..) END` failed in a function's body or a lateral subquery. If the inner subquery can fail, the
+columns that it takes from further out now first become columns of its own outer rows, and are
+masked like those. The cases are in `protected_operands.slt`. It is not done for a volatile subquery
+or one with shared rows. It costs one more join for such a subquery, which was not measured.

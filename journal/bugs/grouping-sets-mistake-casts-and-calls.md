@@ -25,3 +25,7 @@ positions two results that differ only as `BETWEEN` does from its two comparison
 
 **Cost.** Such a form is computed as PostgreSQL computes it, as in plain `numeric`, which is slower.
 It runs once for each group.
+
+**A flaw in the fix,** found by an independent review, by a model: `upper(c::varchar)` took the key
+`c::text`, since the label of the inner cast was dropped. It is now kept. And `c::varchar` and
+`c::text` had always been one key if no other shared their column.

@@ -14,3 +14,15 @@ def test_a_limit_ends_a_correlated_recursion():
             " SELECT u.a FROM r JOIN t u ON u.a = n) SELECT n FROM r LIMIT 1) FROM t"
         )
         assert lab.outcome(client, query) == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_correlated_limit_ends_a_recursion_with_a_condition():
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE TABLE t AS SELECT 3 AS a")
+        client.execute("SET statement_timeout = '2s'")
+        query = (
+            "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0)"
+            " SELECT (SELECT n FROM r WHERE n > a LIMIT 1) FROM t"
+        )
+        assert lab.outcome(client, query) == [(4,)]

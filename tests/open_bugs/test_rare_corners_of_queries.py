@@ -19,10 +19,10 @@ def test_a_key_that_calls_a_function_is_matched_with_its_body(client):
     assert lab.outcome(client, query) == [(3,), (3,)]
 
 
-def test_a_with_query_that_is_named_twice_protects_a_cast(client):
+def test_a_with_query_that_is_named_twice_protects_a_cast_in_a_derived_table(client):
     client.execute("CREATE TABLE code (n, c) AS VALUES (1, '1'), (99, 'x')")
     query = """WITH w AS (SELECT c FROM code JOIN t USING (n))
-        SELECT count(*) FROM w a, w b WHERE a.c::int = 1"""
+        SELECT count(*) FROM (SELECT c::int i FROM w) a, w b WHERE a.i = 1"""
     assert lab.outcome(client, query) == [(1,)]
 
 
@@ -47,8 +47,16 @@ def test_a_list_beside_a_distinct_count_over_a_sorted_subquery_spills():
         assert lab.outcome(client, query) == [(400, 400)] * 1000
 
 
-def test_a_cursor_draws_a_number_for_just_the_rows_that_are_fetched(client):
+@pytest.mark.parametrize(
+    ("statements", "draws"),
+    [
+        ("BEGIN; DECLARE c CURSOR FOR SELECT z FROM numbered; FETCH 2 FROM c; COMMIT", 2),
+        ("SELECT count(*) FROM numbered JOIN t USING (n)", 20),
+        ("SELECT z FROM numbered WHERE z > (SELECT min(n) FROM t) LIMIT 2", 3),
+    ],
+)
+def test_a_number_is_drawn_for_just_the_rows_that_are_read(client, statements, draws):
     client.execute("DROP SEQUENCE IF EXISTS ticket CASCADE; CREATE SEQUENCE ticket")
     client.execute("CREATE VIEW numbered AS SELECT n, nextval('ticket') z FROM t ORDER BY n")
-    client.execute("BEGIN; DECLARE c CURSOR FOR SELECT z FROM numbered; FETCH 2 FROM c; COMMIT")
-    assert lab.outcome(client, "SELECT nextval('ticket')") == [(3,)]
+    client.execute(statements)
+    assert lab.outcome(client, "SELECT nextval('ticket')") == [(draws + 1,)]

@@ -17,12 +17,9 @@ def client():
 @pytest.mark.parametrize(
     "statement",
     [
-        "INSERT INTO t TABLE t LIMIT 0 RETURNING a",
-        "SELECT a FROM t ORDER BY a FETCH FIRST (1 + 0) ROW WITH TIES",
         "SELECT j.a FROM t JOIN t u USING (a) AS j",
         "SELECT 1 FROM t JOIN t u JOIN t v ON true ON true NATURAL JOIN (SELECT 1 AS b) w",
         "SELECT a end FROM t",
-        "SELECT 'a' LIKE ANY ((SELECT 'a'))",
         "SELECT count(*) OVER (ORDER BY a::real RANGE BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t",
     ],
 )

@@ -5,7 +5,11 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use crate::ast::{LimitClause, Query, SetExpr, VisitorMut};
+use crate::ast::{Expr, LimitClause, Query, SetExpr, Value, VisitorMut};
+
+/// Stands for the count of a `FETCH`, which has been respelled as a `LIMIT` before it. No statement
+/// can spell it.
+pub const COUNT_OF_LIMIT: &str = "count of limit";
 
 pub struct Repair;
 
@@ -14,6 +18,7 @@ impl VisitorMut for Repair {
 
     /// Moves the clauses through one pair of parentheses, if a limit or an offset lies within.
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        restore_count(query);
         if within(query).any(|it| it.limit_clause.is_some() || it.fetch.is_some())
             && repeated(query).is_none()
             && let SetExpr::Query(inner) = &mut *query.body
@@ -32,6 +37,17 @@ impl VisitorMut for Repair {
             }
         }
         ControlFlow::Continue(())
+    }
+}
+
+fn restore_count(query: &mut Query) {
+    let mark = Value::Placeholder(COUNT_OF_LIMIT.into());
+    let is_mark = |count: &&mut Expr| matches!(count, Expr::Value(it) if it.value == mark);
+    if let Some(count) = query.fetch.as_mut().and_then(|it| it.quantity.as_mut()).filter(is_mark)
+        && let Some(LimitClause::LimitOffset { limit, .. }) = &mut query.limit_clause
+        && let Some(written) = limit.take()
+    {
+        *count = written;
     }
 }
 

@@ -18,7 +18,7 @@ const STACK_BYTES_PER_TOKEN: usize = 4 << 10;
 const QUOTED_CHARACTERS: usize = 30;
 
 /// Words that come together, and the feature that they spell.
-const SPELLINGS: [(&str, &str); 16] = [
+const SPELLINGS: [(&str, &str); 15] = [
     ("between symmetric", "BETWEEN SYMMETRIC"),
     ("using <", "ORDER BY .. USING"),
     ("using >", "ORDER BY .. USING"),
@@ -32,7 +32,6 @@ const SPELLINGS: [(&str, &str); 16] = [
     ("breadth first", "SEARCH in WITH"),
     (") cycle", "CYCLE in WITH"),
     ("is document", "IS DOCUMENT"),
-    ("first (", "an expression as the count of FETCH .. WITH TIES"),
     ("xmlelement (", "XML"),
     ("xmlparse (", "XML"),
 ];

@@ -79,8 +79,17 @@ pub fn is_table_with_clauses(tokens: &[TokenWithSpan], at: usize) -> bool {
     };
     let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |token| &token.token);
     let before = token(at.wrapping_sub(1));
+    // The target's name has up to three parts.
+    let follows_target = || {
+        [3, 5, 7].map(|back| at.wrapping_sub(back)).iter().any(|&start| {
+            [start, start.wrapping_add(1)].map(|it| keyword(token(it)))
+                == [Some(Keyword::INSERT), Some(Keyword::INTO)]
+                && (start + 3..at).step_by(2).all(|it| *token(it) == Token::Period)
+        })
+    };
     if keyword(token(at)) != Some(TABLE)
-        || !(matches!(before, Token::EOF | Token::SemiColon | Token::RParen)
+        || !(follows_target()
+            || matches!(before, Token::EOF | Token::SemiColon | Token::RParen)
             || matches!(keyword(before), Some(ANALYZE | AS | EXPLAIN | FOR | VERBOSE)))
     {
         return false;
@@ -387,18 +396,22 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                 if word_before(start, 2) == Some(FETCH)
                     && matches!(word_before(start, 1), Some(FIRST | NEXT))
                     && matches!(keyword(token(at + 1)), Some(ROW | ROWS))
-                    && keyword(token(at + 2)) == Some(ONLY)
+                    && matches!(keyword(token(at + 2)), Some(ONLY | WITH))
                 {
                     additions.push((start - 2, Token::make_keyword("LIMIT")));
-                    dropped.extend([start - 2, start - 1, at + 1, at + 2]);
+                    dropped.extend([start - 2, start - 1]);
+                    if keyword(token(at + 2)) == Some(ONLY) {
+                        dropped.extend([at + 1, at + 2]);
+                    } else {
+                        let count = Token::Placeholder(super::clauses::COUNT_OF_LIMIT.to_owned());
+                        let words = ["FETCH", "FIRST"].map(Token::make_keyword);
+                        additions.extend(words.into_iter().chain([count]).map(|it| (at + 1, it)));
+                    }
                 }
-                // These two take only a bare constant.
-                let counts_ties = word_before(start, 2) == Some(FETCH)
-                    && keyword(token(at + 3)) == Some(Keyword::TIES)
-                    && matches!(token(start + 1), Token::Number(..) | Token::Placeholder(_));
+                // `ESCAPE` takes only a bare constant.
                 let is_escape = word_before(start, 1) == Some(Keyword::ESCAPE)
                     && [start.wrapping_sub(2), start + 1].iter().all(|&it| is_string(token(it)));
-                if at == start + 2 && (counts_ties || is_escape) {
+                if at == start + 2 && is_escape {
                     dropped.extend([start, at]);
                 }
                 // Only a table's row has fields, so `(t).*` is `t.*`.
@@ -421,7 +434,13 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                     && (matches!(keyword(token(innermost + 1)), Some(SELECT | WITH))
                         || opens_unusual_query(|ahead| token(innermost + ahead)))
                     && !opens_unusual_query(|ahead| token(start - 1 + ahead));
+                // The `ALL` is taken for a function, whose argument needs parentheses of its own.
+                let is_all_patterns = word_before(start, 1) == Some(ALL)
+                    && matches!(word_before(start, 2), Some(LIKE | ILIKE))
+                    && (matches!(keyword(token(start + 1)), Some(SELECT | WITH))
+                        || opens_unusual_query(|ahead| token(start + ahead)));
                 if is_first_item
+                    || is_all_patterns
                     || (is_quantified && opens_unusual_query(|ahead| token(start + ahead)))
                 {
                     additions

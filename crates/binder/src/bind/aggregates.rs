@@ -285,7 +285,7 @@ impl Binder<'_> {
                 }
                 _ => None,
             };
-            match function.within_group.as_slice() {
+            let total = match function.within_group.as_slice() {
                 [] if let Some(padded) = padded => {
                     binder.total_of_padded(name, padded, &gathering).map(Some)
                 }
@@ -293,10 +293,15 @@ impl Binder<'_> {
                     binder.json_aggregate(name, &arguments, starts_with_record, &gathering)
                 }
                 [] => binder.aggregate(name, &arguments, &gathering),
-                [order] => binder.ordered_set(name, &arguments, order, gathering),
+                [order] => binder.ordered_set(name, &arguments, order, gathering.clone()),
                 _ => Ok(None),
-            }?
-            .ok_or_else(|| no_function(name, &arguments))
+            }?;
+            if let Some(filter) = &gathering.filter {
+                let direct = arguments.iter().filter(|_| !function.within_group.is_empty());
+                let spared = Vec::from_iter(direct.map(|it| &it.expr).chain([filter]));
+                binder.guard_operands(&spared, |value| only_if(filter, value));
+            }
+            total.ok_or_else(|| no_function(name, &arguments))
         })
     }
 

@@ -226,6 +226,9 @@ impl Binder<'_> {
         if lefts.len() != rights.len() || lefts.is_empty() {
             return Err(SqlError::syntax("unequal number of entries in row expressions"));
         }
+        if lefts.len() > 1 && Matching::of_operator(operator).is_some() {
+            return Err(SqlError::unsupported("matching a row with patterns"));
+        }
         let mut pairs = lefts.into_iter().zip(rights);
         let strict = match operator {
             Operator::Lt | Operator::LtEq => Operator::Lt,
@@ -254,6 +257,9 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         understudy_values::checkpoint()?;
         let (left, right) = (self.refreshed(left), self.refreshed(right));
+        if let Some((matching, negated)) = Matching::of_operator(operator) {
+            return Ok(negated_if(negated, self.match_values(left, matching, right, None)?).expr);
+        }
         let (left, right) = match (left.sql_type, right.sql_type) {
             (SqlType::Unknown, SqlType::Unknown) => (self.known(left)?, self.known(right)?),
             (SqlType::Unknown, other) => (self.coerce(left, compared_as(other))?, right),
@@ -456,10 +462,11 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let symbol = written.to_string();
         let Some(operator) = operator(&symbol) else {
-            if matches!(right, ast::Expr::Subquery(_)) {
-                return Err(SqlError::unsupported(format!(
-                    "{symbol} with ANY or ALL of a subquery"
-                )));
+            if let ast::Expr::Subquery(query) = unparenthesized(right) {
+                let unknown = || format!("{symbol} with ANY or ALL of a subquery");
+                let operator = Matching::operator(&symbol, all);
+                let operator = operator.ok_or_else(|| SqlError::unsupported(unknown()))?;
+                return Ok(negated_if(all, self.any_row(left, operator, query)?));
             }
             let (value, patterns) = (self.bind(left)?, self.bind(right)?);
             let patterns = literal_elements(&self.coerce(patterns, SqlType::TEXT_ARRAY)?)?;

@@ -426,7 +426,29 @@ pub enum Matching {
     RegexInAnyCase,
 }
 
+/// DataFusion's name for each, and for its negation. They only stand for it within the binder.
+const MATCHING_OPERATORS: [(Matching, [Operator; 2]); 4] = [
+    (Matching::Like, [Operator::LikeMatch, Operator::NotLikeMatch]),
+    (Matching::LikeInAnyCase, [Operator::ILikeMatch, Operator::NotILikeMatch]),
+    (Matching::Regex, [Operator::RegexMatch, Operator::RegexNotMatch]),
+    (Matching::RegexInAnyCase, [Operator::RegexIMatch, Operator::RegexNotIMatch]),
+];
+
 impl Matching {
+    /// The operator for a symbol such as `!~~`, or its `opposite`.
+    pub fn operator(symbol: &str, opposite: bool) -> Option<Operator> {
+        let matching = Matching::of_symbol(symbol.trim_start_matches('!'))?;
+        let (_, operators) = MATCHING_OPERATORS.iter().find(|it| it.0 == matching)?;
+        Some(operators[usize::from(symbol.starts_with('!') != opposite)])
+    }
+
+    /// Also says whether it is negated.
+    pub fn of_operator(operator: Operator) -> Option<(Matching, bool)> {
+        let (matching, [plain, _]) =
+            MATCHING_OPERATORS.iter().find(|it| it.1.contains(&operator))?;
+        Some((*matching, operator != *plain))
+    }
+
     pub fn of_symbol(symbol: &str) -> Option<Matching> {
         match symbol {
             "~~" => Some(Matching::Like),

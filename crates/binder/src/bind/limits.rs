@@ -3,20 +3,22 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use datafusion::functions::core::least;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SortExpr, cast, lit};
 use understudy_functions::{call, evaluate, has_effect};
 use understudy_parser::ast;
 use understudy_rewrite::markers::{has_subquery, is_kept_order};
-use understudy_rewrite::{Barrier, nodes};
+use understudy_rewrite::{Apply, Barrier, Runs, Subplan, nodes};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::Binder;
 use super::casts::Coercion;
-use super::decorrelate::order_of;
+use super::decorrelate::{correlated, localized, order_of};
 use super::from::kept_if_volatile;
 use super::query::{Output, refuse, sorted};
 use super::row_order::is_tie_breaker;
 use super::scope::{Clause, Scope};
+use super::subplans::has_endless_recursion;
 use super::volatility::{fence, has_effects, with_effects_kept};
 
 /// More rows than any query has. The optimizer adds limits and offsets up, and would overflow.
@@ -152,6 +154,10 @@ impl Binder<'_> {
             given.map_or(lit(otherwise), checked)
         };
         let (skip, fetch) = (count(skip, "OFFSET", 0), count(fetch, "LIMIT", i64::MAX));
+        let is_apart = self.scopes.iter().all(|scope| scope.columns.is_empty());
+        if is_apart && !with_ties && order.is_empty() && has_endless_recursion(&input, true) {
+            return self.limit_as_subplan(input, [skip, fetch]);
+        }
         let (mut plan, position) = self.numbered(input, Vec::new(), order.clone())?;
         let mut place = position.clone();
         if with_ties {
@@ -169,6 +175,20 @@ impl Binder<'_> {
             binder.restrict(plan, nodes::all(tests.into()))
         })?;
         sorted(kept, order)
+    }
+
+    /// Computes the numbers first, and then runs a plain limit with them. Unlike a test of the
+    /// rows' positions, that stops its input.
+    fn limit_as_subplan(&mut self, input: LogicalPlan, counts: [Expr; 2]) -> Result<LogicalPlan> {
+        let mut counts = counts.map(|count| least().call(vec![count, lit(MAX_ROWS)]));
+        let mut row = self.join_subqueries(nodes::one_row(), &mut counts)?;
+        for count in &mut counts {
+            *count = correlated(self.add_column(&mut row, count.clone())?, row.schema())?;
+        }
+        let ([skip, fetch], columns) = (counts, nodes::columns_of(&input));
+        let call = Subplan::call(limited(input, Some(skip), Some(fetch)), Runs::EachTime, &[])?;
+        let call = localized(call, row.schema())?;
+        nodes::project(Apply::over(row, call, false)?, columns)
     }
 
     fn row_count(

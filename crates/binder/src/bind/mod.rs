@@ -174,6 +174,8 @@ pub struct Binder<'a> {
     /// The queries that enclose what is being bound, outermost first.
     scopes: Vec<Scope>,
     common_tables: Vec<common_tables::CommonTable>,
+    /// The columns of each mention of one that is [named twice](Binder::with_fences).
+    fenced_tables: Vec<datafusion::common::DFSchemaRef>,
     /// The calls of functions written in SQL that enclose it, outermost first.
     calls: Vec<sql_functions::Call>,
     /// Bound, and waiting for the plan that they will be joined to.
@@ -231,6 +233,7 @@ impl<'a> Binder<'a> {
             pause: Duration::ZERO,
             scopes: Vec::new(),
             common_tables: Vec::new(),
+            fenced_tables: Vec::new(),
             calls: Vec::new(),
             subqueries: Vec::new(),
             row_counts: Vec::new(),
@@ -290,6 +293,11 @@ impl<'a> Binder<'a> {
         self.query_into(query, &[])
     }
 
+    /// The same for a view, of whose reader nothing is known yet.
+    pub fn view_query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
+        self.results_into(query, &[])
+    }
+
     /// The names of the fields of table sources that the query uses, whether or not its plan would
     /// need them, and whether all of the query could be bound. As in PostgreSQL, a whole row uses
     /// no column in particular.
@@ -329,6 +337,15 @@ impl<'a> Binder<'a> {
     /// that has a target is cast to it as by [`assignment_cast`], and literals and parameters there
     /// (in every row of `VALUES`) take its type. Columns beyond `targets` are left alone.
     pub fn query_into(
+        &mut self,
+        query: &ast::Query,
+        targets: &[Option<ResultColumn>],
+    ) -> Result<BoundQuery> {
+        let bound = self.results_into(query, targets)?;
+        Ok(BoundQuery { plan: volatility::with_effects_of_views(bound.plan)?, ..bound })
+    }
+
+    fn results_into(
         &mut self,
         query: &ast::Query,
         targets: &[Option<ResultColumn>],

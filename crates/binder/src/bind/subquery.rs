@@ -36,7 +36,8 @@ use super::constants::{lone_expression, looks_constant};
 use super::decorrelate::{correlated, is_correlated, localized};
 use super::grouping::{not_grouped, representative};
 use super::guards::{
-    guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by, without_failures,
+    far_references, guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by,
+    without_failures,
 };
 use super::query::{Output, Rows};
 use super::scope::Clause;
@@ -287,6 +288,7 @@ impl Binder<'_> {
 
     /// Keeps the rows for which `condition` is true. Tests without subqueries come first.
     pub(super) fn restrict(&mut self, plan: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+        let plan = self.with_fences(plan, &condition)?;
         let plan = super::narrowing::with_narrow_domains(plan, &condition)?;
         if !has_subquery(&condition) {
             return nodes::filter(plan, vec![condition]);
@@ -390,7 +392,9 @@ impl Binder<'_> {
                     {
                         self.as_subplan(&part, &plan)?
                     } else {
-                        self.answer(&mut plan, &part, guard_of_any(&paths[&number], &answers)?)?
+                        let far = far_references(&self.subqueries[number].plan, plan.schema());
+                        let guard = guard_of_any(&paths[&number], &answers, !far.is_empty())?;
+                        self.answer(&mut plan, &part, guard)?
                     }
                 }
             };
@@ -475,8 +479,8 @@ impl Binder<'_> {
                 harmless.extend(without_failures(test, side.schema())?.map(|test| (test, needs)));
             }
             let later = harmless.iter().map(|(test, needs)| (test, *needs));
-            let guard =
-                guard(&Vec::from_iter(first.iter().chain(next).copied().chain(later)), &[])?;
+            let path = Vec::from_iter(first.iter().chain(next).copied().chain(later));
+            let guard = guard(&path, &[], false)?;
             let is_guarded = guard.is_some();
             let mut answer = [match guard {
                 Some(guard) => nodes::case(vec![(guard, marked.clone())], lit(ScalarValue::Null)),

@@ -25,6 +25,7 @@ use understudy_functions::{
     self as functions, has_effect, is_large, is_volatile_call, variable, with_value,
 };
 use understudy_parser::ast;
+use understudy_rewrite::Barrier;
 use understudy_rewrite::nodes::{self, keeping, text};
 use understudy_rewrite::repeatability::{Positions, used_columns};
 use understudy_values::Result;
@@ -142,6 +143,42 @@ pub fn with_steps_kept<'e>(
     let column = |&at: &usize| Expr::from(plan.schema().qualified_field(at));
     let always_true = used.intersection(&unkept).map(column).map(keeping).collect();
     nodes::filter(plan, always_true)
+}
+
+/// A statement's plan, in which the views compute even their unused results that have effects.
+///
+/// A view beneath a join is left alone. PostgreSQL may read only a few of its rows where we read
+/// them all, and calls for those could use up a sequence. The same goes for groups under a limit.
+pub fn with_effects_of_views(plan: LogicalPlan) -> Result<LogicalPlan> {
+    #[recursive::recursive]
+    fn within(plan: LogicalPlan, is_limited: bool) -> Result<LogicalPlan> {
+        use LogicalPlan::{
+            Aggregate, Filter, Limit, Projection, Sort, SubqueryAlias, Union, Window,
+        };
+        let is_limited = match &plan {
+            Limit(_) => true,
+            Aggregate(it) if it.group_expr.is_empty() || !is_limited => false,
+            Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Union(_) | Window(_) => {
+                is_limited
+            }
+            _ if Barrier::of(&plan).is_some() => is_limited,
+            _ => return Ok(plan),
+        };
+        let plan =
+            plan.map_children(|input| Ok(Transformed::yes(within(input, is_limited)?)))?.data;
+        let joins_calls = |node: &LogicalPlan| {
+            Ok(matches!(node, LogicalPlan::Join(_)) && nodes::plan_contains(node, has_effect))
+        };
+        if !matches!(plan, SubqueryAlias(_)) || plan.exists(joins_calls)? {
+            return Ok(plan);
+        }
+        let columns = nodes::columns_of(&plan);
+        with_steps_kept(plan, &columns)
+    }
+    let is_drawing_view = |node: &LogicalPlan| {
+        Ok(matches!(node, LogicalPlan::SubqueryAlias(_)) && nodes::plan_contains(node, has_effect))
+    };
+    if plan.exists(is_drawing_view)? { within(plan, false) } else { Ok(plan) }
 }
 
 /// The columns whose effects would be lost if nobody used them.
@@ -316,6 +353,16 @@ impl Binder<'_> {
             marked.push(Operand { mark, value, data_type });
         }
         operand
+    }
+
+    /// Puts the form's marked operands under a `guard`, which they keep even if they are computed
+    /// apart from the form. Those within the `spared` expressions are left alone.
+    pub(super) fn guard_operands(&mut self, spared: &[&Expr], guard: impl Fn(Expr) -> Expr) {
+        for operand in self.operands.iter_mut().flat_map(|it| &mut it.marked) {
+            if spared.iter().all(|expr| count_copies(expr, &operand.mark) == 0) {
+                operand.value = guard(std::mem::take(&mut operand.value));
+            }
+        }
     }
 
     pub(super) fn each_repeated(&mut self, operands: Vec<Typed>) -> Vec<Typed> {

@@ -65,7 +65,8 @@ impl WrittenKeys {
         // A name may be that of a column as well as of a result.
         let keys = written_keys(items)?;
         for key in keys.iter().flat_map(|key| [Some(key), named_result(key, select)]).flatten() {
-            let (own, mut has_subquery) = ((spelling_of(key), calls_in(key)), false);
+            let (own, mut has_subquery) =
+                ((spelling_of(key), calls_in(key), cast_type(key)), false);
             found.implicit_casts.targets.extend(cast_type(key));
             let _ = ast::visit_expressions(key, |part| {
                 use ast::Expr::{CompoundIdentifier, Exists, Identifier, InSubquery, Subquery};
@@ -187,15 +188,23 @@ pub fn without_labels(expr: &Expr) -> Result<Expr> {
     })
 }
 
-/// The form in which an expression is a key: with no labels but its own, and those of its calls.
+/// The form in which an expression is a key: with no labels but its own, those of its calls, and
+/// that of a cast which it casts again.
 pub fn as_key(expr: &Expr) -> Result<Expr> {
-    let (value, label) = split_label(expr).unwrap_or((expr, &[]));
-    let inner = nodes::replace(value.clone(), |part| match split_label(part) {
+    let is_cast = |it: &Expr| spelling_in_label(it) == Some(CAST);
+    Ok(match split_label(expr) {
+        Some((value, label)) if is_cast(expr) && is_cast(value) => labelled(as_key(value)?, label),
+        Some((value, label)) => labelled(with_labels_of_calls(value)?, label),
+        None => with_labels_of_calls(expr)?,
+    })
+}
+
+fn with_labels_of_calls(expr: &Expr) -> Result<Expr> {
+    nodes::replace(expr.clone(), |part| match split_label(part) {
         Some(_) if spelling_in_label(part).is_some_and(is_call) => as_key(part).map(Some),
-        Some(_) => as_key(part).map(|key| split_label(&key).map(|(value, _)| value.clone())),
+        Some((value, _)) => with_labels_of_calls(value).map(Some),
         None => Ok(None),
-    })?;
-    Ok(if label.is_empty() { inner } else { labelled(inner, label) })
+    })
 }
 
 struct Key<'k> {
@@ -216,12 +225,15 @@ fn with_keys(part: Expr, keys: &[Key], form: Option<&str>) -> Result<Expr> {
         return Ok(bare);
     }
     let spelling = spelling_in_label(&part);
+    let value = split_label(&part).map_or(&part, |(value, _)| value).clone();
     let has_body = |it: &Expr| nodes::contains(it, is_inlined);
     let is_meant = |key: &&Key| match (spelling, spelling_in_label(key.labelled)) {
         (None, _) if KEPT_WHOLE.split(' ').any(|it| form == Some(it)) => false,
         // A cast without a label is ours alone.
         (None, Some(CAST)) => false,
-        (None, _) | (_, None) => true,
+        (None, _) => true,
+        // A label within it may be that of another key.
+        (_, None) => split_label(&value).is_none(),
         (own, other) if own == other => has_body(&part) || has_body(key.labelled),
         _ => is_inlined(&part) || is_inlined(key.labelled),
     };
@@ -229,7 +241,6 @@ fn with_keys(part: Expr, keys: &[Key], form: Option<&str>) -> Result<Expr> {
     if let Some(key) = alike.clone().find(is_meant) {
         return Ok(key.labelled.clone());
     }
-    let value = split_label(&part).map_or(&part, |(value, _)| value).clone();
     let rewrite = |part| with_keys(part, keys, spelling.or(form));
     let computed = match split_label(&value) {
         Some(_) => rewrite(value)?,

@@ -217,7 +217,7 @@ impl Scope {
             if reading == Reading::Locking {
                 binder = binder.locking(LockedTables::all_of(&query));
             }
-            let planned = binder.query(&query)?;
+            let planned = binder.view_query(&query)?;
             self.notes.lock().dependencies.is_single_use |= binder.is_momentary();
             Ok(planned)
         })?;
@@ -239,8 +239,7 @@ impl Scope {
             hidden: false,
             precision,
         };
-        let rows = binder::with_all_effects_kept(planned.plan)?;
-        let plan = LogicalPlanBuilder::new(rows).project(named)?.build()?;
+        let plan = LogicalPlanBuilder::new(planned.plan).project(named)?.build()?;
         Ok((plan, view.columns.iter().zip(planned.precisions).map(column).collect()))
     }
 }

@@ -29,7 +29,7 @@ use crate::memory::is_frugal;
 use crate::node::{Node, provided};
 use crate::operators::{Expression, Operation, Plan};
 
-pub(crate) const USUAL_BATCH_ROWS: usize = 8192;
+pub(super) const USUAL_BATCH_ROWS: usize = 8192;
 /// The rows in each batch of a join that has arrays on either side.
 const ARRAY_JOIN_ROWS: usize = 32;
 /// The same in a frugal attempt, if only its streamed side has them.

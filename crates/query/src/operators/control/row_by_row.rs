@@ -7,7 +7,7 @@
 //!
 //! A limit must spare the calls of the rows beyond it. So beneath one, those nodes are given just
 //! the rows that it needs, or one row at a time if that number is not known. A sort of rows that
-//! are in order already is left out, and a join passes on each row as it finds it.
+//! are in order already is left out.
 //!
 //! A node that calls a [subplan](understudy_rewrite::subplan) must also wait for it, which an
 //! expression cannot. So the call only notes its arguments and fails. The node runs the subplan,
@@ -21,7 +21,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DataFusionError, JoinType, Result, ScalarValue};
+use datafusion::common::{DataFusionError, Result, ScalarValue};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -29,9 +29,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr, split_conjunction};
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -45,7 +43,6 @@ use understudy_values::SqlState;
 
 use crate::batches::{Batches, unshared};
 use crate::node::provided;
-use crate::operators::bounds::repetition::{USUAL_BATCH_ROWS, with_batch_rows};
 use crate::operators::order::is_sorted;
 use crate::operators::{
     Apply, Barrier, Concat, Expression, FragmentRunner, Operation, Plan, effects_of,
@@ -96,23 +93,8 @@ fn keeps_rows(node: &Plan) -> bool {
     };
     match node.downcast_ref::<FilterExec>() {
         Some(filter) => split_conjunction(filter.predicate()).into_iter().all(is_true),
-        None => {
-            node.is::<ProjectionExec>()
-                || node.is::<CooperativeExec>()
-                || Barrier::of(node).is_some()
-        }
+        None => node.is::<ProjectionExec>() || Barrier::of(node).is_some(),
     }
-}
-
-/// Whether it is a join that gives rows as it reads those of its right input.
-fn streams_right_side(node: &Plan) -> bool {
-    let kind =
-        match (node.downcast_ref::<HashJoinExec>(), node.downcast_ref::<NestedLoopJoinExec>()) {
-            (Some(join), _) => join.join_type(),
-            (_, Some(join)) => join.join_type(),
-            _ => return node.is::<CrossJoinExec>(),
-        };
-    !matches!(kind, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark)
 }
 
 /// For a plan that is about to be run. If it `is_in_turn`, the order of its calls shows.
@@ -121,25 +103,12 @@ pub(crate) fn with_single_rows(plan: &Plan, is_in_turn: bool) -> Result<Plan> {
 }
 
 fn with_rows_for(demand: Demand, plan: &Plan, is_in_turn: bool) -> Result<Plan> {
-    let has_effects = |input: &Plan| effects_within([input]).is_observable();
     if let Some(sort) = plan.downcast_ref::<SortExec>()
         && is_sorted(sort.input(), &sort.expr().clone().into())
-        && has_effects(sort.input())
+        && effects_within([sort.input()]).is_observable()
     {
         let first: Plan = Arc::new(GlobalLimitExec::new(sort.input().clone(), 0, sort.fetch()));
         return with_rows_for(demand, &first, is_in_turn);
-    }
-    if demand != Demand::All
-        && streams_right_side(plan)
-        && let [kept, streamed] = plan.children()[..]
-        && has_effects(streamed)
-    {
-        let input = |demand, side: &Plan| {
-            let rows = with_rows_for(demand, side, is_in_turn)?;
-            Result::<_>::Ok(BatchSize(USUAL_BATCH_ROWS).in_place_of(side, vec![rows]))
-        };
-        let inputs = vec![input(Demand::All, kept)?, input(Demand::Unknown, streamed)?];
-        return Ok(BatchSize(1).in_place_of(plan, vec![with_like_inputs(plan, inputs)?]));
     }
     let beneath = demand.beneath(plan);
     let inputs = plan.children().into_iter().map(|input| with_rows_for(beneath, input, is_in_turn));
@@ -192,29 +161,6 @@ pub(super) fn single_rows(input: &Plan, context: Arc<TaskContext>) -> Result<Bat
         stream::iter((0..batch.num_rows()).map(move |at| unshared(batch.slice(at, 1))))
     };
     Ok(input.execute(0, context)?.map_ok(rows).try_flatten().boxed())
-}
-
-/// Runs its input with this size of batch. A join gives no row until it has filled one.
-#[derive(Debug)]
-struct BatchSize(usize);
-
-impl Operation for BatchSize {
-    const NAME: &str = "BatchSize";
-
-    fn run(
-        self: Arc<Self>,
-        inputs: &[Plan],
-        _: SchemaRef,
-        context: Arc<TaskContext>,
-    ) -> Result<Batches> {
-        Ok(inputs[0].execute(0, with_batch_rows(&context, self.0)?)?)
-    }
-}
-
-impl fmt::Display for BatchSize {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(Self::NAME)
-    }
 }
 
 /// A projection, or a filter with its one condition.

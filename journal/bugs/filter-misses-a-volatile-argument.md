@@ -1,0 +1,16 @@
+# FILTER did not keep rows from a volatile argument
+
+**Found by** an independent review of the answers to queries, by a model.
+
+**How it showed.** `avg(random() / g) FILTER (WHERE g <> 0)` got `22012`, and `avg(nextval('s'))`
+drew numbers for the rows that its filter rejected. `sum` was right.
+
+**Cause.** `avg` and `string_agg` are made of several aggregates. A volatile argument that they
+share becomes a column beneath them, and so left the `CASE` that guards each copy.
+
+**Fix.** The shared value is put under the filter itself.
+
+**Test.** `tests/sql/protected_operands.slt`. The earlier cases had either a filter or a volatile
+argument that was used twice, and never both.
+
+**Cost.** Such a filter is computed once more for each row.
