@@ -430,7 +430,7 @@ issues](../../docs/known-issues.md).
 | [A supervisor could panic as it stopped](supervisor-panics-as-it-stops.md) |
 | [A subquery waited for all the rows of an endless recursion](a-join-waits-for-an-endless-recursion.md) |
 | [A subquery on a fixed key needed every slice](a-subquery-on-a-fixed-key-needs-every-slice.md) |
-| [`restart` passed over a setting that was edited on a spare](restart-ignores-a-spares-file.md) |
+| [`restart` passed over a setting that was edited on a spare](restart-ignores-a-spares-file.md) (open) |
 | [A former directory that was kept stopped a resize](kept-directory-stops-a-resize.md) |
 | [After an upgrade, an old file undid a replacement](upgrade-undoes-a-replacement.md) |
 | [A lack of file descriptors was reported as a crash](few-descriptors-are-misreported.md) |

@@ -11,15 +11,20 @@ there. It succeeded, and no machine had the setting.
 that this brought back an old setting, and so lost history: a restart from another machine did not
 record on a spare that its file's edit had been applied. That fix was undone.
 
-**Fix.** A spare's supervisor answers `restart` as a node does, on the machine's first port. So its
-edits are found from any machine, and recorded as applied. If it misses a restart, the change that
-it then hears of prevails over its own edit of that setting. On a spare that is stopped and has an
-edit, `restart` refuses.
+**A second fix** had a spare's supervisor answer `restart` as a node does, and record each edit as
+applied. Another review, by a model, brought an old setting back with that too. A spare that was
+silent during two restarts offered the first one's edit to a third, as did a machine that had been
+healed away. It can tell that a value has changed, but not that it has missed a restart. That would
+take a count of restarts in the council.
+
+**It is open, but no longer silent.** A spare's edit is never taken. `restart` refuses if it is run
+on that machine, and otherwise warns and names it. Spares are still given the others' changes.
 
 **A relative.** A gateway that had not been restarted went on reporting the last change as an edit.
 So a later edit of that setting on another machine was refused as a conflict. A process now counts
 a setting that it does not use as applied once it is saved.
 
-**Tests.** `tests/system/spares.rs`.
+**Tests.** `tests/system/spares.rs`. The open case is in
+`tests/open_bugs/test_machines_that_are_away.py`.
 
 **Cost.** A silent spare delays `restart` by a few seconds.

@@ -45,8 +45,9 @@ The test of that found that one statement which dropped the primary key and chan
 | A table whose key was dropped, and which was rewritten again, got only some rows back, with no word of the rest. So did one whose first rewrite was not recorded. | Later versions were matched by the former key, which newer rows could share. Nothing compared the recorded rewrites with what the copy held. | A later rewrite that gained no rows cannot have those that are sought, so it is not consulted. If it gained some, the refill stops. A table whose stored rows were not all in the copies is reported, whether or not it has a record. |
 | A table of 200 rows without a key had 257, after a lost `DELETE` and reload and a change of distribution. | The redistribution had moved reloaded rows to healthy slices, and the refill added the deleted ones that the old copy still had. | Such *gained* rows stop the refill of a table without a key. |
 | Rows were doubled if their former key was updated between two rewrites. | As above. | As above. |
-| A user's later default ran with the administrator's privileges, and set a sequence back. | The refill ran as the administrator, and took any volatile default for the column's first. | It binds defaults and checks as the table's owner, and a new default for such a column makes the table's rewrites be forgotten. Comparing with the earlier definition failed, since history keeps only the last of each stored table. |
+| A user's later default ran with the administrator's privileges, and set a sequence back. | The refill ran as the administrator, and took any volatile default for the column's first. | It binds defaults and checks as the table's owner, and a new default for such a column makes the rewrites up to its addition be forgotten. Forgetting all of them cost rows needlessly. Comparing with the earlier definition failed, since history keeps only the last of each stored table. |
 | No rows came back after a change of a referenced key's type, or any rewrite that read another table. | Such a commit is backdated, and the refill refused a time within it. | The table that it copies is locked, so that time is exact for it. |
+| A copy from within a rewrite was taken to have its rows, so their loss was not reported. | It had the new stored table, uncommitted. | Only tables with committed rows count. |
 | No rows came back after 33 rewrites, in silence. | Only 32 were recorded, since each was joined with all the later ones. | Only those that gained rows are joined, so 256 are recorded. |
 | No rows came back if the rewriting transaction had written any. | It was not recorded. | It is, unless it removed a key. Every earlier row is then in the new table under its old key, so absence still means loss. The rows come back without that transaction's updates, like any other of a salvaged slice. |
 
@@ -59,7 +60,8 @@ copied would show a surplus, but not a doubled row beside a lost one.
 
 **Cost.** A catalog entry for each table that has been rewritten. A salvage locks each such table,
 and reads it at least three times, or five if it has no key. A table without a key that was
-redistributed after lost inserts no longer gets its rows back, since those look like a reload.
+redistributed after lost inserts no longer gets its rows back, since those look like a reload. Nor
+does one whose owner may not use the sequence from which an administrator filled a column.
 
 **What is left.** [The manual](../../docs/operations.md#salvage) lists the cases in which the rows
 are not put back. Nor are they after a rewrite by an earlier release. If the rewriting transaction

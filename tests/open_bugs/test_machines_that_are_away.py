@@ -108,3 +108,15 @@ def test_a_former_directory_serves_its_rows_when_two_peers_are_lost_during_a_reb
         fleet.run("down", peer)
         fleet.begin_up(moved)
         fleet.expect("SELECT count(*) FROM sale WHERE store = 1", [(600000,)])
+
+
+@is_open
+def test_a_restart_takes_a_setting_that_was_edited_on_a_spare():
+    with Fleet(workers=[1, 1, 0], cluster_size=2, settings='history_retention = "2h"') as fleet:
+        assert not any(it.wait() for it in [fleet.begin_up(nth) for nth in fleet.machines])
+        file = fleet.root / "2/topology.toml"
+        assert '"2h"' in file.read_text()
+        file.write_text(file.read_text().replace('"2h"', '"5h"'))
+        assert fleet.run("restart", 0).returncode == 0
+        if '"5h"' not in (fleet.root / "0/topology.toml").read_text():
+            raise Refused

@@ -29,11 +29,8 @@ struct Source {
 /// Records that `system` has taken all that the file at `path` now holds.
 pub fn record_source(system: &System, path: &Path) -> Result<()> {
     let path = std::path::absolute(path).doing(format!("find {}", path.display()))?;
-    write_record(system, &Source { applied: Topology::read(&path)?, path })
-}
-
-fn write_record(system: &System, source: &Source) -> Result<()> {
-    let text = toml::to_string(source)
+    let source = Source { applied: Topology::read(&path)?, path };
+    let text = toml::to_string(&source)
         .map_err(std::io::Error::other)
         .doing("record the topology's path")?;
     system.write_file(RECORD, &text)
@@ -148,21 +145,13 @@ impl Unedited {
         Ok(())
     }
 
-    /// Saves changes that the council's members have made. If the machine has missed the `restart`
-    /// that made them, they prevail over its own edits of those settings, which may be older.
+    /// Saves changes that the council's members have made, unless a `restart` has brought them.
     pub fn follow(&self, system: &System, changes: &Changes) -> Result<()> {
         let mut settings = self.settings.lock();
         let missed = settings.changes_to(&settings.with(changes)?);
-        if missed.is_empty() {
-            return Ok(());
-        }
         save_settings(system, &missed)?;
         *settings = settings.with(&missed)?;
-        let Some((mut source, latest)) = read_source(system)? else { return Ok(()) };
-        let mut edits = source.applied.settings.changes_to(&latest.settings);
-        edits.retain(|name, _| missed.contains_key(name));
-        source.applied.settings = source.applied.settings.with(&edits)?;
-        write_record(system, &source)
+        Ok(())
     }
 }
 

@@ -34,10 +34,13 @@ impl Worker {
         Ok(SalvageOffer { assessment, rows })
     }
 
-    /// A timestamp up to which this worker's copy has every commit, and the tables that are in it.
+    /// A timestamp up to which this worker's copy has every commit, and the tables of which it has
+    /// committed rows.
     pub fn reach_of(&self, slice: SliceId) -> Option<(Timestamp, Vec<TableId>)> {
         let state = self.fallback.copy(slice)?.inspect();
-        Some((state.rows().horizon(), state.rows().tables()))
+        let mut tables = state.rows().tables();
+        tables.retain(|&table| state.rows().size(table).rows > 0);
+        Some((state.rows().horizon(), tables))
     }
 
     /// See [`understudy_fallback::salvage`]. Earlier snapshots may have shown what is lost, so the

@@ -40,6 +40,8 @@ pub struct Rewrite {
     pub has_other_writes: bool,
     /// Whether the table has had more than one key on the way.
     pub is_rekeyed: bool,
+    /// The rows of `from` lack this column, and all later ones.
+    pub next_column: ColumnId,
 }
 
 /// A search, still to be run, for rows whose foreign key refers to no row. It identifies the table

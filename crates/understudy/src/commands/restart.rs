@@ -15,11 +15,11 @@ use crate::error::{Error, Result};
 use crate::lifecycle::Departure;
 use crate::observer::{Nodes, Observer, can_be_spared};
 use crate::polling::{ASKED_AT_ONCE, StallTimer, State, not_serving};
-use crate::reconfiguration;
 use crate::settings::{Changes, Settings};
 use crate::system::System;
 use crate::topology::Machine;
 use crate::topology::racks::first_few;
+use crate::{joining, reconfiguration};
 
 const DEPARTURE_LIMIT: Duration = Duration::from_secs(60);
 const HEALING_POLL_PERIOD: Duration = Duration::from_secs(1);
@@ -48,13 +48,17 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
     if !can_begin && !observer.is_healing_at_hand().await {
         return Err(Error::NotWhole(absent(&nodes).unwrap_or_default()));
     }
-    let mut keepers = Vec::from_iter(pending.iter().map(|&it| (it.to_string(), host.clone(), it)));
+    let keepers = Vec::from_iter(pending.iter().map(|&it| (it.to_string(), host.clone(), it)));
     for (&(_, _, node), reply) in ask_all(&keepers, || Request::CheckInstalled).await {
         let Some(Reply::Done(checked)) = reply else { return Err(Error::Silent(node)) };
         checked.map_err(|reason| Error::NotRestartable { node, reason })?;
     }
-    keepers.extend(spares(&observer.system).await?);
-    save_changed_settings(&keepers, gateways_too).await?;
+    let changes = changed_settings(&keepers, gateways_too).await?;
+    let spares = spares(&observer.system).await?;
+    report_edits_of_spares(&observer, &spares, &changes).await?;
+    save_settings(&keepers, &changes).await?;
+    // One that misses this hears of the settings from the council's members.
+    ask_all(&spares, || Request::SaveChanges(changes.clone())).await;
     pending.retain(|node| gateways_too || !matches!(node, NodeId::Gateway(_)));
     // The leader goes after the other members, so that there is only one election.
     pending.sort_by_key(|it| {
@@ -146,12 +150,46 @@ async fn spares(system: &System) -> Result<Vec<Keeper>> {
     Ok(try_join_all(machines.into_iter().map(reach)).await?.into_iter().flatten().collect())
 }
 
-/// Gives every machine the settings that have been changed on any of them, or says why this restart
-/// could not bring them into effect.
-async fn save_changed_settings(keepers: &[Keeper], gateways_too: bool) -> Result<()> {
+/// A spare cannot tell whether it has missed a restart, so its edit may be an old one, and is never
+/// taken. That is an error on the machine where the command runs, and a warning elsewhere.
+async fn report_edits_of_spares(
+    Observer { system, host, .. }: &Observer,
+    spares: &[Keeper],
+    changes: &Changes,
+) -> Result<()> {
+    let own = || system.topology.settings.clone();
+    let settled = joining::topology_of_council(system, host).await.map_or_else(own, |it| it.1);
+    let settled = settled.with(changes)?;
+    for (spare, reply) in ask_all(spares, || Request::PendingChanges).await {
+        let reason = match reply {
+            Some(Reply::PendingChanges(Ok(edits))) => {
+                let names = first_few(settled.changes_to(&settled.with(&edits)?).into_keys());
+                if names.is_empty() {
+                    continue;
+                }
+                format!(
+                    "it has no nodes, so its edit of {names} must be made on a machine with some"
+                )
+            }
+            Some(Reply::PendingChanges(Err(reason))) => reason,
+            _ => continue,
+        };
+        if spare.0 == system.machine.host {
+            return Err(refusal_by(spare, reason));
+        }
+        eprintln!("warning: the file of {} is passed over: {reason}", spare.0);
+    }
+    Ok(())
+}
+
+/// The settings that have been changed on any machine with nodes, or why this restart could not
+/// bring them into effect.
+async fn changed_settings(keepers: &[Keeper], gateways_too: bool) -> Result<Changes> {
     let (mut changes, mut stale_gateways) = (Changes::new(), None);
     for (keeper, reply) in ask_all(keepers, || Request::PendingChanges).await {
-        let Some(Reply::PendingChanges(pending)) = reply else { return Err(silence_of(keeper)) };
+        let Some(Reply::PendingChanges(pending)) = reply else {
+            return Err(Error::Silent(keeper.2));
+        };
         for (name, value) in pending.map_err(|reason| refusal_by(keeper, reason))? {
             if changes.insert(name.clone(), value.clone()).is_some_and(|other| other != value) {
                 return Err(Error::ConflictingSetting(name));
@@ -161,14 +199,15 @@ async fn save_changed_settings(keepers: &[Keeper], gateways_too: bool) -> Result
             }
         }
     }
-    if let Some(name) = stale_gateways {
-        return Err(Error::NeedsGateways(name));
-    }
+    stale_gateways.map_or(Ok(changes), |name| Err(Error::NeedsGateways(name)))
+}
+
+async fn save_settings(keepers: &[Keeper], changes: &Changes) -> Result<()> {
     for (keeper, reply) in ask_all(keepers, || Request::SaveChanges(changes.clone())).await {
-        let Some(Reply::Done(saved)) = reply else { return Err(silence_of(keeper)) };
+        let Some(Reply::Done(saved)) = reply else { return Err(Error::Silent(keeper.2)) };
         saved.map_err(|reason| refusal_by(keeper, reason))?;
     }
-    for (name, value) in &changes {
+    for (name, value) in changes {
         println!("Setting {name} to {}", value.as_deref().unwrap_or("its default"));
     }
     Ok(())
@@ -176,13 +215,6 @@ async fn save_changed_settings(keepers: &[Keeper], gateways_too: bool) -> Result
 
 fn refusal_by((name, ..): &Keeper, reason: String) -> Error {
     Error::NotReconfigured { name: name.clone(), reason }
-}
-
-fn silence_of(keeper: &Keeper) -> Error {
-    match keeper.2 {
-        NodeId::Operator => refusal_by(keeper, "it has stopped answering".to_owned()),
-        node => Error::Silent(node),
-    }
 }
 
 async fn ask_all(

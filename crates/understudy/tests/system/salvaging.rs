@@ -1,5 +1,7 @@
 //! A salvage from copies that are older than a table's rewrite.
 
+use nix::sys::signal::{SIGCONT, SIGSTOP, kill};
+use nix::unistd::Pid;
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
@@ -36,6 +38,16 @@ impl Aged {
         succeed(&mut up(&system));
         let client = system.connect().await;
         (Aged { system, old, clusters }, client)
+    }
+
+    /// Replaces a cluster's old directories by its present ones, while its workers are paused.
+    fn copy_again(&self, cluster: usize) {
+        let peers = Vec::from_iter(self.clusters[cluster].iter().map(String::as_str));
+        let process = |worker: &&str| self.system.node(worker)["pid"].as_i64().unwrap() as i32;
+        let processes = Vec::from_iter(peers.iter().map(process).map(Pid::from_raw));
+        processes.iter().for_each(|&it| kill(it, SIGSTOP).unwrap());
+        copy(&peers, self.system.directory.path(), self.old.path());
+        processes.iter().for_each(|&it| kill(it, SIGCONT).unwrap());
     }
 
     /// Puts a cluster's old directories back, and gives what the salvage said.
@@ -270,4 +282,26 @@ async fn a_refill_runs_only_a_columns_first_default_and_as_the_owner() {
     assert_eq!(rows(&client, signed).await, ["600"], "{said}");
     assert!(said.contains("permission denied for sequence invoice"), "{said}");
     assert_eq!(said.matches("may lack rows").count(), 3, "{said}");
+}
+
+#[tokio::test]
+async fn a_new_default_for_a_column_that_the_copies_have_costs_no_row() {
+    let (aged, client) = Aged::with(&[("t", "k int PRIMARY KEY, n int")]).await;
+    rows(&client, "ALTER TABLE t ADD r float8 DEFAULT random()").await;
+    aged.system.check();
+    aged.copy_again(0);
+    rows(&client, "ALTER TABLE t ALTER n TYPE bigint").await;
+    rows(&client, "ALTER TABLE t ALTER r SET DEFAULT -random()").await;
+    let said = aged.salvage(0);
+    assert_eq!(rows(&client, "SELECT count(*) FROM t WHERE r >= 0").await, ["600"], "{said}");
+}
+
+#[tokio::test]
+async fn a_copy_from_within_a_rewrite_is_not_taken_to_have_its_rows() {
+    let (aged, client) = Aged::with(&[("t", "k int PRIMARY KEY, n int")]).await;
+    rows(&client, "BEGIN; DELETE FROM t WHERE k = 1; ALTER TABLE t ALTER n TYPE bigint").await;
+    aged.copy_again(0);
+    rows(&client, "COMMIT").await;
+    let said = aged.salvage(0);
+    assert!(said.contains("public.t may lack rows"), "{said}");
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use tempfile::NamedTempFile;
 
+use crate::backup::warnings_of;
 use crate::fleet::Fleet;
 use crate::resizing::shares;
 use crate::support::{fail, succeed, understudy};
@@ -46,15 +47,20 @@ fn retention_after_restart(fleet: &Fleet, disk: usize) -> String {
 }
 
 #[test]
-fn a_restart_takes_each_edit_on_a_spare_once() {
+fn a_restart_names_an_edit_that_only_a_spare_has_and_does_not_take_it() {
     let (fleet, own) = with_a_spare();
     set_retention(own.path(), "2h");
+    assert!(fail(&mut fleet.disks[2].command("restart")).contains("edit of history_retention"));
+    set_retention(fleet.file.path(), "2h");
     assert_eq!(retention_after_restart(&fleet, 2), "2h");
-    set_retention(fleet.file.path(), "3h");
-    assert_eq!(retention_after_restart(&fleet, 0), "3h");
+    // The gateway has not been restarted, and must not take its old edit for a rival.
+    set_retention(saved(&fleet, 1), "3h");
     assert_eq!(retention_after_restart(&fleet, 2), "3h");
-    set_retention(saved(&fleet, 2), "4h");
-    assert_eq!(retention_after_restart(&fleet, 0), "4h");
+
+    set_retention(own.path(), "2s");
+    let said = warnings_of(&mut fleet.disks[0].command("restart")).concat();
+    assert!(said.contains("127.0.0.3 is passed over"), "{said}");
+    assert_eq!(retention_after_restart(&fleet, 0), "3h");
 }
 
 #[test]

@@ -281,7 +281,7 @@ async fn alter_table(
             let fixed =
                 |default| compile_default(&context.scope(), &column.name, column.sql_type, default);
             column.default = default.as_ref().map(fixed).transpose()?.map(|(text, _)| text);
-            note_new_default(context, relation, name);
+            note_new_default(context, relation, name).await?;
         }
         Alteration::SetNotNull { column, not_null } => {
             let id = table.column_mut(column)?.id;
@@ -310,7 +310,7 @@ async fn alter_table(
             let default = default_for(context, relation, column.id, &spec).await?;
             let column = relation.table_mut()?.column_mut(name)?;
             (column.default, column.identity) = (default, Some(*generated));
-            note_new_default(context, relation, name);
+            note_new_default(context, relation, name).await?;
         }
         Alteration::Restart { column: Some(name), first } => {
             let column = table.column_mut(name)?;

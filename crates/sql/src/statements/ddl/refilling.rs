@@ -116,12 +116,13 @@ pub async fn refill(
     }
     let mut steps = Vec::new();
     for &(copying, date) in missed {
-        let after = version_at(context, oid, date).await?;
+        let after = Version(table_at(context, oid, date).await?, date);
         let Copying::Rewrite { from, to } = copying else {
             steps.push(Step { before: None, after });
             continue;
         };
-        let before = version_at(context, oid, Timestamp(date.0 - 1)).await?;
+        let at = Timestamp(date.0 - 1);
+        let before = Version(table_at(context, oid, at).await?, at);
         // Otherwise the same transaction had made the table, truncated it or deleted from it.
         if (before.0.shape.id, after.0.shape.id) == (from, to) {
             steps.push(Step { before: Some(before), after });
@@ -139,14 +140,14 @@ pub async fn refill(
 
 /// While a backdated rewrite is undecided, this is the stored table that it copies. That is locked,
 /// so it has just the rows that are copied.
-async fn version_at(
+pub(super) async fn table_at(
     context: &mut StatementContext<'_>,
     oid: Oid,
     at: Timestamp,
-) -> Result<Version> {
+) -> Result<Arc<Table>> {
     let (key, seen_at) = (catalog::relation_key(oid), context.transaction.catalog().snapshot());
     let past = context.services.council().table_entry_at(key, at, seen_at).await.map_err(failed)?;
-    Ok(Version(Table::new(catalog::decode(&past.entry.ok_or_else(in_doubt)?.value)?)?, at))
+    Table::new(catalog::decode(&past.entry.ok_or_else(in_doubt)?.value)?)
 }
 
 /// Inserts the rows from before each rewrite that are neither in the table nor in a later version.

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
+use understudy_placement::Timestamp;
 use understudy_transaction::{ReadPoint, Transaction};
 use understudy_values::Result;
 
 use super::create::fill_columns;
-use crate::catalog::{AddedWith, Copying, Relation, Table, TableDefinition};
+use super::refilling::table_at;
+use crate::catalog::{AddedWith, ColumnDefinition, Copying, Relation, Table, TableDefinition};
 use crate::context::{Rewrite, StatementContext};
 
 /// The positions in `old` of the columns that `new` has too. A row keeps its hidden key, by which
@@ -33,6 +35,7 @@ pub(super) async fn copy_rows(
         filled: ReadPoint::default(),
         has_other_writes: false,
         is_rekeyed: false,
+        next_column: old.definition.next_column,
     });
     let is_rekeyed = earlier.is_rekeyed || old.identifying_columns().ne(new.identifying_columns());
     let rewrite = with_later_writes(Rewrite { is_rekeyed, ..earlier }, context.transaction);
@@ -57,18 +60,30 @@ fn with_later_writes(mut rewrite: Rewrite, transaction: &Transaction) -> Option<
 }
 
 /// Call it when a column has been given another default. If it was added with values that are not
-/// kept, a refill would draw them from that default, so the rewrites so far are forgotten.
-pub(super) fn note_new_default(
+/// kept, a refill would draw them from that default, so the rewrites of rows that lacked the column
+/// are forgotten.
+pub(super) async fn note_new_default(
     context: &mut StatementContext<'_>,
     relation: &Relation,
     name: &str,
-) {
-    let Some(table) = relation.table() else { return };
-    let mut columns = table.columns.iter().filter(|it| it.name == name && it.default.is_some());
-    if columns.any(|column| matches!(table.first_value_of(column), AddedWith::Unknown)) {
-        Copying::forget_all(context.transaction, relation.oid);
-        context.client.at_commit.rewrites.retain(|it| it.table != relation.oid);
+) -> Result<()> {
+    let Some(table) = relation.table() else { return Ok(()) };
+    let was_drawn = |it: &&ColumnDefinition| matches!(table.first_value_of(it), AddedWith::Unknown);
+    let column = table.columns.iter().find(|it| it.name == name && it.default.is_some());
+    let Some(&ColumnDefinition { id, .. }) = column.filter(was_drawn) else { return Ok(()) };
+    let pending = &mut context.client.at_commit.rewrites;
+    pending.retain(|it| it.table != relation.oid || id < it.next_column);
+
+    let mut all = Copying::all_of(context.transaction.catalog(), relation.oid)?;
+    for (nth, &(_, date)) in all.items.iter().enumerate().rev() {
+        let before = table_at(context, relation.oid, Timestamp(date.0 - 1)).await;
+        if !before.is_ok_and(|it| it.definition.columns.iter().any(|column| column.id == id)) {
+            all.items.drain(..=nth);
+            all.store(context.transaction);
+            break;
+        }
     }
+    Ok(())
 }
 
 /// Records those of the transaction's rewrites that are about to commit with every former key.
