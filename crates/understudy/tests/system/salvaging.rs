@@ -302,6 +302,8 @@ async fn a_copy_from_within_a_rewrite_is_not_taken_to_have_its_rows() {
     rows(&client, "BEGIN; DELETE FROM t WHERE k = 1; ALTER TABLE t ALTER n TYPE bigint").await;
     aged.copy_again(0);
     rows(&client, "COMMIT").await;
+    // A slice may not have logged that yet, and its copy would then still be current.
+    rows(&client, &format!("CREATE TABLE later (k, n) AS {NUMBERS}")).await;
     let said = aged.salvage(0);
     assert!(said.contains("public.t may lack rows"), "{said}");
 }
