@@ -11,7 +11,7 @@ use understudy_council::CatalogView;
 use understudy_placement::Timestamp;
 use understudy_values::{Result, SqlError, SqlState};
 
-use super::{Counters, Origin, Sequence, key, successor_of};
+use super::{Counters, Origin, Sequence, counter_of, key, successor_of};
 use crate::catalog::{self, Entries, Oid};
 use crate::error::failed;
 
@@ -110,10 +110,10 @@ impl Draws {
         self.for_open_queries(|query| _ = query.restarted.entry(sequence).or_insert(old_counter));
     }
 
-    /// Forgets the restarts that are no longer in the transaction's `catalog`.
+    /// Forgets the restarts of the sequences that have their old counters again in `catalog`.
     pub fn note_rollback(&mut self, catalog: &impl Entries) {
         self.for_open_queries(|query| {
-            query.restarted.retain(|&it, old| !matches!(successor_of(*old, it, catalog), Ok(None)));
+            query.restarted.retain(|&it, old| counter_of(it, catalog).ok().flatten() != Some(*old));
         });
     }
 

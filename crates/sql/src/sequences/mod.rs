@@ -94,8 +94,12 @@ fn key(counter: Oid) -> String {
 
 /// The counter that a `RESTART` has put in the place of this one, if any has.
 fn successor_of(counter: Oid, sequence: Oid, latest: &impl Entries) -> Result<Option<Oid>> {
-    let relation = latest.decoded::<Relation>(catalog::relation_key(sequence))?;
-    Ok(relation.and_then(|it| Some(it.sequence()?.counter)).filter(|&newest| newest != counter))
+    Ok(counter_of(sequence, latest)?.filter(|&newest| newest != counter))
+}
+
+fn counter_of(sequence: Oid, entries: &impl Entries) -> Result<Option<Oid>> {
+    let relation = entries.decoded::<Relation>(catalog::relation_key(sequence))?;
+    Ok(relation.and_then(|it| Some(it.sequence()?.counter)))
 }
 
 fn store(transaction: &mut Transaction, counter: Oid, origin: Origin) {

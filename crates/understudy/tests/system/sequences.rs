@@ -58,12 +58,14 @@ async fn a_cursor_heeds_every_reset_until_its_transaction_has_committed() {
     let plain = &*format!("DECLARE c CURSOR FOR {drawing}; FETCH 3 c");
     let held = &*plain.replace("FOR", "WITH HOLD FOR");
     let private = &*format!("ALTER SEQUENCE s RESTART; {plain}");
+    let drop = "SAVEPOINT a; DROP SEQUENCE s; SAVEPOINT b; ROLLBACK TO b; ROLLBACK TO a";
     for (declared, theirs, ours, fails) in [
         (held, back, "", true),
         (held, back, "COMMIT", true),
         (held, "", &*format!("{restart}; COMMIT"), true),
         (held, "", &format!("COMMIT; {back}; {restart}"), false),
         (plain, "", restart, true),
+        (plain, "", &format!("{restart}; {drop}"), true),
         (plain, "", &format!("SAVEPOINT a; {restart}; {restart}; ROLLBACK TO a"), false),
         (plain, "", &format!("{restart}; SAVEPOINT a; {restart}; ROLLBACK TO a"), true),
         (&format!("DECLARE c CURSOR FOR {drawing}"), "", restart, true),
