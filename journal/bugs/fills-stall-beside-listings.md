@@ -18,7 +18,9 @@ busy machine, the longest of 1,235 commits in 30 s took 0.4 s.
 earlier ones had one listing for each round of fills.
 
 **Cost.** A fill that gives up is failed by a write to its source in the moment before its commit.
-That is why it tries the trials first.
+That is why it tries the trials first. A review, by a model, found that it also gave up beside an
+insert that was still open, and then waited for that. So its check now counts prepared writers, as
+`a_copy_waits_for_a_slow_listing_rather_than_for_an_open_insert` shows.
 
 **What is left.** Each listing is run for each fill, so many fills from a changing source can still
 outrun the gateways beside constant listings. They then wait up to 20 s and get `40001`.

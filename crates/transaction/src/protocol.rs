@@ -127,6 +127,8 @@ pub enum Request {
         upto: Timestamp,
         outcomes: Outcomes,
         reads: Vec<TableReads>,
+        /// It fails too if another transaction has prepared a change to those rows.
+        counts_prepared: bool,
     },
 }
 

@@ -554,9 +554,24 @@ impl Transaction {
         after: Timestamp,
         upto: Timestamp,
     ) -> Result<()> {
+        self.check_on_slices(reads, after, upto, false).await
+    }
+
+    /// Whether forward validation of its reads would pass at once, if nothing changed after `now`.
+    pub(super) async fn could_validate_forward(&self, now: Timestamp) -> bool {
+        self.check_on_slices(&self.reads, self.snapshot(), now, true).await.is_ok()
+    }
+
+    async fn check_on_slices(
+        &self,
+        reads: &Reads,
+        after: Timestamp,
+        upto: Timestamp,
+        counts_prepared: bool,
+    ) -> Result<()> {
         let check = |(slice, reads)| {
-            let outcomes = self.council().outcomes(Some(slice), upto);
-            (slice, Request::Check { checker: self.id, after, upto, outcomes, reads })
+            let (checker, outcomes) = (self.id, self.council().outcomes(Some(slice), upto));
+            (slice, Request::Check { checker, after, upto, outcomes, reads, counts_prepared })
         };
         let reads = self.by_slice(reads);
         self.coordinator.router().gather(&reads.into_iter().map(check).collect()).await.map(drop)

@@ -130,7 +130,7 @@ impl Transaction {
             sleep(MAX_NEEDLESS_WAIT).await;
             let Ok(now) = coordinator.timestamp().await else { return false };
             self.check_listings(Extent::Definitions, now).await.is_ok()
-                && self.check_reads(now).await.is_ok()
+                && self.could_validate_forward(now).await
         };
         let placing = timeout(MAX_WAIT_FOR_TRIALS, coordinator.take_places(id));
         let is_placed = tokio::select! {

@@ -329,9 +329,9 @@ impl Participant {
             Request::Scan { view, table, filter, limit, max_bytes } => {
                 Box::pin(slice_request.scan(view, table, filter, limit, max_bytes)).await
             }
-            Request::Check { checker, after, upto, outcomes, reads } => {
+            Request::Check { checker, after, upto, outcomes, reads, counts_prepared } => {
                 let view = ReadView { snapshot: upto, outcomes, ..ReadView::default() };
-                Box::pin(slice_request.check(checker, after, view, reads)).await
+                Box::pin(slice_request.check(checker, after, view, reads, counts_prepared)).await
             }
         };
         drop(turn);

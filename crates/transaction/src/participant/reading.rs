@@ -94,9 +94,13 @@ impl SliceRequest<'_> {
         after: Timestamp,
         view: ReadView,
         reads: Vec<TableReads>,
+        counts_prepared: bool,
     ) -> Result<Answer> {
         let reader = Reader { view: &view, transaction: checker };
         for (table, filters) in reads {
+            if counts_prepared && self.has_prepared_writer(checker, &table, &filters).await? {
+                return Err(TransactionError::Conflict { table: table.id });
+            }
             let view = self.resolved_view(reader, &table, &filters).await?;
             let is_small = filters.len() <= FEW_KEYS
                 && filters.iter().all(|filter| names_few_keys(&table, filter));

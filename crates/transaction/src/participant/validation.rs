@@ -14,12 +14,13 @@
 //! gateway, and it costs other readers nothing.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tokio::time::Instant;
 use understudy_fallback::Primary;
 use understudy_host::{Bug, probe};
 use understudy_placement::TransactionId;
-use understudy_rows::Filter;
+use understudy_rows::{Filter, TableShape};
 use understudy_storage::TableView;
 
 use super::SliceState;
@@ -153,6 +154,23 @@ impl<'p> SliceRequest<'p> {
             writers.extend(self.writers_among(view, filters.clone()).await?);
         }
         Ok(writers)
+    }
+
+    /// Whether a read set with these filters would have to wait just now.
+    pub async fn has_prepared_writer(
+        &self,
+        reader: Option<TransactionId>,
+        table: &Arc<TableShape>,
+        filters: &[Filter],
+    ) -> Result<bool> {
+        let view = {
+            let state = self.primary()?;
+            let is_prepared =
+                |other| Some(other) != reader && state.transactions.prepared(other).is_some();
+            state.rows.view(table.clone(), END_OF_TIME, None, is_prepared)
+        };
+        let view = view.map_err(|error| self.explain(error))?;
+        Ok(!self.writers_among(view, filters.to_vec()).await?.is_empty())
     }
 
     /// The transactions that `view` watches, and that have changed a row which passes some filter.

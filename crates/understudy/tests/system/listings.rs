@@ -342,6 +342,24 @@ async fn a_copy_of_an_unchanged_source_does_not_wait_for_a_listing_on_a_paused_g
 }
 
 #[tokio::test]
+async fn a_copy_waits_for_a_slow_listing_rather_than_for_an_open_insert() {
+    let (system, [first, far, feed, others @ ..]) = start::<7>().await;
+    rows(&far, TABLES).await;
+    for (nth, copier) in others.iter().chain([&first]).enumerate() {
+        rows(copier, &format!("BEGIN; CREATE TABLE new{nth} AS TABLE source")).await;
+    }
+    rows(&far, "SELECT 1 FROM pg_class WHERE relname = 'absent'").await;
+    rows(&feed, "BEGIN; INSERT INTO source VALUES (2, 0)").await;
+    system.signal("gateway-1", Signal::SIGSTOP);
+    let waking = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        system.signal("gateway-1", Signal::SIGCONT);
+    };
+    let committing = timeout(Duration::from_secs(60), outcome(&first, "COMMIT"));
+    assert_eq!(tokio::join!(committing, waking).0.as_deref(), Ok("ok"));
+}
+
+#[tokio::test]
 async fn a_lone_definition_is_run_again_in_the_extended_protocol_too() {
     let (_system, clients) = start::<4>().await;
     rows(&clients[0], TABLES).await;
