@@ -21,7 +21,9 @@ heard of the replacement. The simulator now runs both fences against stale lists
 lack of the second in `catches_hearing_a_member_whose_list_is_stale`. That of the first is caught in
 `seats.rs`, as `HearFormerMember`. Seven of the first 700 or so such seeds complained of a refusal
 that was right: the checker did not know that a gateway with the old address cannot reach the new
-member. With that mended, 2,500 seeds passed.
+member. With that mended, 2,500 seeds passed. In another, a member was restarted at its old seat 30
+ms after its move, and rightly halted. The simulator expected such a halt only once a supervisor had
+heard of the move, and now accepts it if one does later.
 
 **What the first fix broke.** It logged the replacement as a roster, which ends the authority of the
 topology. An independent review of the fix, by a model, found four procedures that no longer worked.

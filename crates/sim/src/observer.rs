@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tracing::field::{Field, Visit};
 use tracing::span::{Attributes, Id, Record};
 use tracing::{Event, Level, Metadata, Subscriber};
+use understudy_council::CouncilError;
 use understudy_host::simulated::current_node;
 use understudy_placement::{NodeId, Timestamp, TransactionId};
 
@@ -28,6 +29,8 @@ pub struct Observed {
     commits: BTreeMap<String, Timestamp>,
     /// Nodes whose disks have misbehaved, and which therefore have something to complain of.
     excused: Vec<NodeId>,
+    /// The reports of nodes that have halted because they were moved, before any supervisor knew.
+    unconfirmed_moves: BTreeMap<NodeId, String>,
     expects_damage: bool,
     /// The files of which a power cut has lost some bytes that were not yet synced.
     torn: BTreeSet<String>,
@@ -82,6 +85,8 @@ pub fn end() -> Observed {
     if let Some((_, report)) = needed {
         observed.unexpected_error.get_or_insert_with(|| report.clone());
     }
+    observed.unexpected_error =
+        observed.unexpected_error.or(observed.unconfirmed_moves.values().next().cloned());
     observed
 }
 
@@ -95,6 +100,12 @@ pub fn expect_damage() {
 
 pub fn excuse(node: NodeId) {
     observed(|observed| observed.excused.push(node));
+}
+
+/// The node has another seat. Its former process halts when it finds out, and may have already.
+pub fn note_move(node: NodeId) {
+    excuse(node);
+    observed(|observed| observed.unconfirmed_moves.remove(&node));
 }
 
 /// The timestamp with which some copy of some slice has resolved the transaction, if any has.
@@ -153,7 +164,12 @@ impl Subscriber for Observer {
                 && !node.is_some_and(|node| observed.excused.contains(&node));
             // The other copy would hide a file that was deleted too soon, or never synced.
             let is_damage = fields.get("probe").is_some_and(|probe| probe.contains("damage"));
-            if is_failure || is_damage && !observed.expects_damage {
+            let says_it_moved = |&node: &NodeId| {
+                fields.get("reason") == Some(&CouncilError::Reseated(node).to_string())
+            };
+            if let Some(node) = node.filter(|_| is_failure).filter(says_it_moved) {
+                observed.unconfirmed_moves.insert(node, format!("{name}:{fields}"));
+            } else if is_failure || is_damage && !observed.expects_damage {
                 let report = format!("{name}:{fields}");
                 let has_arrived = fields.get("probe") == Some("a file arrives damaged");
                 match fields.get("file").filter(|it| has_arrived && observed.torn.contains(*it)) {
@@ -241,6 +257,24 @@ mod tests {
             then();
         });
         end().unexpected_error.is_some()
+    }
+
+    #[test]
+    fn a_node_may_halt_for_having_been_moved_only_if_it_was() {
+        let node = NodeId::from(WorkerId(0));
+        let fails = |reason: CouncilError, is_moved: bool| {
+            begin();
+            simulated::run(0, async |world| {
+                let (host, reason) = (world.boot(node), reason.clone());
+                host.clone().spawn(async move { host.halt(reason).await });
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                is_moved.then(|| note_move(node));
+            });
+            end().unexpected_error.is_some()
+        };
+        assert!(!fails(CouncilError::Reseated(node), true));
+        assert!(fails(CouncilError::Reseated(node), false));
+        assert!(fails(CouncilError::WrongTopology(node), true));
     }
 
     #[test]

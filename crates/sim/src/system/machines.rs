@@ -200,8 +200,7 @@ impl System {
                 continue;
             }
             let (from, to) = (before.machine(node, home), seats.machine(node, home));
-            // Its former process may halt when it finds out.
-            observer::excuse(node);
+            observer::note_move(node);
             let left = self.world.leave_behind(node);
             if !machines.is_away(from) {
                 left.resume();
