@@ -44,8 +44,9 @@ With the patch, 1,982 slices were refused after the cut had ended. The gateway h
 worker's silence while it was itself cut off. Once it heard one machine it trusted its network
 again, and held that silence against all the workers that it had yet to reach. Without the patch,
 its heartbeats' thread is so swamped at that width that the silence is hardly counted, and nothing
-was refused. That is luck, which a faster gateway may not have. So [this was
-fixed](bugs/reconnected-gateway-refuses-live-workers.md), and the same run then refused nothing.
+was refused. That is luck, which a faster gateway may not have. [A
+fix](bugs/reconnected-gateway-refuses-live-workers.md) cured that run, but made other refusals late,
+and was taken out.
 
 ## What is left
 

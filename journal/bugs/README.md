@@ -440,7 +440,7 @@ issues](../../docs/known-issues.md).
 | [Some distinct counts and percentiles never got their extra pass](aggregates-miss-their-extra-pass.md) |
 | [A collector of logs could not read them](collector-cannot-read-the-logs.md) |
 | [A gateway that was cut off said that healthy nodes were down](cut-off-gateway-blames-the-others.md) |
-| [A gateway that had been cut off refused the rows of live workers](reconnected-gateway-refuses-live-workers.md) |
+| [A gateway that has been cut off can refuse the rows of live workers](reconnected-gateway-refuses-live-workers.md) (open) |
 | [A node upgraded its directory before it knew that it should](directory-is-upgraded-too-early.md) |
 | [A grouping by small arrays of texts got `53200`](each-array-takes-a-buffer.md) |
 | [The old mark on an empty directory decided a machine's clusters](empty-directory-decides-the-layout.md) |

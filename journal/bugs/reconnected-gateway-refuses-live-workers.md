@@ -1,4 +1,6 @@
-# A gateway that had been cut off refused the rows of live workers
+# A gateway that has been cut off can refuse the rows of live workers
+
+This bug is open. It costs a retry, and the error says that the gateway may itself be cut off.
 
 **Found by** a model, in [a measurement of thousands of
 connections](../thousands-of-connections.md).
@@ -7,12 +9,19 @@ connections](../thousands-of-connections.md).
 simulator, the unchanged program refuses a slice as soon as it hears some other machine.
 
 **Cause.** A gateway counts its workers' silence while it is itself cut off, so that it can refuse
-in time. It went on holding that silence against them once it had been reconnected. In the tests,
-all its connections came back at the same moment.
+in time. It goes on holding that silence against them once it has been reconnected, until each has
+answered. In the tests, all its connections came back at the same moment.
 
-**Fix.** A worker's absence counts towards a refusal only from the end of the gateway's own
-isolation.
+**Test.** `a_gateway_that_was_cut_off_gives_each_worker_time_to_answer` is expected to fail.
 
-**Test.** `a_gateway_that_was_cut_off_gives_each_worker_time_to_answer`.
+**What failed.** [This patch](../trials/absence-since-reconnection.patch) counts a worker's absence
+only from the end of the gateway's own isolation. It passed that test, and the trial build refused
+nothing with it. But an independent test, by a model, killed two workers and cut the gateway off for
+5 s in every 7. Their rows were then refused after up to 20 s, where 10 s is promised. So it was
+taken out.
 
-**Cost.** If two workers really are down as well, their rows are refused up to 7 s later, once.
+In two of those runs the live rows got `58000` after a cut too, once for the lack of a council. The
+patch left the members' silence alone, so that may be this bug. It was not traced.
+
+**What to try.** Forgive nothing of a worker that was silent before the cut, and nothing for a
+request that has already waited most of its 10 s.

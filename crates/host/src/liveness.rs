@@ -88,8 +88,6 @@ struct Watch {
     /// By `clock`: until when that incarnation is known to have lived, and the one before it.
     alive_until: Duration,
     predecessor_alive_until: Duration,
-    /// By `clock` too: until when the watcher itself was last cut off.
-    cut_off_until: Duration,
     /// As of the latest answer.
     taking_over: Vec<SliceId>,
     has_stalled_disk: bool,
@@ -117,19 +115,11 @@ impl Host {
         watch.clock - if is_succeeded { watch.predecessor_alive_until } else { watch.alive_until }
     }
 
-    /// The same, but only since this node was reconnected, if it has been cut off. Thousands of
-    /// connections take seconds to open again, and the first to do so says nothing of the rest.
-    fn absence_since_reconnection(&self, member: Member) -> Duration {
-        let (absence, watch) = (self.absence_of(member), self.watch(member.worker.into()));
-        if self.is_cut_off() { absence } else { absence.min(watch.clock - watch.cut_off_until) }
-    }
-
     /// Whether requests for the slice are to be refused, because its current copies have been
     /// absent for too long and no takeover is making progress.
     pub fn is_slice_down(&self, map: &Map, slice: SliceId) -> bool {
         let roles = map.roles(slice);
-        let absences = roles.copies().map(|copy| self.absence_since_reconnection(copy));
-        let absence = absences.min().unwrap_or_default();
+        let absence = roles.copies().map(|copy| self.absence_of(copy)).min().unwrap_or_default();
         // Asked from the first, because silence counts only from then.
         let is_absent = match self.watch_evicted(map, slice) {
             Some(evicted) => absence >= TAKEOVER_TIMEOUT && !evicted.taking_over.contains(&slice),
@@ -233,7 +223,6 @@ impl Host {
                 incarnation,
                 alive_until: zero,
                 predecessor_alive_until: zero,
-                cut_off_until: zero,
                 taking_over: Vec::new(),
                 has_stalled_disk: false,
                 asked,
@@ -308,9 +297,6 @@ impl Host {
             let Watch { clock, alive_until, .. } = self.watches.0.lock()[&node];
             if clock - alive_until < SELF_CHECK_AFTER || !self.doubts_own_network() {
                 self.revise(node, |watch| watch.clock += began.elapsed().min(2 * WAIT));
-            }
-            if self.is_cut_off() {
-                self.revise(node, |watch| watch.cut_off_until = watch.clock);
             }
             if has_failed {
                 return None;

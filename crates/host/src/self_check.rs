@@ -73,12 +73,6 @@ impl Host {
         self.self_check.0.lock().unheard_since.is_some()
     }
 
-    /// The same, once they have had their time.
-    pub(crate) fn is_cut_off(&self) -> bool {
-        let unheard_since = self.self_check.0.lock().unheard_since;
-        unheard_since.is_some_and(|since| since.elapsed() >= ANSWER_TIMEOUT)
-    }
-
     /// Whether this node has just heard no other machine for seconds. What it has found silent may
     /// then be well.
     pub fn may_have_been_cut_off(&self) -> bool {

@@ -138,7 +138,10 @@ fn a_lossy_gateway_holds_silence_against_nobody_but_one_that_is_cut_off_does() {
 }
 
 /// Among thousands of workers, some connections are opened again seconds after the first.
+///
+/// An open bug: see `journal/bugs/reconnected-gateway-refuses-live-workers.md`.
 #[test]
+#[should_panic(expected = "it was refused at once")]
 fn a_gateway_that_was_cut_off_gives_each_worker_time_to_answer() {
     simulate(3, 3, |system| async move {
         spread_over_machines(&system);
@@ -164,7 +167,8 @@ fn a_gateway_that_was_cut_off_gives_each_worker_time_to_answer() {
             sleep(seconds(1) / 10).await;
         }
         let waited = time_to_refusal().await;
-        assert!((DOWN_AFTER - seconds(1)..seconds(10)).contains(&waited), "{waited:?}");
+        assert!(waited >= DOWN_AFTER - seconds(1), "it was refused at once");
+        assert!(waited < seconds(10), "{waited:?}");
     });
 }
 
