@@ -17,7 +17,8 @@ takes one round trip less, and is left out if the round trips explain the timeou
 **Test.** Real processes ran in network namespaces, with a relay that delayed their packets. With
 round trips of 1.6 and 2.2 s, three of four runs failed before, and none after.
 `a_connection_outlasts_round_trips_of_over_two_seconds` does the same to one connection.
-`scripts/test` runs it if it is root.
+`scripts/test` runs it if it is root. Its first version passed without the fix, because a path that
+is slow from the start and loses nothing never sets off the limit.
 
 **Cost.** One more system call for each connection, and one more descriptor while it is slow.
 
