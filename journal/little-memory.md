@@ -28,3 +28,7 @@ counted. Workers reached 70 and 89 MiB, and on an overloaded machine, where admi
 after 20 s, up to 340. And at 64 MiB the cache is only 4 MiB, so nearly every read decodes its
 blocks again, which is why [the day's load is not
 held](benchmarks-before-c70c74a5.md#little-memory).
+
+**Random queries.** `bench differential --little-memory --seed 265413 --statements 5000` found no
+wrong answer in a release build of `c6043cb0`. One statement was refused for lack of memory, and was
+not examined. The run took over 80 minutes on four busy cores.
