@@ -28,4 +28,6 @@ It runs once for each group.
 
 **A flaw in the fix,** found by an independent review, by a model: `upper(c::varchar)` took the key
 `c::text`, since the label of the inner cast was dropped. It is now kept. And `c::varchar` and
-`c::text` had always been one key if no other shared their column.
+`c::text` had always been one key if no other shared their column. A percentile's fraction was not
+labelled, being within an aggregate, so `percentile_cont(id / 10.0)` had gone from `0A000` to the
+wrong key. It now is.

@@ -258,7 +258,10 @@ impl Binder<'_> {
             return Err(no_function(name, &[]));
         };
         self.in_clause(inner_clause, |binder| {
-            let (arguments, starts_with_record) = binder.aggregate_arguments(name, &list.args)?;
+            let (arguments, starts_with_record) = binder
+                .over_groups_if(!function.within_group.is_empty(), |binder| {
+                    binder.aggregate_arguments(name, &list.args)
+                })?;
             let gathering = binder.gathering(function, list, &arguments)?;
             if super::windows::is_window_function(name) {
                 super::query::refuse(&[(

@@ -44,8 +44,8 @@ pub struct WrittenKeys {
     pub implicit_casts: ImplicitCasts,
     /// The function in SQL that the form being bound has called.
     pub called: Option<Called>,
-    /// Whether the scope is that of a body which takes a call's place in such a query.
-    is_of_body: bool,
+    /// Whether what is bound is computed from the keys, although its clause does not say so.
+    is_over_groups: bool,
 }
 
 #[derive(Clone)]
@@ -278,7 +278,21 @@ impl Binder<'_> {
     pub(super) fn keys_to_match(&self) -> Option<&WrittenKeys> {
         let is_of_groups = |clause| matches!(clause, Clause::Results | Clause::Having | GROUP_BY);
         let scope = self.scopes.last()?;
-        (is_of_groups(scope.clause) || scope.written_keys.is_of_body).then_some(&scope.written_keys)
+        (is_of_groups(scope.clause) || scope.written_keys.is_over_groups)
+            .then_some(&scope.written_keys)
+    }
+
+    /// Calls `bind` for a part of an aggregate, which may be computed once for each group.
+    pub(super) fn over_groups_if<T>(
+        &mut self,
+        is_so: bool,
+        bind: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let keys = &mut self.scope().written_keys;
+        let before = std::mem::replace(&mut keys.is_over_groups, is_so && keys.need_labels);
+        let bound = bind(self);
+        self.scope().written_keys.is_over_groups = before;
+        bound
     }
 
     /// In which to bind a body that is only an expression, so that its parts can be keys too.
@@ -286,7 +300,7 @@ impl Binder<'_> {
         let mut scope = Scope::default();
         if let Some(keys) = self.keys_to_match().filter(|keys| keys.need_labels) {
             let own = &mut scope.written_keys;
-            (own.need_labels, own.is_of_body) = (true, true);
+            (own.need_labels, own.is_over_groups) = (true, true);
             own.implicit_casts.targets.clone_from(&keys.implicit_casts.targets);
         }
         scope
