@@ -14,3 +14,7 @@ share becomes a column beneath them, and so left the `CASE` that guards each cop
 argument that was used twice, and never both.
 
 **Cost.** Such a filter is computed once more for each row.
+
+**A flaw in the fix,** found by an independent review, by a model: a volatile delimiter of
+`string_agg` was guarded too, although it is used above the aggregate. It is left alone again, and
+so is the fraction of `approx_percentile`.

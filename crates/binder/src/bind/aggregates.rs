@@ -300,7 +300,12 @@ impl Binder<'_> {
                 _ => Ok(None),
             }?;
             if let Some(filter) = &gathering.filter {
-                let direct = arguments.iter().filter(|_| !function.within_group.is_empty());
+                // A fraction or a delimiter is computed once, and not for each row.
+                let direct = arguments.iter().skip(match name {
+                    _ if !function.within_group.is_empty() => 0,
+                    "string_agg" | "approx_percentile" => 1,
+                    _ => arguments.len(),
+                });
                 let spared = Vec::from_iter(direct.map(|it| &it.expr).chain([filter]));
                 binder.guard_operands(&spared, |value| only_if(filter, value));
             }
