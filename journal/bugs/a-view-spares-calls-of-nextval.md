@@ -39,7 +39,8 @@ of one row by way of a join drew a number for each of the view's 3,000, where Po
 **The fix of views.** Only the part for sorts stayed: one whose input is known to be in order
 becomes a plain limit. A view's unused calls are kept by a pass over the finished statement, where
 no join lies above the view, nor a grouping under a limit. There the count depends on no plan.
+A union stops the pass too, since a further review found that each mention of a `WITH` query drew.
 
-**Still open.** A view that is joined draws nothing if its number is not used, and too much under a
+**Still open.** Any other view draws nothing if its number is not used, and too much under a
 limit if it is. A cursor draws a batch ahead, now also of a view whose number it does not select.
 The cases are in `tests/open_bugs/test_rare_corners_of_queries.py`.

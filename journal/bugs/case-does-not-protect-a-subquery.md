@@ -40,8 +40,8 @@ A condition with one subquery within another's test, as `(SELECT ..) IN (SELECT 
 for unanswered, so neither it nor any later one protected anything. Its answers are now looked up
 from the inside out.
 
-**A test of an outer query's column** protected nothing, so `CASE WHEN x > 0 THEN (SELECT .. / x
-..) END` failed in a function's body or a lateral subquery. If the inner subquery can fail, the
-columns that it takes from further out now first become columns of its own outer rows, and are
-masked like those. The cases are in `protected_operands.slt`. It is not done for a volatile subquery
-or one with shared rows. It costs one more join for such a subquery, which was not measured.
+**A test of an outer query's column** still protects nothing. [An
+attempt](../trials/fences-and-far-guards.patch) made the inner subquery's far references columns of
+its own outer rows, and masked them like those. An independent review, by a model, showed that this
+crosses the two outer tables: a query of 5,000 by 200,000 rows went from 0.05 s to a timeout. It was
+undone. Doing so only where the guard itself has an outer column is yet to be tried.

@@ -31,3 +31,6 @@ It runs once for each group.
 `c::text` had always been one key if no other shared their column. A percentile's fraction was not
 labelled, being within an aggregate, so `percentile_cont(id / 10.0)` had gone from `0A000` to the
 wrong key. It now is.
+
+**Still open.** Keeping the inner label is wrong where PostgreSQL folds two casts that change no
+bytes, as the next review found: `upper(v::varchar)` of a `varchar(10)` is its key `v::text`.

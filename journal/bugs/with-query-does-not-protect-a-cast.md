@@ -7,12 +7,9 @@
 
 **Cause.** Each mention is bound afresh, and the optimizer moved the reader's test beneath the join.
 
-**Fix.** A mention gets a barrier if a `WHERE` or an `ON` has a call that can fail and that takes
-only its columns. A barrier for every such query was rejected, since it would also stop the
-reordering of joins in the many that need none.
+**What failed.** In [an attempt](../trials/fences-and-far-guards.patch), a mention got a barrier if
+a `WHERE` or an `ON` had a call that can fail and that took only its columns. An independent review,
+by a model, showed that `WITH orders AS (SELECT .. FROM orders)` counted as named twice, which took
+one query from 0.01 s to a timeout. It was undone. Mentions must be counted by what they mean.
 
-**Test.** `tests/sql/protected_operands.slt`.
-
-**Cost.** Behind that barrier only plain comparisons reach the scans. Not measured.
-
-**Still open.** The cast is not seen if a derived table lies between, or if a change has the `WITH`.
+**Still open.** The case is in `tests/open_bugs/test_rare_corners_of_queries.py`.

@@ -19,10 +19,10 @@ def test_a_key_that_calls_a_function_is_matched_with_its_body(client):
     assert lab.outcome(client, query) == [(3,), (3,)]
 
 
-def test_a_with_query_that_is_named_twice_protects_a_cast_in_a_derived_table(client):
+def test_a_with_query_that_is_named_twice_protects_a_cast(client):
     client.execute("CREATE TABLE code (n, c) AS VALUES (1, '1'), (99, 'x')")
     query = """WITH w AS (SELECT c FROM code JOIN t USING (n))
-        SELECT count(*) FROM (SELECT c::int i FROM w) a, w b WHERE a.i = 1"""
+        SELECT count(*) FROM w a, w b WHERE a.c::int = 1"""
     assert lab.outcome(client, query) == [(1,)]
 
 
@@ -60,3 +60,9 @@ def test_a_number_is_drawn_for_just_the_rows_that_are_read(client, statements, d
     client.execute("CREATE VIEW numbered AS SELECT n, nextval('ticket') z FROM t ORDER BY n")
     client.execute(statements)
     assert lab.outcome(client, "SELECT nextval('ticket')") == [(draws + 1,)]
+
+
+def test_a_cast_of_a_varchar_to_text_is_one_key_however_it_is_reached(client):
+    query = """SELECT upper(v::varchar) FROM (VALUES ('1'::varchar(10))) t (v)
+        GROUP BY ROLLUP (v::text, v::varchar) ORDER BY 1"""
+    assert lab.outcome(client, query) == [("1",), ("1",), (None,)]

@@ -29,6 +29,17 @@ def test_a_test_of_both_sides_protects_a_subquery_in_an_outer_join():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_test_of_an_outer_query_protects_a_subquery():
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE TABLE t AS SELECT generate_series(0, 1) n")
+        query = (
+            "SELECT sum(q) FROM t,"
+            " LATERAL (SELECT CASE WHEN t.n > 0 THEN (SELECT max(u.n / t.n) FROM t u) END q) z"
+        )
+        assert lab.outcome(client, query) == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_subquery_of_several_rows_is_no_error_if_no_row_needs_it():
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute("CREATE TABLE k (n int PRIMARY KEY, q smallint, a numeric(12, 2))")

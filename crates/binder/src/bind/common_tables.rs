@@ -3,18 +3,14 @@
 //! A repeatable query is bound afresh at each mention, and each copy is optimized for its reader.
 //! Any other is bound once, and its mentions [share](understudy_rewrite::materialization) its rows.
 
-use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::DFSchemaRef;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableSource,
 };
-use understudy_functions::can_fail;
 use understudy_parser::ast;
 use understudy_rewrite::Barrier;
 use understudy_rewrite::materialization::share;
@@ -32,8 +28,6 @@ pub struct CommonTable {
     name: String,
     definition: Definition,
     uses: usize,
-    /// Whether PostgreSQL would compute it apart from its readers, as it is named more than once.
-    is_fence: bool,
 }
 
 #[derive(Clone)]
@@ -59,7 +53,7 @@ impl Binder<'_> {
     /// [`end_with`](Self::end_with) needs.
     pub fn begin_with(&mut self, with: Option<&ast::With>) -> Result<usize> {
         let first = self.common_tables.len();
-        self.declare_common_tables(with, None).map(|()| first)
+        self.declare_common_tables(with).map(|()| first)
     }
 
     pub fn end_with(&mut self, first: usize) -> Result<()> {
@@ -68,19 +62,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// `query` is the one that has this `WITH`, unless a change has it.
-    pub(super) fn declare_common_tables(
-        &mut self,
-        with: Option<&ast::With>,
-        query: Option<&ast::Query>,
-    ) -> Result<()> {
-        let mut mentions = HashMap::<Vec<String>, usize>::new();
-        if let (Some(_), Some(query)) = (with, query) {
-            _ = ast::visit_relations(query, |relation| {
-                *mentions.entry(understudy_parser::name_parts(relation)).or_default() += 1;
-                std::ops::ControlFlow::<()>::Continue(())
-            });
-        }
+    pub(super) fn declare_common_tables(&mut self, with: Option<&ast::With>) -> Result<()> {
         let (first, mut mentioned) = (self.common_tables.len(), std::collections::BTreeSet::new());
         for (table, recursive) in
             with.iter().flat_map(|with| with.cte_tables.iter().map(|table| (table, with.recursive)))
@@ -105,9 +87,7 @@ impl Binder<'_> {
                 recursive,
                 scopes: self.scopes.len(),
             };
-            let is_fence = table.materialized.is_none()
-                && mentions.get(std::slice::from_ref(&name)).is_some_and(|&count| count > 1);
-            self.common_tables.push(CommonTable { name, definition, uses: 0, is_fence });
+            self.common_tables.push(CommonTable { name, definition, uses: 0 });
         }
         Ok(())
     }
@@ -134,7 +114,7 @@ impl Binder<'_> {
 
     fn expand_common_table(&mut self, position: usize) -> Result<Rows> {
         self.common_tables[position].uses += 1;
-        let CommonTable { name, definition, uses, is_fence } = self.common_tables[position].clone();
+        let CommonTable { name, definition, uses } = self.common_tables[position].clone();
         let (table, recursive, scopes) = match definition {
             Definition::Query { table, recursive, scopes } => (table, recursive, scopes),
             Definition::Shared(rows) => return self.projected(rows),
@@ -179,9 +159,6 @@ impl Binder<'_> {
             rows.plan = Barrier::over(rows.plan);
         }
         if is_repeatable_but_for_tags(&rows.plan) {
-            if is_fence && !recursive && nodes::outer_references(&rows.plan).is_empty() {
-                self.fenced_tables.push(rows.plan.schema().clone());
-            }
             return Ok(rows);
         }
         rows.plan = with_effects_for_all_rows(rows.plan)?;
@@ -195,36 +172,6 @@ impl Binder<'_> {
         let rows = Rows { plan, ..rows };
         self.common_tables[position].definition = Definition::Shared(rows.clone());
         self.projected(rows)
-    }
-
-    /// Keeps a test that can fail from the rows that a `WITH` query drops, if that is named twice.
-    /// It gets a barrier only then, since one hinders the optimizer.
-    pub(super) fn with_fences(&self, plan: LogicalPlan, condition: &Expr) -> Result<LogicalPlan> {
-        if self.fenced_tables.is_empty() {
-            return Ok(plan);
-        }
-        let is_tested = |table: &&DFSchemaRef| {
-            nodes::contains(condition, |part| {
-                can_fail(part)
-                    && part.any_column_refs()
-                    && part.column_refs().iter().all(|it| table.has_column(it))
-            })
-        };
-        let tested = Vec::from_iter(self.fenced_tables.iter().filter(is_tested));
-        if tested.is_empty() {
-            return Ok(plan);
-        }
-        let fence = |node: LogicalPlan| {
-            Ok(if Barrier::of(&node).is_some() || Shared::of(&node).is_some() {
-                Transformed::new(node, false, TreeNodeRecursion::Jump)
-            } else if matches!(node, LogicalPlan::Projection(_)) && tested.contains(&node.schema())
-            {
-                Transformed::new(Barrier::over(node), true, TreeNodeRecursion::Jump)
-            } else {
-                Transformed::no(node)
-            })
-        };
-        Ok(plan.transform_down(fence)?.data)
     }
 
     fn recursive_table(&mut self, name: &str, table: &ast::Cte) -> Result<Rows> {
@@ -279,8 +226,7 @@ impl Binder<'_> {
             name: unique.clone(),
             columns: first.columns.clone(),
         };
-        let own = CommonTable { name: name.to_owned(), definition, uses: 0, is_fence: false };
-        self.common_tables.push(own);
+        self.common_tables.push(CommonTable { name: name.to_owned(), definition, uses: 0 });
         // Each round is computed whole.
         let is_read_in_part = std::mem::take(&mut self.is_read_in_part);
         let next = self.rows_of_body(right, &[])?;

@@ -435,7 +435,6 @@ impl Binder<'_> {
         }
         // A row that fails a test of its own side is dropped, unless the join keeps that side.
         let condition = nodes::all(conditions.clone());
-        (left, right) = (self.with_fences(left, &condition)?, self.with_fences(right, &condition)?);
         if matches!(kind, JoinType::Inner | JoinType::Right) {
             left = with_narrow_domains(left, &condition)?;
         }

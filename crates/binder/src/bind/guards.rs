@@ -23,7 +23,7 @@ use understudy_values::Result;
 
 use super::Binder;
 use super::decorrelate::{correlated, is_correlated, is_reference, references_in, with_references};
-use super::volatility::{is_plan_step, once_per_row_value};
+use super::volatility::once_per_row_value;
 
 /// The conditions on the way to a part of an expression, in order.
 pub type Path<'e> = Vec<(&'e Expr, Needs<'e>)>;
@@ -67,12 +67,8 @@ pub fn shared_by<'e>(paths: &[Path<'e>]) -> Path<'e> {
 }
 
 /// As [`guard`], for a row that takes any of the paths.
-pub fn guard_of_any(
-    paths: &[Path],
-    answers: &[(Expr, Expr)],
-    sees_outer: bool,
-) -> Result<Option<Expr>> {
-    let guards = paths.iter().map(|path| guard(path, answers, sees_outer));
+pub fn guard_of_any(paths: &[Path], answers: &[(Expr, Expr)]) -> Result<Option<Expr>> {
+    let guards = paths.iter().map(|path| guard(path, answers));
     Ok(guards.collect::<Result<Option<_>>>()?.map(nodes::any))
 }
 
@@ -147,16 +143,17 @@ fn visit_paths<'e>(
 }
 
 /// Whether a row takes the path, as far as that can be told from its columns and the `answers` so
-/// far, and from those of the queries further out if it `sees_outer`. `None` if nothing can.
-pub fn guard(
-    path: &[(&Expr, Needs)],
-    answers: &[(Expr, Expr)],
-    sees_outer: bool,
-) -> Result<Option<Expr>> {
+/// far. `None` if nothing can.
+pub fn guard(path: &[(&Expr, Needs)], answers: &[(Expr, Expr)]) -> Result<Option<Expr>> {
     let is_unknown = |part: &Expr| {
         is_volatile_call(part)
-            || is_plan_step(part)
-            || (!sees_outer && matches!(part, Expr::OuterReferenceColumn(..)))
+            || matches!(
+                part,
+                Expr::AggregateFunction(_)
+                    | Expr::WindowFunction(_)
+                    | Expr::Unnest(_)
+                    | Expr::OuterReferenceColumn(..)
+            )
     };
     let (mut turns, mut variables) = (Vec::new(), Vec::new());
     for &(condition, needs) in path {
@@ -222,34 +219,7 @@ pub fn without_failures(test: &Expr, schema: &DFSchema) -> Result<Option<Expr>> 
     Ok(Some(test.clone().transform_up(wrap)?.data))
 }
 
-/// The references that a subquery of `outer` makes to the queries further out, if it can fail.
-/// Guarding those makes `outer` correlated too, which is not worth it for any other.
-pub fn far_references(plan: &LogicalPlan, outer: &DFSchema) -> Vec<Expr> {
-    let mut references = nodes::outer_references(plan);
-    references.retain(|reference| !is_reference(reference, outer));
-    let needs_guard = !references.is_empty()
-        && nodes::plan_contains(plan, can_fail)
-        && !nodes::plan_contains(plan, is_volatile_call)
-        && !matches!(plan.exists(|node| Ok(Shared::of(node).is_some())), Ok(true));
-    if needs_guard { references } else { Vec::new() }
-}
-
 impl Binder<'_> {
-    /// The same subquery, in which columns of `outer` stand for its [`far_references`].
-    fn with_near_references(
-        &mut self,
-        plan: LogicalPlan,
-        outer: &mut LogicalPlan,
-    ) -> Result<LogicalPlan> {
-        let mut pairs = Vec::new();
-        for reference in far_references(&plan, outer.schema()) {
-            let near = correlated(self.add_column(outer, reference.clone())?, outer.schema())?;
-            let Expr::OuterReferenceColumn(_, column) = reference else { continue };
-            pairs.push((Expr::Column(column), near));
-        }
-        with_references(plan, &pairs)
-    }
-
     /// The subquery's `plan` under a guard, for which `outer` gets further columns.
     pub(super) fn guarded(
         &mut self,
@@ -257,8 +227,6 @@ impl Binder<'_> {
         guard: Option<Expr>,
         outer: &mut LogicalPlan,
     ) -> Result<LogicalPlan> {
-        let Some(guard) = guard else { return Ok(plan) };
-        let plan = self.with_near_references(plan, outer)?;
         let schema = outer.schema().clone();
         let refers = |part: &Expr| is_reference(part, &schema);
         let matters = |part: &Expr| {
@@ -266,6 +234,7 @@ impl Binder<'_> {
                 || (can_fail(part) && part.any_column_refs())
                 || (matches!(part, Expr::ScalarFunction(_)) && nodes::contains(part, refers))
         };
+        let Some(guard) = guard else { return Ok(plan) };
         if !is_correlated(&plan, &schema)
             || !nodes::plan_contains(&plan, matters)
             || shares_correlated_rows(&plan, &schema)?

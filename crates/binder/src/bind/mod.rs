@@ -174,8 +174,6 @@ pub struct Binder<'a> {
     /// The queries that enclose what is being bound, outermost first.
     scopes: Vec<Scope>,
     common_tables: Vec<common_tables::CommonTable>,
-    /// The columns of each mention of one that is [named twice](Binder::with_fences).
-    fenced_tables: Vec<datafusion::common::DFSchemaRef>,
     /// The calls of functions written in SQL that enclose it, outermost first.
     calls: Vec<sql_functions::Call>,
     /// Bound, and waiting for the plan that they will be joined to.
@@ -233,7 +231,6 @@ impl<'a> Binder<'a> {
             pause: Duration::ZERO,
             scopes: Vec::new(),
             common_tables: Vec::new(),
-            fenced_tables: Vec::new(),
             calls: Vec::new(),
             subqueries: Vec::new(),
             row_counts: Vec::new(),

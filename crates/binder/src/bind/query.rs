@@ -165,7 +165,7 @@ impl Binder<'_> {
         outer_order: &[ast::OrderByExpr],
     ) -> Result<Rows> {
         let first = self.common_tables.len();
-        self.declare_common_tables(query.with.as_ref(), Some(query))?;
+        self.declare_common_tables(query.with.as_ref())?;
         let order = match &query.order_by {
             None => outer_order,
             Some(ast::OrderBy {

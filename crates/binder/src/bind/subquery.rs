@@ -36,8 +36,7 @@ use super::constants::{lone_expression, looks_constant};
 use super::decorrelate::{correlated, is_correlated, localized};
 use super::grouping::{not_grouped, representative};
 use super::guards::{
-    far_references, guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by,
-    without_failures,
+    guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by, without_failures,
 };
 use super::query::{Output, Rows};
 use super::scope::Clause;
@@ -288,7 +287,6 @@ impl Binder<'_> {
 
     /// Keeps the rows for which `condition` is true. Tests without subqueries come first.
     pub(super) fn restrict(&mut self, plan: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
-        let plan = self.with_fences(plan, &condition)?;
         let plan = super::narrowing::with_narrow_domains(plan, &condition)?;
         if !has_subquery(&condition) {
             return nodes::filter(plan, vec![condition]);
@@ -392,9 +390,7 @@ impl Binder<'_> {
                     {
                         self.as_subplan(&part, &plan)?
                     } else {
-                        let far = far_references(&self.subqueries[number].plan, plan.schema());
-                        let guard = guard_of_any(&paths[&number], &answers, !far.is_empty())?;
-                        self.answer(&mut plan, &part, guard)?
+                        self.answer(&mut plan, &part, guard_of_any(&paths[&number], &answers)?)?
                     }
                 }
             };
@@ -479,8 +475,8 @@ impl Binder<'_> {
                 harmless.extend(without_failures(test, side.schema())?.map(|test| (test, needs)));
             }
             let later = harmless.iter().map(|(test, needs)| (test, *needs));
-            let path = Vec::from_iter(first.iter().chain(next).copied().chain(later));
-            let guard = guard(&path, &[], false)?;
+            let guard =
+                guard(&Vec::from_iter(first.iter().chain(next).copied().chain(later)), &[])?;
             let is_guarded = guard.is_some();
             let mut answer = [match guard {
                 Some(guard) => nodes::case(vec![(guard, marked.clone())], lit(ScalarValue::Null)),

@@ -148,19 +148,16 @@ pub fn with_steps_kept<'e>(
 /// A statement's plan, in which the views compute even their unused results that have effects.
 ///
 /// A view beneath a join is left alone. PostgreSQL may read only a few of its rows where we read
-/// them all, and calls for those could use up a sequence. The same goes for groups under a limit.
+/// them all, and calls for those could use up a sequence. The same goes for groups under a limit,
+/// and for a union, whose sides may be copies of one `WITH` query.
 pub fn with_effects_of_views(plan: LogicalPlan) -> Result<LogicalPlan> {
     #[recursive::recursive]
     fn within(plan: LogicalPlan, is_limited: bool) -> Result<LogicalPlan> {
-        use LogicalPlan::{
-            Aggregate, Filter, Limit, Projection, Sort, SubqueryAlias, Union, Window,
-        };
+        use LogicalPlan::{Aggregate, Filter, Limit, Projection, Sort, SubqueryAlias, Window};
         let is_limited = match &plan {
             Limit(_) => true,
             Aggregate(it) if it.group_expr.is_empty() || !is_limited => false,
-            Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Union(_) | Window(_) => {
-                is_limited
-            }
+            Filter(_) | Projection(_) | Sort(_) | SubqueryAlias(_) | Window(_) => is_limited,
             _ if Barrier::of(&plan).is_some() => is_limited,
             _ => return Ok(plan),
         };
