@@ -258,7 +258,10 @@ impl Binder<'_> {
             return Err(no_function(name, &[]));
         };
         self.in_clause(inner_clause, |binder| {
-            let (arguments, starts_with_record) = binder.aggregate_arguments(name, &list.args)?;
+            let (arguments, starts_with_record) = binder
+                .over_groups_if(!function.within_group.is_empty(), |binder| {
+                    binder.aggregate_arguments(name, &list.args)
+                })?;
             let gathering = binder.gathering(function, list, &arguments)?;
             if super::windows::is_window_function(name) {
                 super::query::refuse(&[(
@@ -297,7 +300,12 @@ impl Binder<'_> {
                 _ => Ok(None),
             }?;
             if let Some(filter) = &gathering.filter {
-                let direct = arguments.iter().filter(|_| !function.within_group.is_empty());
+                // A fraction or a delimiter is computed once, and not for each row.
+                let direct = arguments.iter().skip(match name {
+                    _ if !function.within_group.is_empty() => 0,
+                    "string_agg" | "approx_percentile" => 1,
+                    _ => arguments.len(),
+                });
                 let spared = Vec::from_iter(direct.map(|it| &it.expr).chain([filter]));
                 binder.guard_operands(&spared, |value| only_if(filter, value));
             }
