@@ -11,9 +11,10 @@ sought.
 
 **Test.** The script for asyncpg in `tests/clients`.
 
-**Cost.** None. `FETCH` and `CLOSE` still know only declared cursors. No driver that we test sends
-them for a portal.
+**Cost.** None. `FETCH`, `CLOSE` of one name, and a `MOVE` in the extended protocol still know only
+declared cursors. No driver that we test sends them for a portal.
 
 **What a review of the fix, by a model, found.** In one string, `ROLLBACK; MOVE ..` still ran the
 portal, since ended ones were closed only afterwards. And a `MOVE` in a failed block destroyed its
-portal.
+portal. A second review found that `CLOSE ALL` had never closed a portal, so that `MOVE` could still
+run one. It closes them now.

@@ -82,12 +82,15 @@ async def main():
         except asyncpg.UniqueViolationError:
             assert await connection.fetchval("SELECT min(id) FROM item") == 1
 
-    # A portal is not moved once its transaction has ended.
-    await connection.transaction().start()
-    cursor = await connection.cursor("UPDATE item SET big = -1 WHERE id = 2 RETURNING id")
-    late_move = connection.execute(f"ROLLBACK; MOVE 1 {cursor._portal_name}")
-    [refusal] = await asyncio.gather(late_move, return_exceptions=True)
-    assert isinstance(refusal, asyncpg.InvalidCursorNameError)
+    # A portal is not moved once it has ended.
+    for ending in ["ROLLBACK", "CLOSE ALL"]:
+        block = connection.transaction()
+        await block.start()
+        cursor = await connection.cursor("UPDATE item SET big = -1 WHERE id = 2 RETURNING id")
+        late_move = connection.execute(f"{ending}; MOVE 1 {cursor._portal_name}")
+        [refusal] = await asyncio.gather(late_move, return_exceptions=True)
+        assert isinstance(refusal, asyncpg.InvalidCursorNameError)
+        await block.rollback()
     await connection.close()
 
     # A pool resets each connection that it takes back.

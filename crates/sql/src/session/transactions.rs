@@ -105,7 +105,7 @@ impl Session {
         self.marks.ended_from.take()
     }
 
-    fn note_ended(&mut self, from: SavepointNumber) {
+    pub(super) fn note_ended(&mut self, from: SavepointNumber) {
         self.marks.ended_from =
             Some(self.marks.ended_from.map_or(from, |earlier| earlier.min(from)));
     }

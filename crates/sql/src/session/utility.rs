@@ -107,6 +107,10 @@ impl Session {
             }
             Command::Close(name) => {
                 self.close(name.as_deref())?;
+                if name.is_none() {
+                    // Every portal ends too.
+                    self.note_ended(Default::default());
+                }
                 if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
             }
             Command::Lock { tables, mode, never_waits } => {
