@@ -21,4 +21,6 @@ that has one must add the `AS`, which the error's hint says.
 
 **What is left.** A change of type for a column that the same statement adds is still made. It has
 only one meaning, and PostgreSQL refuses it only because of the order in which it works. An `avg`
-near `1e308` was listed here too, but three such cases now end as they do in PostgreSQL.
+near `1e308` was listed here too, but three such cases now end as they do in PostgreSQL. Reviews by
+models found four invalid forms of `ORDER BY` and `FETCH` that are still answered. They are in
+`tests/open_bugs/test_rare_corners_of_queries.py`.

@@ -66,3 +66,16 @@ def test_a_cast_of_a_varchar_to_text_is_one_key_however_it_is_reached(client):
     query = """SELECT upper(v::varchar) FROM (VALUES ('1'::varchar(10))) t (v)
         GROUP BY ROLLUP (v::text, v::varchar) ORDER BY 1"""
     assert lab.outcome(client, query) == [("1",), ("1",), (None,)]
+
+
+@pytest.mark.parametrize(
+    ("query", "state"),
+    [
+        ("(SELECT n + 1 AS x FROM t) ORDER BY -x", "42703"),
+        ("(SELECT n FROM t ORDER BY n FETCH FIRST 1 ROW WITH TIES) OFFSET 0", "42601"),
+        ("SELECT n FROM t LIMIT NULL FETCH FIRST 1 ROW ONLY", "42601"),
+        ("SELECT n FROM t ORDER BY n FETCH FIRST (NULL) ROWS WITH TIES", "2201W"),
+    ],
+)
+def test_an_invalid_order_or_limit_is_refused(client, query, state):
+    assert lab.outcome(client, query) == state
