@@ -23,7 +23,9 @@ lack of the second in `catches_hearing_a_member_whose_list_is_stale`. That of th
 that was right: the checker did not know that a gateway with the old address cannot reach the new
 member. With that mended, 2,500 seeds passed. In another, a member was restarted at its old seat 30
 ms after its move, and rightly halted. The simulator expected such a halt only once a supervisor had
-heard of the move, and now accepts it if one does later.
+heard of the move, and now accepts it once the council has applied the move. A first version
+accepted it if a supervisor heard of any move later, which a second reader showed could excuse a
+wrong halt.
 
 **What the first fix broke.** It logged the replacement as a roster, which ends the authority of the
 topology. An independent review of the fix, by a model, found four procedures that no longer worked.

@@ -19,10 +19,17 @@ def test_a_key_that_calls_a_function_is_matched_with_its_body(client):
     assert lab.outcome(client, query) == [(3,), (3,)]
 
 
-def test_a_with_query_that_is_named_twice_protects_a_cast(client):
-    client.execute("CREATE TABLE code (n, c) AS VALUES (1, '1'), (99, 'x')")
-    query = """WITH w AS (SELECT c FROM code JOIN t USING (n))
-        SELECT count(*) FROM w a, w b WHERE a.c::int = 1"""
+@pytest.mark.parametrize(
+    "readers",
+    [
+        "w a, w b WHERE a.c::int = 1",
+        "w a LEFT JOIN w b ON b.c::int = 1",
+        "(SELECT c::int i FROM w) a, w b WHERE a.i = 1",
+    ],
+)
+def test_a_with_query_that_is_named_twice_protects_a_cast(client, readers):
+    client.execute("CREATE TABLE IF NOT EXISTS code (n, c) AS VALUES (1, '1'), (99, 'x')")
+    query = f"WITH w AS (SELECT c FROM code JOIN t USING (n)) SELECT count(b.c) FROM {readers}"
     assert lab.outcome(client, query) == [(1,)]
 
 

@@ -46,3 +46,25 @@ def test_a_subquery_of_several_rows_is_no_error_if_no_row_needs_it():
         client.execute("INSERT INTO k SELECT i, mod(i, 7), i FROM generate_series(1, 1000) i")
         query = "SELECT sum(a) FROM k WHERE n > 5000 AND q = (SELECT n FROM k)"
         assert lab.outcome(client, query) == [(None,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("SELECT sum(share(g)) FROM t", 60),
+        (
+            "SELECT sum(k) FROM t WHERE EXISTS (SELECT FROM t v WHERE v.k = t.k + 1"
+            " AND (t.g = 0 OR EXISTS (SELECT FROM t u WHERE u.k = v.k / t.g AND u.g = 2)))",
+            8,
+        ),
+    ],
+)
+def test_a_test_of_an_outer_column_protects_a_subquery_in_a_function_or_in_exists(query, expected):
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE TABLE t AS SELECT k, k % 3 AS g FROM generate_series(1, 6) k")
+        client.execute(
+            "CREATE FUNCTION share(x int) RETURNS bigint LANGUAGE sql"
+            " AS 'SELECT CASE WHEN x > 0 THEN (SELECT sum(k / x) FROM t) ELSE 0 END'"
+        )
+        assert lab.outcome(client, query) == [(expected,)]

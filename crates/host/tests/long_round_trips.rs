@@ -100,6 +100,7 @@ async fn a_connection_outlasts_round_trips_of_over_two_seconds() {
     let began = Instant::now();
     tokio::join!(call_until_answered(&early), call_until_answered(&late));
     assert!(began.elapsed() >= 2 * DELAY);
+    late.call::<_, ()>(WORKER, Service::Transaction, &()).await.unwrap();
     let limits = limits_of_connections();
     assert!(limits.iter().any(|limit| *limit > 4 * DELAY), "{limits:?}");
 }

@@ -29,8 +29,8 @@ pub struct Observed {
     commits: BTreeMap<String, Timestamp>,
     /// Nodes whose disks have misbehaved, and which therefore have something to complain of.
     excused: Vec<NodeId>,
-    /// The reports of nodes that have halted because they were moved, before any supervisor knew.
-    unconfirmed_moves: BTreeMap<NodeId, String>,
+    /// Those that the council has moved, even if no supervisor knows of it yet.
+    reseated: BTreeSet<String>,
     expects_damage: bool,
     /// The files of which a power cut has lost some bytes that were not yet synced.
     torn: BTreeSet<String>,
@@ -85,8 +85,6 @@ pub fn end() -> Observed {
     if let Some((_, report)) = needed {
         observed.unexpected_error.get_or_insert_with(|| report.clone());
     }
-    observed.unexpected_error =
-        observed.unexpected_error.or(observed.unconfirmed_moves.values().next().cloned());
     observed
 }
 
@@ -100,12 +98,6 @@ pub fn expect_damage() {
 
 pub fn excuse(node: NodeId) {
     observed(|observed| observed.excused.push(node));
-}
-
-/// The node has another seat. Its former process halts when it finds out, and may have already.
-pub fn note_move(node: NodeId) {
-    excuse(node);
-    observed(|observed| observed.unconfirmed_moves.remove(&node));
 }
 
 /// The timestamp with which some copy of some slice has resolved the transaction, if any has.
@@ -129,9 +121,8 @@ impl Subscriber for Observer {
         // The libraries' logs are for a close look only: Raft calls every lost message an error.
         let is_heard = metadata.target().starts_with("understudy")
             || PRINTED_LEVEL.get() == Some(&Level::TRACE);
-        metadata.is_event()
-            && is_heard
-            && (wanted || ["probe", "committed_at", "torn_file", "named_file"].into_iter().any(has))
+        let noted = ["probe", "committed_at", "torn_file", "named_file", "reseated"];
+        metadata.is_event() && is_heard && (wanted || noted.into_iter().any(has))
     }
 
     fn event(&self, event: &Event<'_>) {
@@ -158,18 +149,18 @@ impl Subscriber for Observer {
             }
             observed.torn.extend(fields.get("torn_file").map(str::to_owned));
             observed.named.extend(fields.get("named_file").map(str::to_owned));
+            observed.reseated.extend(fields.get("reseated").map(str::to_owned));
+            let halts_for_its_move = |node| {
+                observed.reseated.contains(&name)
+                    && fields.get("reason") == Some(&CouncilError::Reseated(node).to_string())
+            };
             let is_ours = event.metadata().target().starts_with("understudy");
             let is_failure = is_ours
                 && level == Level::ERROR
-                && !node.is_some_and(|node| observed.excused.contains(&node));
+                && !node.is_some_and(|it| observed.excused.contains(&it) || halts_for_its_move(it));
             // The other copy would hide a file that was deleted too soon, or never synced.
             let is_damage = fields.get("probe").is_some_and(|probe| probe.contains("damage"));
-            let says_it_moved = |&node: &NodeId| {
-                fields.get("reason") == Some(&CouncilError::Reseated(node).to_string())
-            };
-            if let Some(node) = node.filter(|_| is_failure).filter(says_it_moved) {
-                observed.unconfirmed_moves.insert(node, format!("{name}:{fields}"));
-            } else if is_failure || is_damage && !observed.expects_damage {
+            if is_failure || is_damage && !observed.expects_damage {
                 let report = format!("{name}:{fields}");
                 let has_arrived = fields.get("probe") == Some("a file arrives damaged");
                 match fields.get("file").filter(|it| has_arrived && observed.torn.contains(*it)) {
@@ -260,15 +251,17 @@ mod tests {
     }
 
     #[test]
-    fn a_node_may_halt_for_having_been_moved_only_if_it_was() {
+    fn a_node_may_halt_for_having_been_moved_only_if_it_was_by_then() {
         let node = NodeId::from(WorkerId(0));
-        let fails = |reason: CouncilError, is_moved: bool| {
+        let fails = |reason: CouncilError, is_moved_first: bool| {
             begin();
             simulated::run(0, async |world| {
                 let (host, reason) = (world.boot(node), reason.clone());
+                let reseat = || tracing::debug!(reseated = %node);
+                is_moved_first.then(reseat);
                 host.clone().spawn(async move { host.halt(reason).await });
                 tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-                is_moved.then(|| note_move(node));
+                reseat();
             });
             end().unexpected_error.is_some()
         };

@@ -51,6 +51,7 @@ impl State {
         seat.former.push(FormerSeat { machine: from, slices });
         (seat.machine, seat.port, seat.generation) = (to, port, generation + 1);
         self.nodes.end_incarnation(node);
+        tracing::debug!(reseated = %node);
         true
     }
 

@@ -200,7 +200,8 @@ impl System {
                 continue;
             }
             let (from, to) = (before.machine(node, home), seats.machine(node, home));
-            observer::note_move(node);
+            // Its former process may halt when it finds out.
+            observer::excuse(node);
             let left = self.world.leave_behind(node);
             if !machines.is_away(from) {
                 left.resume();
