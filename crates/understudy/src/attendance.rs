@@ -18,7 +18,7 @@ use understudy_placement::NodeId;
 use crate::admin::{self, Reply, Request};
 use crate::error::{Context, Result};
 use crate::joining;
-use crate::reconfiguration::Unedited;
+use crate::reconfiguration::{Unedited, pass_over_edits};
 use crate::seeding::{self, Seeding};
 use crate::settings::Settings;
 use crate::system::System;
@@ -174,7 +174,15 @@ impl Attendant {
             return true;
         }
         self.follow_topology().await;
+        let was_spare = system.local_nodes().is_empty();
         let system = joining::with_heard_seats(&self.system(), &self.host, seats).await;
+        // Its nodes would report its file's edits, which may be older than restarts that it missed.
+        if was_spare
+            && !system.local_nodes().is_empty()
+            && let Err(error) = block_in_place(|| pass_over_edits(&system, |_| true))
+        {
+            tracing::warn!(%error, "cannot set the edits of a former spare aside");
+        }
         let saved = system.peers().and_then(|peers| {
             self.addresses.replace(peers);
             block_in_place(|| system.save_replacements().and_then(|()| system.save_seats()))

@@ -29,8 +29,11 @@ struct Source {
 /// Records that `system` has taken all that the file at `path` now holds.
 pub fn record_source(system: &System, path: &Path) -> Result<()> {
     let path = std::path::absolute(path).doing(format!("find {}", path.display()))?;
-    let source = Source { applied: Topology::read(&path)?, path };
-    let text = toml::to_string(&source)
+    write_record(system, &Source { applied: Topology::read(&path)?, path })
+}
+
+fn write_record(system: &System, source: &Source) -> Result<()> {
+    let text = toml::to_string(source)
         .map_err(std::io::Error::other)
         .doing("record the topology's path")?;
     system.write_file(RECORD, &text)
@@ -105,6 +108,15 @@ fn save_settings(running: &System, changes: &Changes) -> Result<()> {
     Ok(())
 }
 
+/// Records the source's edits of some settings as applied, so that no `restart` takes them.
+pub fn pass_over_edits(system: &System, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
+    let Some((mut source, latest)) = read_source(system)? else { return Ok(()) };
+    let mut edits = source.applied.settings.changes_to(&latest.settings);
+    edits.retain(|name, _| is_chosen(name));
+    source.applied.settings = source.applied.settings.with(&edits)?;
+    write_record(system, &source)
+}
+
 /// The settings with which a process compares its machine's files, to tell `restart` of edits. On a
 /// machine that has no nodes, the supervisor does that.
 #[derive(Clone)]
@@ -145,13 +157,17 @@ impl Unedited {
         Ok(())
     }
 
-    /// Saves changes that the council's members have made, unless a `restart` has brought them.
+    /// Saves changes that the council's members have made. If the machine has missed the `restart`
+    /// that made them, they prevail over its own edits of those settings, which may be older.
     pub fn follow(&self, system: &System, changes: &Changes) -> Result<()> {
         let mut settings = self.settings.lock();
         let missed = settings.changes_to(&settings.with(changes)?);
+        if missed.is_empty() {
+            return Ok(());
+        }
         save_settings(system, &missed)?;
         *settings = settings.with(&missed)?;
-        Ok(())
+        pass_over_edits(system, |name| missed.contains_key(name))
     }
 }
 

@@ -7,7 +7,7 @@ use tempfile::NamedTempFile;
 
 use crate::backup::warnings_of;
 use crate::fleet::Fleet;
-use crate::resizing::shares;
+use crate::resizing::{resize, shares};
 use crate::support::{fail, succeed, understudy};
 
 /// Two machines with workers, which share a file, and a spare that has its own.
@@ -70,4 +70,17 @@ fn a_restart_on_a_spare_that_is_stopped_does_not_pass_over_its_edit() {
     set_retention(own.path(), "2h");
     assert!(fail(&mut fleet.disks[2].command("restart")).contains("its file has been edited"));
     succeed(&mut fleet.disks[0].command("restart"));
+}
+
+#[test]
+fn a_spares_edit_is_not_taken_once_it_has_been_given_a_worker() {
+    let (fleet, own) = with_a_spare();
+    set_retention(fleet.file.path(), "3h");
+    assert_eq!(retention_after_restart(&fleet, 0), "3h");
+    set_retention(own.path(), "2s");
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 0), (2, 0, 1)]));
+    set_retention(fleet.file.path(), "3h");
+    succeed(&mut resize(&fleet));
+    assert_eq!(fleet.nodes_on(2), ["worker-1"]);
+    assert_eq!(retention_after_restart(&fleet, 0), "3h");
 }
