@@ -674,3 +674,31 @@ An independent review, by a model, made 18 runs of its own, with 318,293 transac
 answer. **One run of `resets` broke P35:** a read `AS OF` a time within a fill got `72000`. That
 refusal is [an open bug](bugs/past-shows-a-sale-without-its-fill.md), so the check does not excuse
 it.
+
+### At `c6043cb0`
+
+A development build passed `workers`, `healed`, `resized` and `series` with seed 12201 and `--pace
+0.3`. An independent review, by a model, ran 19 scenarios on a release build, with 138,957
+transactions, and they broke nothing. **Waits were ignored in both.** That review also replayed
+about 5,000 random interleavings on PostgreSQL with a checker of its own, and found no anomaly.
+
+Of 685 cases of the round's bugs, 682 passed at a load average of up to 170. One failure is [the
+restart beside a dead member](bugs/restart-beside-a-dead-member.md). In another, 280 workers on one
+core had 82 failovers and gave `58000`. The third flips a bit in a spill file, and twice in four
+runs found that no such file had been read. It gave no wrong answer, ten runs at a lower load
+passed, and the cause was not found.
+
+### At `51a9c72c`
+
+A release build ran with seed 13001, at full pace, four scenarios at a time on 26 cores that had
+nothing else to do. The other six were in use. **Waits were judged.** These 40 broke nothing:
+`workers`, `saturated`, `disks`, `together`, `healed-and-back`, `two-down`, `gateways`, `pairs`,
+`long-partitions`, `three`, `budget`, `mixed`, `riot`, `machines`, `planned`, `requests`, `redo`,
+`series`, `upgrade-away`, `salvage`, `resized-everything`, `wide`, `replace`, `one-way`, `detour`,
+`survivor`, `hung-disk`, `storm-three`, `storm-wide`, `past`, `calm`, `healed`, `pairs-past-budget`,
+`resized`, `undo`, `full-disk`, `bad-disk`, `clocks`, `racks`, `secure`. Of 618,955 transactions,
+560,028 committed and 745 were left in doubt. The upgrade was from `1edc6bb1`. The other 34
+scenarios were not run.
+
+The case of [1,500 writers for one row](bugs/long-queue-never-drains.md) passed once, on six quiet
+cores.

@@ -17,4 +17,4 @@ declared cursors. No driver that we test sends them for a portal.
 **What a review of the fix, by a model, found.** In one string, `ROLLBACK; MOVE ..` still ran the
 portal, since ended ones were closed only afterwards. And a `MOVE` in a failed block destroyed its
 portal. A second review found that `CLOSE ALL` had never closed a portal, so that `MOVE` could still
-run one. It closes them now.
+run one. It closes them now, even the one that runs it, which PostgreSQL keeps.
