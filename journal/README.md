@@ -7,6 +7,8 @@ describe it as it is now, and the tables below say whether each decision still s
 Each bug that has been fixed since `e762e96` has a page in [`bugs/`](bugs/README.md). Every run of
 the check of the promises is [recorded](checks-of-the-promises.md).
 
+The reviews, attacks and independent checks that the entries mention were all made by models.
+
 Many figures come from a shared, busy machine, and each entry says which. "Reasoned" means that only
 the chosen option was built, so that no measurement decided it.
 

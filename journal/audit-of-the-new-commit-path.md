@@ -93,8 +93,8 @@ its two minutes' patience.
 
 **On one machine**, `bench faults` ran with every kind of fault, in clusters of 2, 3 and 4, and
 found every promise kept: nine runs and 847,058 transactions on `37b9e0f`, six and 507,761 on
-`fe1aba2`, and two and 190,833 on the third round's code. On a build from shortly before `37b9e0f`,
-one backup was taken under load with a worker drained and another killed. Restored into a smaller
+`fe1aba2`, and two and 190,833 on a later commit. On a build from shortly before `37b9e0f`, one
+backup was taken under load with a worker drained and another killed. Restored into a smaller
 system, its totals agreed with each other.
 
 **The simulator** ran the same 88,000 ordinary seeds, 10,000 with wrong evictions and 5,000 with

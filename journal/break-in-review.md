@@ -1,9 +1,9 @@
 # An independent review tries to break in
 
-After the holes of `c883f58` had been closed, a reviewer who wrote none of the code attacked the
+After the holes of `c883f58` had been closed, a model that wrote none of the code attacked the
 system again, as a user with no grants or only `SELECT`. The system had two workers and one gateway
-on loopback, each set to 512 MiB, in a development build. A watchdog killed any node that passed
-3 GB. Each attack was judged by the nodes' processor time and resident memory.
+on loopback, each set to 512 MiB, in a development build. A watchdog killed any node that passed 3
+GB. Each attack was judged by the nodes' processor time and resident memory.
 
 ## What held
 
@@ -79,7 +79,7 @@ From reading, and not tried:
 
 ## The second review
 
-Another reviewer attacked what had been added since `09d2f33`, for about a quarter of an hour. The
+Another model attacked what had been added since `09d2f33`, for about a quarter of an hour. The
 system had four workers and a gateway of 512 MiB each, in a release build.
 
 ### What held

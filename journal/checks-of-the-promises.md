@@ -367,7 +367,7 @@ time on six cores, with the profile `timing`, while builds kept the machine's lo
 | `9a310e0f` | 9101 | `torment`, `riot`, `mixed`, `clocks`, `replace`, `backup`, `undo`, `requests` | none |
 | `9a310e0f` | 9102 | `upgrade`, `upgrade-away`, `past`, `racks`, `saturated`, `foreign` | none |
 | `9a310e0f` | 9103 | `upgrade`, `gateways`, `everything`, `past-budget`, `two-down`, `leader`, `hung-disk`, `wide` | none |
-| `9a310e0f` | 9104 | `disks`, `pairs`, `planned`, `full-disk`, by the user's own copy of the check | none |
+| `9a310e0f` | 9104 | `disks`, `pairs`, `planned`, `full-disk`, by an outside copy of the check | none |
 | `9a310e0f` | 9105 | `salvage`, `two-workers`, `secure`, `redo`, `partitions`, `partial`, `lossy`, `machines`, `damage`, `survivor` | none |
 | `9195e601` | 9106 | `summaries`, `torment`, `riot`, `backup`, `one-way`, `long-partitions`, `saturated`, `upgrade` | none |
 | `9195e601` | 9107 | `summaries` and `past`, with the workloads *probe*, *bank*, *batch*, *small*, *catalog*, *past* and *summaries* | none |
@@ -400,7 +400,7 @@ average was from 50 to 803. No limit on a wait was ignored. The old program was 
 | seed | scenarios | transactions | committed | in doubt | broken |
 | --- | --- | --- | --- | --- | --- |
 | 9201 | all 48 | 763,273 | 686,425 | 1,092 | none |
-| 9202 | `torment`, `riot`, `mixed`, by the user's own copy of the check | 66,237 | 58,800 | 203 | none |
+| 9202 | `torment`, `riot`, `mixed`, by an outside copy of the check | 66,237 | 58,800 | 203 | none |
 
 Every scenario finished, and all 66 promises that the check judges were kept. Under faults for which
 3 s is promised, the longest small writes took 2.8 s, in `racks` and `together`. They took up to
@@ -416,7 +416,7 @@ missing record, but still fails. These verdicts say less than they may seem to:
 
 - **P47** is judged with 8 workers and 50 analysts. `docs/known-issues.md` has overloads that are
   still refused, so "kept" here does not mean that the promise holds at every size.
-- **P13 and P15** have gained an exception in the list, for P86. It is said to be one that the user
+- **P13 and P15** have gained an exception in the list, for P86. It is said to be one that a client
   asks for, but only `sources_as_of_start` is a setting: a plain `REFRESH` has it too. *summaries*
   checks that a summary is one snapshot, and does not search for cycles.
 - **P79** sets no limit on waits during the upgrade itself, which counts as an outage. The scenario
@@ -441,7 +441,7 @@ average was from 63 to 245. No limit on a wait was ignored. The old program was 
 | 9302 | `half-healed`, which then began with the fault of `half-healed-leader` and got no further | **P95: two slices stayed refused.** The last reads failed, which also counts against P1, P19, P20, P26, P27 and P57. |
 | 9303 | `half-healed` | none |
 | 9303 | `healed-and-back` | **P94**, for the leader's machine alone; P50: seven small requests took 1.0 to 1.4 s |
-| 9304 | `disks`, `three`, by the user's own copy of the check | none |
+| 9304 | `disks`, `three`, by an outside copy of the check | none |
 | 9305 | `damage`, `saturated` | none |
 
 No answer was wrong, no transaction was seen in part, and no commit was missing from rows that could
@@ -450,7 +450,7 @@ was then given a scenario of its own, so that the other faults of `half-healed` 
 late requests came while four scenarios shared the six cores. That may explain them, but no run on
 an idle machine has shown it. The other 34 older scenarios were not run, and there is still none
 with more than 40 workers. `plant.py` had its six new errors caught, and was not given the others.
-The user's check of an upgrade found no difference in 117 comparisons.
+An outside check of an upgrade found no difference in 117 comparisons.
 
 These runs came before that build was ready, on builds of branches:
 
@@ -472,12 +472,12 @@ from the 75 s of a hang. Without faults, such a grouping took 9 and 28 s on the 
 and 29 s at `76d2321a`.
 
 **The faults that damage segments.** `damage` flipped 67 bits in `.segment` files with seed 9300. It
-now cannot finish unless it has hit both a slice's segments and a third worker's files. The user's
-copy of the check damages files of any name, so it still reaches them. Four of the user's cases look
-for `*.parquet`, and find none. By reading, one would fail, one no longer waits for its merge, and
-two delete nothing. With only that ending changed, all
-four passed. Their successors in `tests/system/lost_files.rs` were read, and not run. Each requires
-that it finds segments, but they differ:
+now cannot finish unless it has hit both a slice's segments and a third worker's files. An outside
+copy of the check damages files of any name, so it still reaches them. Four outside cases look for
+`*.parquet`, and find none. By reading, one would fail, one no longer waits for its merge, and two
+delete nothing. With only that ending changed, all four passed. Their successors in
+`tests/system/lost_files.rs` were read, and not run. Each requires that it finds segments, but they
+differ:
 
 | case | stricter | looser |
 | --- | --- | --- |
@@ -492,8 +492,8 @@ All four allow 180 s, where the cases allow 10 to 40.
 
 This commit has the fix for P94 and P95. Somebody who wrote neither the code nor the check made
 these runs, with an optimized build, four at a time on sixteen cores. The whole test suite shared
-the machine for much of the first, and the user's cases shared its cores for the first third. The
-load average was from 129 to 892. No limit on a wait was ignored. The old program was `c70c74a5`.
+the machine for much of the first, and outside cases shared its cores for the first third. The load
+average was from 129 to 892. No limit on a wait was ignored. The old program was `c70c74a5`.
 
 | seed | scenarios | transactions | committed | in doubt | broken |
 | --- | --- | --- | --- | --- | --- |
@@ -510,8 +510,8 @@ promised. Both committed. In the four further runs, the longest write under a ki
 busy machine may explain the miss, but no run was made on an idle one, and `88bcdc52` missed P50
 too, in two other scenarios.
 
-The user's check of an upgrade found no difference in 117 comparisons. Of the user's 188 cases of
-fixed bugs, **187 passed and one failed**: that of a file which is damaged on the survivor looks for
+An outside check of an upgrade found no difference in 117 comparisons. Of 188 outside cases of fixed
+bugs, **187 passed and one failed**: that of a file which is damaged on the survivor looks for
 `*.parquet`, and stops when it finds none. Three that passed look for the same ending, so those
 passes say little. With only the ending changed, all four passed within their own limits.
 
@@ -530,7 +530,7 @@ Three are not, or not wholly:
   old schedules must still keep the commit, and so must two new ones that lose the answer. But only
   the new ones must catch the planted bug, so nothing shows that the old ones can fail. The commit's
   subject says "every time", where `catches` asks for one seed of eight.
-- **`9fcc5fd2`, `lost_files.rs`, only tightens, but its tests are still looser than the user's
+- **`9fcc5fd2`, `lost_files.rs`, only tightens, but its tests are still looser than the outside
   cases.** The second now reads while the damaged survivor runs. The other gaps in the table above
   remain. The first two tests read only once every node serves, so they would miss a wrong answer
   during recovery. The third does not wait for merges, and ignores a deletion that fails. All allow
@@ -565,7 +565,7 @@ to P53.** The old program was `c70c74a5`.
 | 9708 | `resized` | **P102: workers that were not to move were restarted.** |
 
 That is 23 runs, and 15 of the 60 scenarios. Of 114,973 transactions, 103,966 committed and 719 were
-left in doubt. No commit was lost, no answer was wrong, and nothing hung. The user's check of an
+left in doubt. No commit was lost, no answer was wrong, and nothing hung. An outside check of an
 upgrade found no difference in 117 comparisons.
 
 `beyond-memory` with seed 9701 was run once more on a release build of `5ecab4d9`, and kept P96.
@@ -639,8 +639,8 @@ now answers on the port that a moved member has left. The known issues list that
 `resize`. These four runs broke nothing. Neither the warning nor the check has been fixed.
 
 In the 52 runs that finished, 269,483 of 302,639 transactions committed and 1,357 were left in
-doubt. No commit was lost, except as `salvage` allows. No answer was wrong, and nothing hung. The
-user's check of an upgrade found no difference in 117 comparisons.
+doubt. No commit was lost, except as `salvage` allows. No answer was wrong, and nothing hung. An
+outside check of an upgrade found no difference in 117 comparisons.
 
 `beyond-memory` answered groupings of 0.8 and 1.3 million texts. The one that broke P96 at
 `9c741f77` had 1.6 million, so this pass does not show that failure to be gone.
@@ -655,8 +655,8 @@ committed and 541 were left in doubt. The upgrade was from `1edc6bb1`.
 
 **The other 59 were not run in that way,** so P52 and P53 have no verdict. With `--pace 0.3` and
 waits ignored, a development build passed `workers`, `healed`, `resized` and `series` with seed 1.
-So had `f36f0364` passed `healed`, `series` and `storm-three`, with seed 11001 on a busy machine.
-The user's check of an upgrade found no difference in 117 comparisons, from either `c70c74a5` or
+So had `f36f0364` passed `healed`, `series` and `storm-three`, with seed 11001 on a busy machine. An
+outside check of an upgrade found no difference in 117 comparisons, from either `c70c74a5` or
 `1edc6bb1`.
 
 ### At `5ecab4d9`
@@ -682,11 +682,11 @@ A development build passed `workers`, `healed`, `resized` and `series` with seed
 transactions, and they broke nothing. **Waits were ignored in both.** That review also replayed
 about 5,000 random interleavings on PostgreSQL with a checker of its own, and found no anomaly.
 
-Of 685 cases of the round's bugs, 682 passed at a load average of up to 170. One failure is [the
-restart beside a dead member](bugs/restart-beside-a-dead-member.md). In another, 280 workers on one
-core had 82 failovers and gave `58000`. The third flips a bit in a spill file, and twice in four
-runs found that no such file had been read. It gave no wrong answer, ten runs at a lower load
-passed, and the cause was not found.
+Of 685 cases of the bugs found since `1edc6bb1`, 682 passed at a load average of up to 170. One
+failure is [the restart beside a dead member](bugs/restart-beside-a-dead-member.md). In another, 280
+workers on one core had 82 failovers and gave `58000`. The third flips a bit in a spill file, and
+twice in four runs found that no such file had been read. It gave no wrong answer, ten runs at a
+lower load passed, and the cause was not found.
 
 ### At `51a9c72c`
 

@@ -8,7 +8,7 @@ The aim was no failed request, no process lost, the feed as it is without that u
 dashboards' p99 within twice. **The first two were met, and the last two were missed.** The new code
 also takes about 12% more processor time for a small request, in two of three pairs of runs.
 
-"Before" is commit `c883f58`. "After" is the code of this round just before its modules were
+"Before" is commit `c883f58`. "After" is the code with these changes, just before its modules were
 rearranged, with the new release profile. Both ran alternately on a virtual machine of 32 AMD EPYC
 cores that did nothing else, but whose host had other tenants. The newer client drove both, and each
 run had a new system.
