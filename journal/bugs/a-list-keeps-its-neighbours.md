@@ -14,6 +14,7 @@ spill.
 **Fix.** A list copies any column, or partial state, whose buffers are over four times its size.
 
 **Test.** `a_list_of_numbers_does_not_keep_the_texts_that_came_with_them`. In earlier tests the list
-was of the widest column, or was read straight from a table.
+was of the widest column, or was read straight from a table. Its former case in `tests/open_bugs`
+gets `53200` at `5ecab4d9`, and now passes even with 1.6 million rows.
 
 **Cost.** One more copy of such values. Not measured.

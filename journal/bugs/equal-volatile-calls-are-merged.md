@@ -23,3 +23,6 @@ function's name. It is now told by the whole call. The test is at the end of `vo
 **What is left.** Two calls of `string_agg` that each draw from a sequence are slow: 40,000 rows
 took over 4 s, where one call takes 0.1 s. Some such pairs always were. Those that shared their
 numbers were quick, and now are not. The cause has not been found.
+
+At `51a9c72c`, in a development build, 40,000 rows took 0.8 s, 160,000 took 4 s and 640,000 over 15
+s, where one call took 0.8 s. So the case in `tests/open_bugs` passed, and now has the largest size.

@@ -10,3 +10,5 @@
 With one such worker in each cluster, the restore succeeded before too.
 
 **Tests.** The last two in `tests/system/sick_nodes.rs`.
+
+**Cost.** None was measured.

@@ -23,7 +23,9 @@ insert that was still open, and then waited for that. So its check now counts pr
 `a_copy_waits_for_a_slow_listing_rather_than_for_an_open_insert` shows.
 
 **What is left.** Each listing is run for each fill, so many fills from a changing source can still
-outrun the gateways beside constant listings. They then wait up to 20 s and get `40001`.
+outrun the gateways beside constant listings. They then wait 10 to 20 s and get `40001`. On three
+cores, 24 sessions beside three listings failed 10 of 103 commits, and 48 beside six failed 34 of
+64. The case is `tests/open_bugs/test_fills_beside_listings.py`.
 
 **What failed.** A listing gave two places in place of four to six, since each doubles the runs.
 With a deadline of 10 s, 16 sessions then made 99 commits in 30 s and 27 failed. Eight made 47 in 20

@@ -43,3 +43,6 @@ the gateways.
 checkpoints. Each thread may hold one block outside any budget, and threads and partly used pages
 are not counted. The ceilings of journals, locks and summaries add up to more than a worker. No load
 was tried that fills all three.
+
+The case in `tests/open_bugs`, with 32 readers on one gateway, passed after the fix. It now has 96
+on two gateways, which took a worker of 64 MiB to between 68 and 71.

@@ -1,7 +1,9 @@
 # A machine was quarantined after it had stopped losing packets
 
-**Found by** the simulator: two of the first 40 lossy seeds counted a healthy copy as evicted. None
-of the next 300 did, so the rate was 2 in 654 rounds.
+**Found by** the simulator.
+
+**How it showed.** Two of the first 40 lossy seeds counted a healthy copy as evicted. None of the
+next 300 did, so the rate was 2 in 654 rounds.
 
 **Cause.** Both evictions came just after one lossy machine had recovered, and just before the next
 began to lose packets, to whose round they were counted. In one, the leader's measurement ended 2 s

@@ -17,6 +17,8 @@ about once a second, so probably few of the falls are seen.
 **Tests.** `bytes_that_are_taken_back_again_and_again_are_no_progress`. The earlier stalls were of
 dead machines, whose count stands still.
 
+**Cost.** None was measured.
+
 **The move itself** was mended later. The copier passes over a file that both copies have given
 whole and damaged, and catch-up takes it as it is, as in healing. The test is
 `a_worker_moves_although_a_file_is_damaged_in_both_copies_and_its_directory_stays`.

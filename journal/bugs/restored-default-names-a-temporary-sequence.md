@@ -15,3 +15,5 @@ sequence that was dropped later, and lost their warning.
 
 **Test.** `a_restored_time_has_no_default_that_draws_from_a_temporary_sequence`. The earlier tests
 had no permanent object that named a temporary one.
+
+**Cost.** None was measured.

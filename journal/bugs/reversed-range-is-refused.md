@@ -11,5 +11,7 @@ still has its peers.
 
 **Test.** `tests/sql/frame_exclusion.slt`.
 
+**Cost.** None was measured.
+
 **What is left.** A large float absorbs both offsets, and which of `1 month` and `30 days` is longer
 depends on the row. Those frames are still refused.

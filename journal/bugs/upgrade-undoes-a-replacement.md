@@ -15,5 +15,7 @@ record, and no longer in the saved topology, was replaced meanwhile, so `up` pas
 
 **Test.** `a_file_that_has_missed_an_unrecorded_replacement_does_not_undo_it`.
 
+**Cost.** None was measured.
+
 **What is left.** If `1edc6bb1` itself was started with the old file, the machine has no trace of
 the replacement, and its file must be corrected.

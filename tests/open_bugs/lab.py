@@ -44,6 +44,14 @@ def outcome(connection, statement, parameters=None, **options):
         return error.sqlstate or "connection lost"
 
 
+def use_store(monkeypatch, server):
+    """The systems that start from now on take this HTTP server for their object store."""
+    monkeypatch.setenv("AWS_ENDPOINT", f"http://127.0.0.1:{server.server_port}")
+    monkeypatch.setenv("AWS_ALLOW_HTTP", "true")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+
+
 class System:
     """One Understudy system on loopback, a process to each node. Dead nodes stay dead until
     `start`."""

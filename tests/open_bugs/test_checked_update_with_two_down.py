@@ -64,3 +64,17 @@ def test_a_later_statement_of_a_transaction_is_the_first_to_meet_the_outage():
         found = lab.outcome(connection, insert(id))
         system.kill("worker-0", "worker-1")
         assert found == "INSERT 0 5000"
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SystemError)
+def test_a_commit_follows_an_undone_bulk_insert_of_many_distribution_values():
+    with stores() as (system, connection, [id, *_]):
+        connection.execute(
+            "CREATE TABLE line (a int, b int, PRIMARY KEY (a, b)) DISTRIBUTED BY (a)"
+        )
+        locate = "SELECT primary_worker FROM understudy.locate('line', {})".format
+        safe = [n for n in range(1600) if lab.outcome(connection, locate(n)) == [("worker-3",)]]
+        many = f"INSERT INTO line SELECT * FROM unnest(ARRAY{safe}), generate_series(1, 20)"
+        lose_two(system, connection, id)
+        assert lab.outcome(connection, f"BEGIN; SAVEPOINT s; {many}; ROLLBACK TO s") == "BEGIN"
+        connection.execute(f"INSERT INTO line VALUES ({safe[0]}, 0); COMMIT")

@@ -41,10 +41,7 @@ class Store(BaseHTTPRequestHandler):
 def store(monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), Store) as server:
         threading.Thread(target=server.serve_forever).start()
-        monkeypatch.setenv("AWS_ENDPOINT", f"http://127.0.0.1:{server.server_port}")
-        monkeypatch.setenv("AWS_ALLOW_HTTP", "true")
-        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
-        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+        lab.use_store(monkeypatch, server)
         yield "s3://lake/stock"
         server.shutdown()
 

@@ -30,6 +30,8 @@ def test_a_query_that_fits_alone_is_not_refused_for_ever_newer_ones():
         threads = [threading.Thread(target=crowd, args=[it]) for it in (3100, 4300)]
         [thread.start() for thread in threads]
         done.wait(2)
+        # Its attempts go on for minutes. Each of the others' queries ends within 5 s.
+        client.execute("SET statement_timeout = '20s'")
         answer = outcome(client, LONG_TEXT)
         done.set()
         [thread.join() for thread in threads]

@@ -42,18 +42,6 @@ def test_grouping_sets_may_have_a_column_both_bare_and_cast(client):
     assert lab.outcome(client, query) == [(20,)]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is near the limit of memory")
-def test_a_list_beside_a_distinct_count_over_a_sorted_subquery_spills():
-    with lab.System(workers=2, gateway_memory="128MiB") as system, system.connect() as client:
-        notes = "SELECT k, rpad(md5(k::text), 250, 'x') note FROM generate_series(1, 400000) k"
-        client.execute(f"CREATE TABLE t AS {notes}")
-        query = (
-            "SELECT cardinality(array_agg(k)), count(DISTINCT note)"
-            " FROM (SELECT * FROM t ORDER BY k) s GROUP BY mod(k, 1000)"
-        )
-        assert lab.outcome(client, query) == [(400, 400)] * 1000
-
-
 @pytest.mark.parametrize(
     ("statements", "draws"),
     [
