@@ -602,6 +602,7 @@ issues](../../docs/known-issues.md).
 | [A join was refused if two of its keys differed only in their casts](join-keys-differ-only-in-casts.md) |
 | [Extra parentheses, and columns named `interval`, were refused](ordinary-spellings-are-refused.md) |
 | [`LIKE ANY` of a subquery, and two other spellings, were refused](three-spellings-are-refused.md) |
+| [A key with two slashes stops the loads of its folder](odd-key-stops-a-load.md) (open) |
 | [A `WITH` query that was named twice did not protect a cast](with-query-does-not-protect-a-cast.md) (open) |
 | [Two things that are not supported were reported as mistakes](refusals-blame-the-statement.md) |
 | [`ALTER FUNCTION` and `COMMENT ON FUNCTION` needed the parameters](function-needs-its-parameters.md) |

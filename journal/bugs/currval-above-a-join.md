@@ -36,7 +36,7 @@ For any other, the right number depends on which row first reaches it in Postgre
 ours does not follow. There the two numbers are compared for each row, and the statement gets
 `0A000` only if they differ. So a query of one row, or `currval` of another sequence, is still
 answered. Some statements that used to get the right number by chance are now refused. The test of
-the refusals is `tests/sql/understudy_drawn_numbers.slt`.
+the refusals is now `tests/sql/numbers_in_turn.slt`.
 
 Nor did `currval` see the number that its row drew within an aggregate's argument, or in the body of
 a function that reads a table, whose value is an aggregate too. Such arguments are now computed
@@ -56,8 +56,8 @@ VALUES` is computed in the table's order with its defaults, as it already was wi
 several rows, each now computes what it lists before its other defaults. Both are as in PostgreSQL.
 
 The cost is that some statements which got the right number by chance are refused, such as `SELECT
-currval('s') FROM t UNION ALL SELECT nextval('s')`. The refusals are in
-`tests/sql/understudy_drawn_numbers.slt`, and their neighbours that must still be answered are at
+currval('s') FROM t UNION ALL SELECT nextval('s')`. The refusals are now in
+`tests/sql/numbers_in_turn.slt`, and their neighbours that must still be answered are at
 the end of `tests/sql/drawn_numbers.slt`.
 
 **A list with a subquery.** That rule also refused `VALUES (nextval('s')), (currval('s') + (SELECT

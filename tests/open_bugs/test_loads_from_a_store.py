@@ -1,10 +1,11 @@
-"""Nothing tells a Delta Lake table from plain files, if the nodes may not look at its log."""
+"""A load takes the files that it should, whatever else the store has."""
 
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import unquote
 
 import lab
+import psycopg
 import pytest
 
 ROWS = "stock/day=1/part-0.csv"
@@ -46,8 +47,17 @@ def store(monkeypatch):
         server.shutdown()
 
 
+# Nothing else tells a Delta Lake table from plain files.
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_table_is_refused_although_its_log_may_not_be_read(store):
     with lab.System(workers=2, file_locations=store) as system, system.connect() as client:
         client.execute("CREATE TABLE t (n int)")
         assert lab.outcome(client, f"COPY t FROM '{store}/day=1/' (FORMAT csv)") == "0A000"
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidParameterValue)
+def test_an_unwanted_key_with_two_slashes_stops_no_load(store, monkeypatch):
+    monkeypatch.setitem(OBJECTS, "stock/day=1/_logs//run.log", b"ok")
+    with lab.System(workers=2, file_locations=store) as system, system.connect() as client:
+        client.execute("CREATE TABLE t (n int)")
+        client.execute(f"COPY t FROM '{store}/day=1/*.csv' (FORMAT csv)")
