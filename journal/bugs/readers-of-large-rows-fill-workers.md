@@ -45,4 +45,4 @@ are not counted. The ceilings of journals, locks and summaries add up to more th
 was tried that fills all three.
 
 The case in `tests/open_bugs`, with 32 readers on one gateway, passed after the fix. It now has 96
-on two gateways, which took a worker of 64 MiB to between 68 and 71.
+on two gateways, which took a worker of 64 MiB to between 68 and 71. On busy cores it still passes.
