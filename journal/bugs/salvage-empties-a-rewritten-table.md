@@ -50,11 +50,20 @@ The test of that found that one statement which dropped the primary key and chan
 | A copy from within a rewrite was taken to have its rows, so their loss was not reported. | It had the new stored table, uncommitted. | Only tables with committed rows count. |
 | No rows came back after 33 rewrites, in silence. | Only 32 were recorded, since each was joined with all the later ones. | Only those that gained rows are joined, so 256 are recorded. |
 | No rows came back if the rewriting transaction had written any. | It was not recorded. | It is, unless it removed a key. Every earlier row is then in the new table under its old key, so absence still means loss. The rows come back without that transaction's updates, like any other of a salvaged slice. |
+| No rows came back if a new default had been rolled back to a savepoint, in the transaction that added its column. | The default made the session forget the rewrite, and the rollback did not bring it back. | A savepoint restores the list of pending rewrites. |
+| No rows came back if the key was dropped in one transaction and another was added in the next. | The second rewrite showed gained rows, and had no key to match them by. | The rewrites are taken for one, but only if no row that is left was changed between them, and each is just as it was before the first. The council's date of a table's last change could not show that, since a salvage raises it for all tables. |
 
 **Rejected.** Converting the old table within the salvaged worker would need the query engine there,
 and misses the rows that a rewrite moved in from healthy slices. Trying a failed refill again later
 could double what the operator has put back by hand. Recording the number of rows that a rewrite
 copied would show a surplus, but not a doubled row beside a lost one.
+
+**A sequence that the owner may not use** still stops the refill, although the first fix, which ran
+as the administrator, got those rows back. The catalog does not say who added a column. So an
+administrator's `nextval` looks just like one that the owner wrote and has since lost the right to,
+or wrote without ever having it, since a rewrite of no rows calls nothing. Allowing even a bare
+`nextval` would therefore draw for a user who may not. The remedy is to record the author with the
+rewrite, which changes a stored format. Until then, grant `USAGE` before the salvage.
 
 **Tests.** `tests/system/salvaging.rs`, which also truncates, deletes and salvages repeatedly.
 
@@ -69,4 +78,5 @@ deleted rows, a row that is absent was either deleted or lost, and only the lost
 Putting back all that belong in the salvaged slices would be no worse than a salvage without a
 rewrite, but only for a copy that is known to lack the commit. A copy that has it, and whose part of
 the table was emptied by it, looks the same, and would get deleted rows back. That case is in
-`tests/open_bugs/test_old_disks.py`.
+`tests/open_bugs/test_old_disks.py`, with those of the sequence and of rows that were written while
+the table had no key.

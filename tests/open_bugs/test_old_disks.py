@@ -49,6 +49,29 @@ def test_the_rows_from_before_a_rewrite_with_a_deletion_outlive_a_salvage():
 
 
 @is_open
+def test_the_rows_from_before_a_column_of_anothers_sequence_outlive_a_salvage():
+    workers = ["worker-0", "worker-1"]
+    with lab.System(workers=2) as system:
+        with undone_on(system, workers) as session:
+            session.execute("CREATE ROLE ann; ALTER TABLE stock OWNER TO ann; CREATE SEQUENCE s")
+            session.execute("ALTER TABLE stock ADD id bigint DEFAULT nextval('s')")
+        salvage(system, workers)
+        assert lab.outcome(system.connect(), "SELECT count(*) FROM stock") == [(1000,)]
+
+
+@is_open
+def test_the_rows_from_before_a_change_of_key_with_a_write_between_outlive_a_salvage():
+    with lab.System(workers=4, cluster_size=2) as system:
+        peers = [node["name"] for node in system.status()["nodes"] if node.get("cluster") == 0]
+        with undone_on(system, peers) as session:
+            session.execute("ALTER TABLE stock DROP CONSTRAINT stock_pkey")
+            session.execute("UPDATE stock SET n = 1 WHERE k <= 100")
+            session.execute("ALTER TABLE stock ADD PRIMARY KEY (k, n)")
+        salvage(system, peers)
+        assert lab.outcome(system.connect(), "SELECT count(*) FROM stock") == [(1000,)]
+
+
+@is_open
 def test_a_salvage_leaves_no_half_of_a_transaction():
     with lab.System(workers=4, cluster_size=2) as system:
         peers = [node["name"] for node in system.status()["nodes"] if node.get("cluster") == 0]

@@ -7,8 +7,8 @@ use understudy_transaction::ReadPoint;
 
 use crate::catalog::{ForeignKey, Oid, Table};
 
-/// Rolling back to a savepoint removes nothing from here. Each step allows for what it names being
-/// gone.
+/// Rolling back to a savepoint restores only `rewrites`, since a new default can shorten that list.
+/// Each step allows for what it names being gone.
 #[derive(Default)]
 pub struct AtCommit {
     /// The checks of deferred foreign keys.

@@ -18,7 +18,7 @@ use understudy_values::{Result, SqlError, SqlState};
 use super::Session;
 use super::cursors::Cursor;
 use crate::activity::{TransactionStatus, now};
-use crate::context::{ClientState, StatementContext};
+use crate::context::{ClientState, Rewrite, StatementContext};
 use crate::error::{failed, failed_to_commit, suggest_sources};
 use crate::scope::{ExportedSnapshots, PastTimes};
 use crate::statements::before_commit;
@@ -66,6 +66,7 @@ struct NamedSavepoint {
     savepoint: Savepoint,
     variables: Variables,
     variables_to_keep: Variables,
+    rewrites: Vec<Rewrite>,
 }
 
 impl SessionTransaction {
@@ -371,6 +372,7 @@ impl Session {
             Control::Rollback { chain } => self.end(false, *chain).await?,
             Control::Savepoint(name) => {
                 let variables = self.client.variables.clone();
+                let rewrites = self.client.at_commit.rewrites.clone();
                 self.marks.last.0 += 1;
                 let number = self.marks.last;
                 let open = self.block("SAVEPOINT")?;
@@ -382,6 +384,7 @@ impl Session {
                     savepoint,
                     variables,
                     variables_to_keep,
+                    rewrites,
                 });
                 "SAVEPOINT"
             }
@@ -512,8 +515,9 @@ impl Session {
         let saved = &open.savepoints[index];
         open.transaction.rollback_to(&saved.savepoint).await.map_err(failed)?;
         (open.has_failed, open.variables_to_keep) = (false, saved.variables_to_keep.clone());
-        let catalog = open.transaction.catalog().clone();
+        let (catalog, rewrites) = (open.transaction.catalog().clone(), saved.rewrites.clone());
         self.client.variables = saved.variables.clone();
+        self.client.at_commit.rewrites = rewrites;
         self.client.moments.draws.lock().note_rollback(&catalog);
         Ok(())
     }

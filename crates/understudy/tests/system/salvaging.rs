@@ -307,3 +307,52 @@ async fn a_copy_from_within_a_rewrite_is_not_taken_to_have_its_rows() {
     let said = aged.salvage(0);
     assert!(said.contains("public.t may lack rows"), "{said}");
 }
+
+#[tokio::test]
+async fn a_default_that_was_rolled_back_to_a_savepoint_costs_no_row() {
+    let names = ["undone", "released", "earlier"];
+    let (aged, client) = Aged::with(&names.map(|name| (name, "k int PRIMARY KEY, n int"))).await;
+    for (table, steps) in names.into_iter().zip([
+        "SAVEPOINT s; CHANGE; ROLLBACK TO s; CHANGE; ROLLBACK TO s",
+        "SAVEPOINT s; CHANGE; RELEASE s",
+        "CHANGE; SAVEPOINT s; ROLLBACK TO s",
+    ]) {
+        let change = format!("ALTER TABLE {table} ALTER r SET DEFAULT -1 - random()");
+        let add = format!("ALTER TABLE {table} ADD r float8 DEFAULT random()");
+        rows(&client, &format!("BEGIN; {add}; {}; COMMIT", steps.replace("CHANGE", &change))).await;
+    }
+    let said = aged.salvage(0);
+    assert_eq!(rows(&client, "SELECT count(*) FROM undone WHERE r >= 0").await, ["600"], "{said}");
+    let wrong = "SELECT k FROM released WHERE r < 0; SELECT k FROM earlier WHERE r < 0";
+    assert_eq!(rows(&client, wrong).await, [""; 0], "{said}");
+    assert_eq!(said.matches("may lack rows").count(), 2, "{said}");
+}
+
+#[tokio::test]
+async fn rows_come_back_after_a_key_was_dropped_and_another_added_unless_they_changed_between() {
+    // Each table's name, what is done while it has no key, and its new key.
+    let cases = [
+        ("wider", "", "k, n"),
+        ("same", "", "k"),
+        ("retyped", "ALTER TABLE retyped ALTER n TYPE bigint USING n * 10", "n, k"),
+        ("renumbered", "UPDATE renumbered SET k = k + 1000", "k, n"),
+        ("thinned", "DELETE FROM thinned WHERE n = 3", "k, n"),
+        ("extended", "INSERT INTO extended SELECT k, -1 FROM extended", "k, n"),
+        ("drawn", "ALTER TABLE drawn ADD id serial", "k, n"),
+    ];
+    let tables = cases.map(|(name, ..)| (name, "k int PRIMARY KEY, n int"));
+    let (aged, client) = Aged::with(&tables).await;
+    for (name, between, key) in cases {
+        rows(&client, &format!("ALTER TABLE {name} DROP CONSTRAINT {name}_pkey")).await;
+        rows(&client, between).await;
+        rows(&client, &format!("ALTER TABLE {name} ADD PRIMARY KEY ({key})")).await;
+    }
+    let expected = contents(&client, &tables).await;
+    let said = aged.salvage(0);
+    assert!(contents(&client, &tables[..3]).await == expected[..3], "{said}");
+    assert_eq!(said.matches("may lack rows").count(), 4, "{said}");
+    let said = aged.salvage(1);
+    for (found, expected) in contents(&client, &tables).await.iter().zip(&expected) {
+        assert!(found.iter().all(|row| expected.contains(row)), "{said}");
+    }
+}

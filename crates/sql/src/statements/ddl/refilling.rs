@@ -10,7 +10,8 @@
 //!
 //! A rewrite that places rows anew can also show *gained* rows: it took them from a salvaged slice,
 //! whose copy never had them. They may have replaced rows that the copy does have. Only a key that
-//! the table has kept rules out that both are then there.
+//! the table has kept rules out that both are then there. A key that was dropped can still serve if
+//! every row is just as it was before that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -130,7 +131,7 @@ pub async fn refill(
     }
     let sources = steps.iter().flat_map(|step| &step.before).map(|before| before.0.shape.id);
     let is_held = sources.chain([table.shape.id]).any(|id| salvage.held.contains(&id));
-    let refilled = put_back(context, &table, &steps).await?;
+    let refilled = put_back(context, &table, steps).await?;
     for index in table.definition.indexes.iter().filter(|it| refilled.rows > 0 && it.is_unique()) {
         validate_unique_index(context, &table, index).await?;
     }
@@ -154,20 +155,20 @@ pub(super) async fn table_at(
 async fn put_back(
     context: &mut StatementContext<'_>,
     table: &Arc<Table>,
-    steps: &[Step],
+    mut steps: Vec<Step>,
 ) -> Result<Refilled> {
     // Only a later step that gained rows can have any that an earlier one lacks.
     let (mut refilled, mut gainers) = (Refilled::default(), Vec::<Step>::new());
     // The latest version of a row is put back first, and keeps the earlier ones out.
-    for (nth, step) in steps.iter().enumerate().rev() {
+    let mut nth = steps.len();
+    while nth > 0 {
+        nth -= 1;
+        let step = steps[nth].clone();
         let Step { before: Some(before), after } = step.clone() else {
-            gainers.push(step.clone());
+            gainers.push(step);
             continue;
         };
-        let (scope, today, former) = (context.scope(), table.clone(), before.clone());
-        let later = Vec::from_iter(steps[nth..].iter().map(|step| step.after.clone()));
-        let choose = move || Matching::of(&scope, &today, &former, &later);
-        let matching = context.services.on_planning_thread(choose).await?;
+        let matching = Matching::choose(context, table, &before, &steps[nth..]).await?;
         if !matching.is_key_kept && !gainers.is_empty() {
             // The values that are compared may since have been updated, or given to other rows. A
             // refill has at least updated none, so going on can only leave rows out.
@@ -182,6 +183,14 @@ async fn put_back(
         if (is_keyless || nth > 0)
             && matching.has_others(context, &after, vec![before.clone()]).await?
         {
+            if matching.key.is_none()
+                && let Some(first) = start_of_rekeying(context, &matching, &steps, nth).await?
+            {
+                steps[first].after = after;
+                steps.drain(first + 1..=nth);
+                nth = first + 1;
+                continue;
+            }
             // Without a key, they must all be rows that an earlier rewrite is about to get back.
             let earlier = steps[..=nth].iter().flat_map(|step| step.before.clone());
             let earlier = earlier.filter(|it| it.has_key_of(&before.0)).collect();
@@ -190,7 +199,7 @@ async fn put_back(
             {
                 return Err(in_doubt());
             }
-            gainers.push(step.clone());
+            gainers.push(step);
         }
         let rows = matching.plan(context, &before, others, matching.is_key_kept).await?;
         context.next_statement().await?;
@@ -203,11 +212,55 @@ async fn put_back(
     Ok(refilled)
 }
 
+/// The latest step before `last` that began with a declared key, if the steps from there through
+/// `last` can be taken for one rewrite. For that no row that is left may have been changed between
+/// them, and each must be just as it was before the first. `matching` is that of `last`.
+async fn start_of_rekeying(
+    context: &mut StatementContext<'_>,
+    matching: &Matching,
+    steps: &[Step],
+    last: usize,
+) -> Result<Option<usize>> {
+    let has_key = |(_, before): &(usize, &Version)| before.0.row_id().is_none();
+    let befores = steps[..last].iter().enumerate();
+    let mut befores = befores.filter_map(|(nth, step)| Some((nth, step.before.as_ref()?)));
+    let Some((first, origin)) = befores.rfind(has_key) else { return Ok(None) };
+    let by_key = Matching::choose(context, &matching.table, origin, &steps[last..]).await?;
+    // Otherwise a column was drawn on the way, and a change of it would pass unseen.
+    if by_key.known != matching.known {
+        return Ok(None);
+    }
+    for (earlier, later) in steps[first..last].iter().zip(&steps[first + 1..]) {
+        let is_next = |it: &&Version| it.0.shape.id == earlier.after.0.shape.id;
+        let Some(between) = later.before.as_ref().filter(is_next) else { return Ok(None) };
+        if matching.has_others(context, &earlier.after, vec![between.clone()]).await?
+            || matching.has_others(context, between, vec![origin.clone()]).await?
+        {
+            return Ok(None);
+        }
+    }
+    let has_new = matching.has_others(context, &steps[last].after, vec![origin.clone()]).await?;
+    Ok((!has_new).then_some(first))
+}
+
 fn in_doubt() -> SqlError {
     SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error("other changes leave it in doubt which")
 }
 
 impl Matching {
+    /// For the rows of `before`, which have since been through `steps`.
+    async fn choose(
+        context: &mut StatementContext<'_>,
+        table: &Arc<Table>,
+        before: &Version,
+        steps: &[Step],
+    ) -> Result<Matching> {
+        let (scope, table, before) = (context.scope(), table.clone(), before.clone());
+        let later = Vec::from_iter(steps.iter().map(|step| step.after.clone()));
+        let choose = move || Matching::of(&scope, &table, &before, &later);
+        context.services.on_planning_thread(choose).await
+    }
+
     /// `later` has the versions just after the rewrite, and after each step that followed.
     fn of(
         scope: &Scope,
