@@ -23,4 +23,4 @@ earlier tests starved a worker only under plain writes.
 **Cost.** A starved node's sync waits for everything that its file system has yet to write.
 
 **A member that waited said nothing.** It now warns in its log every 10 s, for as long as it can
-open no file.
+open no file. `crates/host/tests/exhaustion.rs` counts those warnings.
