@@ -11,6 +11,7 @@ issues](../../docs/known-issues.md).
 | --- |
 | [A purge after a refresh deleted a row that the view lacked](purge-after-a-refresh-loses-a-row.md) |
 | [A salvage lost the rows of a table that had only been rewritten](salvage-empties-a-rewritten-table.md) |
+| [A machine that missed a restart kept its old settings, and history was lost](returned-machine-keeps-an-old-setting.md) |
 | [The chain after a salvage answered for earlier times without the lost rows](new-chain-covers-times-before-a-salvage.md) |
 | [After a resize the old program served an empty database](old-program-serves-a-resized-machine.md) |
 | [The scrub did not see damage beneath the page cache](scrub-reads-the-page-cache.md) |

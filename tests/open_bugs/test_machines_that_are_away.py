@@ -1,7 +1,9 @@
 """Systems of several machines, each of which is a loopback address. See docs/design/seats.md."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
 import tempfile
 from pathlib import Path
@@ -19,17 +21,18 @@ is_open = pytest.mark.xfail(strict=True, raises=Refused)
 
 
 class Fleet:
-    """The first machine has the council and the gateway. `workers` has a count for each machine."""
+    """The first machine has the gateway. `workers` and `members` have a count for each machine."""
 
-    def __init__(self, workers, cluster_size, settings=""):
+    def __init__(self, workers, cluster_size, settings="", members=(1,)):
         self.root, self.port = Path(tempfile.mkdtemp(prefix="case-")), lab.free_ports(12)
         self.machines, self.commands = range(len(workers)), []
         text = f'name = "case"\ncluster_size = {cluster_size}\n'
         text += f'[settings]\nworker_memory = "256MiB"\n{settings}\n'
         for nth, count in enumerate(workers):
+            councils = members[nth] if nth < len(members) else 0
             text += (
                 f'[[machine]]\nhost = "127.0.0.{nth + 1}"\ndirectory = "{self.root}/{nth}"\n'
-                f"councils = {int(nth == 0)}\ngateways = {int(nth == 0)}\nworkers = {count}\n"
+                f"councils = {councils}\ngateways = {int(nth == 0)}\nworkers = {count}\n"
                 f"sql_port = {self.port}\nconsole_port = {self.port + 1}\n"
                 f"node_port = {self.port + 2}\n"
             )
@@ -119,4 +122,31 @@ def test_a_restart_takes_a_setting_that_was_edited_on_a_spare():
         file.write_text(file.read_text().replace('"2h"', '"5h"'))
         assert fleet.run("restart", 0).returncode == 0
         if '"5h"' not in (fleet.root / "0/topology.toml").read_text():
+            raise Refused
+
+
+@is_open
+def test_a_member_that_hung_during_a_restart_learns_the_longer_retention():
+    settings = 'history_retention = "2s"'
+    with Fleet(workers=[2, 0], cluster_size=2, settings=settings, members=[4, 1]) as fleet:
+        assert not any(it.wait() for it in [fleet.begin_up(nth) for nth in fleet.machines])
+        nodes = json.loads(fleet.run("status", 1, "--json").stdout)["nodes"]
+        (member,) = [it["pid"] for it in nodes if it["name"] == "council-4"]
+        processes, file = [os.getsid(member), member], fleet.root / "topology.toml"
+        try:
+            for process in processes:
+                os.kill(process, signal.SIGSTOP)
+            lab.wait_until(lambda: fleet.ask("SELECT 1") == [(1,)], 60, "another member leads")
+            file.write_text(file.read_text().replace('"2s"', '"9h"'))
+            assert "but council-4" in fleet.run("restart", 0).stdout
+        finally:
+            for process in processes:
+                os.kill(process, signal.SIGCONT)
+
+        def have_all_returned():
+            return all(it["state"] == "serving" for it in fleet.status()["nodes"])
+
+        lab.wait_until(have_all_returned, 60, "it serves")
+        # It may now come to lead, and would then discard all but the last two seconds.
+        if '"9h"' not in (fleet.root / "1/topology.toml").read_text():
             raise Refused

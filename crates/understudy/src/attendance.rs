@@ -18,7 +18,7 @@ use understudy_placement::NodeId;
 use crate::admin::{self, Reply, Request};
 use crate::error::{Context, Result};
 use crate::joining;
-use crate::reconfiguration::{Unedited, pass_over_edits};
+use crate::reconfiguration::{Unedited, settle_former_spare};
 use crate::seeding::{self, Seeding};
 use crate::settings::Settings;
 use crate::system::System;
@@ -179,7 +179,8 @@ impl Attendant {
         // Its nodes would report its file's edits, which may be older than restarts that it missed.
         if was_spare
             && !system.local_nodes().is_empty()
-            && let Err(error) = block_in_place(|| pass_over_edits(&system, |_| true))
+            && let Err(error) =
+                block_in_place(|| settle_former_spare(&system, self.heard_settings.as_ref()))
         {
             tracing::warn!(%error, "cannot set the edits of a former spare aside");
         }

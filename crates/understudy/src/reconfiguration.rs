@@ -108,8 +108,29 @@ fn save_settings(running: &System, changes: &Changes) -> Result<()> {
     Ok(())
 }
 
+/// Prepares the files of a spare for its first node. It may have missed any number of restarts, so
+/// it takes only those of its source's edits that the council's `members` have too.
+pub fn settle_former_spare(system: &System, members: Option<&Settings>) -> Result<()> {
+    if let Some(members) = members {
+        // A member that came to lead with a shorter retention would discard everybody's history.
+        let own = System::open(&system.directory)?.topology.settings;
+        if own.history_retention() < members.history_retention() {
+            let mut longer = own.changes_to(members);
+            longer.retain(|name, _| name == "history_retention");
+            save_settings(system, &longer)?;
+        }
+        if let Some((source, latest)) = read_source(system)? {
+            let disputed = latest.settings.changes_to(members);
+            let mut agreed = source.applied.settings.changes_to(&latest.settings);
+            agreed.retain(|name, _| !disputed.contains_key(name));
+            save_settings(system, &agreed)?;
+        }
+    }
+    pass_over_edits(system, |_| true)
+}
+
 /// Records the source's edits of some settings as applied, so that no `restart` takes them.
-pub fn pass_over_edits(system: &System, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
+fn pass_over_edits(system: &System, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
     let Some((mut source, latest)) = read_source(system)? else { return Ok(()) };
     let mut edits = source.applied.settings.changes_to(&latest.settings);
     edits.retain(|name, _| is_chosen(name));

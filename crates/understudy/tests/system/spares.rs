@@ -2,22 +2,29 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, getsid};
 use tempfile::NamedTempFile;
 
 use crate::backup::warnings_of;
 use crate::fleet::Fleet;
 use crate::resizing::{resize, shares};
-use crate::support::{fail, succeed, understudy};
+use crate::support::{eventually, fail, succeed, understudy};
+
+fn up_spare(file: &NamedTempFile) -> Command {
+    let mut command = understudy();
+    command.args(["up", "--detach", "--machine", "127.0.0.3", "--topology"]).arg(file.path());
+    command
+}
 
 /// Two machines with workers, which share a file, and a spare that has its own.
 fn with_a_spare() -> (Fleet, NamedTempFile) {
     let (fleet, own) = (Fleet::new(2), NamedTempFile::new().unwrap());
     fleet.write(&shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 0)]));
     fs::copy(&fleet.file, &own).unwrap();
-    let mut spare = understudy();
-    spare.args(["up", "--detach", "--machine", "127.0.0.3", "--topology"]).arg(own.path());
-    let starting = [fleet.up(0), fleet.up(1), spare].map(|mut it| it.spawn().unwrap());
+    let starting = [fleet.up(0), fleet.up(1), up_spare(&own)].map(|mut it| it.spawn().unwrap());
     starting.into_iter().for_each(|mut it| assert!(it.wait().unwrap().success()));
     (fleet, own)
 }
@@ -83,4 +90,49 @@ fn a_spares_edit_is_not_taken_once_it_has_been_given_a_worker() {
     succeed(&mut resize(&fleet));
     assert_eq!(fleet.nodes_on(2), ["worker-1"]);
     assert_eq!(retention_after_restart(&fleet, 0), "3h");
+}
+
+fn saved_setting(fleet: &Fleet, disk: usize, name: &str) -> Option<String> {
+    let topology: toml::Table = fs::read_to_string(saved(fleet, disk)).unwrap().parse().unwrap();
+    topology["settings"].get(name).map(|value| value.as_str().unwrap().to_owned())
+}
+
+#[test]
+fn a_machine_that_was_healed_away_takes_the_edits_of_the_restart_that_it_missed() {
+    let mut fleet = Fleet::new(2);
+    fleet.settings = "heal_after = \"3s\"\n";
+    let entries = shares(&[(0, 1, 1), (1, 0, 1), (2, 0, 0)]);
+    fleet.start(&entries);
+    let worker = Pid::from_raw(fleet.disks[1].node("worker-1")["pid"].as_i64().unwrap() as i32);
+    let processes = [getsid(Some(worker)).unwrap(), worker];
+    processes.iter().for_each(|&it| kill(it, Signal::SIGSTOP).unwrap());
+    eventually("it is healed", || fleet.nodes_on(2) == ["worker-1"]);
+    fleet.disks[0].wait_until_serving();
+    fleet.settings = "heal_after = \"3s\"\nundo_budget = \"1024MiB\"\n";
+    fleet.write(&entries);
+    succeed(&mut fleet.disks[0].command("restart"));
+    assert_eq!(saved_setting(&fleet, 1, "undo_budget"), None);
+
+    processes.iter().for_each(|&it| _ = kill(it, Signal::SIGCONT));
+    eventually("it has become a spare", || !fleet.has_directory(1, "worker-1"));
+    fleet.destroy(2);
+    eventually("it is given the worker again", || fleet.nodes_on(1) == ["worker-1"]);
+    fleet.disks[0].wait_until_serving();
+    assert_eq!(saved_setting(&fleet, 1, "undo_budget").unwrap(), "1024MiB");
+}
+
+#[test]
+fn a_spare_is_given_no_node_with_a_shorter_retention_than_the_councils() {
+    let (fleet, own) = with_a_spare();
+    set_retention(fleet.file.path(), "3h");
+    assert_eq!(retention_after_restart(&fleet, 0), "3h");
+    fleet.stop([2]);
+    set_retention(own.path(), "2s");
+    succeed(&mut up_spare(&own));
+    assert_eq!(saved_setting(&fleet, 2, "history_retention").unwrap(), "2s");
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 0), (2, 0, 1)]));
+    set_retention(fleet.file.path(), "3h");
+    succeed(&mut resize(&fleet));
+    assert_eq!(fleet.nodes_on(2), ["worker-1"]);
+    assert_eq!(saved_setting(&fleet, 2, "history_retention").unwrap(), "3h");
 }

@@ -1,0 +1,30 @@
+# A machine that missed a restart kept its old settings, and history was lost
+
+**Found by** an independent review of the operator's tools, by a model.
+
+**How it showed.** A machine hung and was healed away. `history_retention` was raised in every file,
+and applied by `restart`. The machine came back as a spare, and was later given a member. Once that
+led, `AS OF` got `72000` for all but the old, short time. No `restart` mended or mentioned it.
+
+**Cause.** A leader sets the system's retention to its own. A spare follows only the changes that it
+sees the members make, and this one saw none. Its file's edit was then [set
+aside](restart-ignores-a-spares-file.md) as possibly old, although it was the right one. A spare
+that was started with an old file, or whose saved topology was edited, lost history likewise.
+
+**Fix.** When a spare is given its first node, it takes those of its file's edits that the members
+have too. It also takes their retention, if that is longer than its own.
+
+**Rejected.** Taking all the members' settings would overwrite those that differ between machines on
+purpose, such as `worker_memory`. Taking a shorter retention could lose history, if all the members
+are moved to new machines whose files have a longer one.
+
+**Tests.** The last two in `tests/system/spares.rs`. Earlier ones had spares that had never had a
+node, and that ran during every restart that changed their files.
+
+**Cost.** None.
+
+**What is left.** A machine that misses a restart and keeps its nodes also keeps its settings, until
+the next `restart`. The first one names its nodes. If its member leads meanwhile, a shorter
+retention discards history. A leader cannot tell that it is behind, since lowering the setting looks
+the same. That would take a count of restarts in the council, which changes a stored format. The
+case is in `tests/open_bugs/test_machines_that_are_away.py`.
