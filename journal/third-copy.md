@@ -98,7 +98,7 @@ took 0.17 s.
 
 ## Evidence
 
-- 21 scenarios in `crates/fallback/tests/simulated/third_copy.rs`, and two on real processes.
+- 21 scenarios in `crates/fallback/tests/simulated/third_copy`, and two on real processes.
 - The model has takeovers from a survivor that may be alive, and demands that an evicted copy can
   always carry on. Each of five new rules is shown to be needed. It has no files and no budget, and
   truncation is one step.

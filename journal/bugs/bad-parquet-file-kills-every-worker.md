@@ -17,7 +17,7 @@ that the library does not check are checked for UTF-8. A restore uses the same r
 a field declares, so it can read the same bytes in another way. A load still goes on with a lost
 worker's peer, because in a system of two there is nobody else.
 
-**Test.** `a_parquet_file_that_claims_too_much_fails_only_its_load` in `memory.rs`, and
+**Test.** `a_parquet_file_that_claims_too_much_fails_only_its_load` in `memory/files.rs`, and
 `every_encoding_of_parquet_is_loaded` in `files.rs` for honest files. The only bad file in earlier
 tests was one that had been cut short.
 

@@ -21,7 +21,7 @@ The budget also refused a load whose `CHECK` needed 20 KB for each row, which ha
 check that has no room is now given half of the rows at a time.
 `a_check_that_has_no_room_for_a_batch_is_given_fewer_rows` shows that.
 
-**Test.** `a_load_that_repeats_a_long_value_goes_a_few_rows_at_a_time` in `memory.rs`, and
+**Test.** `a_load_that_repeats_a_long_value_goes_a_few_rows_at_a_time` in `memory/files.rs`, and
 `a_load_that_has_been_cancelled_gives_up_its_turn` in `files.rs`. Earlier tests loaded only narrow
 rows, with cheap checks.
 

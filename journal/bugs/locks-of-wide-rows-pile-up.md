@@ -16,9 +16,8 @@ toward the limits.
 600 sessions that each added to another such row killed both workers too, since escrow logs and
 keeps a row whole. An addition to a row of over 32 KiB now locks and writes it instead.
 
-**Test.** `an_addition_to_a_wide_row_locks_it`,
-`many_locks_of_wide_rows_by_key_take_turns` and
-`a_row_of_many_columns_is_not_copied_for_each_mention_of_its_key` in `memory.rs`.
+**Test.** `an_addition_to_a_wide_row_locks_it`, `many_locks_of_wide_rows_by_key_take_turns` and
+`a_row_of_many_columns_is_not_copied_for_each_mention_of_its_key` in `memory/keyed_rows.rs`.
 
 **Cost.** Such a call takes a second round trip, and reads its rows twice. `KeyLock` has a new
 field, and there is a new answer. Statements over tables of many columns run in bulk sooner. Speed

@@ -8,8 +8,8 @@ those of all the groups in one step, with no checkpoint.
 
 **Fix.** Each group's state and result is compacted as it is made, after a checkpoint.
 
-**Test.** `ordered_aggregates_of_text_take_little_for_a_small_group` in `memory.rs`. Earlier tests
-had few groups, or texts short enough to lie within their views.
+**Test.** `ordered_aggregates_of_text_take_little_for_a_small_group` in `memory/values.rs`. Earlier
+tests had few groups, or texts short enough to lie within their views.
 
 **Cost.** One more copy of each result. Other aggregates of text had
 [causes of their own](texts-in-small-groups-are-refused.md).

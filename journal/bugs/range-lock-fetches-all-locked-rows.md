@@ -7,7 +7,7 @@ matched none of them, made both workers outgrow their memory.
 
 **Fix.** The lookup is limited. If it is too large, the rows are tested a few at a time.
 
-**Test.** `a_range_lock_tests_wide_locked_rows_a_few_at_a_time` in `memory.rs`. Earlier tests of
-range locks had narrow rows.
+**Test.** `a_range_lock_tests_wide_locked_rows_a_few_at_a_time` in `memory/keyed_rows.rs`. Earlier
+tests of range locks had narrow rows.
 
 **Cost.** None for narrow rows. Wide ones are still read whole, which takes time.

@@ -14,8 +14,8 @@ turns, because a limit at the worker would leave the answers to pile up at the g
 after 20 ms, the quicker copy's answer ended the turn, and the slower copy's answers piled up. So a
 large read is hedged only after half a second, or if its primary is silent or has refused it.
 
-**Test.** `many_reads_of_wide_rows_by_key_take_turns` in `memory.rs`. Earlier tests fetched wide
-rows from one session.
+**Test.** `many_reads_of_wide_rows_by_key_take_turns` in `memory/keyed_rows.rs`. Earlier tests
+fetched wide rows from one session.
 
 **Cost.** A larger read takes a second round trip, and `Get` and `Scan` have a new field. Reads that
 lock were [bounded later](locks-of-wide-rows-pile-up.md).

@@ -11,6 +11,6 @@ copies and third copies are included. The log and the checkpoints are read every
 log file knows how many batches it should have. Damage is made good by new checkpoints, and in a
 stored record by a new snapshot from the survivor.
 
-**Test.** The three scenarios named `the_scrub_...` in `last_good_copy.rs`.
+**Test.** The three scenarios named `the_scrub_...` in `last_good_copy/scrub.rs`.
 
 **Cost.** Each worker reads its log and its checkpoints every ten minutes.

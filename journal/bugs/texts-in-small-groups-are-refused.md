@@ -11,7 +11,7 @@ its first value.
 **Fix.** Arrays are compacted too. A distinct count of text or binary data in groups keeps a plain
 set, unless the optimizer has made it a grouping of its own.
 
-**Test.** `gathering_or_counting_texts_takes_little_for_a_small_group` in `memory.rs`.
+**Test.** `gathering_or_counting_texts_takes_little_for_a_small_group` in `memory/values.rs`.
 
 **Cost.** One more copy of the texts in arrays that are sent, and an allocation for each distinct
 value that is counted so. Speed was not measured.
