@@ -12,7 +12,8 @@ aside](restart-ignores-a-spares-file.md) as possibly old, although it was the ri
 that was started with an old file, or whose saved topology was edited, lost history likewise.
 
 **Fix.** When a spare is given its first node, it takes those of its file's edits that the members
-have too. It also takes their retention, if that is longer than its own.
+have too. It also takes their retention, if that is longer than its own. A machine that has
+lost its nodes asks for the members' settings until it has them, since one attempt may time out.
 
 **Rejected.** Taking all the members' settings would overwrite those that differ between machines on
 purpose, such as `worker_memory`. Taking a shorter retention could lose history, if all the members

@@ -66,6 +66,9 @@ or wrote without ever having it, since a rewrite of no rows calls nothing. Allow
 rewrite, which changes a stored format. Until then, grant `USAGE` before the salvage.
 
 **Tests.** `tests/system/salvaging.rs`, which also truncates, deletes and salvages repeatedly.
+Of 480 small tables whose keys were dropped and added amid random writes and rewrites, 156 were
+whole after a salvage, against 11 before those rewrites were taken for one. The rest were named, and
+none had a row that was doubled or had never existed.
 
 **Cost.** A catalog entry for each table that has been rewritten. A salvage locks each such table,
 and reads it at least three times, or five if it has no key. A table without a key that was

@@ -83,7 +83,9 @@ impl Attendant {
             if !self.has_layout {
                 self.learn_layout().await;
             }
-            if topology_due <= Instant::now() && self.follow_topology().await {
+            // A machine that has just lost its nodes may be given others at any moment.
+            let is_new_spare = self.heard_settings.is_none() && self.is_spare();
+            if (is_new_spare || topology_due <= Instant::now()) && self.follow_topology().await {
                 topology_due = Instant::now() + TOPOLOGY_PERIOD;
             }
             let (host, kept) =
@@ -164,6 +166,11 @@ impl Attendant {
 
     fn system(&self) -> System {
         self.system.borrow().clone()
+    }
+
+    fn is_spare(&self) -> bool {
+        let system = self.system.borrow();
+        !system.is_replaced() && system.local_nodes().is_empty()
     }
 
     /// Gives false if the seats are new and cannot be saved. Nodes start from the file.
