@@ -18,7 +18,7 @@ use understudy_placement::NodeId;
 use crate::admin::{self, Reply, Request};
 use crate::error::{Context, Result};
 use crate::joining;
-use crate::reconfiguration::{Unedited, pass_over_edits};
+use crate::reconfiguration::{Unedited, settle_former_spare};
 use crate::seeding::{self, Seeding};
 use crate::settings::Settings;
 use crate::system::System;
@@ -83,7 +83,9 @@ impl Attendant {
             if !self.has_layout {
                 self.learn_layout().await;
             }
-            if topology_due <= Instant::now() && self.follow_topology().await {
+            // A machine that has just lost its nodes may be given others at any moment.
+            let is_new_spare = self.heard_settings.is_none() && self.is_spare();
+            if (is_new_spare || topology_due <= Instant::now()) && self.follow_topology().await {
                 topology_due = Instant::now() + TOPOLOGY_PERIOD;
             }
             let (host, kept) =
@@ -166,6 +168,11 @@ impl Attendant {
         self.system.borrow().clone()
     }
 
+    fn is_spare(&self) -> bool {
+        let system = self.system.borrow();
+        !system.is_replaced() && system.local_nodes().is_empty()
+    }
+
     /// Gives false if the seats are new and cannot be saved. Nodes start from the file.
     async fn adopt(&mut self, seats: Arc<Seats>) -> bool {
         let system = self.system();
@@ -179,7 +186,8 @@ impl Attendant {
         // Its nodes would report its file's edits, which may be older than restarts that it missed.
         if was_spare
             && !system.local_nodes().is_empty()
-            && let Err(error) = block_in_place(|| pass_over_edits(&system, |_| true))
+            && let Err(error) =
+                block_in_place(|| settle_former_spare(&system, self.heard_settings.as_ref()))
         {
             tracing::warn!(%error, "cannot set the edits of a former spare aside");
         }
