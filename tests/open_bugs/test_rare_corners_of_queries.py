@@ -38,7 +38,7 @@ def test_a_table_as_a_type_is_called_unsupported(client):
 
 
 def test_grouping_sets_may_have_a_column_both_bare_and_cast(client):
-    query = "SELECT n FROM t GROUP BY ROLLUP (n, n::numeric) HAVING n BETWEEN 20 AND 20.5"
+    query = "SELECT n FROM t GROUP BY ROLLUP (n, n::numeric) HAVING n IN (SELECT 20.0)"
     assert lab.outcome(client, query) == [(20,)]
 
 
@@ -69,20 +69,25 @@ def test_a_number_is_drawn_for_just_the_rows_that_are_read(client, statements, d
     assert lab.outcome(client, "SELECT nextval('ticket')") == [(draws + 1,)]
 
 
-def test_a_cast_of_a_varchar_to_text_is_one_key_however_it_is_reached(client):
-    query = """SELECT upper(v::varchar) FROM (VALUES ('1'::varchar(10))) t (v)
-        GROUP BY ROLLUP (v::text, v::varchar) ORDER BY 1"""
-    assert lab.outcome(client, query) == [("1",), ("1",), (None,)]
+@pytest.mark.parametrize(
+    ("result", "keys", "values"),
+    [
+        ("v::text", "v::varchar::text, v", 2),
+        ("upper(v::varchar(20))", "v::varchar(20), v::text", 1),
+    ],
+)
+def test_casts_of_a_varchar_are_folded_before_keys_are_matched(client, result, keys, values):
+    query = f"""SELECT {result} FROM (VALUES ('1'::varchar(10))) t (v)
+        GROUP BY ROLLUP ({keys}) ORDER BY 1"""
+    assert lab.outcome(client, query) == [("1",)] * values + [(None,)] * (3 - values)
 
 
 @pytest.mark.parametrize(
     ("query", "state"),
     [
-        ("(SELECT n + 1 AS x FROM t) ORDER BY -x", "42703"),
-        ("(SELECT n FROM t ORDER BY n FETCH FIRST 1 ROW WITH TIES) OFFSET 0", "42601"),
-        ("SELECT n FROM t LIMIT NULL FETCH FIRST 1 ROW ONLY", "42601"),
-        ("SELECT n FROM t ORDER BY n FETCH FIRST (NULL) ROWS WITH TIES", "2201W"),
+        ("CREATE VIEW sorted AS (SELECT n + 1 AS x FROM t) ORDER BY -x", "42703"),
+        ("SELECT n FROM t UNION SELECT 1 ORDER BY -n", "0A000"),
     ],
 )
-def test_an_invalid_order_or_limit_is_refused(client, query, state):
+def test_an_invalid_order_is_refused(client, query, state):
     assert lab.outcome(client, query) == state

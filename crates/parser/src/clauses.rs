@@ -5,21 +5,29 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
+use understudy_values::{SqlError, SqlState};
+
 use crate::ast::{Expr, LimitClause, Query, SetExpr, Value, VisitorMut};
 
 /// Stands for the count of a `FETCH`, which has been respelled as a `LIMIT` before it. No statement
 /// can spell it.
 pub const COUNT_OF_LIMIT: &str = "count of limit";
 
-pub struct Repair;
+pub struct Repair {
+    /// A stored view may sort by an expression of its results, which only an outer query can.
+    pub is_kept: bool,
+}
 
 impl VisitorMut for Repair {
     type Break = Infallible;
 
-    /// Moves the clauses through one pair of parentheses, if a limit or an offset lies within.
+    /// Moves the clauses through one pair of parentheses, if a limit or an offset lies within, or
+    /// if they sort a `SELECT`.
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         restore_count(query);
-        if within(query).any(|it| it.limit_clause.is_some() || it.fetch.is_some())
+        let sorts_select = query.order_by.is_some()
+            && within(query).any(|it| matches!(*it.body, SetExpr::Select(_)));
+        if (within(query).any(has_limit_or_offset) || sorts_select && !self.is_kept)
             && repeated(query).is_none()
             && let SetExpr::Query(inner) = &mut *query.body
         {
@@ -40,10 +48,13 @@ impl VisitorMut for Repair {
     }
 }
 
+fn is_mark(count: &Expr) -> bool {
+    matches!(count, Expr::Value(it) if it.value == Value::Placeholder(COUNT_OF_LIMIT.into()))
+}
+
 fn restore_count(query: &mut Query) {
-    let mark = Value::Placeholder(COUNT_OF_LIMIT.into());
-    let is_mark = |count: &&mut Expr| matches!(count, Expr::Value(it) if it.value == mark);
-    if let Some(count) = query.fetch.as_mut().and_then(|it| it.quantity.as_mut()).filter(is_mark)
+    if let Some(count) = query.fetch.as_mut().and_then(|it| it.quantity.as_mut())
+        && is_mark(count)
         && let Some(LimitClause::LimitOffset { limit, .. }) = &mut query.limit_clause
         && let Some(written) = limit.take()
     {
@@ -51,8 +62,45 @@ fn restore_count(query: &mut Query) {
     }
 }
 
+/// What PostgreSQL has against a query's clauses, before any [`Repair`].
+pub fn error_in(query: &Query) -> Option<SqlError> {
+    let has_ties = |query: &Query| query.fetch.as_ref().is_some_and(|it| it.with_ties);
+    let limit = match &query.limit_clause {
+        Some(LimitClause::LimitOffset { limit, .. }) => limit.as_ref(),
+        _ => None,
+    };
+    let (count, second_count) = match query.fetch.as_ref().map(|it| it.quantity.as_ref()) {
+        Some(count) if !count.is_some_and(is_mark) => (count, limit),
+        _ => (limit, None),
+    };
+    Some(if let Some(name) = repeated(query).or(second_count.map(|_| "LIMIT")) {
+        SqlError::syntax(format!("multiple {name} clauses not allowed"))
+    } else if has_limit_or_offset(query) && within(query).any(has_ties) {
+        SqlError::syntax("multiple limit options not allowed")
+    } else if !has_ties(query) {
+        return None;
+    } else if query.order_by.is_none() && within(query).all(|it| it.order_by.is_none()) {
+        SqlError::syntax("WITH TIES cannot be specified without ORDER BY clause")
+    } else if count.is_some_and(is_null) {
+        SqlState::new("2201W").error("row count cannot be null in FETCH FIRST ... WITH TIES clause")
+    } else {
+        return None;
+    })
+}
+
+fn has_limit_or_offset(query: &Query) -> bool {
+    query.limit_clause.is_some() || query.fetch.is_some()
+}
+
+fn is_null(mut count: &Expr) -> bool {
+    while let Expr::Nested(inner) = count {
+        count = inner;
+    }
+    matches!(count, Expr::Value(it) if it.value == Value::Null)
+}
+
 /// The name of a clause that the query has both within its parentheses and outside them.
-pub fn repeated(query: &Query) -> Option<&'static str> {
+fn repeated(query: &Query) -> Option<&'static str> {
     within(query).flat_map(names).find(|&inner| names(query).any(|own| own == inner))
 }
 

@@ -72,11 +72,8 @@ impl VisitorMut for Refusal {
         ControlFlow::Break(SqlError::syntax(format!("syntax error at or near \"{near}\"")))
     }
 
-    /// A query in parentheses is the same query, and so cannot be given a clause that it has.
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
-        super::clauses::repeated(query).map_or(ControlFlow::Continue(()), |name| {
-            ControlFlow::Break(SqlError::syntax(format!("multiple {name} clauses not allowed")))
-        })
+        super::clauses::error_in(query).map_or(ControlFlow::Continue(()), ControlFlow::Break)
     }
 }
 

@@ -55,8 +55,12 @@ impl<'t> Tokens<'t> {
                 .iter()
                 .any(|it| matches!(&it.token, Token::Word(word) if word.keyword == keyword))
         };
+        let sorts_parentheses = |pair: &[TokenWithSpan]| {
+            pair[0].token == Token::RParen && keyword(&pair[1].token) == Some(Keyword::ORDER)
+        };
         let may_split_clauses =
-            [Keyword::FETCH, Keyword::LIMIT, Keyword::OFFSET].into_iter().any(has);
+            [Keyword::FETCH, Keyword::LIMIT, Keyword::OFFSET].into_iter().any(has)
+                || tokens.windows(2).any(sorts_parentheses);
         let grammar = match (has(Keyword::NATURAL), has(Keyword::SYSTEM_TIME)) {
             (false, false) => &Grammar { nests_joins: true, reads_history: false },
             (false, true) => &Grammar { nests_joins: true, reads_history: true },
@@ -103,7 +107,7 @@ impl<'t> Tokens<'t> {
             None => {}
         }
         if self.may_split_clauses {
-            let _ = tree.visit(&mut clauses::Repair);
+            let _ = tree.visit(&mut clauses::Repair { is_kept: self.is_kept });
         }
         Ok(tree)
     }

@@ -54,6 +54,9 @@ impl Binder<'_> {
     #[recursive::recursive]
     pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
         understudy_values::checkpoint()?;
+        if let Some(comparisons) = self.between_as_comparisons(expr) {
+            return self.bind(&comparisons);
+        }
         let pause = self.pause;
         let form = |binder: &mut Self| binder.matchable(expr, |binder| binder.bind_form(expr));
         let bound = self.as_operand(expr, |binder| binder.with_operands_once(expr, form))?;

@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
 use understudy_parser::ast;
 use understudy_rewrite::nodes::{self, text};
@@ -302,6 +303,47 @@ impl Binder<'_> {
             }
         }
         Ok(cast)
+    }
+
+    /// PostgreSQL folds casts between `text` and `varchar` into one before it matches keys, so
+    /// `upper(v::varchar)` takes the key `v::text`. This fails if one of `exprs`, which still have
+    /// their labels, may have such a fold of a value that is more than one of the `keys`.
+    pub(super) fn refuse_folded_casts(&mut self, keys: &[Typed], exprs: &[Expr]) -> Result<()> {
+        let is_text = |key: &&Typed| matches!(key.sql_type, SqlType::Text | SqlType::Varchar(_));
+        let texts = keys.iter().filter(is_text);
+        let texts = texts.map(|key| without_labels(&key.expr)).collect::<Result<Vec<_>>>()?;
+        let columns = &self.scope().columns;
+        let has_type = |part: &Expr, wanted: SqlType| match split_label(part) {
+            Some((_, label)) => (label[1].as_literal().and_then(|it| it.try_as_str()?))
+                .is_some_and(|name| name.split('(').next() == Some(&wanted.to_string())),
+            None => columns.iter().any(|it| {
+                part.try_as_col() == Some(&it.column) && it.sql_type.unconstrained() == wanted
+            }),
+        };
+        let is_varchar = |part: &Expr| has_type(part, SqlType::Varchar(None));
+        let is_string = |part: &Expr| is_varchar(part) || has_type(part, SqlType::Text);
+        let can_fold = |part: &Expr| -> Result<bool> {
+            match split_label(part) {
+                Some((value, label)) if label[0] == text(CAST) && is_string(part) => {
+                    let is_twice = |bare| texts.iter().filter(|&it| *it == bare).count() > 1;
+                    Ok(is_string(value) && is_twice(without_labels(value)?))
+                }
+                _ => Ok(false),
+            }
+        };
+        // Nearly every use of a `varchar` casts it to `text`.
+        let check = |user: &Expr| {
+            if is_aggregate(user) {
+                return Ok(TreeNodeRecursion::Jump);
+            }
+            user.apply_children(|operand| {
+                match can_fold(operand)? && (is_varchar(operand) || can_fold(user)?) {
+                    true => Err(refusal("a value", "as one text type and as another").into()),
+                    false => Ok(TreeNodeRecursion::Continue),
+                }
+            })
+        };
+        Ok(exprs.iter().try_for_each(|expr| expr.apply(check).map(drop))?)
     }
 
     /// Fails if one of `exprs` is computed from a key for which PostgreSQL may take another.

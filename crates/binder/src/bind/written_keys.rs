@@ -318,6 +318,26 @@ impl Binder<'_> {
         }
     }
 
+    /// To PostgreSQL a `BETWEEN` is its two comparisons, so it must get the labels and casts that
+    /// they would. A value that is costly to repeat is left as it is.
+    pub(super) fn between_as_comparisons(&self, form: &ast::Expr) -> Option<Box<ast::Expr>> {
+        use ast::BinaryOperator::{And, Gt, GtEq, Lt, LtEq, Or};
+        use ast::Expr::{Between, BinaryOp, Exists, InSubquery, Subquery};
+        let Between { expr: value, negated, low, high } = form else { return None };
+        self.keys_to_match().filter(|keys| keys.need_labels)?;
+        let costly = ast::visit_expressions(value, |part| match part {
+            Between { .. } | Exists { .. } | InSubquery { .. } | Subquery(_) => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        });
+        costly.continue_value()?;
+        let (with_low, both, with_high) = if *negated { (Lt, Or, Gt) } else { (GtEq, And, LtEq) };
+        let test = |op, right| Box::new(BinaryOp { left: value.clone(), op, right });
+        let (left, right) = (test(with_low, low.clone()), test(with_high, high.clone()));
+        Some(Box::new(BinaryOp { left, op: both, right }))
+    }
+
     /// Binds a form by means of `bind`, so that it can be matched with the keys of its query.
     pub(super) fn matchable(
         &mut self,
@@ -354,6 +374,7 @@ impl Binder<'_> {
         if !self.scope().written_keys.need_labels {
             return Ok(());
         }
+        self.refuse_folded_casts(keys, exprs)?;
         let forms = keys.iter().map(|key| &key.expr);
         let forms = forms.map(|labelled| Ok(Key { labelled, bare: without_labels(labelled)? }));
         let forms = forms.collect::<Result<Vec<_>>>()?;
