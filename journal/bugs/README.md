@@ -238,6 +238,7 @@ issues](../../docs/known-issues.md).
 | [Grouping sets mistook our casts, and a function's spelling, for PostgreSQL's](grouping-sets-mistake-casts-and-calls.md) |
 | [`FILTER` did not keep rows from a volatile argument](filter-misses-a-volatile-argument.md) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
+| [An application's own variable was forgotten with its value](own-variable-is-forgotten.md) |
 | [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |
 | [A `RANGE` frame that ends before it starts was refused](reversed-range-is-refused.md) |
 | [Four functions differed from PostgreSQL on extreme values](corners-of-powers-paths-and-far-dates.md) |

@@ -466,7 +466,8 @@ impl Session {
             self.warn_of_one_disk();
         }
         self.held_cursors.extend(held.into_iter().filter(|_| outcome.is_ok()));
-        self.client.variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
+        let variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
+        self.client.variables.restore(variables);
         outcome.map(drop)
     }
 
@@ -496,7 +497,7 @@ impl Session {
         self.note_ended(SavepointNumber::default());
         self.discard_at_commit();
         if let Some(SessionTransaction { transaction, variables_before, .. }) = self.open.take() {
-            self.client.variables = variables_before;
+            self.client.variables.restore(variables_before);
             transaction.rollback();
         }
     }
@@ -513,7 +514,8 @@ impl Session {
         open.transaction.rollback_to(&saved.savepoint).await.map_err(failed)?;
         (open.has_failed, open.variables_to_keep) = (false, saved.variables_to_keep.clone());
         let catalog = open.transaction.catalog().clone();
-        self.client.variables = saved.variables.clone();
+        let variables = saved.variables.clone();
+        self.client.variables.restore(variables);
         self.client.moments.draws.lock().note_rollback(&catalog);
         Ok(())
     }
@@ -565,7 +567,8 @@ impl Session {
         let (initial, read_only) =
             (self.initial_variables.clone(), self.client.variables.is_on(READ_ONLY));
         let reset = |variables: &mut Variables| {
-            let before = std::mem::replace(variables, initial.clone());
+            let before = variables.clone();
+            variables.restore(initial.clone());
             ROLE_VARIABLES.iter().try_for_each(|name| variables.reset(name, &before))
         };
         reset(&mut self.open()?.variables_to_keep)?;

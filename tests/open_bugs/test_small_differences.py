@@ -1,0 +1,38 @@
+"""Small differences from PostgreSQL 15 in definitions, settings and totals."""
+
+import lab
+import pytest
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
+
+
+@pytest.fixture(scope="module")
+def client():
+    with lab.System(workers=2) as system, system.connect() as connection:
+        connection.execute("CREATE TABLE t (n int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)")
+        yield connection
+
+
+def test_an_index_keeps_its_direction(client):
+    client.execute("CREATE INDEX newest ON t (v DESC)")
+    assert lab.outcome(client, "SELECT pg_get_indexdef('newest'::regclass)") == [
+        ("CREATE INDEX newest ON public.t USING btree (v DESC)",)
+    ]
+
+
+@pytest.mark.parametrize("kind", ["numeric", "float8"])
+def test_only_an_integer_refers_to_an_integer(client, kind):
+    assert lab.outcome(client, f"CREATE TABLE of_{kind} (n {kind} REFERENCES t)") == "42804"
+
+
+def test_a_variable_stays_known_if_the_statement_that_set_it_fails(client):
+    lab.outcome(client, "SELECT set_config('app.x', '1', false), 1 / (n - v) FROM t")
+    assert lab.outcome(client, "SELECT current_setting('app.x')") == [("",)]
+
+
+@pytest.mark.parametrize(
+    ("result", "value"), [("NOT (v BETWEEN 0 AND 2)", False), ("v BETWEEN 0 AND 2 AND n = 1", True)]
+)
+def test_a_condition_that_is_a_key_is_taken_apart_within_another(client, result, value):
+    query = f"SELECT {result} FROM t GROUP BY n, v, ROLLUP (v BETWEEN 0 AND 2)"
+    assert lab.outcome(client, query) == [(value,), (value,)]
