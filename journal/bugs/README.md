@@ -619,6 +619,8 @@ issues](../../docs/known-issues.md).
 | [A fill whose snapshot was given up got `40001`, and not `72000`](given-up-snapshot-looks-like-a-conflict.md) |
 | [Installing another release took nodes down](installed-program-takes-nodes-down.md) |
 | [Healing mishandled machines that came back](machines-that-come-back.md) |
+| [A view's readers got `42501` when it changed hands with its table](reassigned-view-is-denied.md) |
+| [The hint for a lost role brought that role back](hint-brings-back-a-lost-role.md) |
 
 ## Tests that could not fail
 

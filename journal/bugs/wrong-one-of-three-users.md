@@ -20,4 +20,6 @@ was made at login.
 and [`owners_and_grants.slt`](../../tests/sql/owners_and_grants.slt). `SET ROLE` had been tested
 only with privileges.
 
-**Cost.** None.
+**Cost.** If the role that was set may only read a fill's source, that is no longer locked. Beside a
+feed and readers of its target, 3 to 9 of 10 such fills got `40001`, where none had.
+`sources_as_of_start` avoids that.

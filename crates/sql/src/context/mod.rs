@@ -31,6 +31,7 @@ use crate::scope::{Dependencies, Scope};
 use crate::sequences::{Drawer, RowDraws};
 use crate::services::Services;
 use crate::syntax::Parsed;
+use crate::variables::SESSION_USER;
 
 /// Borrows from the session for the length of one statement.
 pub struct StatementContext<'s> {
@@ -68,7 +69,13 @@ impl StatementContext<'_> {
             self.transaction.follow_catalog(changes_of_rules);
         }
         if !is_as_at_login {
-            let hint = "Use RESET SESSION AUTHORIZATION to go on as the user who logged in.";
+            // A reset would bring back a role that is the user's default.
+            let hint = match self.client.variables.changed(SESSION_USER) {
+                Some(name) if name != identity.login.name => {
+                    "Use RESET SESSION AUTHORIZATION to go on as the user who logged in."
+                }
+                _ => "Use SET ROLE NONE to go on as the user who logged in.",
+            };
             let new = identity.following(&self.client.variables, &self.scope());
             let new = new.map_err(|error| error.with_hint(hint))?;
             if new.role != identity.role {

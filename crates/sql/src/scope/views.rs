@@ -101,7 +101,13 @@ impl Scope {
                 let own = own.transpose()?;
                 let (scope, named) =
                     (own.as_ref().unwrap_or(self), (relation.oid, &*relation.name));
-                let read = || scope.read_view(named, view, &within, reading);
+                let read = || match scope.read_view(named, view, &within, reading) {
+                    // Its former owner may have lost the tables along with the view.
+                    Err(denial) if denial.state == SqlState::INSUFFICIENT_PRIVILEGE => {
+                        self.owner_of_view(&relation).and(Err(denial))
+                    }
+                    outcome => outcome,
+                };
                 let (mut plan, columns) = match is_restricted {
                     true => self.bind_restriction(Some(relation.oid), read)?,
                     false => read()?,

@@ -96,6 +96,36 @@ async fn a_reader_goes_on_beside_changes_that_take_nothing_from_it() {
 }
 
 #[tokio::test]
+async fn a_view_that_changes_hands_with_its_table_can_be_read_again() {
+    let (_system, root, ann) = shop().await;
+    let setup = "CREATE ROLE heir; CREATE VIEW shop.cards AS SELECT card FROM shop.sale;
+        CREATE VIEW above AS TABLE shop.cards; GRANT SELECT ON shop.cards, above TO ann;
+        ALTER TABLE shop.sale OWNER TO staff; ALTER VIEW shop.cards OWNER TO staff";
+    rows(&root, setup).await;
+    for (view, owners) in [("shop.cards", "staff TO heir"), ("above", "heir TO staff")] {
+        let query = format!("SELECT max(card) FROM {view}");
+        rows(&ann, &format!("BEGIN; {query}")).await;
+        rows(&root, &format!("REASSIGN OWNED BY {owners}")).await;
+        assert_eq!(refusal(&ann, &query).await.0, "40001", "{view}");
+        rows(&ann, "ROLLBACK").await;
+        assert_eq!(rows(&ann, &query).await, ["b"]);
+    }
+    rows(&root, "ALTER TABLE shop.sale OWNER TO heir").await;
+    assert_eq!(refusal(&ann, "TABLE shop.cards").await.0, DENIED);
+}
+
+#[tokio::test]
+async fn the_hint_for_a_lost_default_role_works() {
+    let (system, root, _) = shop().await;
+    rows(&root, "GRANT staff TO ann; ALTER ROLE ann SET role = staff; REVOKE staff FROM ann").await;
+    let ann = connect(&url_for(&system, "ann")).await;
+    let error = ann.simple_query("SELECT current_user").await.unwrap_err();
+    let hint = error.as_db_error().unwrap().hint().unwrap();
+    rows(&ann, hint.strip_prefix("Use ").unwrap().split(" to go on").next().unwrap()).await;
+    assert_eq!(rows(&ann, "SELECT current_user").await, ["ann"]);
+}
+
+#[tokio::test]
 async fn locks_go_by_the_role_that_was_set() {
     let (system, root, ann) = shop().await;
     let setup = "CREATE ROLE dba SUPERUSER; GRANT dba TO ann; GRANT SELECT ON shop.sale TO staff;
