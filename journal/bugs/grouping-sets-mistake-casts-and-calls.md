@@ -37,14 +37,14 @@ bytes, as the next review found: `upper(v::varchar)` of a `varchar(10)` is its k
 use now gets `0A000`, if two keys are that value. Imitating the fold was rejected: where the folded
 form is no key, PostgreSQL 15 shows a row's own value in a total. Of 10,290 generated queries with
 two text casts of one column as keys, 804 differed. All those whose keys and results have single
-casts between `text` and `varchar`, without a length, now agree or are refused. Several hundred that
-had agreed are refused with them.
+casts between `text` and `varchar`, without a length, now have the same rows or are refused. That is
+276 of the 804, and 398 that had agreed are refused with them.
 
 **`BETWEEN`** had one label where its two comparisons have three, and could not cast for only one of
 them. Where keys are labelled it is now bound as those comparisons, as in PostgreSQL, unless its
 value has a subquery or another `BETWEEN`. Of 1,680 generated queries, 148 differed before and none
 does now. The earlier tests never had both spellings beside a third key.
 
-**Still open.** A key that is a cast of a cast, or that lengthens a `varchar`, can be mistaken for
-another key of the same value. And PostgreSQL 15 moves a `NOT` inwards and flattens an `AND` before
-it matches keys, so it misses a condition that is a key, where we find it.
+**Still open.** A key that is a cast of a cast, a cast to `bpchar`, or that lengthens a `varchar`,
+can be mistaken for another key of the same value. And PostgreSQL 15 moves a `NOT` inwards and
+flattens an `AND` before it matches keys, so it misses a condition that is a key, where we find it.
