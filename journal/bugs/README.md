@@ -237,6 +237,7 @@ issues](../../docs/known-issues.md).
 | [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (partly open) |
 | [Grouping sets mistook our casts, and a function's spelling, for PostgreSQL's](grouping-sets-mistake-casts-and-calls.md) |
 | [`FILTER` did not keep rows from a volatile argument](filter-misses-a-volatile-argument.md) |
+| [A `RANGE` frame from days to months had a negative length](range-of-months-and-days.md) (partly open) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
 | [An application's own variable was forgotten with its value](own-variable-is-forgotten.md) |
 | [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |

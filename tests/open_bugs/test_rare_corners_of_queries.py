@@ -91,3 +91,10 @@ def test_casts_of_a_varchar_are_folded_before_keys_are_matched(client, result, k
 )
 def test_an_invalid_order_is_refused(client, query, state):
     assert lab.outcome(client, query) == state
+
+
+def test_an_offset_whose_parts_cancel_out_gives_no_negative_count(client):
+    query = """SELECT min(rows) FROM (
+        SELECT count(*) OVER (ORDER BY d RANGE BETWEEN CURRENT ROW AND '-1 month 30 days' FOLLOWING)
+        FROM generate_series(timestamp '2025-01-01', '2025-03-01', '12 hours') d) w (rows)"""
+    assert lab.outcome(client, query) in ([(0,)], "0A000")

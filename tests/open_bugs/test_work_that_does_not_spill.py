@@ -22,6 +22,8 @@ def system():
             CURRENT ROW AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) AS last FROM t) s""",
         """SELECT bool_or(digits = last) FROM (SELECT digits, max(digits) OVER (ORDER BY n::float
             RANGE BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING) AS last FROM t) s""",
+        """SELECT max(rows) = 8000000 FROM (SELECT count(*) OVER (ORDER BY i RANGE 30 PRECEDING)
+            AS rows FROM t, generate_series(1, 20) i) s""",
         """SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n * i * interval '1 s') > '0'
             FROM t, generate_series(1, 8) i""",
         "SELECT string_agg(digits, '') > '' FROM t",

@@ -96,6 +96,32 @@ impl Window {
         }
     }
 
+    /// Whether it is a `RANGE` with months that can end before it starts, although its months do
+    /// not. DataFusion compares only those, and would give such a frame a negative length.
+    fn may_be_reversed_by_days(&self) -> bool {
+        use ScalarValue::IntervalMonthDayNano as Span;
+        let place = |bound: &WindowFrameBound| {
+            let (sign, span) = match *bound {
+                WindowFrameBound::Preceding(Span(span)) => (-1, span?.into()),
+                WindowFrameBound::Following(Span(span)) => (1, span?.into()),
+                WindowFrameBound::CurrentRow => (0, Interval::ZERO),
+                _ => return None,
+            };
+            let rest = Interval { months: 0, ..span }.total_microseconds();
+            Some((sign * i128::from(span.months), sign * rest))
+        };
+        let (Some(start), Some(end)) =
+            (place(&self.frame.start_bound), place(&self.frame.end_bound))
+        else {
+            return false;
+        };
+        let months = end.0 - start.0;
+        // February has two days too few, and comes once in a year.
+        let fewest_days = months / 12 * 365 + (months % 12 * 30 - 2).max(0);
+        let day = Interval { days: 1, ..Interval::ZERO }.total_microseconds();
+        (start.0, end.0) != (0, 0) && months >= 0 && fewest_days * day + end.1 < start.1
+    }
+
     /// For a `RANGE` that ends before its row: the test for a key that the offset does not move, as
     /// a null is not. Its frame ends with its last peer, but DataFusion would not wait for the
     /// peers in later batches.
@@ -275,6 +301,10 @@ impl Binder<'_> {
             _ => false,
         };
         let window = Window { partition, order, frame, exclusion };
+        if window.may_be_reversed_by_days() && !window.is_reversed_range() {
+            let what = "a RANGE frame of months that can end before it starts";
+            return Err(SqlError::unsupported(what).with_hint("Give both offsets in one unit."));
+        }
         Ok(if is_empty { window.emptied() } else { window })
     }
 
