@@ -238,7 +238,9 @@ issues](../../docs/known-issues.md).
 | [A view drew no numbers if its reader did not use them](a-view-spares-calls-of-nextval.md) (partly open) |
 | [Grouping sets mistook our casts, and a function's spelling, for PostgreSQL's](grouping-sets-mistake-casts-and-calls.md) |
 | [`FILTER` did not keep rows from a volatile argument](filter-misses-a-volatile-argument.md) |
+| [A `RANGE` frame from days to months had a negative length](range-of-months-and-days.md) (partly open) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
+| [An application's own variable was forgotten with its value](own-variable-is-forgotten.md) |
 | [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |
 | [A `RANGE` frame that ends before it starts was refused](reversed-range-is-refused.md) |
 | [Four functions differed from PostgreSQL on extreme values](corners-of-powers-paths-and-far-dates.md) |
@@ -620,6 +622,8 @@ issues](../../docs/known-issues.md).
 | [A fill whose snapshot was given up got `40001`, and not `72000`](given-up-snapshot-looks-like-a-conflict.md) |
 | [Installing another release took nodes down](installed-program-takes-nodes-down.md) |
 | [Healing mishandled machines that came back](machines-that-come-back.md) |
+| [A view's readers got `42501` when it changed hands with its table](reassigned-view-is-denied.md) |
+| [The hint for a lost role brought that role back](hint-brings-back-a-lost-role.md) |
 
 ## Tests that could not fail
 
