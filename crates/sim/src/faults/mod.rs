@@ -242,6 +242,7 @@ impl Faults {
         note("failing fsync", Some(node));
         observer::excuse(node);
         self.world.disk(node).set_faults(DiskFaults { syncs_fail: true, ..DiskFaults::default() });
+        self.system.note_outages();
     }
 
     fn fill_disk(&self, node: NodeId) {

@@ -36,6 +36,8 @@ struct State {
     /// The latest that any supervisor has heard of.
     seats: Arc<Seats>,
     seated_under: BTreeMap<NodeId, Arc<Seats>>,
+    /// What the latest process of each member knows.
+    known_to: BTreeMap<NodeId, watch::Receiver<Arc<Seats>>>,
     /// The addresses that each member's topology has for them all.
     lists: BTreeMap<NodeId, Vec<MemberAddress>>,
     /// The machines whose supervisors do not attend.
@@ -60,8 +62,10 @@ impl Machines {
 
     pub fn seating_of(&self, member: NodeId) -> Seating {
         let seats = self.state.lock().seated_under.get(&member).cloned().unwrap_or_default();
+        let (seats, known) = watch::channel(seats);
+        self.state.lock().known_to.insert(member, known);
         Seating {
-            seats: watch::Sender::new(seats),
+            seats,
             fleet: watch::Sender::new(self.fleet.clone()),
             members: watch::Sender::new(self.list_of(member)),
         }
@@ -154,12 +158,22 @@ impl System {
             let may_go = |node| !matches!(node, NodeId::Worker(_)) || redundant.contains(&node);
             let room = Some(self.machines.tidy(machine, may_go));
             let attendance = Attendance { host: host.into(), known, room, kept: Vec::new() };
-            let answer = self.operator.attend(attendance).await;
-            if let Some(seats) = answer.ok().and_then(|it| it.seats) {
+            let Ok(answer) = self.operator.attend(attendance).await else {
+                self.seats_of_running_members().into_iter().for_each(|seats| self.follow(seats));
+                continue;
+            };
+            if let Some(seats) = answer.seats {
                 known = Some(seats.version);
                 self.follow(Arc::new(seats));
             }
         }
+    }
+
+    /// Whom a real supervisor asks while there is no majority, which may need a member to be moved.
+    fn seats_of_running_members(&self) -> Vec<Arc<Seats>> {
+        let state = self.machines.state.lock();
+        let running = state.known_to.iter().filter(|(member, _)| self.world.is_running(**member));
+        running.map(|(_, seats)| seats.borrow().clone()).collect()
     }
 
     /// The workers that have given up directories there, which pass a real supervisor's test.
