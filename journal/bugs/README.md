@@ -225,6 +225,7 @@ issues](../../docs/known-issues.md).
 | [A prepared list's other literals took the session's later time zone](prepared-list-changes-zone.md) |
 | [The text shown for a view did not always define it again](view-text-does-not-restore.md) |
 | [A check of a whole row ignored added columns, and failed every write after a rename](whole-row-in-a-check-goes-stale.md) |
+| [A load takes a folder that was put aside, and rounds a whole double](corners-of-loads.md) (open) |
 
 ## Wrong answers and false errors in queries
 

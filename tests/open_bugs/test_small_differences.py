@@ -36,3 +36,12 @@ def test_a_variable_stays_known_if_the_statement_that_set_it_fails(client):
 def test_a_condition_that_is_a_key_is_taken_apart_within_another(client, result, value):
     query = f"SELECT {result} FROM t GROUP BY n, v, ROLLUP (v BETWEEN 0 AND 2)"
     assert lab.outcome(client, query) == [(value,), (value,)]
+
+
+def test_a_default_needs_no_usage_on_its_sequences_schema(client):
+    client.execute("""CREATE ROLE clerk; CREATE SCHEMA ids; CREATE SEQUENCE ids.next;
+        CREATE TABLE sale (id int DEFAULT nextval('ids.next'), n int);
+        GRANT ALL ON sale TO clerk; GRANT ALL ON SEQUENCE ids.next TO clerk""")
+    with client.transaction(force_rollback=True):
+        client.execute("SET ROLE clerk")
+        assert lab.outcome(client, "INSERT INTO sale (n) VALUES (1)") == "INSERT 0 1"
