@@ -90,6 +90,14 @@ Its cost is a check with an `IN` list of that length, during an outage only.
 This moves the limit, and does not remove it. That would take a filter that names slices, in plans,
 locks and read sets alike. It was not built.
 
+## A new key under a deferred reference
+
+An independent review, by a model, found that an update of one row's primary key got `58000` at its
+commit, if the table had a deferred foreign key. Such a change counts as a new row, since it takes
+the row out of the bounds of an earlier check. But its own check had no bounds. It now has those of
+an insert of the row, at no cost. The test is
+`with_two_workers_down_a_row_with_a_deferred_reference_may_get_another_key`.
+
 ## What is left
 
 A change is still refused in these ways. Each has a case in `tests/open_bugs`.
@@ -97,6 +105,8 @@ A change is still refused in these ways. Each has a case in `tests/open_bugs`.
 - Its distribution values, or the parents that it names, have over 10,000 combinations. Beyond 100
   workers a writer lists fewer, and at 3,200 only 327.
 - It is a `COPY`, and other rows with its distribution values refer to parents that are down.
+- It creates a table with a foreign key. That locks the whole parent, so that no deletion in
+  progress overlooks the new key.
 - It is the first to meet the outage and cannot be run again, because it is a `COPY` or a later
   statement of its transaction. A transaction that has asked a slice for a lock cannot commit
   without that slice.

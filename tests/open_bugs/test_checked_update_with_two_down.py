@@ -54,6 +54,13 @@ def test_a_copy_needs_only_the_parents_that_it_names():
             copy.write(f"{id}\t{id}\n" * 50000)
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SystemError)
+def test_a_new_table_may_refer_to_one_whose_rows_are_partly_down():
+    with stores() as (system, connection, [id, *_]):
+        lose_two(system, connection, id)
+        connection.execute("CREATE TABLE till (store int REFERENCES store)")
+
+
 # Not strict, since the statement has to come before the evictions.
 @pytest.mark.xfail(strict=False, raises=AssertionError)
 def test_a_later_statement_of_a_transaction_is_the_first_to_meet_the_outage():

@@ -416,6 +416,34 @@ async fn with_two_workers_down_a_bulk_insert_that_is_undone_needs_only_the_slice
 }
 
 #[tokio::test]
+async fn with_two_workers_down_a_row_with_a_deferred_reference_may_get_another_key() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    let tables = "CREATE TABLE store (id int PRIMARY KEY);
+        INSERT INTO store SELECT generate_series(1, 40);
+        CREATE TABLE stock (id int, n int, seller int REFERENCES store INITIALLY DEFERRED,
+            PRIMARY KEY (id, n)) DISTRIBUTED BY (id)";
+    rows(&client, tables).await;
+    let (one, other, absent) = stores_on_worker_3(&client).await;
+    rows(&client, &format!("INSERT INTO stock VALUES ({one}, 1, {one})")).await;
+    system.kill("worker-0");
+    system.kill("worker-1");
+
+    let change = |n: u8, set: &str| format!("UPDATE stock SET {set} WHERE id = {one} AND n = {n}");
+    assert_eq!(client.execute(&change(1, "n = 2"), &[]).await.unwrap(), 1);
+    // The earlier statements' checks would no longer find these rows.
+    let (orphan, renumber) = (change(2, &format!("seller = {absent}")), change(2, "n = 3"));
+    for hidden in [
+        format!("{orphan}; {renumber}"),
+        format!("{orphan}; {renumber}; {}", change(3, &format!("id = {other}"))),
+        format!("{orphan}; {}", change(2, "n = 2")),
+        format!("INSERT INTO stock VALUES ({one}, 5, {absent}); {}", change(5, "n = 6")),
+    ] {
+        assert_eq!(refusal(&client, &hidden).await.0, "23503", "{hidden}");
+    }
+}
+
+#[tokio::test]
 async fn with_two_workers_down_an_upsert_may_have_two_unique_keys_or_a_deferred_reference() {
     let system = System::start(&["--workers", "4"]);
     let client = system.connect().await;

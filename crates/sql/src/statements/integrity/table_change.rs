@@ -355,14 +355,14 @@ impl TableChange {
     /// other's.
     pub(super) fn new_references(&self, key: &ForeignKey) -> Option<Bounds> {
         let refers = |row: &&Row| self.has_no_null(row, &key.columns);
-        let rows =
-            self.changed(&key.columns).map(|pairs| pairs.flat_map(|(_, new)| new).filter(refers));
         // A deferred search would miss a row whose own key has changed meanwhile, so such a change
         // counts as a new row.
         let own_key = &self.table.definition.key;
         let moves = key.is_deferred && self.moves_rows();
-        let columns = key.columns.iter().chain(own_key).map(|&id| (id, id));
-        let mut bounds = (self.bounds(rows.filter(|_| !moves), columns))
+        let both = [&key.columns[..], own_key].concat();
+        let changed = self.changed(if moves { &both } else { &key.columns });
+        let rows = changed.map(|pairs| pairs.flat_map(|(_, new)| new).filter(refers));
+        let mut bounds = (self.bounds(rows, both.iter().map(|&id| (id, id))))
             .filter(|_| self.inserts || moves || self.assigns(&key.columns))?;
         for bound in self.referred.iter().filter(|it| key.columns.contains(&it.column)) {
             if bound.values.is_empty() {
