@@ -226,7 +226,8 @@ issues](../../docs/known-issues.md).
 | [A prepared list's other literals took the session's later time zone](prepared-list-changes-zone.md) |
 | [The text shown for a view did not always define it again](view-text-does-not-restore.md) |
 | [A check of a whole row ignored added columns, and failed every write after a rename](whole-row-in-a-check-goes-stale.md) |
-| [A load takes a folder that was put aside, and rounds a whole double](corners-of-loads.md) (open) |
+| [A load took a folder that was put aside](load-takes-a-folder-that-was-put-aside.md) |
+| [A load rounds a whole double](whole-double-is-rounded.md) (open) |
 
 ## Wrong answers and false errors in queries
 
@@ -241,7 +242,7 @@ issues](../../docs/known-issues.md).
 | [`FILTER` did not keep rows from a volatile argument](filter-misses-a-volatile-argument.md) |
 | [A `RANGE` frame from days to months had a negative length](range-of-months-and-days.md) (partly open) |
 | [Some invalid statements were answered](invalid-forms-are-answered.md) |
-| [An application's own variable was forgotten with its value](own-variable-is-forgotten.md) |
+| [An application's own variable was forgotten with its value](own-variable-is-forgotten.md) (open) |
 | [A limit within parentheses came before the sort outside them](clauses-after-parentheses.md) |
 | [A `RANGE` frame that ends before it starts was refused](reversed-range-is-refused.md) |
 | [Four functions differed from PostgreSQL on extreme values](corners-of-powers-paths-and-far-dates.md) |
@@ -618,6 +619,7 @@ issues](../../docs/known-issues.md).
 | [A gateway whose connections all stall says that the council is down](stalled-gateway-blames-the-council.md) |
 | [A slow network is taken for the lack of a third worker](slow-network-hides-a-third-worker.md) |
 | [A fill gets `40001` while another gateway loses half its packets](lossy-gateway-fails-a-fill.md) (open) |
+| [One full disk refuses a write beside a second fault](full-disk-refuses-beside-a-second-fault.md) (open) |
 | [After a large `DELETE`, a worker's return cost a long reader its snapshot](restored-worker-charges-deleted-segments.md) |
 | [A cut-off leader's machine does not learn that it has been healed](healed-leader-keeps-its-supervisor.md) |
 | [A fill whose snapshot was given up got `40001`, and not `72000`](given-up-snapshot-looks-like-a-conflict.md) |

@@ -9,12 +9,13 @@ rollback, `RESET ALL` and `DISCARD ALL`.
 **Cause.** Such a variable exists only as an entry among the session's values, and those were put
 back whole.
 
-**Fix.** Whatever puts them back keeps the new names, with empty values. It does so only while they
-take at most 16 KiB, or a session that had filled its memory with names could never free it.
+**A fix was undone.** `ccf6f485` kept the new names, with empty values, and 3,600 random steps then
+matched PostgreSQL. But an independent review of that change, by a model, showed that it opens
+policies that users have stored. With `org LIKE current_setting('app.org', true) || '%'`, a pooled
+session without a tenant had seen no rows, and now saw every tenant's, even after `DISCARD ALL`. The
+common policy with `::int` went from no rows to `22P02`. PostgreSQL does both, but an upgrade must
+not. The old difference only hides rows or gives an error, so it is the lesser fault.
 
-**Test.** `tests/sql/session.slt`. No case had read such a variable after its value had ended.
+**It is open.** A fix would need the upgrade to name every definition that calls `current_setting`.
 
-**Cost.** As in PostgreSQL, `current_setting('app.x', true)::int` now fails there and is not null.
-Write `nullif(current_setting('app.x', true), '')::int`.
-
-**Still open.** The calls of `set_config` in a statement that fails leave no name behind.
+**Test.** `tests/open_bugs/test_small_differences.py`.

@@ -12,7 +12,8 @@ before they start.
 **Fix.** The binder gives `0A000` if the days can outweigh the shortest run of so many months.
 Counting 28 days for each month was rejected, since it refuses `'1 year'` to `'350 days'`. Of 1,294
 generated statements, 130 went from wrong rows or an error to `0A000`, and all 830 that were right
-still are.
+still are. A first formula for that run was short by up to six days, and an independent review, by a
+model, found `'2 months'` to `'59 days'` refused. The runs are now in a table.
 
 **Test.** `tests/sql/frame_exclusion.slt`. No case had months and over 28 days on one side of the
 row.

@@ -20,8 +20,8 @@ take a count of restarts in the council.
 **It is open, but no longer silent.** A spare's edit is never taken. `restart` refuses if it is run
 on that machine, and otherwise warns and names it. Spares are still given the others' changes. A
 third review, by a model, showed that an old edit was taken after all once healing had given the
-spare a worker. A machine now sets the edits of its source aside when it gets its first node,
-but for [those that the members have too](returned-machine-keeps-an-old-setting.md).
+spare a worker. Setting all its edits aside then [dropped right ones
+too](returned-machine-keeps-an-old-setting.md), so only one that shortens the retention is.
 
 **A relative.** A gateway that had not been restarted went on reporting the last change as an edit.
 So a later edit of that setting on another machine was refused as a conflict. A process now counts

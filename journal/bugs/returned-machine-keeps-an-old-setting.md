@@ -15,11 +15,16 @@ that was started with an old file, or whose saved topology was edited, lost hist
 have too. It also takes their retention, if that is longer than its own. A machine that has
 lost its nodes asks for the members' settings until it has them, since one attempt may time out.
 
+**Two holes in that fix** were found by another review, by a model. A spare heard no settings at all
+if the members differed in any, so it now takes the longest retention of those that answer. And an
+edit that was made in every file before a move to new machines was set aside for good. Now only an
+edit that would shorten the retention is.
+
 **Rejected.** Taking all the members' settings would overwrite those that differ between machines on
 purpose, such as `worker_memory`. Taking a shorter retention could lose history, if all the members
 are moved to new machines whose files have a longer one.
 
-**Tests.** The last two in `tests/system/spares.rs`. Earlier ones had spares that had never had a
+**Tests.** The last four in `tests/system/spares.rs`. Earlier ones had spares that had never had a
 node, and that ran during every restart that changed their files.
 
 **Cost.** None.

@@ -25,8 +25,8 @@ def test_only_an_integer_refers_to_an_integer(client, kind):
     assert lab.outcome(client, f"CREATE TABLE of_{kind} (n {kind} REFERENCES t)") == "42804"
 
 
-def test_a_variable_stays_known_if_the_statement_that_set_it_fails(client):
-    lab.outcome(client, "SELECT set_config('app.x', '1', false), 1 / (n - v) FROM t")
+def test_a_variable_stays_known_after_its_value_has_ended(client):
+    client.execute("BEGIN; SET LOCAL app.x = '1'; COMMIT")
     assert lab.outcome(client, "SELECT current_setting('app.x')") == [("",)]
 
 
@@ -45,3 +45,15 @@ def test_a_default_needs_no_usage_on_its_sequences_schema(client):
     with client.transaction(force_rollback=True):
         client.execute("SET ROLE clerk")
         assert lab.outcome(client, "INSERT INTO sale (n) VALUES (1)") == "INSERT 0 1"
+
+
+def test_a_cast_that_is_not_folded_is_answered_beside_its_bare_key(client):
+    query = """SELECT coalesce(v::varchar, 'All') FROM (VALUES ('a'::text)) t (v)
+        GROUP BY ROLLUP (v::varchar, v) ORDER BY 1"""
+    assert lab.outcome(client, query) == [("All",), ("a",), ("a",)]
+
+
+def test_a_sequence_is_not_given_to_a_table_of_another_owner(client):
+    client.execute("CREATE ROLE other; CREATE SEQUENCE theirs")
+    client.execute("ALTER SEQUENCE theirs OWNER TO other")
+    assert lab.outcome(client, "ALTER SEQUENCE theirs OWNED BY t.v") == "55000"

@@ -306,32 +306,12 @@ impl Variables {
         Ok(())
     }
 
-    /// Goes back to `earlier` values. As in PostgreSQL, a variable of the application's own that
-    /// has been set since then stays known, and is empty.
-    pub fn restore(&mut self, earlier: Variables) {
-        let later = std::mem::replace(self, earlier).changed;
-        let own = later.keys().filter(|name| name.contains('.'));
-        if Arc::ptr_eq(&later, &self.changed)
-            || own.clone().map(String::len).sum::<usize>() > MAX_KEPT_NAME_BYTES
-        {
-            return;
-        }
-        for name in own {
-            if !self.changed.contains_key(name) {
-                Arc::make_mut(&mut self.changed).insert(name.clone(), String::new());
-            }
-        }
-    }
-
     /// Gives a variable the value that it has in `defaults`.
     pub fn reset(&mut self, name: &str, defaults: &Variables) -> Result<()> {
         self.set(name, defaults.get(name).map_or("", |(_, value)| value))?;
         if name.eq_ignore_ascii_case(SESSION_USER) { self.reset("role", defaults) } else { Ok(()) }
     }
 }
-
-/// No more outlive a rollback, which must free a session that has filled its memory with names.
-const MAX_KEPT_NAME_BYTES: usize = 16 << 10;
 
 /// Each name that is not qualified may be sought in all of them, on a thread that carries commits.
 const MAX_SEARCHED_SCHEMAS: usize = 1000;

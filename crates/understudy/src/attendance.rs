@@ -184,12 +184,14 @@ impl Attendant {
         let was_spare = system.local_nodes().is_empty();
         let system = joining::with_heard_seats(&self.system(), &self.host, seats).await;
         // Its nodes would report its file's edits, which may be older than restarts that it missed.
-        if was_spare
-            && !system.local_nodes().is_empty()
-            && let Err(error) =
-                block_in_place(|| settle_former_spare(&system, self.heard_settings.as_ref()))
-        {
-            tracing::warn!(%error, "cannot set the edits of a former spare aside");
+        if was_spare && !system.local_nodes().is_empty() {
+            let members = match self.heard_settings.clone() {
+                Some(common) => vec![common],
+                None => joining::settings_of_members(&system, &self.host).await,
+            };
+            if let Err(error) = block_in_place(|| settle_former_spare(&system, &members)) {
+                tracing::warn!(%error, "cannot bring the settings of a former spare up to date");
+            }
         }
         let saved = system.peers().and_then(|peers| {
             self.addresses.replace(peers);

@@ -24,7 +24,7 @@ use understudy_placement::{CouncilId, Layout, NodeId};
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::enrolment::{Obstacles, search};
 use crate::error::{Error, Result};
-use crate::settings::Settings;
+use crate::settings::{Changes, Settings};
 use crate::system::{LaterEdits, System};
 use crate::topology::Machine;
 
@@ -88,15 +88,26 @@ pub async fn later_edits(system: &System, host: &Host, seats: &Seats) -> LaterEd
 
 /// The machines and the settings that the council's members have, if all who answer agree.
 pub async fn topology_of_council(system: &System, host: &Host) -> Option<(Vec<Machine>, Settings)> {
-    let ask = |number| admin::ask(host, CouncilId(number).into(), Request::Topology, SEATS_LIMIT);
-    let replies = join_all((0..system.topology.council_size()).map(ask)).await;
-    let mut answers = replies.into_iter().filter_map(|reply| match reply? {
-        Reply::Topology(machines, settings) => Some((machines, settings)),
-        _ => None,
-    });
+    let mut answers = topologies_of_members(system, host).await.into_iter();
     let first = answers.next()?;
     let (machines, settings) = answers.all(|it| it == first).then_some(first)?;
     Some((machines, Settings::default().with(&settings).ok()?))
+}
+
+/// The settings of each member that answers.
+pub async fn settings_of_members(system: &System, host: &Host) -> Vec<Settings> {
+    let answers = topologies_of_members(system, host).await.into_iter();
+    answers.filter_map(|(_, settings)| Settings::default().with(&settings).ok()).collect()
+}
+
+async fn topologies_of_members(system: &System, host: &Host) -> Vec<(Vec<Machine>, Changes)> {
+    let ask = |number| admin::ask(host, CouncilId(number).into(), Request::Topology, SEATS_LIMIT);
+    let replies = join_all((0..system.topology.council_size()).map(ask)).await;
+    let topology = |reply: Option<Reply>| match reply? {
+        Reply::Topology(machines, settings) => Some((machines, settings)),
+        _ => None,
+    };
+    replies.into_iter().filter_map(topology).collect()
 }
 
 /// Returns once the directory of `system` has the layout.

@@ -109,24 +109,28 @@ fn save_settings(running: &System, changes: &Changes) -> Result<()> {
 }
 
 /// Prepares the files of a spare for its first node. It may have missed any number of restarts, so
-/// it takes only those of its source's edits that the council's `members` have too.
-pub fn settle_former_spare(system: &System, members: Option<&Settings>) -> Result<()> {
-    if let Some(members) = members {
-        // A member that came to lead with a shorter retention would discard everybody's history.
-        let own = System::open(&system.directory)?.topology.settings;
-        if own.history_retention() < members.history_retention() {
-            let mut longer = own.changes_to(members);
-            longer.retain(|name, _| name == "history_retention");
-            save_settings(system, &longer)?;
-        }
-        if let Some((source, latest)) = read_source(system)? {
-            let disputed = latest.settings.changes_to(members);
-            let mut agreed = source.applied.settings.changes_to(&latest.settings);
-            agreed.retain(|name, _| !disputed.contains_key(name));
-            save_settings(system, &agreed)?;
-        }
+/// it takes those of its source's edits that all `members` of the council have too. Its other edits
+/// await a `restart`, but for one that would discard history.
+pub fn settle_former_spare(system: &System, members: &[Settings]) -> Result<()> {
+    const RETENTION: &str = "history_retention";
+    let Some(longest) = members.iter().max_by_key(|it| it.history_retention()) else {
+        return pass_over_edits(system, |name| name == RETENTION);
+    };
+    // A member that came to lead with a shorter retention would discard everybody's history.
+    let is_shorter = |it: &Settings| it.history_retention() < longest.history_retention();
+    let own = System::open(&system.directory)?.topology.settings;
+    if is_shorter(&own) {
+        let mut longer = own.changes_to(longest);
+        longer.retain(|name, _| name == RETENTION);
+        save_settings(system, &longer)?;
     }
-    pass_over_edits(system, |_| true)
+    let Some((source, latest)) = read_source(system)? else { return Ok(()) };
+    let disputes = Vec::from_iter(members.iter().map(|it| latest.settings.changes_to(it)));
+    let mut agreed = source.applied.settings.changes_to(&latest.settings);
+    agreed.retain(|name, _| disputes.iter().all(|it| !it.contains_key(name)));
+    save_settings(system, &agreed)?;
+    let shortens = is_shorter(&latest.settings);
+    pass_over_edits(system, |name| agreed.contains_key(name) || shortens && name == RETENTION)
 }
 
 /// Records the source's edits of some settings as applied, so that no `restart` takes them.

@@ -116,8 +116,9 @@ impl Window {
             return false;
         };
         let months = end.0 - start.0;
-        // February has two days too few, and comes once in a year.
-        let fewest_days = months / 12 * 365 + (months % 12 * 30 - 2).max(0);
+        const FEWEST_DAYS_IN_MONTHS: [i128; 12] =
+            [0, 28, 59, 89, 120, 150, 181, 212, 242, 273, 303, 334];
+        let fewest_days = months / 12 * 365 + FEWEST_DAYS_IN_MONTHS[months.rem_euclid(12) as usize];
         let day = Interval { days: 1, ..Interval::ZERO }.total_microseconds();
         (start.0, end.0) != (0, 0) && months >= 0 && fewest_days * day + end.1 < start.1
     }

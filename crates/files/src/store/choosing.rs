@@ -79,9 +79,20 @@ impl Location {
     }
 }
 
+const DATA_EXTENSIONS: [&str; 6] = ["parquet", "parq", "pq", "csv", "tsv", "txt"];
+
+fn extensions(name: &str) -> Vec<String> {
+    name.split('.').skip(1).map(str::to_ascii_lowercase).collect()
+}
+
 fn is_named_like_data(name: &str) -> bool {
-    let mut extensions = name.split('.').skip(1).map(str::to_ascii_lowercase);
-    extensions.any(|it| ["parquet", "parq", "pq", "csv", "tsv", "txt"].contains(&&*it))
+    extensions(name).iter().any(|it| DATA_EXTENSIONS.contains(&&**it))
+}
+
+/// As `may.csv` and `may.csv.gz` do, unlike `may.csv.old`.
+fn ends_like_data(name: &str) -> bool {
+    let last = extensions(name).into_iter().rfind(|it| !["gz", "zst"].contains(&&**it));
+    last.is_some_and(|it| DATA_EXTENSIONS.contains(&&*it))
 }
 
 /// The column after which a folder is named, if it looks like a partition.
@@ -190,7 +201,7 @@ impl Wanted {
     fn doubtful_folder(&self, file: &Location) -> Option<Location> {
         let names = &file.components[self.depth..];
         let count = matched_prefixes(self.pattern.as_ref()?, names).iter().rposition(|&it| it)?;
-        let is_meant = |name: &str| is_named_like_data(name) || partition_key(name).is_some();
+        let is_meant = |name: &str| ends_like_data(name) || partition_key(name).is_some();
         (count < names.len() && !is_meant(&names[count - 1]))
             .then(|| file.prefix(self.depth + count))
     }

@@ -282,6 +282,14 @@ fn a_pattern_neither_takes_nor_skips_a_folder_that_may_be_an_archive() {
 }
 
 #[test]
+fn a_folder_that_was_put_aside_is_not_taken_for_data() {
+    let folders = Folders::with(&["in/may.csv", "in/may.csv.old/a.csv", "in/june.csv.gz/b.csv"]);
+    let refusal = folders.at("*.csv*").files(|_| false).map(drop).unwrap_err();
+    assert!(refusal.message.ends_with("in/may.csv.old\""), "{refusal}");
+    assert_eq!(folders.names("june*"), ["b.csv"]);
+}
+
+#[test]
 fn a_link_beside_its_folder_adds_no_file_unless_it_is_another_partition() {
     let folders = Folders::with(&["in/all/day=1/a", "in/other/b"]);
     folders.link("in/all/current", "in/all/day=1");

@@ -469,8 +469,7 @@ impl Session {
             self.warn_of_one_disk();
         }
         self.held_cursors.extend(held.into_iter().filter(|_| outcome.is_ok()));
-        let variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
-        self.client.variables.restore(variables);
+        self.client.variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
         outcome.map(drop)
     }
 
@@ -500,7 +499,7 @@ impl Session {
         self.note_ended(SavepointNumber::default());
         self.discard_at_commit();
         if let Some(SessionTransaction { transaction, variables_before, .. }) = self.open.take() {
-            self.client.variables.restore(variables_before);
+            self.client.variables = variables_before;
             transaction.rollback();
         }
     }
@@ -517,8 +516,7 @@ impl Session {
         open.transaction.rollback_to(&saved.savepoint).await.map_err(failed)?;
         (open.has_failed, open.variables_to_keep) = (false, saved.variables_to_keep.clone());
         let (catalog, rewrites) = (open.transaction.catalog().clone(), saved.rewrites.clone());
-        let variables = saved.variables.clone();
-        self.client.variables.restore(variables);
+        self.client.variables = saved.variables.clone();
         self.client.at_commit.rewrites = rewrites;
         self.client.moments.draws.lock().note_rollback(&catalog);
         Ok(())
@@ -571,8 +569,7 @@ impl Session {
         let (initial, read_only) =
             (self.initial_variables.clone(), self.client.variables.is_on(READ_ONLY));
         let reset = |variables: &mut Variables| {
-            let before = variables.clone();
-            variables.restore(initial.clone());
+            let before = std::mem::replace(variables, initial.clone());
             ROLE_VARIABLES.iter().try_for_each(|name| variables.reset(name, &before))
         };
         reset(&mut self.open()?.variables_to_keep)?;

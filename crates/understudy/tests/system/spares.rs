@@ -10,13 +10,17 @@ use tempfile::NamedTempFile;
 
 use crate::backup::warnings_of;
 use crate::fleet::Fleet;
-use crate::resizing::{resize, shares};
+use crate::resizing::{edit, resize, shares};
 use crate::support::{eventually, fail, succeed, understudy};
 
-fn up_spare(file: &NamedTempFile) -> Command {
+fn up_with(host: &str, file: &NamedTempFile) -> Command {
     let mut command = understudy();
-    command.args(["up", "--detach", "--machine", "127.0.0.3", "--topology"]).arg(file.path());
+    command.args(["up", "--detach", "--machine", host, "--topology"]).arg(file.path());
     command
+}
+
+fn up_spare(file: &NamedTempFile) -> Command {
+    up_with("127.0.0.3", file)
 }
 
 /// Two machines with workers, which share a file, and a spare that has its own.
@@ -135,4 +139,35 @@ fn a_spare_is_given_no_node_with_a_shorter_retention_than_the_councils() {
     succeed(&mut resize(&fleet));
     assert_eq!(fleet.nodes_on(2), ["worker-1"]);
     assert_eq!(saved_setting(&fleet, 2, "history_retention").unwrap(), "3h");
+}
+
+#[test]
+fn a_spare_takes_the_retention_of_members_that_differ_in_other_settings() {
+    let mut fleet = Fleet::new(2);
+    fleet.settings = "history_retention = \"3h\"\n";
+    fleet.write(&shares(&[(0, 1, 1), (1, 1, 1), (2, 0, 0), (3, 1, 0)]));
+    let [own, larger] = [(); 2].map(|()| NamedTempFile::new().unwrap());
+    [&own, &larger].iter().for_each(|it| _ = fs::copy(&fleet.file, it).unwrap());
+    set_retention(own.path(), "2s");
+    edit(larger.path(), "256MiB", "512MiB");
+    let commands = [fleet.up(0), fleet.up(1), up_spare(&own), up_with("127.0.0.4", &larger)];
+    let starting = commands.map(|mut it| it.spawn().unwrap());
+    starting.into_iter().for_each(|mut it| assert!(it.wait().unwrap().success()));
+    assert_eq!(saved_setting(&fleet, 3, "worker_memory").unwrap(), "512MiB");
+    assert_eq!(saved_setting(&fleet, 2, "history_retention").unwrap(), "2s");
+
+    fleet.write(&shares(&[(0, 1, 1), (1, 1, 0), (2, 0, 1), (3, 1, 0)]));
+    succeed(&mut resize(&fleet));
+    assert_eq!(fleet.nodes_on(2), ["worker-1"]);
+    assert_eq!(saved_setting(&fleet, 2, "history_retention").unwrap(), "3h");
+}
+
+#[test]
+fn an_edit_that_was_made_before_a_spare_got_a_worker_is_taken_by_the_next_restart() {
+    let (fleet, own) = with_a_spare();
+    set_retention(own.path(), "900h");
+    fleet.write(&shares(&[(0, 1, 1), (1, 0, 0), (2, 0, 1)]));
+    succeed(&mut resize(&fleet));
+    assert_eq!(fleet.nodes_on(2), ["worker-1"]);
+    assert_eq!(retention_after_restart(&fleet, 0), "900h");
 }
