@@ -10,7 +10,7 @@ use understudy_host::Service;
 use understudy_host::simulated::World;
 use understudy_placement::{NodeId, SliceId, WorkerId};
 
-/// A sample is also taken at each crash, restart and failure of syncs, and when a transaction fails.
+/// A sample is also taken at each crash, restart, failure of syncs and failed transaction.
 pub const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 const HEAVY_LOSS_PERCENT: u64 = 30;
 /// Enough on a slow network, where fewer pings fit into the time for which a node may be silent.
