@@ -698,7 +698,49 @@ nothing else to do. The other six were in use. **Waits were judged.** These 40 b
 `survivor`, `hung-disk`, `storm-three`, `storm-wide`, `past`, `calm`, `healed`, `pairs-past-budget`,
 `resized`, `undo`, `full-disk`, `bad-disk`, `clocks`, `racks`, `secure`. Of 618,955 transactions,
 560,028 committed and 745 were left in doubt. The upgrade was from `1edc6bb1`. The other 34
-scenarios were not run.
+then broke nothing with seed 13002, on an idle machine and with waits judged. Of their 509,441
+transactions, 469,874 committed and 743 were left in doubt.
+
+Of 685 cases of known bugs, 683 passed. One failure is the restart beside a dead member. The other
+had 134 failovers among crowded workers beside other load, and passed alone.
 
 The case of [1,500 writers for one row](bugs/long-queue-never-drains.md) passed once, on six quiet
 cores.
+
+### At `a2acb8a7`
+
+A development build passed `planned`, `healed`, `healed-and-back` and `resized` with seed 13003, and
+**waits were judged.**
+
+An independent review, by a model, checked its own records of a release build. About 14,500 rounds
+of overlapping transactions, 5,500 of them under faults, had a serial order on PostgreSQL, but for
+documented exceptions. That checker flagged none of 1,017 rounds on `1edc6bb1` either, so it can
+miss narrow bugs. 10,795 dashboards beside rewrites and faults were exact, and none of 125,139
+numbers was drawn twice. It found [one refusal](bugs/checked-insert-needs-every-slice.md). It also
+saw, once each and without following them up, two transactions whose reads around their own
+`REFRESH` were not validated: one read was an error within a savepoint, and the other was of the
+view. Both may follow from a view holding its rows as of the refresh's snapshot.
+
+### At `7e86a6f9`
+
+No fix is later. A release build ran all 74 scenarios with seed 14001, at full pace, five at a time
+on 26 cores. Those had nothing else to do after the first two minutes, and the other six were in
+use. **Waits were judged.** Of 1,000,188 transactions, 912,902 committed and 1,539 were left in
+doubt. The upgrade was from `1edc6bb1`.
+
+**Four scenarios broke P35,** each with one request: `storm-of-kills`, `rot`, `exhausted` and
+`lossy-in-turn`. A read of two tables `AS OF` a time within a fill got `72000`, which is [an open
+bug](bugs/past-shows-a-sale-without-its-fill.md). No other promise was broken, no commit was lost,
+except as `salvage` allows, and no answer was wrong.
+
+The outside check of an upgrade found no difference in 117 comparisons, from either `c70c74a5` or
+`1edc6bb1`. `bench day --profile box --seed 41 --duration 30s --extremes --fault kill`, on a busy
+machine, had no wrong answer among 10,203 and no failed request, and its tables matched.
+
+Of 695 cases of known bugs, 691 passed, 681 of them at a load average of up to 425. The ten of
+overload and width had six cores to themselves. Of the other four:
+
+- One is the restart beside a dead member.
+- Two look for steps in the changelog, which had been moved. They pass since those were put back.
+- The one that flips a bit in a spill file again found that no such file had been read. It passed
+  alone, and 19 more such joins on two crowded cores were all struck. The cause is still unknown.

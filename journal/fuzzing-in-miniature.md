@@ -64,3 +64,26 @@ None of these had an unexplained difference. All were on four workers, with rele
 
 The one error of ours alone was `22001` for an `UPDATE` of no rows, whose new value, a `to_char` of
 constants, did not fit.
+
+### A million statements
+
+These ran on four workers and eight sessions, at a low priority on a busy machine, in runs of
+25,000. None had an unexplained difference. **Only the last two rows are of the final program.**
+It differs from `a2acb8a7` in the binding of `BETWEEN`, casts in grouping sets, frames of months,
+and clauses outside parentheses.
+
+| commit | seeds | flags | statements | kills |
+| --- | --- | --- | --- | --- |
+| `a2acb8a7` | 41000 to 41019 | none | 505,812 | 0 |
+| `a2acb8a7` | 42000 to 42018 | `--miniature --kill` | 493,323 | 1,373 |
+| `7e86a6f9` | 41020, 41021 | none | 50,640 | 0 |
+| `7e86a6f9` | 42019, 42020 | `--miniature --kill` | 51,870 | 242 |
+
+Of these 1,101,645, PostgreSQL refused 12,707 with `0A000`, and we refused 3,664 for a listed
+reason. Another 23 of our refusals were rarer: 19 plans of over 10,000 steps, and 4 casts of
+`real[]`. 569 had another spelling of an equal value. An error in a value was only
+PostgreSQL's in 216, and only ours in 36, all `22001`. One had two different errors.
+
+**`--little-memory` has no verdict on this code.** Seed 43000 was stopped after 22 minutes. Its one
+complaint, in round 2, was a query with no reply in two minutes. Run again, it was PostgreSQL that
+was still working, and we answered in 0.3 s.

@@ -196,7 +196,7 @@ The seeds of each kind are consecutive. All of these failures have been fixed.
 | 8401956, 8701068, 8800269 | [a refusal after just over the promised 10 s](bugs/refusal-waits-twice.md) |
 | 10008900099 | [a lossy gateway took the council for down](bugs/stalled-gateway-blames-the-council.md) |
 
-## The last sweep
+## The last sweep before `c70c74a5`
 
 It ran 175,560 new seeds of every kind, for 1,610 simulated hours. None gave a wrong answer or lost
 a commit. The protocols were still being mended, so **only the last row, of 32,000 seeds, ran on the
@@ -245,3 +245,28 @@ Somebody who had not written the change checked it, and found the old rule wrong
 strict. With the sync of new files or of fetched files left out, or a bit flipped in transit, 59 of
 108 runs reported damage, and the new rule excused none of them. In 25 a torn file arrived, and each
 time an entry had named such a file.
+
+## A sweep of every kind
+
+It ran 100,000 new seeds at `a2acb8a7`, for 813 simulated hours: 71,200 ordinary ones, and 2,400 of
+each of the twelve other kinds, from 41,000,000 in each range. The protocols have not changed since.
+Twelve failed. None lost a commit, and one answered wrongly.
+
+| seed | what happened | state |
+| --- | --- | --- |
+| 41067811 | [`AS OF` lacked earlier commits](bugs/ended-tenure-dates-an-entry.md) | open |
+| 41010543, 67041000639 | [`53100` beside a second fault](bugs/full-disk-refuses-beside-a-second-fault.md) | open |
+| 41031667 | `40001` for a fill that began in a partition, 0.3 s after that had healed | open, not traced |
+| 41029677 | no majority, for a gateway on the council's side of a partition in a slow network | open, not traced |
+| 41008841 | the checker missed an outage of 40 ms | mended |
+| 65041000169, and five more of its kind | no member ever led again | mended in the simulator |
+
+**The missed outage.** One copy of a slice had been evicted, and the other's syncs began to fail.
+The first took over before the next sample. A sample is now also taken when syncs begin to fail.
+
+**The council that never led.** A member was moved, and every process died before a supervisor had
+heard of it. The simulator's supervisors asked only the leader, so nobody started the new member. A
+real one also asks each member for its seats, and now they do too. 2,600 seeds of the six kinds that
+move nodes then passed, and so did all six of those. A second reader, a model, noted that they read
+the members' memory whatever the network does. So they could hide a hang in which no member that has
+the new seats can be reached.

@@ -233,6 +233,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [`AS OF` a time between two leaders can lack earlier commits](ended-tenure-dates-an-entry.md) (open) |
 | [The average of many short intervals was refused](average-of-intervals-overflows.md) |
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |
 | [A result missed the key of `GROUP BY` that it used](a-result-misses-its-key.md) |

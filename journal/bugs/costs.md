@@ -119,3 +119,27 @@ and no request failed. The host was short of cores during the first run of each.
 
 Only the memory differs by more than the runs do, by about 5%. Giving up the levels of niceness did
 not show at this load. A saturated machine was not measured.
+
+## From `1edc6bb1` to `7e86a6f9`
+
+The commands and the machine were the same, and each had one run to warm up. No answer was wrong and
+no request failed. The host was short of cores during the first run of each.
+
+| each of the three runs | `1edc6bb1` | `7e86a6f9` |
+| --- | --- | --- |
+| dashboard, p50 in ms | 4.1, 3.2, 3.4 | 3.9, 3.2, 3.0 |
+| dashboard, p99 in ms | 19, 12, 13 | 23, 15, 13 |
+| basket, p99 in ms | 73, 32, 26 | 42, 29, 24 |
+| upload, p99 in ms | 54, 53, 37 | 57, 41, 36 |
+| report, p99 in ms | 182, 104, 110 | 167, 139, 115 |
+| ad hoc query, p99 in ms | 1,431, 821, 786 | 1,078, 790, 780 |
+| changes a second | 49,150, 49,165, 49,167 | 49,167, 49,171, 49,166 |
+| nightly batch, millions of rows a second | 23.7, 26.6, 27.6 | 25.3, 27.3, 27.6 |
+| a worker's peak memory in the batch, in MB | 530, 608, 614 | 585, 593, 606 |
+
+Nothing differs by more than the runs do. The dashboards' p99 is a little higher in each pair, by
+0.4 to 4 ms. A saturated machine was not measured.
+
+An earlier comparison, with `a2acb8a7`, says nothing of the cost: in five of its six runs the cores
+waited 380 to 550 s in all for the host's. Baskets then had a p99 of 12 to 23 s under both, and in
+the first pair 13 and 3 queries timed out. No answer was wrong.
