@@ -19,7 +19,7 @@ thread_local! {
 
 impl Format {
     /// What this program writes. The first change to a stored type after a release raises it.
-    pub const CURRENT: Format = Format(11);
+    pub const CURRENT: Format = Format(12);
     /// The oldest whose directories open in place. Backups go further back.
     pub const OLDEST: Format = Format(8);
 

@@ -7,7 +7,7 @@ pub use understudy_formats::DecodeError;
 
 /// Numbers the encodings of messages, plans included. Nodes refuse peers that have another. Any
 /// release that changes a message raises it.
-pub const MESSAGE_FORMAT: u32 = 12;
+pub const MESSAGE_FORMAT: u32 = 13;
 
 const USUAL_MESSAGE_BYTES: usize = 256;
 
