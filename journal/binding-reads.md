@@ -19,6 +19,9 @@ source that is read through a view, and is renamed or altered, now gives `40001`
 Mending each place by itself would have been shorter. But four of the six came from two features
 meeting, and each new pair would have needed the same care again.
 
+A view is *acted on* if it is read and the transaction changes rows, [in either
+order](bugs/write-before-a-refresh-is-not-validated.md).
+
 One rule has a check of its own, since it ends before the commit: a copy [must not lack a commit
 whose rows its transaction overwrites](bugs/purge-after-a-refresh-loses-a-row.md).
 

@@ -61,6 +61,8 @@ pub(super) struct Sources {
     targets: BTreeSet<TableId>,
     /// In the order in which they were begun.
     copies: Vec<CopiedRows>,
+    /// The tables that it has written, other than by making copies.
+    written: BTreeSet<TableId>,
     /// The tables that constraints have read.
     checked: BTreeSet<TableId>,
     /// The committed copies that it has locked, as it does before it replaces or renames one.
@@ -91,8 +93,7 @@ struct CopiedRows {
     /// The earlier copies that its query read.
     origins: BTreeSet<TableId>,
     is_read: bool,
-    /// What the transaction has changed since it began this copy, other than by making copies.
-    written_since: BTreeSet<TableId>,
+    /// The transaction has since changed the catalog, other than by making copies.
     is_followed_by_definition: bool,
 }
 
@@ -121,7 +122,7 @@ impl Sources {
     /// For any table. Whether others can notice the write is known only at the commit.
     pub fn note_write(&mut self, table: TableId) {
         if !self.are_copied() {
-            self.copies.iter_mut().for_each(|copy| _ = copy.written_since.insert(table));
+            self.written.insert(table);
         }
     }
 
@@ -213,7 +214,6 @@ impl Transaction {
             table,
             origins: BTreeSet::new(),
             is_read: false,
-            written_since: BTreeSet::new(),
             is_followed_by_definition: false,
         });
         self.sources.reads_for = ReadsFor::Copy(table);
@@ -291,6 +291,10 @@ impl Transaction {
     /// Adopts the reads that must hold at the commit, and checks those that must hold before it.
     pub(super) async fn adopt_binding_reads(&mut self) -> Result<()> {
         if self.sources.reads.is_empty() {
+            // A query that has read no shared rows has still read definitions.
+            if self.sources.copies.iter().any(|copy| self.is_acted_on(copy)) {
+                self.catalog.tighten();
+            }
             return Ok(());
         }
         self.adopt(self.binding_reads()).await?;
@@ -306,15 +310,9 @@ impl Transaction {
     /// The reads of sources that must hold, given all that the transaction has done.
     fn binding_reads(&self) -> Vec<(Occasion, TableId)> {
         let sources = &self.sources;
-        let is_acted_on = |copy: &CopiedRows| {
-            let has_written = copy.written_since.iter().any(|&it| self.definitions.is_shown(it));
-            copy.is_read
-                && (has_written || copy.is_followed_by_definition)
-                && !self.planted(Bug::ActOnUnvalidatedCopy)
-        };
         let seen = sources.copies_behind(|copy| copy.is_read);
         let current = sources.copies_behind(|copy| {
-            is_acted_on(copy) || sources.old_copy_was_used && self.is_kept(copy)
+            self.is_acted_on(copy) || sources.old_copy_was_used && self.is_kept(copy)
         });
         let is_binding = |&(occasion, table): &(Occasion, TableId)| match occasion {
             Occasion { is_as_of_start: true, copy, .. } => {
@@ -325,6 +323,25 @@ impl Transaction {
             Occasion { copy, .. } => copy.is_some_and(|copy| current.contains(&copy)),
         };
         self.unadopted_reads().filter(is_binding).collect()
+    }
+
+    /// A change of rows counts even if it came before the copy, since the client may have decided
+    /// to commit it because of what the copy showed.
+    fn is_acted_on(&self, copy: &CopiedRows) -> bool {
+        copy.is_read
+            && (copy.is_followed_by_definition || self.changes_rows())
+            && !self.planted(Bug::ActOnUnvalidatedCopy)
+    }
+
+    /// Whether it writes or discards rows that others can see, apart from those of copies.
+    fn changes_rows(&self) -> bool {
+        let Sources { written, old_copies, .. } = &self.sources;
+        let discarded = self.catalog.changed_keys().filter_map(|key| {
+            let old = self.catalog.committed.get(key)?.table?;
+            (self.catalog.peek(key).and_then(|it| it.table) != Some(old)).then_some(old)
+        });
+        let mut changed = discarded.filter(|it| !old_copies.contains(it)).chain(written.clone());
+        changed.any(|table| self.definitions.is_shown(table))
     }
 
     fn unadopted_reads(&self) -> impl Iterator<Item = (Occasion, TableId)> {

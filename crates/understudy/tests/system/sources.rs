@@ -471,3 +471,44 @@ async fn a_change_to_a_sources_definition_does_not_undo_its_reload() {
         assert_eq!(rows(&loader, "TABLE s").await, ["7"]);
     }
 }
+
+#[tokio::test]
+async fn a_view_that_is_read_after_the_writes_is_validated_too() {
+    let (_system, job, feed) = start().await;
+    rows(&job, "CREATE TABLE spent AS SELECT 1 AS id").await;
+    for (change, changed) in [
+        ("UPDATE totals SET amount = amount + 1 WHERE id = 1", "totals"),
+        ("INSERT INTO totals SELECT max(id) + 1, 0 FROM totals", "totals"),
+        ("UPDATE sales SET amount = 0 WHERE id = 2", "sales"),
+        ("SET LOCAL sources_as_of_start = on; DELETE FROM sales WHERE id = 3", "sales"),
+        ("TRUNCATE totals", "totals"),
+        ("DROP TABLE spent", "spent"),
+    ] {
+        // Each reads what the other overwrites, and the job may commit because of what it sees.
+        let script = format!("BEGIN; {change}; {REFRESH}; {SUMMARY}");
+        rows(&job, &script).await;
+        rows(&feed, &format!("SELECT count(*) FROM {changed}; {SALE}")).await;
+        conflict(&job, "COMMIT").await;
+        rows(&job, &format!("{script}; COMMIT")).await;
+    }
+
+    // None of these changes rows that others can see, but for those of views.
+    let remake = "DROP MATERIALIZED VIEW summary;
+        CREATE MATERIALIZED VIEW summary AS SELECT sum(amount) AS total FROM sales";
+    rows(&job, "CREATE TEMP TABLE scratch (n int)").await;
+    for change in [remake, "TRUNCATE scratch; INSERT INTO scratch VALUES (1)", "CREATE SCHEMA s"] {
+        rows(&job, &format!("BEGIN; {change}; {REFRESH}; {SUMMARY}")).await;
+        rows(&feed, SALE).await;
+        rows(&job, "COMMIT").await;
+    }
+}
+
+#[tokio::test]
+async fn the_definitions_behind_a_view_that_is_acted_on_are_validated() {
+    let (_system, job, feed) = start().await;
+    let rate = |n| format!("CREATE OR REPLACE FUNCTION rate() RETURNS int RETURN {n}");
+    rows(&job, &format!("{}; CREATE MATERIALIZED VIEW rates AS SELECT rate()", rate(1))).await;
+    rows(&job, "BEGIN; REFRESH MATERIALIZED VIEW rates").await;
+    rows(&feed, &format!("SELECT * FROM totals; {}", rate(2))).await;
+    conflict(&job, "TABLE rates; UPDATE totals SET amount = 1 WHERE id = 1; COMMIT").await;
+}

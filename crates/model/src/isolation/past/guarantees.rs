@@ -78,7 +78,7 @@ fn is_serializable(state: &State, me: usize, mine: &Transaction) -> bool {
     let mut written = TABLES.into_iter().filter(|&table| mine.writes[table as usize]);
     let acted_on = mine.copied.filter(|copied| match mine.is_as_of_start {
         true => copied.is_read && mine.writes[Table::Stock as usize],
-        false => copied.is_read && copied.is_followed_by_write,
+        false => copied.is_read && copied.has_write,
     });
     state.explains(mine.reads, at, Some(me))
         && written.all(|table| mine.sources.has_only(table, before(table)))

@@ -27,9 +27,9 @@ pub enum Rule {
     ValidateWrittenSources,
     /// That includes what was read through a view that the transaction has refreshed.
     NoteReadsThroughViews,
-    /// A refresh is validated if its transaction goes on to read the view and to write.
+    /// A refresh is validated if its transaction reads the view, and writes before or after.
     ValidateRefreshesThatAreActedOn,
-    /// A write to a table that the transaction has truncated is such a write.
+    /// To truncate a table, or to write to its new storage, is such a write.
     CountWritesToNewStorage,
     /// A refresh is validated if a later writer has read the old view.
     ValidateRefreshesBesideWriters,
@@ -96,13 +96,13 @@ impl Seen {
     }
 }
 
-/// What a refresh has read of `Stock`, and what its transaction has done since.
+/// What a refresh has read of `Stock`, and what else its transaction has done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Copied {
     version: Version,
     at: Timestamp,
     is_read: bool,
-    is_followed_by_write: bool,
+    has_write: bool,
     /// The same, as far as the protocol has noticed.
     has_noted_write: bool,
 }

@@ -92,14 +92,10 @@ impl Past {
         mine.statements += 1;
         match step {
             Step::Read(table) => self.read(state, mine, table),
-            Step::Update(table) => {
-                let is_private = table == Table::Report && mine.has_truncated;
-                let is_noted = !is_private || self.keeps(Rule::CountWritesToNewStorage);
-                self.write(state, mine, table, is_noted)?;
-            }
+            Step::Update(table) => self.write(state, mine, table, self.is_noted(mine, table))?,
             Step::TruncateReport => {
-                self.write(state, mine, Table::Report, true)?;
                 mine.has_truncated = true;
+                self.write(state, mine, Table::Report, self.is_noted(mine, Table::Report))?;
             }
             Step::Refresh => {
                 self.write(state, mine, Table::View, true)?;
@@ -111,8 +107,9 @@ impl Past {
                         version: state.version(Table::Stock, at, None),
                         at,
                         is_read: false,
-                        is_followed_by_write: false,
-                        has_noted_write: false,
+                        has_write: mine.writes[Table::Report as usize],
+                        has_noted_write: mine.writes[Table::Report as usize]
+                            && self.is_noted(mine, Table::Report),
                     });
                 }
             }
@@ -122,6 +119,11 @@ impl Past {
             }
         }
         Ok(())
+    }
+
+    fn is_noted(&self, mine: &Transaction, written: Table) -> bool {
+        let is_private = written == Table::Report && mine.has_truncated;
+        !is_private || self.keeps(Rule::CountWritesToNewStorage)
     }
 
     fn declare_source(&self, mine: &mut Transaction, table: Table, at: Timestamp) {
@@ -160,7 +162,7 @@ impl Past {
         mine.writes[table as usize] = true;
         mine.declare_all(mine.snapshot);
         if let Some(copied) = &mut mine.copied {
-            copied.is_followed_by_write = true;
+            copied.has_write = true;
             copied.has_noted_write |= is_noted;
         }
         Ok(())

@@ -89,14 +89,15 @@ impl Record {
         !self.is_as_of_start || self.answers.iter().any(is_claim)
     }
 
-    /// Whether it goes on to read the rows of its nth statement, a refresh, and to write.
+    /// Whether it reads the rows of its nth statement, a refresh, and writes before or after it.
     fn validates_refresh(&self, nth: usize) -> bool {
-        let later = &self.answers[nth + 1..];
+        let (earlier, later) = self.answers.split_at(nth + 1);
+        let kept = earlier.iter().rev().take_while(|(it, _)| *it != Statement::RollBack);
         let statements = later.iter().map(|(statement, _)| statement);
         let mut with_these_rows =
             statements.take_while(|it| !matches!(it, Statement::Refresh | Statement::RollBack));
         with_these_rows.any(|it| it.reads() == Some(Table::Counted))
-            && later.iter().any(|answer| written(answer).is_some())
+            && kept.chain(later).any(|answer| written(answer).is_some())
             && self.reads_serializably(Table::Stock)
     }
 }
