@@ -76,6 +76,7 @@ impl Lineage {
         let is_routine = matches!(
             command,
             Command::AdvanceHorizon(..)
+                | Command::AdvanceHorizonOfFormat11(..)
                 | Command::NoteTime { .. }
                 | Command::DateEntry(..)
                 | Command::ForgetHistory(..)

@@ -123,7 +123,8 @@ pub(crate) enum Command {
         incarnation: Incarnation,
         expired: bool,
     },
-    AdvanceHorizon(Timestamp),
+    /// An `AdvanceHorizon` that takes the uses which it forgets for none.
+    AdvanceHorizonOfFormat11(Timestamp),
     /// Ended each entry of format 8 while history was kept.
     NoteTime {
         now: i64,
@@ -179,6 +180,7 @@ pub(crate) enum Command {
     /// A `SetRoster` in which machines take the places of others. It also raises the generation of
     /// each of these seats, which stay at their places.
     Replace(Roster, Vec<Move>),
+    AdvanceHorizon(Timestamp),
 }
 
 impl Command {
@@ -335,11 +337,10 @@ impl State {
             Command::SetQuarantined { workers, quarantined } => {
                 self.quarantine.set(workers, quarantined)
             }
+            Command::AdvanceHorizonOfFormat11(horizon) => self.advance_horizon(horizon),
             Command::AdvanceHorizon(horizon) => {
-                self.horizon = self.horizon.max(horizon);
-                self.usage.forget_before(self.horizon);
-                self.counters.forget_before(&self.catalog, self.horizon);
-                self.fold_catalog();
+                self.usage.summarize_before(self.horizon.max(horizon));
+                self.advance_horizon(horizon)
             }
             Command::NoteTime { now, elapsed } => {
                 let (time, issued) = (EntryTime { now, elapsed }, Timestamp(self.timestamps.floor));
@@ -371,6 +372,13 @@ impl State {
             }
         }
         encode(&())
+    }
+
+    fn advance_horizon(&mut self, horizon: Timestamp) {
+        self.horizon = self.horizon.max(horizon);
+        self.usage.forget_before(self.horizon);
+        self.counters.forget_before(&self.catalog, self.horizon);
+        self.fold_catalog();
     }
 
     /// Forgets the catalog's versions behind the horizon. The rows that they owned are dropped,

@@ -66,3 +66,27 @@ fn dropped_tables_take_little_room_and_a_worker_hears_of_all_after_any_absence()
         assert!(heard.iter().all(|number| number % 2 == 0));
     }
 }
+
+#[test]
+fn a_late_proposal_does_not_replace_a_copy_whose_use_the_horizon_has_passed() {
+    let (mut state, copy) = (state(), Resource::table(TableId(7)));
+    state.usage.note_commit(transaction(1), &[copy], Timestamp(20));
+    state.apply(Command::AdvanceHorizon(Timestamp(30)));
+    let refresh = |read_at| Proposal {
+        transaction: transaction(2),
+        participants: Vec::new(),
+        positions: Positions::default(),
+        recorded: Positions::default(),
+        used: Vec::new(),
+        replaced: vec![(copy, Timestamp(read_at))],
+        when: When::Now {
+            snapshot: Timestamp(read_at),
+            catalog_keys: vec!["view".to_owned()],
+            catalog_changes: Vec::new(),
+            author: None,
+            written: Vec::new(),
+        },
+    };
+    assert_eq!(state.validate(&refresh(10)), Err(CouncilError::OldCopyUsed));
+    assert_eq!(state.validate(&refresh(30)), Ok(()));
+}

@@ -237,6 +237,13 @@ impl Usage {
         }
     }
 
+    /// Lets one timestamp stand for the uses that the horizon is about to pass. The horizon can
+    /// pass the snapshot of a silent gateway, whose proposal may still be on its way.
+    pub fn summarize_before(&mut self, horizon: Timestamp) {
+        let passed = self.last_used.values().copied().filter(|&used| used <= horizon);
+        self.used_upto = passed.fold(self.used_upto, Timestamp::max);
+    }
+
     /// A transaction holds the horizon at or below its `since` for as long as it runs. So this is
     /// also what clears away the reservations of those that rolled back or lost their gateway.
     pub fn forget_before(&mut self, horizon: Timestamp) {

@@ -478,11 +478,6 @@ impl Transaction {
 
     async fn decide(&mut self, id: TransactionId, when: When) -> Result<Timestamp> {
         let (proposal, council) = (self.proposal(id, when), self.council());
-        // The council forgets who has used a copy before its horizon.
-        let horizon = council.horizon();
-        if let Some(&(_, snapshot)) = proposal.replaced.iter().find(|(_, at)| *at < horizon) {
-            return Err(CouncilError::SnapshotTooOld { snapshot, horizon }.into());
-        }
         let _turn = council.wait_to_propose(&proposal.when).await?;
         committed_at(id, council.commit(proposal).await)
     }
