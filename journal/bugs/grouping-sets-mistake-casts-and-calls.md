@@ -45,6 +45,20 @@ them. Where keys are labelled it is now bound as those comparisons, as in Postgr
 value has a subquery or another `BETWEEN`. Of 1,680 generated queries, 148 differed before and none
 does now. The earlier tests never had both spellings beside a third key.
 
-**Still open.** A key that is a cast of a cast, a cast to `bpchar`, or that lengthens a `varchar`,
-can be mistaken for another key of the same value. And PostgreSQL 15 moves a `NOT` inwards and
-flattens an `AND` before it matches keys, so it misses a condition that is a key, where we find it.
+**Two keys of one text.** A key that is a cast of a cast, a cast to `bpchar`, or that lengthens a
+`varchar`, could still be mistaken for another key of the same value. Such a pair now gets `0A000`,
+unless every set has both or neither. Comparing bound values would not do, since a cast to a longer
+`varchar` is bound to a call, and two chains of casts can be bound to one key. So the casts are read
+from the syntax. A first draft forgot a value's length at a cast to `text`, and so missed
+`v::text::varchar(20)` beside `v::varchar(20)`.
+
+Of 1,404 generated queries, with 13 casts of three types in pairs, 74 had wrong rows and none has
+now. 436 that had been right are refused with them. In 84 that are answered, PostgreSQL 15 shows one
+row's value in the grand total, and we show null.
+
+No imitation could be deleted. The label of an inner cast and the refusal of folded uses both serve
+pairs that are still answered, such as `c::varchar` and `c::text`. A stored view with a refused pair
+keeps its columns and is dumped, and an upgrade or a restore names it.
+
+**A difference that stays.** PostgreSQL 15 moves a `NOT` inwards and flattens an `AND` before it
+matches keys, so it misses a condition that is a key, where we and PostgreSQL 18 find it.

@@ -20,5 +20,7 @@ row.
 
 **Cost.** Such a frame is refused even if its rows never meet a month that reverses it.
 
-**Still open.** An offset whose months and days cancel out, as in `'-1 month 30 days'`, can point to
-the other side of its row, and then give wrong rows or `XX000`.
+**Negative months.** An offset whose months and days cancel out, as in `'-1 month 30 days'`, can
+point to the other side of its row. It counted -2 rows, or got `XX000`, since the test above takes
+the months for the longer part. Such an offset now gets `0A000` over a date or a timestamp, unless
+its total is negative, which is `22013` as in PostgreSQL. `'1 month -1 day'` is still answered.

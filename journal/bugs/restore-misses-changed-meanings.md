@@ -18,4 +18,10 @@ without tables is taken for the oldest.
 **Test.** `each_change_of_format_9_is_found_and_its_neighbours_are_not` and
 `an_unnumbered_backup_without_tables_is_taken_for_the_oldest`.
 
-**Cost.** The tests go by tokens, so `ROLLUP (1, 2)` and any literal `'MSK'` get a needless warning.
+**Cost.** The tests go by tokens, so any literal `'MSK'` gets a needless warning.
+
+**A constant under a name.** The test for grouping sets looked for a key with a literal and no word.
+So it missed `SELECT 2 AS two, x + 2 .. GROUP BY ROLLUP (two)`, a constant with a cast or a call,
+one that shares a set with a column, and a function's parameter. It now walks the parsed query, and
+follows names and positions to their results. That also ends the needless warning for `ROLLUP (1,
+2)`. The test is `a_constant_key_is_found_however_it_is_named`. The earlier one had only `1 + 1`.

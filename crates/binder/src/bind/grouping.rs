@@ -18,6 +18,7 @@ use super::query::{Output, sorted};
 use super::row_order::takes_rows_as_given;
 use super::scope::Clause;
 use super::subquery::Question;
+use super::text_keys::refuse_foldable_keys;
 use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed};
 
@@ -142,7 +143,7 @@ fn marked(Typed { expr, sql_type }: Typed, number: usize) -> Typed {
     Typed::new(understudy_functions::named("unchanged").unfolded(arguments), sql_type)
 }
 
-fn unmarked(expr: &Expr) -> &Expr {
+pub fn unmarked(expr: &Expr) -> &Expr {
     match expr {
         Expr::ScalarFunction(call) if call.name() == "unchanged" => &call.args[0],
         other => other,
@@ -184,6 +185,8 @@ impl Binder<'_> {
                 .error(format!("too many grouping sets present (maximum {MAX_SETS})"))
         };
         let (mut grouping, mut sets) = (Grouping::default(), vec![Vec::new()]);
+        // The sets first hold places in this list, which has each spelling of a key's casts.
+        let mut spellings = Vec::new();
         for item in items {
             let mut positions = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Vec<usize>>> {
                 let mut position = |expr| {
@@ -192,10 +195,16 @@ impl Binder<'_> {
                         let at = result_for(expr, &key, results, select);
                         key = marked(key, at.unwrap_or(results.len()));
                     }
+                    let mut text = None;
                     if has_sets(items) {
+                        text = self.text_key((expr, &key), results, select)?;
                         key.expr = super::written_keys::as_key(&key.expr)?;
                     }
-                    Ok(grouping.position(key))
+                    let spelling = (grouping.position(key), text);
+                    Ok(spellings.iter().position(|it| *it == spelling).unwrap_or_else(|| {
+                        spellings.push(spelling);
+                        spellings.len() - 1
+                    }))
                 };
                 lists
                     .iter()
@@ -232,7 +241,9 @@ impl Binder<'_> {
                 .flat_map(|set| choices.iter().map(move |choice| [set.as_slice(), choice].concat()))
                 .collect();
         }
+        refuse_foldable_keys(&spellings, &sets)?;
         for set in &mut sets {
+            set.iter_mut().for_each(|at| *at = spellings[*at].0);
             set.sort_unstable();
             set.dedup();
         }

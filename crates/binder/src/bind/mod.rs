@@ -19,6 +19,7 @@ mod casts;
 mod catalog;
 mod common_tables;
 mod comparison;
+mod constant_keys;
 mod constants;
 mod decorrelate;
 mod dependent_join;
@@ -56,6 +57,7 @@ mod subplans;
 mod subquery;
 mod table_functions;
 mod table_names;
+mod text_keys;
 mod volatility;
 mod windows;
 mod written_keys;
@@ -80,6 +82,7 @@ pub use catalog::{
     RowTable, SqlFunction,
 };
 pub use comparison::{sort_key, spelled_alike};
+pub use constant_keys::may_group_by_constant;
 pub(crate) use constants::looks_constant;
 pub use constants::looks_immutable;
 pub use expression::check_collation;
@@ -305,6 +308,12 @@ impl<'a> Binder<'a> {
     /// As [`Binder::fields_used`], for a function.
     pub fn fields_in_body(self, function: &SqlFunction<'a>) -> (BTreeSet<String>, Result<()>) {
         self.noting_fields(|binder| catch_stop(|| binder.check_function(function))?)
+    }
+
+    /// Whether only the names in a stored query are sought. They must be found even in a form that
+    /// an earlier release took and this one refuses, so that it keeps its columns and is dumped.
+    fn is_outlining(&self) -> bool {
+        self.used_fields.is_some() || self.table_mentions.is_some()
     }
 
     fn noting_fields(

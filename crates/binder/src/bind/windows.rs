@@ -351,6 +351,10 @@ impl Binder<'_> {
             {
                 Err(SqlError::unsupported("RANGE with an offset of more than 25,000 years"))
             }
+            // It may point to either side of its row. A negative total has an error of its own.
+            _ if span.months < 0 && span.total_microseconds() >= 0 && !self.is_outlining() => {
+                Err(SqlError::unsupported("RANGE with an offset that has negative months"))
+            }
             _ => Ok(span),
         }
     }

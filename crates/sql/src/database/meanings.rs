@@ -1,6 +1,7 @@
 //! Definitions that still work, and may mean something else than in the release that made them.
 
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use understudy_binder::may_group_by_constant;
 use understudy_formats::Format;
 use understudy_parser::SqlText;
 use understudy_transaction::Catalog;
@@ -14,11 +15,10 @@ use crate::scope::Scope;
 type Test = fn(&[TokenWithSpan]) -> bool;
 
 /// Each with the format that brought it, and what holds since.
-const CHANGES: [(Format, Test, &str); 4] = [
+const CHANGES: [(Format, Test, &str); 3] = [
     (Format(8), is_ilike, "ILIKE folds case as lower does"),
     (Format(9), is_moved_zone, "a zone's abbreviation follows its changes as in PostgreSQL"),
     (Format(9), is_empty_path, "#>> '{}' keeps the space before a json scalar"),
-    (Format(9), groups_by_constant, "a constant in a grouping set makes no other constant null"),
 ];
 
 fn is_ilike(tokens: &[TokenWithSpan]) -> bool {
@@ -35,23 +35,9 @@ fn is_empty_path(tokens: &[TokenWithSpan]) -> bool {
         if arrow.token == Token::HashLongArrow && path.to_string() == "'{}'")
 }
 
-fn groups_by_constant(tokens: &[TokenWithSpan]) -> bool {
-    if !is_word(&tokens[0], &["rollup", "cube", "sets"]) {
-        return false;
-    }
-    let (mut depth, mut has_literal, mut has_name) = (0, false, false);
-    for TokenWithSpan { token, .. } in &tokens[1..] {
-        depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
-        has_name |= matches!(token, Token::Word(_));
-        has_literal |= matches!(token, Token::Number(..) | Token::SingleQuotedString(_));
-        if depth <= 0 || (depth == 1 && *token == Token::Comma) {
-            if depth <= 0 || (has_literal && !has_name) {
-                break;
-            }
-            (has_literal, has_name) = (false, false);
-        }
-    }
-    has_literal && !has_name
+/// A text that does not parse is reported when it is bound.
+fn groups_by_constant(text: &SqlText, parameters: &[&str]) -> bool {
+    text.query().is_ok_and(|query| may_group_by_constant(&query, parameters))
 }
 
 /// The warnings for a relation that was defined under the `rules` of that format's release.
@@ -59,6 +45,11 @@ pub fn changed_meanings(scope: &Scope, relation: &Relation, rules: Format) -> Re
     let mut texts: Vec<&SqlText> = Vec::from_iter(relation.view().map(|view| &view.query));
     texts.extend(relation.function().map(|function| &function.body));
     let mut reasons = Vec::new();
+    let parameters = relation.function().into_iter().flat_map(|function| &function.parameters);
+    let parameters = Vec::from_iter(parameters.map(|(name, _)| name.as_str()));
+    if rules < Format(9) && texts.iter().any(|text| groups_by_constant(text, &parameters)) {
+        reasons.push("a constant in a grouping set makes no other constant null".to_owned());
+    }
     if let Some(table) = relation.table() {
         texts.extend(table.columns.iter().filter_map(|column| column.default.as_ref()));
         texts.extend(table.checks.iter().map(|check| &check.condition));
@@ -123,8 +114,6 @@ mod tests {
             ("date_trunc('day', at, 'Europe/Moscow') AT TIME ZONE 'UTC'", false),
             ("j #>> '{}'", true),
             ("j #>> '{a}'", false),
-            ("ROLLUP (x, 1 + 1, y)", true),
-            ("ROLLUP (x + 1, left(y, 2)), 3", false),
         ] {
             let tokens = SqlText::of(text).tokens().unwrap();
             let is_found = |at| CHANGES.iter().any(|(_, test, _)| test(&tokens[at..]));

@@ -272,14 +272,17 @@ fn nodes_that_hear_no_council_upgrade_nothing() {
 async fn an_upgrade_in_place_names_what_has_changed_its_meaning_once() {
     let system = System::start(&["--workers", "2"]);
     let definitions = "CREATE ROLE dba SUPERUSER; CREATE USER etl IN ROLE dba; CREATE USER ann;
-        CREATE VIEW daily AS SELECT date_trunc('day', now(), 'MSK') AS day";
+        CREATE VIEW daily AS SELECT date_trunc('day', now(), 'MSK') AS day;
+        CREATE VIEW totals AS SELECT 2 AS two, x + 2 AS y FROM (SELECT 1 x) t
+            GROUP BY ROLLUP (two), x";
     rows(&system.connect().await, definitions).await;
     succeed(&mut system.command("down"));
     let mark = |format: Format| system.directory.path().join(format!("council-0/format-{format}"));
     fs::rename(mark(Format::CURRENT), mark(Format(8))).unwrap();
     let said = crate::backup::warnings_of(up(&system).arg("--detach"));
     assert!(
-        matches!(&said[..], [role, view] if role.contains("etl") && view.contains("public.daily")),
+        matches!(&said[..], [role, zone, constant] if role.contains("etl")
+            && zone.contains("public.daily") && constant.contains("public.totals")),
         "{said:?}"
     );
     succeed(&mut system.command("down"));
