@@ -24,9 +24,12 @@ dump makes a function before the primary key that it groups by, so its body did 
 kept as a string. Its names are now settled by a binder that assumes the key. Both cases are in
 `function_dependencies.slt`.
 
-**What remains.** The type of a column that such a body reads can be changed. When a temporary table
-ends with its session, the function stays and gets `42P01`. PostgreSQL drops it, but a sweep that
-did so could silently take views and policies with it.
+**A change of type** under such a body was allowed, since the result is cast to the declared type.
+But `n / 2` then gave 3.5 for 3. It is now refused, as in PostgreSQL. The tests had only dropped and
+renamed columns.
+
+**What remains.** When a temporary table ends with its session, the function stays and gets `42P01`.
+PostgreSQL drops it, but a sweep that did so could silently take views and policies with it.
 
 **What failed.** At first a function from format 9 was dumped as `RETURN` too. A tester found that
 its bare calls were then bound under the dump's empty path, so it is dumped as a string still.

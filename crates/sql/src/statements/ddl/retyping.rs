@@ -69,11 +69,12 @@ pub(super) async fn set_types(
             column.default = Some(compile_default(&scope, name, sql_type, &default)?.0);
         }
         (column.sql_type, column.precision, column.missing) = (sql_type, *precision, Value::Null);
-        // A function's result is cast to the type that it declares, whatever the column's is.
         let part = TablePart::Column(column.id);
-        let users = users_of(context, relation.oid, part).await?;
-        if users.iter().any(|user| user.view().is_some()) {
-            return Err(SqlError::unsupported("altering the type of a column that a view uses"));
+        if let Some(user) = users_of(context, relation.oid, part).await?.first() {
+            let kind = if user.view().is_some() { "view" } else { "function" };
+            let refused = format!("altering the type of a column that a {kind} uses");
+            let detail = format!("{} {} uses column \"{name}\".", user.kind(), user.name);
+            return Err(SqlError::unsupported(refused).with_detail(detail));
         } else if !policies_using(context, relation.oid, part).await?.is_empty() {
             return Err(SqlError::unsupported("altering the type of a column that a policy uses"));
         }
