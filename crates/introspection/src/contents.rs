@@ -107,6 +107,12 @@ pub enum Kind {
     Sequence(Sequence),
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct KeyOrder {
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
 #[derive(Clone)]
 pub struct Index {
     pub name: String,
@@ -115,6 +121,7 @@ pub struct Index {
     /// For each key, the number of its column, or zero if it is computed.
     pub columns: Vec<usize>,
     pub keys: Vec<Deferred>,
+    pub orders: Vec<KeyOrder>,
     pub predicate: Option<String>,
     pub nulls_are_distinct: bool,
 }

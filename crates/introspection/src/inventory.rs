@@ -315,7 +315,16 @@ impl Class {
     pub fn index_definition(&self, table_name: &str) -> String {
         let Kind::Index { index, .. } = &self.kind else { return String::new() };
         let name = quote_identifier(&self.name);
-        let keys = Vec::from_iter(index.keys.iter().map(|key| key.as_str())).join(", ");
+        let keys = index.keys.iter().zip(&index.orders).map(|(key, order)| {
+            let order = match (order.descending, order.nulls_first) {
+                (false, false) => "",
+                (false, true) => " NULLS FIRST",
+                (true, false) => " DESC NULLS LAST",
+                (true, true) => " DESC",
+            };
+            format!("{key}{order}")
+        });
+        let keys = Vec::from_iter(keys).join(", ");
         let unique = if index.is_unique { "UNIQUE " } else { "" };
         let nulls = if index.nulls_are_distinct { "" } else { " NULLS NOT DISTINCT" };
         let predicate = index

@@ -29,8 +29,8 @@ pub use access::{
 pub use catalog::SystemCatalog;
 pub use cell::Cell;
 pub use contents::{
-    Column, Constraint, Contents, Function, Index, Kind, Layout, Reference, Relation, Rule, Schema,
-    Sequence,
+    Column, Constraint, Contents, Function, Index, KeyOrder, Kind, Layout, Reference, Relation,
+    Rule, Schema, Sequence,
 };
 pub use deferred::Deferred;
 pub use function::{Arguments, function};

@@ -14,7 +14,7 @@ use crate::catalog::{
     ViewOptions, oid_in_key,
 };
 use crate::sequences::Origin;
-use crate::syntax::Privileges;
+use crate::syntax::{KeyOrder, Privileges};
 
 understudy_formats::stored_types! {
     "oid" => Oid,
@@ -62,6 +62,10 @@ pub fn is_incremental<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Err
 
 pub fn keeps_names<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
     changed_in(Format(10), from, |()| false)
+}
+
+pub fn key_orders<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<KeyOrder>, D::Error> {
+    changed_in(Format(12), from, |()| Vec::new())
 }
 
 /// Backups of formats 3, 5 and 8 do not say which they are. They differ only in how many fields end

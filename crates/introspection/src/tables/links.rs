@@ -7,7 +7,7 @@ use understudy_values::SqlType::{Bool, Int2, Int2Vector, Int4, Int8, Letter, Nam
 use super::{TableConstraint, Tables};
 use crate::inventory::Class;
 use crate::table::Table;
-use crate::{Index, Inventory, Kind, Sequence, SystemTable};
+use crate::{Index, Inventory, KeyOrder, Kind, Sequence, SystemTable};
 
 pub fn tables() -> Tables {
     vec![indexes(), constraints(), sequences(), listed_sequences()]
@@ -20,6 +20,7 @@ fn indexes() -> Arc<dyn SystemTable> {
     };
     let vector =
         |numbers: &[usize]| numbers.iter().map(usize::to_string).collect::<Vec<_>>().join(" ");
+    let bits = |it: &KeyOrder| usize::from(it.descending) + 2 * usize::from(it.nulls_first);
     let computed = |it: &Index| {
         Vec::from_iter(
             it.keys
@@ -36,7 +37,9 @@ fn indexes() -> Arc<dyn SystemTable> {
         .column("indnatts", Int2, |(.., it)| it.keys.len())
         .column("indnkeyatts", Int2, |(.., it)| it.keys.len())
         .column("indkey", Int2Vector, move |(.., it)| vector(&it.columns))
-        .column("indoption", Int2Vector, move |(.., it)| vector(&vec![0; it.keys.len()]))
+        .column("indoption", Int2Vector, move |(.., it)| {
+            vector(&Vec::from_iter(it.orders.iter().map(bits)))
+        })
         .column("indcollation", Oid.array(), |(.., it)| vec![0; it.keys.len()])
         .column("indclass", Oid.array(), |(.., it)| vec![0; it.keys.len()])
         .column("indisunique", Bool, |(.., it)| it.is_unique)

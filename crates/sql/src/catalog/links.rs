@@ -7,7 +7,7 @@ use understudy_rows::ColumnId;
 use understudy_values::SqlType;
 
 use super::objects::Oid;
-use crate::syntax::{IndexKind, ReferentialAction};
+use crate::syntax::{IndexKind, KeyOrder, ReferentialAction};
 
 /// No structure is stored for it. One that is unique is enforced by searching the table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct Index {
     /// The columns that the keys and the predicate use. Renaming one rewrites those texts.
     pub columns: Vec<ColumnId>,
     pub nulls_are_distinct: bool,
+    /// For each key, or empty if none could be given. These are only shown, as in a dump.
+    #[serde(deserialize_with = "crate::old_formats::key_orders")]
+    pub orders: Vec<KeyOrder>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -237,6 +237,7 @@ fn keys_of(scope: &Scope, relation: &Relation, has_old_rules: bool) -> Result<Ve
                 predicate: None,
                 columns: table.key.clone(),
                 nulls_are_distinct: true,
+                orders: Vec::new(),
             }));
         }
     }

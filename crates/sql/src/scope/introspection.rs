@@ -472,6 +472,7 @@ impl Scope {
                 .map(|&id| table.list(&[id]))
                 .map(|name| Deferred::new(|| name))
                 .collect(),
+            orders: vec![shown::KeyOrder::default(); table.key.len()],
             predicate: None,
             nulls_are_distinct: true,
         });
@@ -494,6 +495,13 @@ impl Scope {
                 .map(|key| key.column().and_then(|id| numbers(table, &[id]).pop()).unwrap_or(0))
                 .collect(),
             keys: table.keys_of(index).into_iter().map(key_text).collect(),
+            orders: (0..index.keys.len())
+                .map(|at| index.orders.get(at).copied().unwrap_or_default())
+                .map(|it| shown::KeyOrder {
+                    descending: it.is_descending,
+                    nulls_first: it.has_nulls_first,
+                })
+                .collect(),
             predicate: index.predicate.as_ref().map(SqlText::to_string),
             nulls_are_distinct: index.nulls_are_distinct,
         });

@@ -15,8 +15,17 @@ pub struct IndexSpec {
     pub kind: IndexKind,
     /// Expressions, of which most only name a column.
     pub keys: Vec<SqlText>,
+    /// As in [`Index::orders`](crate::catalog::Index::orders).
+    pub orders: Vec<KeyOrder>,
     pub predicate: Option<SqlText>,
     pub nulls_are_distinct: bool,
+}
+
+/// The order that was asked for one key of an index.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct KeyOrder {
+    pub is_descending: bool,
+    pub has_nulls_first: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -67,15 +76,16 @@ impl Reader<'_> {
                     text.replace([open, close].map(|it| (it.span, SqlText::default())).into())?;
             }
             reader.take_any(&["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"]);
-            reader.take_any(&["ASC", "DESC"]);
-            reader.take_any(&["NULLS FIRST", "NULLS LAST"]);
-            Ok(text)
+            let is_descending = reader.take_any(&["ASC", "DESC"]) == Some("DESC");
+            let nulls = reader.take_any(&["NULLS FIRST", "NULLS LAST"]);
+            let has_nulls_first = nulls.map_or(is_descending, |it| it == "NULLS FIRST");
+            Ok((text, KeyOrder { is_descending, has_nulls_first }))
         };
-        let keys = self.parenthesized(|reader| reader.list(key))?;
+        let (keys, orders) = self.parenthesized(|reader| reader.list(key))?.into_iter().unzip();
         let nulls_are_distinct = self.nulls_are_distinct();
         self.refuse(&["INCLUDE", "WITH", "TABLESPACE"], "CREATE INDEX")?;
         let predicate = self.after("WHERE", |reader| reader.sql_text(Self::expression))?;
-        let index = IndexSpec { name, kind, keys, predicate, nulls_are_distinct };
+        let index = IndexSpec { name, kind, keys, orders, predicate, nulls_are_distinct };
         Ok(Definition::CreateIndex { table, if_not_exists, index })
     }
 
@@ -98,8 +108,9 @@ impl Reader<'_> {
             return Err(SqlState::DUPLICATE_COLUMN.error(message));
         }
         let keys = columns.iter().map(|column| SqlText::default().name(column)).collect();
-        let kind = IndexKind::UniqueConstraint;
-        Ok(Constraint::Unique(IndexSpec { name, kind, keys, predicate: None, nulls_are_distinct }))
+        let (kind, orders, predicate) = (IndexKind::UniqueConstraint, Vec::new(), None);
+        let index = IndexSpec { name, kind, keys, orders, predicate, nulls_are_distinct };
+        Ok(Constraint::Unique(index))
     }
 
     /// What follows `REFERENCES`. With no `SET CONSTRAINTS`, a key that starts as immediate stays

@@ -42,7 +42,7 @@ pub use functions::FunctionDefinition;
 pub use grants::{Granting, invalid_grant};
 pub use lexer::{Lexed, lex};
 pub use links::{
-    ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions,
+    ForeignKeySpec, Generated, IndexKind, IndexSpec, KeyOrder, ReferentialAction, SequenceOptions,
 };
 pub use literal_rows::LiteralRows;
 pub use policies::{PolicyAction, PolicyChange, PolicyClauses};

@@ -176,8 +176,9 @@ async fn apply(
             if serves_an_identity(&context.scope(), relation)? {
                 return Err(SqlError::unsupported("changing what owns an identity's sequence"));
             }
+            let role = context.scope().owner_of(relation)?;
             if let Body::Sequence(sequence) = &mut relation.body {
-                sequence.owner = sequence_owner(context, column.as_ref())?;
+                sequence.owner = sequence_owner(context, &role, column.as_ref())?;
             }
         }
         Alteration::SetLayout { distribution, order_by } => {

@@ -340,6 +340,7 @@ pub(super) fn bind_index(scope: &Scope, table: &Table, spec: &IndexSpec) -> Resu
         predicate,
         columns,
         nulls_are_distinct,
+        orders: spec.orders.clone(),
     })
 }
 
@@ -376,6 +377,7 @@ pub(super) fn index_spec(
         name: Some(index.name.clone()),
         kind: index.kind,
         keys: table.keys_of(index).iter().map(again).collect::<Result<_>>()?,
+        orders: index.orders.clone(),
         predicate: index.predicate.as_ref().map(again).transpose()?,
         nulls_are_distinct: index.nulls_are_distinct,
     })

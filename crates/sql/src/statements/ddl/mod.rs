@@ -102,7 +102,11 @@ async fn apply_definition(
                         context,
                         place,
                         options,
-                        sequence_owner(context, options.owner.as_ref())?,
+                        sequence_owner(
+                            context,
+                            &context.client.identity.role,
+                            options.owner.as_ref(),
+                        )?,
                     )
                     .await?,
                 ),

@@ -3,13 +3,14 @@
 
 use understudy_parser::SqlText;
 use understudy_transaction::Transaction;
-use understudy_values::{Result, SqlError, SqlType};
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use understudy_rows::ColumnId;
 
 use super::columns::compile_default;
 use super::names::invented_name;
 use super::{ensure_free, give_to_user, new_oid, store_relation};
+use crate::access::RoleId;
 use crate::catalog::{
     self, Body, ColumnDefinition, Oid, Relation, SequenceDefinition, Table, oid_literals,
 };
@@ -110,14 +111,19 @@ pub(super) async fn restart_sequence(
     Ok(())
 }
 
-/// The column that `OWNED BY` names.
+/// The column that `OWNED BY` names, for a sequence that belongs to `role`.
 pub(super) fn sequence_owner(
     context: &StatementContext<'_>,
+    role: &RoleId,
     name: Option<&Name>,
 ) -> Result<Option<(Oid, ColumnId)>> {
     let Some((column, table)) = name.and_then(|name| name.split_last()) else { return Ok(None) };
     let relation = context.scope().require(table)?;
     context.scope().must_own_relation(&relation)?;
+    if context.scope().owner_of(&relation)?.oid != role.oid {
+        let message = "sequence must have same owner as table it is linked to";
+        return Err(SqlState::new("55000").error(message));
+    }
     let table = Table::new(relation)?;
     Ok(Some((table.oid, table.definition.columns[table.position(column)?].id)))
 }
