@@ -41,9 +41,9 @@ becomes a plain limit. A view's unused calls are kept by a pass over the finishe
 no join lies above the view, nor a grouping under a limit. There the count depends on no plan.
 A union stops the pass too, since a further review found that each mention of a `WITH` query drew.
 
-**Still open.** Any other view draws nothing if its number is not used, and too much under a limit
+**What is left.** Any other view draws nothing if its number is not used, and too much under a limit
 if it is. A cursor draws ahead, now also of a view whose number it does not select. A result with
 drawn numbers is held until it is complete, so that a lost worker cannot change rows that were sent,
 and an exact count would give that up. Leaving cursors out of the pass was rejected too: one that is
-read to its end would again draw nothing, where it now agrees with PostgreSQL. The cases are in
-`tests/open_bugs/test_rare_corners_of_queries.py`.
+read to its end would again draw nothing, where it now agrees with PostgreSQL. No number is given
+twice, so the manual now promises unique numbers and not a count of draws.

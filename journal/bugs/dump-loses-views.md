@@ -40,7 +40,7 @@ and in `a_stranger_cannot_redirect_the_names_of_a_view_that_came_from_a_dump`.
 Those rules were then tried on a dump whose functions name tables and overloaded functions in two
 schemas, under several paths. Each view gave its own rows or the error, and never another's rows.
 
-**Still open.** Our own dumps [now say where the names are](dumped-view-reads-a-namesake.md). In any
+**What is left.** Our own dumps [say where the names are](dumped-view-reads-a-namesake.md). In any
 other, a namesake in `public` that passes both tests is read, as it would be in PostgreSQL,
 although the original view read another. And a signature gives no constant, so a view that has both
 bare names in a function and a call such as `ntile(f())` is still left out.

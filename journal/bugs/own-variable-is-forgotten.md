@@ -16,6 +16,7 @@ session without a tenant had seen no rows, and now saw every tenant's, even afte
 common policy with `::int` went from no rows to `22P02`. PostgreSQL does both, but an upgrade must
 not. The old difference only hides rows or gives an error, so it is the lesser fault.
 
-**It is open.** A fix would need the upgrade to name every definition that calls `current_setting`.
+**The difference is kept on purpose.** To end it, the upgrade would have to name every definition
+that calls `current_setting`.
 
-**Test.** `tests/open_bugs/test_small_differences.py`.
+**Test.** `tests/sql/understudy_differences.slt`.

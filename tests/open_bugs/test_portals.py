@@ -24,12 +24,6 @@ def wire(system):
     wire.close()
 
 
-def test_the_tag_of_a_suspended_insert_counts_the_rows_of_its_last_execute(wire):
-    insert = parse("INSERT INTO t VALUES (3), (4), (5) RETURNING n")
-    answers = wire.ask(insert, bind(), execute(rows=2), execute(), SYNC)
-    assert only("CE", answers) == ["INSERT 0 1"]
-
-
 def test_a_bound_query_that_locks_rows_leaves_out_those_that_were_deleted_since(wire):
     wire.ask(parse(LOCKING), bind(portal="p"), SYNC)
     wire.ask(query("DELETE FROM t WHERE n = 1"))

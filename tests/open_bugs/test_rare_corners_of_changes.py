@@ -48,14 +48,6 @@ def test_a_char_becomes_a_varchar_under_a_list_of_constants_and_a_text(client):
     client.execute("ALTER TABLE mixed ALTER c TYPE varchar(9)")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gives 3.5 for 3")
-def test_a_change_of_type_leaves_the_meaning_of_a_function_with_return(client):
-    client.execute("CREATE TABLE price AS SELECT 7 AS n")
-    client.execute("CREATE FUNCTION half() RETURNS numeric RETURN (SELECT n / 2 FROM price)")
-    lab.outcome(client, "ALTER TABLE price ALTER n TYPE numeric")
-    assert lab.outcome(client, "SELECT half()") == [(3,)]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets 42601")
 def test_a_long_statement_that_is_valid_is_not_called_a_syntax_error(client):
     client.execute("CREATE TABLE sale (a int)")

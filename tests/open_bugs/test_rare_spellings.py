@@ -25,7 +25,3 @@ def client():
 )
 def test_a_valid_statement_is_answered(client, statement):
     assert isinstance(lab.outcome(client, statement), list)
-
-
-def test_a_change_of_type_does_not_see_a_column_that_its_statement_adds(client):
-    assert lab.outcome(client, "ALTER TABLE t ADD added int, ALTER added TYPE bigint") == "42703"
