@@ -17,6 +17,8 @@ use crate::memory::is_frugal;
 
 pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
 
+/// The most rows that an operator puts in a batch, unless they are large.
+pub(crate) const BATCH_ROWS: usize = 8192;
 /// A batch that stands for more than this, and for much more than it occupies, is cut up.
 pub(crate) const MAX_EXPANDED_BYTES: usize = 4 << 20;
 /// A frugal attempt joins small batches only up to this size.

@@ -39,6 +39,7 @@
 mod batches;
 mod deposit;
 mod dispatch;
+mod environment;
 mod exchange;
 mod failure;
 pub mod fuzzing;

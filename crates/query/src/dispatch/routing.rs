@@ -99,7 +99,7 @@ impl RetryState {
     fn routing_cost(&self, node: &Node, worker: WorkerId) -> (usize, bool) {
         (
             self.failures.get(&worker).copied().unwrap_or(0),
-            node.settings.bypasses_late_workers() && node.peers.is_suspect(worker),
+            node.bypasses_late_workers() && node.peers.is_suspect(worker),
         )
     }
 

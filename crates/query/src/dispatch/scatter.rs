@@ -186,7 +186,7 @@ impl Work for Job {
         };
         drop(pins);
         match self.holds_rows {
-            true => Ok(Spool::new(node.state().runtime_env()).fill(batches).await?),
+            true => Ok(Spool::new(node.runtime()).fill(batches).await?),
             false => Ok(batches),
         }
     }
@@ -302,7 +302,7 @@ impl<W: Work> Scatter<W> {
             let (elsewhere, avoiding) = tokio::select! {
                 biased;
                 outcome = &mut original => return outcome,
-                hedge = hedge, if self.caller.node.settings.bypasses_late_workers() => hedge,
+                hedge = hedge, if self.caller.node.bypasses_late_workers() => hedge,
             };
             let (avoiding, late) = (&avoiding, &[late, &[worker]].concat());
             let run = |request: TaskRequest<W>| async move {

@@ -12,7 +12,7 @@ use understudy_placement::{NodeId, WorkerId};
 
 use super::parcels::unpack;
 use super::shelf::Shelf;
-use crate::batches::Batches;
+use crate::batches::{BATCH_ROWS, Batches};
 use crate::dispatch::Caller;
 use crate::failure::Failure;
 use crate::transport::{
@@ -83,8 +83,7 @@ impl Inlet {
     }
 
     pub fn batches(&self, pages: Pages, schema: SchemaRef) -> Batches {
-        let rows = self.caller.node.state().config().batch_size();
-        let batches = move |page| stream::iter(unpack(page, schema.clone(), rows));
+        let batches = move |page| stream::iter(unpack(page, schema.clone(), BATCH_ROWS));
         pages.map_ok(batches).try_flatten().boxed()
     }
 

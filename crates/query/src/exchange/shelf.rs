@@ -31,7 +31,7 @@ pub(super) enum Shelved {
 impl Shelf {
     /// It keeps at most one part in `share` of the node's memory for queries.
     pub fn new(node: &Node, share: usize) -> Shelf {
-        let pool = &node.state().runtime_env().memory_pool;
+        let pool = &node.runtime().memory_pool;
         Shelf {
             reservation: MemoryConsumer::new("Exchange").with_can_spill(true).register(pool).into(),
             max_bytes_in_memory: node.settings.memory_bytes / share,

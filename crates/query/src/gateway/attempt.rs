@@ -17,6 +17,7 @@ use super::subplans::Frame;
 use super::{Gateway, Reuse, direct, explain, stages};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Caller, RetryState};
+use crate::environment::Environment;
 use crate::memory::{MemoryMode, Savings};
 use crate::node::Node;
 use crate::operators::{
@@ -103,7 +104,7 @@ impl Attempt {
         // The cache also takes all of a query's tables to be read at its snapshot.
         let uses_cache = may_reuse && view.own.is_none() && view.earlier.is_none();
         let context = PlanContext {
-            node: node.clone(),
+            environment: gateway.environment.clone(),
             layout: node.council.map().layout.clone(),
             tuning: if is_cautious { gateway.tuning.cautious() } else { gateway.tuning.clone() },
             snapshot: view.snapshot,
@@ -133,6 +134,10 @@ impl Attempt {
 
     pub fn node(&self) -> &Arc<Node> {
         &self.caller.node
+    }
+
+    pub fn environment(&self) -> &Arc<Environment> {
+        &self.gateway.environment
     }
 
     /// The pool that the planner's estimate of the work calls for.
@@ -206,8 +211,8 @@ impl Attempt {
             }
             self.progress.lock().admitted = Some(admitted);
         }
-        let node = self.node();
-        let config = node.config().with_extension(Arc::new(FragmentRunner(self.clone())));
+        let environment = self.environment();
+        let config = environment.config().with_extension(Arc::new(FragmentRunner(self.clone())));
         let effects = effects_within([plan]);
         let ready = match effects.is_volatile {
             true => {
@@ -220,7 +225,7 @@ impl Attempt {
             && !matches!(self.retry_state.memory_mode, MemoryMode::Exclusive(_))
             && !self.view.holds_locks
             && self.frame.get().is_none();
-        let batches = self.start(plan, ready, node.context(config))?;
+        let batches = self.start(plan, ready, environment.context(config))?;
         Ok(if may_wait { self.admitted_if_it_grows(batches) } else { batches })
     }
 
@@ -264,7 +269,7 @@ impl Attempt {
 
     /// Whether the fragment reads from no other worker, and so can be sent straight to its workers.
     pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {
-        fragment.exchanges().next().is_none() && self.context.tuning.allows_direct_dispatch()
+        fragment.exchanges().next().is_none() && !self.context.tuning.always_staged
     }
 
     /// A fragment's tasks. Between them they hold each of its slices once.

@@ -80,7 +80,7 @@ enum Policy {
 impl Delivery {
     pub fn new(bound: &BoundPlan, client: Sender<RecordBatch>, gateway: &Gateway) -> Delivery {
         let plan = bound.outline();
-        let runtime = gateway.node.state().runtime_env().clone();
+        let runtime = gateway.node.runtime().clone();
         let fields: Vec<_> = plan
             .schema()
             .fields()

@@ -88,7 +88,7 @@ fn start_tasks(
     assignments: Vec<Assignment>,
 ) -> Result<BoxStream<'static, Result<Batches>>> {
     let plan = &fragment.plan;
-    let functions = attempt.caller.node.functions();
+    let functions = attempt.environment().functions();
     let job = Job {
         fragment: fragment.id,
         plan: pack(plan, functions)?,

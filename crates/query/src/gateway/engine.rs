@@ -26,6 +26,7 @@ use super::stages::SpoolingRuns;
 use super::{Admission, CardinalityFeedback, Explanation, Query, Queueing, Sizes};
 use crate::UserId;
 use crate::dispatch::RetryState;
+use crate::environment::Environment;
 use crate::failure::Failure;
 use crate::memory::MemoryMode;
 use crate::node::{Node, Settings};
@@ -56,6 +57,7 @@ pub enum Reuse {
 #[derive(Clone)]
 pub(crate) struct Gateway {
     pub node: Arc<Node>,
+    pub environment: Arc<Environment>,
     pub tuning: Tuning,
     /// Zero for the default tuning, and otherwise a hash of it.
     pub tuning_id: u64,
@@ -143,7 +145,7 @@ impl Engine {
             Arc::new(TableCache::new(council.clone(), SMALL_TABLES.of(settings.memory_bytes)));
         let plans = Arc::new(DistributedPlans::new(PLANS.of(settings.memory_bytes)));
         let large_messages = LargeMessages::new(settings.memory_bytes);
-        let node = Node::new(host.clone(), council, settings, vec![Arc::new(OnePartition)]);
+        let node = Node::new(host.clone(), council, settings);
         let depository = Arc::downgrade(&node);
         host.serve(Service::Query, move |_, request| match request {
             ToGateway::WhichEnded(WhichEnded { queries, is_short_of_memory }) => {
@@ -181,6 +183,7 @@ impl Engine {
         });
         let (tuning, sizes, admission, feedback) = Default::default();
         let gateway = Gateway {
+            environment: Environment::new(node.clone(), vec![Arc::new(OnePartition)]),
             node,
             tuning,
             tuning_id: 0,
@@ -235,7 +238,7 @@ impl Engine {
     /// has more: other functions, and tables other than [`StoredTable`](crate::StoredTable), run on
     /// the gateway.
     pub fn state(&self) -> &SessionState {
-        self.gateway.node.state()
+        self.gateway.environment.state()
     }
 
     /// Waits until there is room to work on a client's message of this length.
@@ -333,19 +336,21 @@ impl Engine {
     }
 
     #[cfg(test)]
-    pub(crate) fn node(&self) -> &Arc<Node> {
-        &self.gateway.node
+    pub(crate) fn environment(&self) -> &Arc<Environment> {
+        &self.gateway.environment
     }
 
     #[cfg(test)]
     pub(crate) fn kept_hash_tables(&self) -> usize {
-        self.gateway.node.hash_tables().len()
+        self.gateway.environment.hash_tables().len()
     }
 
     #[cfg(test)]
     pub(crate) fn kept_label_indexes(&self) -> usize {
-        let tables = self.gateway.node.hash_tables().iter();
-        tables.filter(|(_, table)| matches!(table, crate::node::HashTable::Labels(_))).count()
+        let tables = self.gateway.environment.hash_tables().iter();
+        tables
+            .filter(|(_, table)| matches!(table, crate::environment::HashTable::Labels(_)))
+            .count()
     }
 
     /// About how many rows the table had when this gateway last sampled it.

@@ -276,7 +276,8 @@ impl Query {
             let materializations =
                 Materializations::compute(&logical, &estimator, &attempt.context, &attempt).await?;
             let logical = crate::planner::with_views(&logical, &estimator, &context.layout)?;
-            let plan = materializations.physical_plan(&logical, node.state()).await?;
+            let plan =
+                materializations.physical_plan(&logical, context.environment.state()).await?;
             let plan = arrange(plan, &estimator, &attempt.context.tuning)?;
             distribute(&plan, sink, &estimator, &attempt.context, &attempt).await
         };

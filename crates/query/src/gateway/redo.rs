@@ -18,11 +18,13 @@ use understudy_transaction::{BulkGrant, TransactionError};
 use super::Attempt;
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Caller, Job, RetryState, Scatter};
+use crate::environment::Environment;
 use crate::failure::Failure;
 use crate::operators::{Fragment, Operation, Plan, Restarts, Sink, pack};
 
 struct Writing {
     caller: Caller,
+    environment: Arc<Environment>,
     /// A [`Sink`] is its top node.
     plan: Plan,
     restarts: Restarts,
@@ -45,8 +47,12 @@ pub(super) fn gather(
         };
         assignments = assignments.into_iter().flat_map(singly).collect();
     }
-    let writing =
-        Arc::new(Writing { caller: attempt.caller.clone(), plan: fragment.plan.clone(), restarts });
+    let writing = Arc::new(Writing {
+        caller: attempt.caller.clone(),
+        environment: attempt.environment().clone(),
+        plan: fragment.plan.clone(),
+        restarts,
+    });
     let start = |assignment| {
         writing.clone().run_with_retries(job.clone(), assignment, attempt.retry_state.clone())
     };
@@ -93,6 +99,6 @@ impl Writing {
     fn granted(&self, job: Job, grant: BulkGrant) -> Result<Job, Failure> {
         let sink = Sink::of(&self.plan).expect("only a sink gives restarts");
         let plan = Sink { grant, ..sink.clone() }.over(self.plan.children()[0].clone());
-        Ok(Job { plan: pack(&plan, self.caller.node.functions())?, ..job })
+        Ok(Job { plan: pack(&plan, self.environment.functions())?, ..job })
     }
 }

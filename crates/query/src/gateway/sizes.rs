@@ -102,7 +102,7 @@ async fn measure(
         let mut asked = FuturesUnordered::from_iter(assignments.into_iter().map(call));
         let mut samples = Vec::new();
         let wait = |has_none| match has_none {
-            _ if !node.settings.bypasses_late_workers() => Duration::MAX,
+            _ if !node.bypasses_late_workers() => Duration::MAX,
             true => FIRST_ANSWER_WAIT.saturating_sub(began.elapsed()),
             false => SAMPLE_WAIT.saturating_sub(began.elapsed()),
         };

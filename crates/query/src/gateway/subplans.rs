@@ -67,7 +67,9 @@ impl Statement {
         let generic = self.plans.lock().entry(subplan.id).or_insert_with(generic).clone();
         match generic.and_then(|plan| plan.bind(arguments, 0)) {
             Some(bound) => Ok(bound),
-            None => Ok(optimize_subplan(self.gateway.node.state(), subplan, arguments)?.into()),
+            None => {
+                Ok(optimize_subplan(self.gateway.environment.state(), subplan, arguments)?.into())
+            }
         }
     }
 }

@@ -1,8 +1,8 @@
 //! What operators are given by whoever runs them.
 //!
 //! An operator finds its context in DataFusion's `TaskContext`, with
-//! [`provided`](crate::node::provided). A worker provides a [`RunningTask`], and a gateway provides
-//! a [`FragmentRunner`]. Operators therefore depend on neither side's implementation.
+//! [`provided`](crate::environment::provided). A worker provides a [`RunningTask`], and a gateway
+//! provides a [`FragmentRunner`]. Operators therefore depend on neither side's implementation.
 
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use understudy_worker::Worker;
 use super::{CollectedKeys, Gather, PartCache};
 use crate::batches::Batches;
 use crate::dispatch::Caller;
+use crate::environment::Environment;
 use crate::spool::Spooled;
 use crate::task_registry::TaskRegistry;
 use crate::transport::{CachedBroadcast, Count, Task, TaskHandle};
@@ -41,6 +42,7 @@ pub(crate) struct FragmentRunner(pub Arc<dyn RunFragment>);
 #[derive(Clone)]
 pub(crate) struct RunningTask {
     pub caller: Caller,
+    pub environment: Arc<Environment>,
     pub worker: Worker,
     pub task: Task,
     pub cache: Arc<PartCache>,

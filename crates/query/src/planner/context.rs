@@ -12,7 +12,7 @@ use understudy_placement::{Layout, Timestamp};
 use super::distribute::Fetch;
 use super::{TableCache, Tuning};
 use crate::batches::Batches;
-use crate::node::Node;
+use crate::environment::Environment;
 use crate::operators::{Location, Plan};
 use crate::transport::FragmentId;
 
@@ -32,7 +32,7 @@ pub(crate) trait Executor: Sync {
 
 /// The inputs to planning one attempt at a query, and what planning has noted so far.
 pub(crate) struct PlanContext {
-    pub node: Arc<Node>,
+    pub environment: Arc<Environment>,
     pub layout: Arc<Layout>,
     pub tuning: Tuning,
     pub snapshot: Timestamp,

@@ -51,7 +51,7 @@ impl Materializations {
         for table in Materialization::all_in(plan) {
             let logical = super::with_views(table.plan(), estimator, &context.layout)?;
             let plan = arrange(
-                computed.physical_plan(&logical, context.node.state()).await?,
+                computed.physical_plan(&logical, context.environment.state()).await?,
                 estimator,
                 &context.tuning,
             )?;
@@ -112,7 +112,8 @@ async fn materialize(
     context.note_materialization(distributed.clone());
     let deposited = Gather::of(&distributed).filter(|_| context.deposits_rows);
     let (rows, location) = if let Some(gather) = deposited.filter(|_| is_on_workers) {
-        let (location, rows) = Location::deposit(&context.node, batches, &gather.fragment).await?;
+        let (location, rows) =
+            Location::deposit(&context.environment.node, batches, &gather.fragment).await?;
         context.notes.lock().deposits.push(location.clone());
         (rows, location)
     } else if is_on_workers {
@@ -122,7 +123,7 @@ async fn materialize(
         }
         (partitions.iter().map(|partition| partition.rows).sum(), Location::Workers(partitions))
     } else {
-        let spooled = Materialize::hold(&context.node, batches).await?;
+        let spooled = Materialize::hold(&context.environment.node, batches).await?;
         (spooled.rows, Location::Gateway(Arc::new(spooled)))
     };
     let number = estimator.note_materialized(plan, context.executes.then_some(rows));

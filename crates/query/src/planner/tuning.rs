@@ -60,7 +60,6 @@ pub struct Tuning {
     /// Runs even fragments without exchanges as stages. It gains nothing, and is off because short
     /// queries take 1.15 to 1.7 times as long. Turn it on to measure what sending them straight
     /// saves. See `journal/distributing-plans.md`.
-    #[cfg(test)]
     pub always_staged: bool,
 }
 
@@ -87,22 +86,12 @@ impl Default for Tuning {
             rows_per_stream: 20e3,
             always_spools: false,
             spills_at_gateway: false,
-            #[cfg(test)]
             always_staged: false,
         }
     }
 }
 
 impl Tuning {
-    /// Whether a fragment may be sent straight to its workers. Only tests turn this off.
-    pub(crate) fn allows_direct_dispatch(&self) -> bool {
-        #[cfg(test)]
-        if self.always_staged {
-            return false;
-        }
-        true
-    }
-
     /// For a query that has run out of memory, perhaps because its estimates were wrong. Whatever
     /// they are, its work is shared among the workers, and takes a form that can spill.
     pub(crate) fn cautious(&self) -> Tuning {

@@ -15,7 +15,8 @@ const PAGE_BYTES: usize = 128 << 10;
 /// taken when it stops, and how many files it has written.
 async fn pages_and_files(abandoned: &[usize]) -> (usize, usize) {
     let system = System::with_memory(2, 2, 16 << 20).await;
-    let (node, outlet) = (system.engine.node(), Outlet::new(Bounds::singly(0..4), false));
+    let (node, outlet) =
+        (&system.engine.environment().node, Outlet::new(Bounds::singly(0..4), false));
     abandoned.iter().for_each(|&lane| assert!(!outlet.abandon(lane)));
     let mut parcel = Vec::new();
     [1, 1, PAGE_BYTES as u64].into_iter().for_each(|it| encode_varint(it, &mut parcel));

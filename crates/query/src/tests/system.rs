@@ -199,8 +199,6 @@ impl System {
                 disk_reserve: 0,
                 temporary_quota: u64::MAX,
                 threads: 2,
-                patient,
-                rows_allowed: rows_allowed.clone(),
             };
             starting.push(process.runtime.spawn(async move {
                 std::fs::create_dir_all(&path).unwrap();
@@ -219,6 +217,11 @@ impl System {
             }
         }
         let (engine, coordinator) = gateway.unwrap();
+        workers.iter().for_each(|worker| worker.ration_rows(rows_allowed.clone()));
+        if patient {
+            engine.environment().node.wait_for_late_workers();
+            workers.iter().for_each(|worker| worker.node().wait_for_late_workers());
+        }
 
         let plain =
             SessionStateBuilder::new().with_config(SessionConfig::new().with_target_partitions(2));

@@ -43,7 +43,7 @@ async fn plan_for(system: &System, sql: &str, rows: [f64; 2], distinct: f64) -> 
     let estimator =
         Estimator::new(HashMap::from_iter(tables.into_iter().zip(rows.map(size))), WORKERS);
     let context = PlanContext {
-        node: system.engine.node().clone(),
+        environment: system.engine.environment().clone(),
         layout: Arc::new(Layout::even(WORKERS, 4).unwrap()),
         tuning: Tuning::default(),
         snapshot: view.snapshot,
@@ -57,7 +57,7 @@ async fn plan_for(system: &System, sql: &str, rows: [f64; 2], distinct: f64) -> 
     };
     let materializations =
         Materializations::compute(&logical, &estimator, &context, &NoRows).await?;
-    let plan = materializations.physical_plan(&logical, context.node.state()).await?;
+    let plan = materializations.physical_plan(&logical, context.environment.state()).await?;
     let plan = arrange(plan, &estimator, &context.tuning)?;
     distribute(&plan, None, &estimator, &context, &NoRows).await
 }

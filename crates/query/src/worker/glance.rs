@@ -94,7 +94,9 @@ impl Server {
     }
 
     fn compute(&self, plan: Plan, mut room: usize) -> Option<RecordBatch> {
-        let context = self.context_of_glances.get_or_init(|| self.node.context(self.node.config()));
+        let context = self
+            .context_of_glances
+            .get_or_init(|| self.environment.context(self.environment.config()));
         let deadline = processor_time() + MAX_TIME_AT_A_YIELD;
         let mut stream = plan.execute(0, context.clone()).ok()?;
         let (mut batches, mut yields_left) = (Vec::new(), MAX_YIELDS);

@@ -26,6 +26,7 @@ use understudy_worker::Worker;
 
 use crate::batches::Batches;
 use crate::dispatch::Caller;
+use crate::environment::Environment;
 use crate::failure::Failure;
 use crate::node::{Node, Settings};
 use crate::operators::{
@@ -48,37 +49,59 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
     let host = worker.host().clone();
     let cache_bytes = PARTIAL_AGGREGATES.of(settings.memory_bytes);
     settings.memory_bytes -= cache_bytes;
-    let node = Node::new(host.clone(), worker.council().clone(), settings, Vec::new());
+    let node = Node::new(host.clone(), worker.council().clone(), settings);
     let server = Arc::new(Server {
         registry: TaskRegistry::new(
             node.clone(),
             worker.council().map().layout.worker_count() as u32,
         ),
+        environment: Environment::new(node.clone(), Vec::new()),
         node,
         worker,
         cache_bytes,
         cache: OnceLock::new(),
         templates: OnceLock::new(),
         context_of_glances: OnceLock::new(),
+        #[cfg(test)]
+        rows_allowed: OnceLock::new(),
     });
-    let serving = Serving(server.node.clone());
+    let serving = Serving {
+        environment: server.environment.clone(),
+        #[cfg(test)]
+        server: Arc::downgrade(&server),
+    };
     host.serve(Service::Query, move |_, request| server.handle(request));
     serving
 }
 
 /// A view of a worker's queries. Dropping it stops nothing.
 #[derive(Clone)]
-pub struct Serving(Arc<Node>);
+pub struct Serving {
+    environment: Arc<Environment>,
+    #[cfg(test)]
+    server: std::sync::Weak<Server>,
+}
 
 impl Serving {
     /// The functions that every node has, as [`Engine::state`](crate::Engine::state) gives them.
     pub fn state(&self) -> &datafusion::execution::SessionState {
-        self.0.state()
+        self.environment.state()
     }
 
     /// The bytes that running queries have reserved.
     pub fn memory_in_use(&self) -> usize {
-        self.0.memory_in_use()
+        self.environment.node.memory_in_use()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn node(&self) -> &Node {
+        &self.environment.node
+    }
+
+    /// Takes a permit for each row that leaves a stage, by which tests control a query's progress.
+    #[cfg(test)]
+    pub(crate) fn ration_rows(&self, allowed: Arc<tokio::sync::Semaphore>) {
+        self.server.upgrade().unwrap().rows_allowed.set(allowed).unwrap();
     }
 }
 
@@ -88,12 +111,15 @@ fn or_refusal(begun: Result<BoxFuture<'static, Answer>, Failure>) -> BoxFuture<'
 
 struct Server {
     node: Arc<Node>,
+    environment: Arc<Environment>,
     worker: Worker,
     registry: Arc<TaskRegistry>,
     cache_bytes: usize,
     cache: OnceLock<Arc<PartCache>>,
     templates: OnceLock<PlanTemplates>,
     context_of_glances: OnceLock<Arc<TaskContext>>,
+    #[cfg(test)]
+    rows_allowed: OnceLock<Arc<tokio::sync::Semaphore>>,
 }
 
 impl Server {
@@ -194,13 +220,13 @@ impl Server {
         let held = OpenHandle { row_counts: Arc::default(), ..self.registry.hold(handle) };
         let (server, open_handle) = (self.clone(), held.clone());
         let batches = async move {
-            let node = &server.node;
+            let environment = &server.environment;
             let running = server.running(task, broadcasts, open_handle);
             let templates = server.templates.get_or_init(PlanTemplates::default);
-            let plan = templates.unpack(&plan, node.functions())?;
+            let plan = templates.unpack(&plan, environment.functions())?;
             let is_fragment = nodes_of(&plan).all(|node| IntermediateGather::of(node).is_none());
             let plan = for_this_worker(&plan, Some(&plan).filter(|_| is_fragment), &running)?;
-            plan.execute(0, node.context(node.config().with_extension(running)))
+            plan.execute(0, environment.context(environment.config().with_extension(running)))
         };
         let batches = batches.try_flatten_stream().boxed();
         // On a crowded machine a worker has one thread, of the other kind, and that carries
@@ -242,6 +268,7 @@ impl Server {
         let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
         Arc::new(RunningTask {
             caller,
+            environment: self.environment.clone(),
             worker: self.worker.clone(),
             task,
             cache,

@@ -192,13 +192,13 @@ impl InstalledTask {
         let inlet = Inlet { caller: self.caller(), run, producers: self.clone(), reader };
         let (parcels, sources) = match work {
             StageWork::Plan { encoded, shuffle } => {
-                let plan = Codec::Whole.read(&encoded, self.server.node.functions())?;
+                let plan = Codec::Whole.read(&encoded, self.server.environment.functions())?;
                 (self.compute(&plan, shuffle, inlet)?, sources_of(&plan))
             }
             StageWork::Relay(sources) => (inlet.pages(&sources), Vec::new()),
         };
         #[cfg(test)]
-        let parcels = rationed(parcels, self.server.node.settings.rows_allowed.clone());
+        let parcels = rationed(parcels, self.server.rows_allowed.get().cloned());
         let is_frugal = self.run.handle.query.is_frugal;
         let mut writer = OutletWriter::new(&self.outlet, &self.server.node, is_frugal, page_bytes);
         writer.write(yielding(parcels)).await?;
@@ -215,7 +215,8 @@ impl InstalledTask {
         shuffle: Option<Shuffle>,
         inlet: Inlet,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let (node, TaskShare { task, slices, grant }) = (&self.server.node, self.share.clone());
+        let (environment, TaskShare { task, slices, grant }) =
+            (&self.server.environment, self.share.clone());
         let (view, pool) = (self.run.view.clone(), self.run.pool);
         let task = Task { fragment: task.stage, view, slices, leads: task.number == 0, pool };
         let running = self.server.running(task, self.broadcasts.clone(), self.held.clone());
@@ -223,13 +224,14 @@ impl InstalledTask {
         let has_keys = shuffle.as_ref().is_some_and(|it| it.width < plan.schema().fields().len());
         let shown = if has_keys { plan.children()[0] } else { plan };
         let ready = for_this_worker(plan, Some(shown), &running)?;
-        let mut config = node.config().with_extension(running.clone()).with_extension(inlet.into());
+        let mut config =
+            environment.config().with_extension(running.clone()).with_extension(inlet.into());
         if let Some(grant) = grant {
             config.set_extension(Arc::new(RenewedGrant(grant)));
         }
-        let layout = node.council.map().layout.clone();
+        let layout = environment.node.council.map().layout.clone();
         let packer = Packer::new(plan.schema(), shuffle, layout, self.share.task.number);
-        let batches = in_safe_batches(ready.execute(0, node.context(config))?.boxed());
+        let batches = in_safe_batches(ready.execute(0, environment.context(config))?.boxed());
         let pieces = batches.map_ok(move |batch| {
             running.count(Count { rows_sent: batch.num_rows() as u64, ..Count::default() });
             stream::iter(split_batch(batch, MAX_PACKED_BYTES, |it| held_bytes(it))).map(Ok)
@@ -284,8 +286,9 @@ impl Producers for InstalledTask {
 #[cfg(test)]
 fn rationed(
     parcels: BoxStream<'static, Result<Bytes>>,
-    allowed: Arc<tokio::sync::Semaphore>,
+    allowed: Option<Arc<tokio::sync::Semaphore>>,
 ) -> BoxStream<'static, Result<Bytes>> {
+    let Some(allowed) = allowed else { return parcels };
     let pay = move |some: Bytes| {
         let rows = crate::exchange::Parcel::all_in(&some).map(|it| it.unwrap().run.0 as u32).sum();
         let permits = allowed.clone().acquire_many_owned(rows);

@@ -102,7 +102,7 @@ impl<'a> Lowering<'a> {
         tasks: Vec<Assignment>,
     ) -> Result<Producer> {
         let encoded = Codec::Whole.write(plan)?;
-        check_stage(plan, &encoded, self.attempt.node().functions())?;
+        check_stage(plan, &encoded, self.attempt.environment().functions())?;
         let (sink, broadcasts) = (Sink::of(plan).cloned(), GatewayBroadcast::cached_in(plan));
         Ok(Producer { id, work: StageWork::Plan { encoded, shuffle }, tasks, sink, broadcasts })
     }

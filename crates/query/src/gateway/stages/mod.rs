@@ -63,7 +63,7 @@ fn run(attempt: Arc<Attempt>, gather: &Gather, context: &Arc<TaskContext>) -> Re
     let batches = direct::combine(streams.try_flatten_stream().boxed(), gather, context);
     if attempt.retry_state.holds_rows() && !spools {
         // Its tasks cannot be replaced singly, but at least they need not outlive a slow client.
-        let spool = Spool::new(node.state().runtime_env());
+        let spool = Spool::new(node.runtime());
         return Ok(spool.fill(batches).try_flatten_stream().boxed());
     }
     Ok(batches)

@@ -34,7 +34,7 @@ use super::retraction::Retraction;
 use super::stretches::{Sorted, Sorter, Stretch, entry_at, key_of};
 use super::view_bundles::bundled;
 use crate::batches::Batches;
-use crate::node::provided;
+use crate::environment::provided;
 use crate::operators::compiled::{for_many_rows, top_operator};
 use crate::operators::reading::parallel::threads_for;
 use crate::operators::reading::queue::Shared;

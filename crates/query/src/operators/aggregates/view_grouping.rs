@@ -31,7 +31,7 @@ impl<'c> Grouping<'c> {
         running: &RunningTask,
         context: &'c Arc<TaskContext>,
     ) -> Result<Self> {
-        let merging = Codec::Whole.read(&view.plan, running.caller.node.functions())?;
+        let merging = Codec::Whole.read(&view.plan, running.environment.functions())?;
         Ok(Grouping { merging, context, unused_keys: unused_keys.to_vec() })
     }
 

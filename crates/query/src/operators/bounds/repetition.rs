@@ -25,8 +25,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use understudy_values::{held_bytes, reserve};
 
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};
+use crate::environment::{Environment, provided};
 use crate::memory::is_frugal;
-use crate::node::{Node, provided};
 use crate::operators::{Expression, Operation, Plan};
 
 pub(super) const USUAL_BATCH_ROWS: usize = 8192;
@@ -132,7 +132,8 @@ pub(crate) fn with_batch_rows(context: &Arc<TaskContext>, rows: usize) -> Result
     if context.session_config().batch_size() == rows {
         return Ok(context.clone());
     }
-    Ok(provided::<Node>(context)?.context(context.session_config().clone().with_batch_size(rows)))
+    Ok(provided::<Environment>(context)?
+        .context(context.session_config().clone().with_batch_size(rows)))
 }
 
 /// What the largest of a column's values holds apart from its fixed part.

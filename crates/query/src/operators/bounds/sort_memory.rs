@@ -25,8 +25,8 @@ use understudy_values::held_bytes;
 
 use super::kept_values::{array_keys, limit_kept_values};
 use crate::batches::{Batches, copy_rows};
+use crate::environment::{Environment, provided};
 use crate::memory::is_frugal;
-use crate::node::{Node, provided};
 use crate::operators::packed_sort::sorted;
 use crate::operators::{Given, Operation, Plan, with_like_inputs};
 
@@ -126,8 +126,8 @@ fn in_sized_batches(
     context: Arc<TaskContext>,
     run: impl FnOnce(Plan, Arc<TaskContext>) -> Result<SendableRecordBatchStream> + Send + 'static,
 ) -> Result<Batches> {
-    let node = provided::<Node>(&context)?;
-    let batch_bytes = node.settings.memory_bytes / BATCH_SHARE;
+    let environment = provided::<Environment>(&context)?;
+    let batch_bytes = environment.memory_bytes() / BATCH_SHARE;
     let rows = input.execute(0, context.clone())?;
     let mut rows = rows.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse();
     let running = async move {
@@ -144,7 +144,7 @@ fn in_sized_batches(
         let rows = stream::iter(first.map(Ok)).chain(rows);
         let pieces = rows.map_ok(move |batch| cut(batch, batch_rows)).try_flatten().boxed();
         let given = Given::once(pieces).in_place_of(&input, Vec::new());
-        run(given, node.context(config.with_batch_size(batch_rows)))
+        run(given, environment.context(config.with_batch_size(batch_rows)))
     };
     Ok(stream::once(running).try_flatten().boxed())
 }

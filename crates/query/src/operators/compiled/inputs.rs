@@ -14,7 +14,7 @@ use understudy_host::miniature::scaled;
 use understudy_values::held_bytes;
 
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};
-use crate::node::{Node, provided};
+use crate::environment::{Environment, provided};
 use crate::operators::reading::parallel::scan_beneath_threads;
 use crate::operators::{GatewayBroadcast, Given, Operation, Plan};
 
@@ -26,7 +26,7 @@ pub(super) const MAX_ROWS: usize = 16 << 10;
 const MEMORY_SHARE: usize = 128;
 
 pub(super) struct Inputs {
-    pub node: Arc<Node>,
+    pub environment: Arc<Environment>,
     pub context: Arc<TaskContext>,
     pub max_bytes: usize,
     inputs: Vec<Input>,
@@ -52,14 +52,19 @@ pub(super) fn bytes_of(batch: &RecordBatch) -> usize {
 
 impl Inputs {
     pub fn new(plans: &[Plan], context: Arc<TaskContext>) -> Result<Inputs> {
-        let node = provided::<Node>(&context)?;
+        let environment = provided::<Environment>(&context)?;
         let max_bytes = match Budget::current().is_some_and(|budget| budget.is_frugal()) {
             true => 0,
-            false => (node.settings.memory_bytes / MEMORY_SHARE).min(MAX_EXPANDED_BYTES),
+            false => (environment.memory_bytes() / MEMORY_SHARE).min(MAX_EXPANDED_BYTES),
         };
         let unread =
             |plan| Input { plan, batches: Vec::new(), bytes: 0, progress: Progress::Unread };
-        Ok(Inputs { node, context, max_bytes, inputs: plans.iter().cloned().map(unread).collect() })
+        Ok(Inputs {
+            environment,
+            context,
+            max_bytes,
+            inputs: plans.iter().cloned().map(unread).collect(),
+        })
     }
 
     pub fn plan(&self, input: usize) -> &Plan {

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::MAX_CONSTANT_BYTES;
 use super::inputs::{Inputs, MAX_ROWS, bytes_of};
 use super::program::{Formula, batch_of, is_flat};
-use crate::node::HashTable;
+use crate::environment::HashTable;
 use crate::operators::joins::kept_join::MAX_SHARE;
 use crate::operators::parameters::has_parameters;
 use crate::operators::{Expression, GatewayBroadcast, Operation, Plan};
@@ -133,7 +133,7 @@ impl Join {
         let broadcast = GatewayBroadcast::of(inputs.plan(input))
             .filter(|it| !it.once && !it.rows.as_ref().is_some_and(is_tiny));
         let Some((broadcast, (side, how))) = broadcast.zip(self.indexed) else { return Ok(None) };
-        let (tables, name) = (inputs.node.hash_tables(), (broadcast.name(), how));
+        let (tables, name) = (inputs.environment.hash_tables(), (broadcast.name(), how));
         if let Some(HashTable::OfRows(index)) = tables.get(&name) {
             return Ok(Some(Operand { rows: index.rows.clone(), index: Some(index) }));
         }

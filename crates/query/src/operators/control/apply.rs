@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::row_by_row::{scalar, single_rows};
 use crate::batches::Batches;
-use crate::node::provided;
+use crate::environment::provided;
 use crate::operators::{Expression, FragmentRunner, Operation, Plan};
 
 #[derive(Debug)]

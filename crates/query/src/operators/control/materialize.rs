@@ -23,8 +23,9 @@ use understudy_placement::{SliceId, WorkerId};
 
 use crate::batches::Batches;
 use crate::deposit::Deposit;
+use crate::environment::provided;
 use crate::failure::Failure;
-use crate::node::{Node, provided};
+use crate::node::Node;
 use crate::operators::shipping::codec::garbled;
 use crate::operators::{Fragment, Operation, Plan, RunningTask, relabel};
 use crate::spool::{Spool, Spooled};
@@ -90,9 +91,7 @@ impl Materialize {
 
     /// Keeps rows on this node, gateway or worker.
     pub async fn hold(node: &Node, batches: Batches) -> Result<Spooled> {
-        Spool::new(node.state().runtime_env())
-            .hold(batches, node.settings.memory_bytes / MEMORY_SHARE)
-            .await
+        Spool::new(node.runtime()).hold(batches, node.settings.memory_bytes / MEMORY_SHARE).await
     }
 }
 
@@ -170,7 +169,7 @@ impl Location {
     /// Deposits all the rows that `source` gives, and counts them. They are kept for as long as the
     /// result or a clone of it is.
     pub async fn deposit(node: &Node, rows: Batches, source: &Fragment) -> Result<(Self, usize)> {
-        let pool = &node.state().runtime_env().memory_pool;
+        let pool = &node.runtime().memory_pool;
         let kept = node.deposits.keep(node.host.random(), &node.spills, pool, rows).await?;
         let (number, pages, rows) = (kept.number, kept.pages(), kept.rows);
         if pages == 0 {

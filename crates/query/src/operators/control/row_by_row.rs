@@ -42,7 +42,7 @@ use understudy_rewrite::Subplan;
 use understudy_values::SqlState;
 
 use crate::batches::{Batches, unshared};
-use crate::node::provided;
+use crate::environment::provided;
 use crate::operators::order::is_sorted;
 use crate::operators::{
     Apply, Barrier, Concat, Expression, FragmentRunner, Operation, Plan, effects_of,

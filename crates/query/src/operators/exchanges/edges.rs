@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Hashing, Layout, SliceId};
 
 use crate::batches::Batches;
+use crate::environment::provided;
 use crate::failure::Failure;
-use crate::node::provided;
 use crate::operators::{
     Expression, FragmentRunner, MaterializedScan, Operation, Plan, RunningTask, Scan, nodes_of,
     relabel,

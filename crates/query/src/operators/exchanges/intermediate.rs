@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use crate::batches::Batches;
 use crate::dispatch::{Job, Scatter};
-use crate::node::provided;
+use crate::environment::provided;
 use crate::operators::{Operation, Plan, RunningTask, relabel};
 use crate::transport::Copies;
 

@@ -9,8 +9,8 @@ use datafusion::execution::TaskContext;
 use serde::{Deserialize, Serialize};
 
 use crate::batches::Batches;
+use crate::environment::provided;
 use crate::exchange::Inlet;
-use crate::node::provided;
 use crate::operators::{Operation, Plan};
 use crate::transport::Sources;
 

@@ -38,7 +38,7 @@ use understudy_host::miniature::scaled;
 use understudy_values::checkpoint;
 
 use crate::batches::Batches;
-use crate::node::{Node, provided};
+use crate::environment::{Environment, provided};
 use crate::operators::{Expression, Operation, Plan, with_like_inputs};
 
 /// If no key is hashed more often than this, no probing row finds more matches, and that side is
@@ -196,7 +196,7 @@ impl SeenKeys {
             zeros,
             numbers: Vec::new(),
             reservation: MemoryConsumer::new(Deduplicate::NAME).register(context.memory_pool()),
-            max_bytes: provided::<Node>(context)?.settings.memory_bytes / MEMORY_SHARE,
+            max_bytes: provided::<Environment>(context)?.memory_bytes() / MEMORY_SHARE,
         })
     }
 

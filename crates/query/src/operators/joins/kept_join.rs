@@ -26,7 +26,7 @@ use understudy_host::miniature::Shortcut;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::batches::Batches;
-use crate::node::{BuiltJoin, HashTable, Node, provided};
+use crate::environment::{BuiltJoin, Environment, HashTable, provided};
 use crate::operators::shipping::template::Placeholder;
 use crate::operators::{
     GatewayBroadcast, Given, Operation, Payload, Plan, Sink, Spilling, probes, with_like_inputs,
@@ -79,8 +79,8 @@ struct KeptJoin {
 impl KeptJoin {
     /// A copy of the join that has its hash table, or will build it when it is first run.
     async fn built(&self, inputs: &[Plan], context: &Arc<TaskContext>) -> Result<Arc<BuiltJoin>> {
-        let (node, key) = (provided::<Node>(context)?, self.key());
-        if let Some(HashTable::OfJoin(kept)) = node.hash_tables().get(&key)
+        let (environment, key) = (provided::<Environment>(context)?, self.key());
+        if let Some(HashTable::OfJoin(kept)) = environment.hash_tables().get(&key)
             && is_alike(&kept.join, &self.join)
             && kept.runs.load(Ordering::Relaxed) < MAX_RUNS
         {
@@ -88,14 +88,15 @@ impl KeptJoin {
         }
         let rows = collect(inputs[0].execute(0, context.clone())?).await?;
         let bytes: usize = rows.iter().map(|batch| batch.get_array_memory_size()).sum();
-        if bytes as u64 > node.hash_tables().capacity() / MAX_SHARE as u64 {
+        if bytes as u64 > environment.hash_tables().capacity() / MAX_SHARE as u64 {
             return Ok(BuiltJoin::new(with_like_inputs(&self.join, inputs.to_vec())?, 0));
         }
         // The table outlives the query, so it is not reserved from the memory for queries.
         let memory = Arc::new(UnboundedMemoryPool::default());
         let runtime = RuntimeEnvBuilder::from_runtime_env(&context.runtime_env());
         let runtime = runtime.with_memory_pool(memory.clone()).build_arc()?;
-        let apart = TaskContext::default().with_session_config(node.config()).with_runtime(runtime);
+        let apart =
+            TaskContext::default().with_session_config(environment.config()).with_runtime(runtime);
         let given = |(side, rows): (&Plan, Vec<RecordBatch>)| {
             Given::once(futures::stream::iter(rows).map(Ok).boxed()).in_place_of(side, Vec::new())
         };
@@ -107,7 +108,7 @@ impl KeptJoin {
         let join = as_join(&join).builder().with_new_children(blanks.collect())?.build_exec()?;
         let bytes = memory.reserved() + MAX_RUNS * METRICS_BYTES_PER_RUN;
         let kept = BuiltJoin::new(join, bytes);
-        node.hash_tables().insert(key, HashTable::OfJoin(kept.clone()));
+        environment.hash_tables().insert(key, HashTable::OfJoin(kept.clone()));
         Ok(kept)
     }
 

@@ -24,7 +24,7 @@ use understudy_rows::{ColumnType, Condition, Test, Value};
 use super::deduplicate::is_deduplication;
 use super::spilled_join::divisible_join;
 use crate::batches::Batches;
-use crate::node::provided;
+use crate::environment::provided;
 use crate::operators::bounds::checked::Checked;
 use crate::operators::{
     Expression, Operation, Plan, RunningTask, Scan, nodes_of, with_like_inputs,

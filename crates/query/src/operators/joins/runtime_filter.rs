@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use understudy_host::miniature::{Shortcut, scaled};
 
 use crate::batches::Batches;
-use crate::node::provided;
+use crate::environment::provided;
 use crate::operators::{KeySet, Operation, Plan, RunningTask, relabel};
 use crate::transport::FragmentId;
 

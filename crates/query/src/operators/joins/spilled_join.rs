@@ -26,7 +26,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::loop_join::LoopJoin;
 use crate::batches::Batches;
-use crate::node::{Node, provided};
+use crate::environment::{Environment, provided};
 use crate::operators::{Expression, Operation, Plan, with_inputs};
 
 /// How many files each round of partitioning makes. A row goes to the remainder of its hash, so the
@@ -103,7 +103,7 @@ impl Operation for SpilledJoin {
         _: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let max_bytes = provided::<Node>(&context)?.settings.memory_bytes / PIECE_SHARE;
+        let max_bytes = provided::<Environment>(&context)?.memory_bytes() / PIECE_SHARE;
         let (left, right) = (inputs[0].clone(), inputs[1].clone());
         let joined = async move {
             let join =

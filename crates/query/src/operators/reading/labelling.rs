@@ -27,8 +27,8 @@ use super::rows::{Rows, Values};
 use super::source::Source;
 use super::steps::{Change, scan_of_blocks};
 use crate::batches::Batches;
+use crate::environment::{Environment, HashTable, provided};
 use crate::label_index::{LabelIndex, NO_LABEL};
-use crate::node::{HashTable, Node, provided};
 use crate::operators::bounds::repetition::widest_value;
 use crate::operators::{
     CollectKeys, Expression, GatewayBroadcast, Operation, Plan, Sink, Spilling, with_like_inputs,
@@ -126,15 +126,15 @@ impl Labelling {
         let broadcast = GatewayBroadcast::of(&self.table).expect("the table is a broadcast");
         let rows = concat_batches(&self.table.schema(), &broadcast.batches(context)?)?;
         let columns = Vec::from_iter(self.added.iter().map(|&it| rows.column(it).clone()));
-        let (node, mut how) = (provided::<Node>(context)?, Xxh3::new());
+        let (environment, mut how) = (provided::<Environment>(context)?, Xxh3::new());
         (Self::NAME, self.keys[0], &self.added).hash(&mut how);
         let name = (broadcast.name(), how.digest128());
-        let index = match node.hash_tables().get(&name) {
+        let index = match environment.hash_tables().get(&name) {
             Some(HashTable::Labels(index)) => index,
             // It outlives the query.
             _ => uncounted(|| {
                 let index = Arc::new(LabelIndex::new(rows.column(self.keys[0]), &columns)?);
-                node.hash_tables().insert(name, HashTable::Labels(index.clone()));
+                environment.hash_tables().insert(name, HashTable::Labels(index.clone()));
                 Result::<_>::Ok(index)
             })?,
         };

@@ -29,8 +29,8 @@ use super::best::Best;
 use super::queue::Shared;
 use super::steps::OnBlocks;
 use crate::batches::Batches;
+use crate::environment::provided;
 use crate::failure::Failure;
-use crate::node::provided;
 use crate::operators::{
     Indexing, Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling,
     with_like_inputs,

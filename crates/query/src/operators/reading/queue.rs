@@ -15,7 +15,7 @@ use understudy_storage::PartView;
 
 use super::best::Leaders;
 use super::scan::Parts;
-use crate::node::{Node, provided};
+use crate::environment::{Environment, provided};
 use crate::operators::{Operation, Plan, Scan};
 
 #[derive(Default)]
@@ -38,7 +38,7 @@ impl Shared {
 
     pub fn provide(self: &Arc<Self>, context: &TaskContext) -> Result<Arc<TaskContext>> {
         let config = context.session_config().clone().with_extension(self.clone());
-        Ok(provided::<Node>(context)?.context(config))
+        Ok(provided::<Environment>(context)?.context(config))
     }
 
     /// The one that the context has for this scan, or else a new one.

@@ -19,7 +19,7 @@ use super::ranking::Ranking;
 use super::rows::{Rows, Stored, read};
 use super::steps::{Change, Step, scan_of_blocks, steps_up_to};
 use crate::batches::Batches;
-use crate::node::provided;
+use crate::environment::provided;
 use crate::operators::aggregates::part_cache::Entry;
 use crate::operators::aggregates::view_bundles::bundled;
 use crate::operators::aggregates::view_groups::Grouped;

@@ -29,8 +29,8 @@ use understudy_placement::NodeId;
 use understudy_values::SqlState;
 
 use crate::batches::Batches;
+use crate::environment::{Environment, provided};
 use crate::failure::Failure;
-use crate::node::{Node, provided};
 use crate::operators::{Operation, Plan};
 
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
@@ -66,7 +66,7 @@ impl Operation for ToFiles {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let node = provided::<Node>(&context)?;
+        let node = provided::<Environment>(&context)?.node.clone();
         let batches = inputs[0].execute(0, context.clone())?;
         let writing = async move {
             // With less memory a file has smaller row groups.

@@ -21,8 +21,8 @@ use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 
 use super::bad_row::Computation;
 use crate::batches::{Batches, in_safe_batches};
+use crate::environment::{Environment, provided};
 use crate::failure::Failure;
-use crate::node::{Node, provided};
 use crate::operators::joins::ranged_join::with_ranged_joins;
 use crate::operators::joins::spilled_join::with_spilled_joins;
 use crate::operators::{Operation, Plan, Restarts, RunningTask};
@@ -105,7 +105,7 @@ impl Operation for Sink {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let node = provided::<Node>(&context)?;
+        let node = provided::<Environment>(&context)?.node.clone();
         let in_pieces = if self.spills_joins { with_spilled_joins } else { with_ranged_joins };
         let (computation, input) = Computation::split(in_pieces(inputs[0].clone())?);
         let key = self.naming_columns();

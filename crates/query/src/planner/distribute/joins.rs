@@ -145,7 +145,8 @@ impl Distributor<'_> {
         }
         let batches = executor.fetch(&reset_plan_states(plan.clone())?).await?;
         let readers = self.close(sides[large].clone());
-        let (location, rows) = Location::deposit(&context.node, batches, &readers).await?;
+        let (location, rows) =
+            Location::deposit(&context.environment.node, batches, &readers).await?;
         context.notes.lock().deposits.push(location.clone());
         context.note_materialization(plan.clone());
         let number = estimator.note_materialized(plan, context.executes.then_some(rows));

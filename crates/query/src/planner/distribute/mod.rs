@@ -302,7 +302,7 @@ impl Distributor<'_> {
     /// Whether workers know every function that the node calls. Those of a session are known only
     /// at its gateway.
     fn runs_on_workers(&self, node: &Plan) -> bool {
-        let known = self.context.node.state().scalar_functions();
+        let known = self.context.environment.state().scalar_functions();
         let is_unknown = |expression: &Expression| {
             let call = expression.downcast_ref::<ScalarFunctionExpr>();
             Ok(call.is_some_and(|call| {

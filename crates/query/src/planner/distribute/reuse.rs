@@ -100,7 +100,7 @@ impl ReusablePlan {
         let keep = |mut fetch: Fetch| {
             let source = copy(&fetch.source.plan, &without_rows)?;
             let parameters = positions_in(&source);
-            fetch.source.plan = if !context.tuning.allows_direct_dispatch() {
+            fetch.source.plan = if context.tuning.always_staged {
                 source
             } else if !fetch.source.is_on_workers() {
                 compiled(&source, bound.values())?
@@ -119,9 +119,9 @@ impl ReusablePlan {
 
     /// A reusable plan in the form in which it is kept.
     pub fn compiled(plan: &Plan, bound: &BoundPlan, context: &PlanContext) -> Result<Plan> {
-        match context.tuning.allows_direct_dispatch() {
-            true => compiled(plan, bound.values()),
-            false => Ok(plan.clone()),
+        match context.tuning.always_staged {
+            true => Ok(plan.clone()),
+            false => compiled(plan, bound.values()),
         }
     }
 

@@ -37,7 +37,7 @@ use understudy_values::{checkpoint, held_bytes};
 
 use super::spilled_join::divisible_join;
 use crate::batches::{Batches, gathered, unshared};
-use crate::node::{Node, provided};
+use crate::environment::{Environment, provided};
 use crate::operators::bounds::sort_memory::cut;
 use crate::operators::{Expression, Operation, Plan};
 use crate::pools::yielding;
@@ -229,7 +229,7 @@ impl Operation for LoopJoin {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let batch_rows = context.session_config().batch_size();
-        let max_bytes = provided::<Node>(&context)?.settings.memory_bytes / BLOCK_SHARE;
+        let max_bytes = provided::<Environment>(&context)?.memory_bytes() / BLOCK_SHARE;
         let join = self.clone();
         let within_block = move |rows: RecordBatch| {
             let blocks = join.element_bytes(&rows).div_ceil(max_bytes).max(1);
