@@ -21,7 +21,7 @@ name. Integers and decimals travel in the fewest bytes that hold their batch's v
 **`datafusion-distributed` had to go.** Its boundaries carry record batches, so nothing could pass
 through them undecoded, and it hands the gateway a plan for each task. We already supplied its
 planner, its transport and its registry of tasks, and added a column of tokens to defeat its hash.
-What replaces the rest is [`exchange`](../crates/query/src/exchange/mod.rs). A task of a stage is
+What replaces the rest is [`exchange`](../crates/dispatch/src/exchange/mod.rs). A task of a stage is
 now one future, which is demoted between pools as any other is.
 
 **Flow control** keeps the rule of DataFusion's repartitioning: a producer may stop only if none of

@@ -13,8 +13,8 @@ of the processor, and not only a queue. There were three causes.
 | change | why |
 | --- | --- |
 | [Excerpts and covering copies](../crates/storage/src/read/excerpt.rs) | A product has a few rows in every block, so an index of positions still visits them all. |
-| [Entries shared between ranges](../crates/query/src/operators/aggregates/ranges.rs) | Every range takes all of today. |
-| [Stretches](../crates/query/src/operators/aggregates/stretches.rs) | A plan was run, and an entry kept, for each of hundreds of segments. Aggregates of over 10,000 groups were not cached. |
+| [Entries shared between ranges](../crates/operators/src/physical/aggregates/ranges.rs) | Every range takes all of today. |
+| [Stretches](../crates/operators/src/physical/aggregates/stretches.rs) | A plan was run, and an entry kept, for each of hundreds of segments. Aggregates of over 10,000 groups were not cached. |
 | Estimates from the zone maps of constant segments | Reports were admitted as short queries. |
 | [Feedback by shape](../crates/query/src/gateway/feedback.rs) | With true sizes, any dashboard with a new value would be admitted as a report. |
 | A line for each shape of short query | One slow shape took every short slot. |

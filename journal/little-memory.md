@@ -6,7 +6,7 @@ otherwise.
 
 | symptom | cause | change |
 | --- | --- | --- |
-| 743 requests got `58030` | a spilled join kept 64 files open for each side, in each of dozens of tasks, until descriptors ran out | a [spill](../crates/query/src/spill/mod.rs) is open only during a read or a write |
+| 743 requests got `58030` | a spilled join kept 64 files open for each side, in each of dozens of tasks, until descriptors ran out | a [spill](../crates/dispatch/src/spill/mod.rs) is open only during a read or a write |
 | 279 got `53200` | a modest query was refused because others had filled the pool | it queues and runs again: first with its joins on disk, then with exclusive use of the memory pool |
 | 583 MiB under overload | hundreds of scans ran at once, each holding decoded blocks that no pool counts | below 1 GiB, any query of more than one slice [needs an admission slot](../crates/query/src/gateway/admission.rs) |
 | a batch timed out after a minute | it queued for one of those slots behind reports, with its locks held | holders of locks have slots of their own; not yet run again at `box` |

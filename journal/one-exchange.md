@@ -84,9 +84,9 @@ beneath the library, in the channel that we already supplied. It costs two more 
 so a query uses it only after losing two attempts.
 
 The trap is a task that gives other rows the second time, after some readers have used the first.
-[A check of the plan](../crates/query/src/planner/repeatability.rs) leaves such statements to start
-again as before. An insert into a table without a key would be one, since its rows are placed by
-random ids. So its tasks draw ids until they find ones in their own slices, and shuffle nothing.
+[A check of the plan](../crates/planner/src/planning/repeatability.rs) leaves such statements to
+start again as before. An insert into a table without a key would be one, since its rows are placed
+by random ids. So its tasks draw ids until they find ones in their own slices, and shuffle nothing.
 
 [The tests](../crates/query/src/tests/long_queries.rs) measure time in work. They count the rows
 that a healthy run passes between stages, and then let a fifth of that pass between one death and

@@ -85,8 +85,8 @@ keep different promises, and three stay as they were.
 | | what it promises | why the fair queue would not do |
 | --- | --- | --- |
 | `budget/src/thread_shares.rs` | Any user gets a thread within a second, however many others plan for minutes. | Behind two such users, a third would wait for a slot to expire, which takes ever longer. |
-| `query/src/pools/turns.rs` | Equal turns, at no cost while a pool has one user. | It would still need its list of a pool's users, which is most of the file. |
-| `query/src/memory.rs` | An answer at once. | An operator cannot wait. Its rule is that of the queue: the largest other user is not counted. |
+| `dispatch/src/pools/turns.rs` | Equal turns, at no cost while a pool has one user. | It would still need its list of a pool's users, which is most of the file. |
+| `dispatch/src/memory.rs` | An answer at once. | An operator cannot wait. Its rule is that of the queue: the largest other user is not counted. |
 
 The queue moved to `budget`, where it serves admission, large messages and now the turns of exports.
 Those had a mutex that knew nothing of users.

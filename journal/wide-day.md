@@ -27,7 +27,7 @@ day cannot be scaled down to six cores by its rates.
 
 | found | changed |
 | --- | --- |
-| Joins and their scans were about half of the first two reports. The products' hash table was too large to keep, so every worker built it for each query. | Such a join is a [lookup in a kept array](../crates/query/src/label_index.rs), on stored blocks. |
+| Joins and their scans were about half of the first two reports. The products' hash table was too large to keep, so every worker built it for each query. | Such a join is a [lookup in a kept array](../crates/operators/src/label_index.rs), on stored blocks. |
 | A sixth of the best sellers' time went on measuring the products' names. | The lookup does not read the broadcast as a stream. |
 | That report was shuffled, since it was estimated at 570,000 groups. | Rejected: [the gateway takes up to 800,000](trials/grouping-at-the-gateway.patch). |
 | A worker that had not answered in 21 ms was probed, which took 9% of the gateway's time in a report. | No probe is sent while answers pour in, or if the worker has answered another call. |

@@ -22,8 +22,8 @@ rows. A plan with exchanges is therefore sent out like
 any other, through the [intermediate aggregators](distributing-plans.md). Rows that a statement
 writes to other slices than it read also travel by the ring.
 
-**Broadcasts are [cached](../crates/query/src/transport/broadcast_cache.rs).** A broadcast table is
-named by its hash and kept by the workers. It is sent down through the aggregators only when a
+**Broadcasts are [cached](../crates/dispatch/src/transport/broadcast_cache.rs).** A broadcast table
+is named by its hash and kept by the workers. It is sent down through the aggregators only when a
 worker lacks it. The aggregators also carry the check that a cached table is unchanged, which saves
 a round trip.
 

@@ -10,6 +10,6 @@ that the rows were sliced from. The writer or the next join kept thousands of th
 
 **Fix.** A column whose buffer is mostly unused is copied as it leaves its operator.
 
-**Test.** `a_few_joined_rows_keep_no_unused_space`, in `crates/query/src/batches.rs`.
+**Test.** `a_few_joined_rows_keep_no_unused_space`, in `crates/dispatch/src/batches.rs`.
 
 **Cost.** One more copy of such small batches. Not measured.

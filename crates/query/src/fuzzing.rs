@@ -1,8 +1,7 @@
 //! This crate's decoders, for the fuzzer.
 
+use understudy_dispatch::{Answer, FromGateway, Request, ToGateway};
 use understudy_host::codec::exercise;
-
-use crate::transport::{Answer, FromGateway, Request, ToGateway};
 
 pub fn messages(bytes: &[u8]) {
     exercise::<Request>(bytes);

@@ -35,11 +35,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use understudy_budget::{Claim, FairQueue, Permit};
+use understudy_dispatch::{MemoryMode, Round};
 use understudy_values::{SqlError, SqlState};
 
 use super::Usage;
 use crate::UserId;
-use crate::memory::{MemoryMode, Round};
 
 /// A commit's every message waits behind the short tasks that share its worker's core.
 const SHORT_TASKS_PER_CORE: f64 = 32.0;
@@ -286,7 +286,7 @@ mod tests {
     use tokio::task::unconstrained;
 
     use super::*;
-    use crate::memory::Setbacks;
+    use understudy_dispatch::Setbacks;
 
     impl Admission {
         /// As a query of the next shape in rotation.

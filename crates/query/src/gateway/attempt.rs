@@ -9,24 +9,21 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use understudy_budget::Budget;
+use understudy_dispatch::{
+    Assignment, Batches, Caller, FragmentId, MemoryMode, Node, PriorityPool, QueryId, RetryState,
+    RowCounts, Savings, StepId, leave_caller, take_processor_time,
+};
+use understudy_operators::{
+    Environment, Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, Steps,
+    effects_within, for_running, measured, nodes_of, with_single_rows,
+};
+use understudy_planner::{Estimator, Executor, PlanContext};
 use understudy_rows::TableId;
 use understudy_transaction::ReadView;
 
 use super::admission::{AdmissionSlot, Demand, Queueing};
 use super::subplans::Frame;
 use super::{Gateway, Reuse, direct, explain, stages};
-use crate::batches::Batches;
-use crate::dispatch::{Assignment, Caller, RetryState};
-use crate::environment::Environment;
-use crate::memory::{MemoryMode, Savings};
-use crate::node::Node;
-use crate::operators::{
-    Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, Steps, effects_within,
-    for_running, measured, nodes_of, with_single_rows,
-};
-use crate::planner::{Estimator, Executor, PlanContext};
-use crate::pools::{PriorityPool, leave_caller, take_processor_time};
-use crate::transport::{FragmentId, QueryId, RowCounts, StepId};
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
 pub(super) const STEADY_WORK: f64 = 30_000.0;
@@ -303,9 +300,12 @@ impl Attempt {
     }
 }
 
-impl Executor for Arc<Attempt> {
+/// Runs for the planner the parts of a plan whose rows it needs.
+pub(super) struct Fetcher<'a>(pub &'a Arc<Attempt>);
+
+impl Executor for Fetcher<'_> {
     fn fetch<'a>(&'a self, plan: &'a Plan) -> BoxFuture<'a, Result<Batches>> {
-        Box::pin(self.execute(plan))
+        Box::pin(self.0.execute(plan))
     }
 }
 

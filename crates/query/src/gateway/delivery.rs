@@ -32,15 +32,13 @@ use futures::channel::mpsc::Sender;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use understudy_budget::{Budget, is_nearly_full};
+use understudy_dispatch::{Batches, Failure, Spool};
 use understudy_functions::for_each_encoded_row;
 use understudy_host::miniature::scaled;
+use understudy_planner::BoundPlan;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Attempt, Gateway};
-use crate::batches::Batches;
-use crate::failure::Failure;
-use crate::planner::BoundPlan;
-use crate::spool::Spool;
 
 const ROWS_HELD_FIRST: usize = 4096;
 const MAX_SENT_HASHES: usize = 16 << 20;

@@ -13,7 +13,11 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use futures::TryStreamExt;
+use understudy_dispatch::{MemoryMode, PriorityPool, Read, Scanned, Scatter};
 use understudy_host::codec;
+use understudy_operators::{
+    Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, Scan, is_light, nodes_of,
+};
 
 use super::Attempt;
 use super::admission::{AdmissionSlot, Demand};
@@ -21,13 +25,6 @@ use super::attempt::STEADY_WORK;
 use super::groups::in_groups;
 use super::pushback::{MAX_SCAN_BYTES, suits_gateway};
 use super::small_tables::are_at_hand;
-use crate::dispatch::Scatter;
-use crate::memory::MemoryMode;
-use crate::operators::{
-    Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, Scan, is_light, nodes_of,
-};
-use crate::pools::PriorityPool;
-use crate::transport::{Read, Scanned};
 
 /// Light operators over no more rows than this are no work to speak of.
 const LOOKUP_ROWS: f64 = 1024.0;

@@ -13,19 +13,17 @@ use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use understudy_dispatch::{Assignment, Batches, Job, PAGE_BYTES, Scatter, TaskRequest};
 use understudy_host::miniature::scaled;
+use understudy_operators::{
+    Fragment, GatewayBroadcast, Gather, IntermediateGather, Kept, Operation, Sink, is_light,
+    nodes_of, pack, pack_merging,
+};
+use understudy_planner::merge_again;
 
 use super::groups::in_groups;
 use super::pushback::Pushback;
 use super::{Attempt, redo, small_tables};
-use crate::batches::Batches;
-use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
-use crate::operators::{
-    Fragment, GatewayBroadcast, Gather, IntermediateGather, Kept, Operation, Sink, is_light,
-    nodes_of, pack, pack_merging,
-};
-use crate::planner::merge_again;
-use crate::transport::PAGE_BYTES;
 
 /// About how much of a large result waits at the gateway, in a page from each task.
 const BYTES_IN_FLIGHT: usize = 8 << 20;

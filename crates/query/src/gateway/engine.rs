@@ -16,7 +16,13 @@ use tokio::sync::Notify;
 use understudy_budget::plan::queries::{PLANS, SMALL_TABLES};
 use understudy_budget::{Budget, StopOnDrop};
 use understudy_council::Client;
+use understudy_dispatch::{
+    Failure, FromGateway, InPlace, KeptOnDisk, MemoryMode, Node, PriorityPool, QueryId, RetryState,
+    RowCounts, Settings, ToGateway, WhichEnded,
+};
 use understudy_host::{Host, Service};
+use understudy_operators::{Environment, Output, Restarts, Sink};
+use understudy_planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuning};
 use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
 use understudy_values::SqlError;
@@ -25,16 +31,6 @@ use super::large_messages::{LargeMessages, MessageTurn};
 use super::stages::SpoolingRuns;
 use super::{Admission, CardinalityFeedback, Explanation, Query, Queueing, Sizes};
 use crate::UserId;
-use crate::dispatch::RetryState;
-use crate::environment::Environment;
-use crate::failure::Failure;
-use crate::memory::MemoryMode;
-use crate::node::{Node, Settings};
-use crate::operators::{Output, Restarts, Sink};
-use crate::planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuning};
-use crate::pools::{InPlace, PriorityPool};
-use crate::spill::KeptOnDisk;
-use crate::transport::{FromGateway, QueryId, RowCounts, ToGateway, WhichEnded};
 
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
@@ -349,7 +345,7 @@ impl Engine {
     pub(crate) fn kept_label_indexes(&self) -> usize {
         let tables = self.gateway.environment.hash_tables().iter();
         tables
-            .filter(|(_, table)| matches!(table, crate::environment::HashTable::Labels(_)))
+            .filter(|(_, table)| matches!(table, understudy_operators::HashTable::Labels(_)))
             .count()
     }
 

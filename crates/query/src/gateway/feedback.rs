@@ -13,10 +13,9 @@
 use std::hash::{Hash, Hasher};
 
 use quick_cache::sync::Cache;
+use understudy_dispatch::Counts;
+use understudy_operators::{Fragment, GatewayBroadcast, Operation, PerPart, Plan, Scan, nodes_of};
 use xxhash_rust::xxh3::Xxh3;
-
-use crate::operators::{Fragment, GatewayBroadcast, Operation, PerPart, Plan, Scan, nodes_of};
-use crate::transport::Counts;
 
 const PLANS_REMEMBERED: usize = 4096;
 /// The weight of the latest run in a moving average.

@@ -5,17 +5,16 @@
 //! combines what they return. If an aggregator fails, the gateway asks that group itself.
 
 use datafusion::common::Result;
+use understudy_dispatch::{Assignment, Copies, TaskRequest, WORKERS_PER_MACHINE, Work};
 use understudy_placement::NodeId;
 
 use super::Attempt;
-use crate::dispatch::{Assignment, TaskRequest, Work};
-use crate::transport::{Copies, WORKERS_PER_MACHINE};
 
 /// Among more machines than this, a group has several.
 const MAX_GROUPS: usize = 64;
 
-/// The size of the [groups](crate::transport::Machines) through which the gateway reaches so many
-/// workers, unless it asks each of them itself.
+/// The size of the [groups](understudy_dispatch::Machines) through which the gateway reaches so
+/// many workers, unless it asks each of them itself.
 pub(super) fn group_size(attempt: &Attempt, workers: usize) -> Option<usize> {
     let most = attempt.context.tuning.max_direct_tasks;
     // Where groups keep most messages off the network, they pay much sooner.

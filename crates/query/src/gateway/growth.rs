@@ -1,8 +1,8 @@
 //! Late admission, for a query that was taken for short and proves to need much memory here.
 //!
 //! It takes a slot while it is still small, and keeps that until it next gives rows. A query that
-//! must [run alone](crate::memory::MemoryMode::Exclusive) can so wait for it, and hold back the
-//! next of its kind.
+//! must [run alone](understudy_dispatch::MemoryMode::Exclusive) can so wait for it, and hold back
+//! the next of its kind.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -10,9 +10,9 @@ use std::task::Poll;
 use futures::future::poll_fn;
 use futures::{StreamExt, stream};
 use understudy_budget::{Budget, limit_bytes};
+use understudy_dispatch::Batches;
 
 use super::Attempt;
-use crate::batches::Batches;
 
 /// A query has grown once it holds this fraction of the gateway's memory.
 const GROWN_SHARE: usize = 64;

@@ -4,7 +4,7 @@
 //! again elsewhere, without waiting for the council to evict a worker. That happens at two levels.
 //!
 //! - A task that talks only to the gateway, and none of whose rows has been used, is retried or
-//!   hedged by itself. See `dispatch`.
+//!   hedged by itself. See [`understudy_dispatch::Scatter`].
 //! - Otherwise `query` starts a new `attempt`, which avoids the failed worker. It does the same
 //!   when memory runs out.
 //!

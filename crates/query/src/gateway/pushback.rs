@@ -24,21 +24,20 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::TryStreamExt;
+use understudy_dispatch::{
+    Assignment, Batches, Count, PriorityPool, Read, Scanned, ScannedRows, Scatter,
+};
 use understudy_host::codec;
 use understudy_host::miniature::Shortcut;
+use understudy_operators::compiled::Compiled;
+use understudy_operators::{
+    Concat, Fragment, GatewayBroadcast, Kept, Operation, PerPart, Plan, Scan, is_light, nodes_of,
+    over_rows,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Attempt;
 use super::groups::in_groups;
-use crate::batches::Batches;
-use crate::dispatch::{Assignment, Scatter};
-use crate::operators::compiled::Compiled;
-use crate::operators::{
-    Concat, Fragment, GatewayBroadcast, Kept, Operation, PerPart, Plan, Scan, is_light, nodes_of,
-    over_rows,
-};
-use crate::pools::PriorityPool;
-use crate::transport::{Count, Read, Scanned, ScannedRows};
 
 /// Among more workers than this each may send fewer rows, so that the gateway gets no more in all.
 const FULL_SHARES: usize = 16;

@@ -12,23 +12,20 @@ use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
 use futures::future::join_all;
 use tokio::time::Instant;
+use understudy_dispatch::{Failure, RetryState, Savings, leave_caller};
+use understudy_operators::{Plan, Sink};
 use understudy_placement::SliceId;
-use understudy_transaction::ReadView;
-use understudy_values::SqlState;
-
-use super::attempt::Running;
-use super::delivery::{Delivery, Progress};
-use super::subplans::Frame;
-use super::{Attempt, Explanation, Gateway, Queueing, Reuse, explain, small_tables};
-use crate::dispatch::RetryState;
-use crate::failure::Failure;
-use crate::memory::Savings;
-use crate::operators::{Plan, Sink};
-use crate::planner::{
+use understudy_planner::{
     BoundPlan, Estimator, Materializations, PlanKey, ReusablePlan, arrange, distribute,
     exchanges_repeat, placing_row_id, with_materializations,
 };
-use crate::pools::leave_caller;
+use understudy_transaction::ReadView;
+use understudy_values::SqlState;
+
+use super::attempt::{Fetcher, Running};
+use super::delivery::{Delivery, Progress};
+use super::subplans::Frame;
+use super::{Attempt, Explanation, Gateway, Queueing, Reuse, explain, small_tables};
 
 /// One statement's plan and snapshot, which stay the same for all of its attempts.
 #[derive(Clone)]
@@ -260,12 +257,12 @@ impl Query {
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
         // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is
         // not worth keeping.
-        let context = &attempt.context;
+        let (context, fetcher) = (&attempt.context, Fetcher(&attempt));
         let may_reuse = sink.is_none() && !context.spills_joins && !self.explains;
         let key = (may_reuse && self.plan.note_run())
             .then(|| PlanKey::of(&self.plan, &estimator, context, self.gateway.tuning_id));
         if let Some(known) = key.as_ref().and_then(|key| self.gateway.plans.get(key))
-            && let Some(plan) = known.instantiate(&self.plan, &estimator, context, &attempt).await?
+            && let Some(plan) = known.instantiate(&self.plan, &estimator, context, &fetcher).await?
         {
             return Ok((attempt, plan));
         }
@@ -274,12 +271,12 @@ impl Query {
         let planning = async {
             let logical = self.plan.logical()?;
             let materializations =
-                Materializations::compute(&logical, &estimator, &attempt.context, &attempt).await?;
-            let logical = crate::planner::with_views(&logical, &estimator, &context.layout)?;
+                Materializations::compute(&logical, &estimator, &attempt.context, &fetcher).await?;
+            let logical = understudy_planner::with_views(&logical, &estimator, &context.layout)?;
             let plan =
                 materializations.physical_plan(&logical, context.environment.state()).await?;
             let plan = arrange(plan, &estimator, &attempt.context.tuning)?;
-            distribute(&plan, sink, &estimator, &attempt.context, &attempt).await
+            distribute(&plan, sink, &estimator, &attempt.context, &fetcher).await
         };
         let plan = Box::pin(planning).await?;
         if let Some(key) = key

@@ -13,14 +13,11 @@ use datafusion::common::DataFusionError;
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use understudy_dispatch::{Assignment, Batches, Caller, Failure, Job, RetryState, Scatter};
+use understudy_operators::{Environment, Fragment, Operation, Plan, Restarts, Sink, pack};
 use understudy_transaction::{BulkGrant, TransactionError};
 
 use super::Attempt;
-use crate::batches::Batches;
-use crate::dispatch::{Assignment, Caller, Job, RetryState, Scatter};
-use crate::environment::Environment;
-use crate::failure::Failure;
-use crate::operators::{Fragment, Operation, Plan, Restarts, Sink, pack};
 
 struct Writing {
     caller: Caller,

@@ -14,14 +14,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
+use understudy_dispatch::{Assignment, Node, Reply, Request, RetryState};
 use understudy_placement::{Hashing, Layout, SliceId};
+use understudy_planner::{TableSize, extrapolate};
 use understudy_rows::{Filter, TableId, TableShape};
 use understudy_transaction::ReadView;
-
-use crate::dispatch::{Assignment, RetryState};
-use crate::node::Node;
-use crate::planner::{TableSize, extrapolate};
-use crate::transport::{Reply, Request};
 
 const REFRESH_AFTER: Duration = Duration::from_secs(2);
 const EXPIRES_AFTER: Duration = Duration::from_secs(20);

@@ -12,7 +12,12 @@ use datafusion::arrow::compute::{concat_batches, filter_record_batch};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::StreamExt;
+use understudy_dispatch::{Batches, Failure};
 use understudy_host::codec;
+use understudy_operators::{
+    Fragment, Gather, Operation, Plan, Scan, is_light, nodes_of, over_rows, relabel,
+};
+use understudy_planner::{BroadcastRows, CacheDependency, TableCache, TableSize, Tuning};
 use understudy_rows::{Filter, TableId};
 use understudy_storage::passing;
 use understudy_values::{SqlState, held_bytes};
@@ -20,12 +25,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::pushback::suits_gateway;
 use super::{Attempt, direct};
-use crate::batches::Batches;
-use crate::failure::Failure;
-use crate::operators::{
-    Fragment, Gather, Operation, Plan, Scan, is_light, nodes_of, over_rows, relabel,
-};
-use crate::planner::{BroadcastRows, CacheDependency, TableCache, TableSize, Tuning};
 
 /// The gateway tests this many rows in less time than it takes to ask one worker for them.
 const MAX_ROWS: f64 = 50e3;

@@ -16,11 +16,11 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::ScalarUDF;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use understudy_dispatch::Batches;
+use understudy_planner::{BoundPlan, DistributedPlans, GenericPlan};
 use understudy_rewrite::{Materialization, Runs, Subplan, optimize_subplan};
 
 use super::{Attempt, Gateway, Query, Reuse};
-use crate::batches::Batches;
-use crate::planner::{BoundPlan, DistributedPlans, GenericPlan};
 
 /// For the distributed plans of one statement's subplans.
 const PLAN_CACHE_BYTES: usize = 4 << 20;

@@ -169,6 +169,6 @@ async fn rows_that_might_go_elsewhere_are_never_computed_twice() {
         ),
     ] {
         let (plan, ..) = system.prepare(sql).await;
-        assert_eq!(crate::planner::exchanges_repeat(&plan, None).unwrap(), repeats, "{sql}");
+        assert_eq!(understudy_planner::exchanges_repeat(&plan, None).unwrap(), repeats, "{sql}");
     }
 }

@@ -3,10 +3,9 @@
 use bytes::Bytes;
 use futures::{FutureExt, stream};
 use prost::encoding::encode_varint;
+use understudy_dispatch::{Bounds, Outlet, OutletWriter};
 
 use super::system::System;
-use crate::exchange::{Outlet, OutletWriter};
-use crate::transport::Bounds;
 
 /// Each parcel fills a page, which is too large for the shelf's memory.
 const PAGE_BYTES: usize = 128 << 10;

@@ -7,15 +7,15 @@ use datafusion::common::Result;
 use datafusion::physical_plan::displayable;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
+use understudy_dispatch::Batches;
+use understudy_operators::{Gather, Operation, Plan, nodes_of};
 use understudy_placement::Layout;
+use understudy_planner::{
+    Estimator, Executor, Join, Materializations, PlanContext, TableSize, arrange, distribute,
+};
 use understudy_rows::ColumnId;
 
 use super::system::System;
-use crate::batches::Batches;
-use crate::operators::{Gather, Operation, Plan, nodes_of};
-use crate::planner::{
-    Estimator, Executor, Join, Materializations, PlanContext, TableSize, arrange, distribute,
-};
 use crate::{Tuning, reads};
 
 const WORKERS: usize = 3200;

@@ -16,15 +16,17 @@ use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::concat_batches;
 use futures::{FutureExt, StreamExt};
 use understudy_budget::{Budget, Stopped};
+use understudy_dispatch::{
+    CachedBroadcast, Count, PriorityPool, QueryId, Reply, RowCounts, ScannedRows, Task,
+    processor_time,
+};
 use understudy_host::miniature::{Shortcut, scaled};
+use understudy_operators::{Operation, Plan, Scan, nodes_of, over_rows};
 use understudy_storage::{Allowance, Few, TableView};
 use understudy_values::held_bytes;
 
 use super::Server;
 use super::read::{BYTES_PER_ROW, MAX_TESTS};
-use crate::operators::{Operation, Plan, Scan, nodes_of, over_rows};
-use crate::pools::{PriorityPool, processor_time};
-use crate::transport::{CachedBroadcast, Count, QueryId, Reply, RowCounts, ScannedRows, Task};
 
 /// These take about a fifth of a millisecond, on a thread that may also carry commits.
 const MAX_ROWS: usize = 6 << 10;

@@ -21,25 +21,17 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use understudy_budget::plan::queries::PARTIAL_AGGREGATES;
+use understudy_dispatch::{
+    Answer, Batches, CachedBroadcast, Caller, Failure, FragmentId, Node, OpenHandle, PAGE_BYTES,
+    PriorityPool, Reply, Request, Settings, Spooled, Task, TaskHandle, TaskRegistry, answer_probe,
+    paginate,
+};
 use understudy_host::Service;
+use understudy_operators::{
+    CollectedKeys, Environment, IntermediateGather, Operation, PartCache, PlanTemplates,
+    RunningTask, for_this_worker, nodes_of,
+};
 use understudy_worker::Worker;
-
-use crate::batches::Batches;
-use crate::dispatch::Caller;
-use crate::environment::Environment;
-use crate::failure::Failure;
-use crate::node::{Node, Settings};
-use crate::operators::{
-    CollectedKeys, IntermediateGather, Operation, PartCache, PlanTemplates, RunningTask,
-    for_this_worker, nodes_of,
-};
-use crate::pools::PriorityPool;
-use crate::spool::Spooled;
-use crate::task_registry::{OpenHandle, TaskRegistry};
-use crate::transport::{
-    Answer, CachedBroadcast, FragmentId, PAGE_BYTES, Reply, Request, Task, TaskHandle,
-    answer_probe, paginate,
-};
 
 /// Fragments are numbered from one, so rows that are counted under this show in no `EXPLAIN`.
 const NO_FRAGMENT: FragmentId = 0;

@@ -6,17 +6,15 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use understudy_dispatch::{
+    Caller, Copies, Failure, PriorityPool, PriorityPools, Read, Scanned, ScannedRows, Scatter,
+};
 use understudy_host::codec;
+use understudy_operators::Scan;
 use understudy_placement::{Epoch, SliceId};
 use understudy_storage::{Allowance, Few, TableView};
 use understudy_values::held_bytes;
 use understudy_worker::Worker;
-
-use crate::dispatch::{Caller, Scatter};
-use crate::failure::Failure;
-use crate::operators::Scan;
-use crate::pools::{PriorityPool, PriorityPools};
-use crate::transport::{Copies, Read, Scanned, ScannedRows};
 
 /// This many comparisons take about a tenth of a millisecond. A scan that needs more is better run
 /// as a task, whose results for each segment can be cached.

@@ -6,14 +6,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
+use understudy_dispatch::{ColumnSample, Failure, Sample};
 use understudy_placement::{Epoch, SliceId};
 use understudy_rows::{ColumnId, Condition, Filter, TableShape, Test, Value, value_at};
 use understudy_storage::PartView;
 use understudy_transaction::ReadView;
 use understudy_worker::Worker;
-
-use crate::failure::Failure;
-use crate::transport::{ColumnSample, Sample};
 
 const PARTS_SAMPLED: usize = 6;
 const MAX_FILLING: usize = 32;

@@ -1,7 +1,7 @@
 //! The tasks of stages, from their installation until they are closed.
 //!
 //! A task starts when one of its lanes is first pulled. It is then one future in a priority pool,
-//! which fills its [outlet](crate::exchange).
+//! which fills its [outlet](understudy_dispatch::Outlet).
 
 use std::collections::{HashMap, HashSet};
 use std::panic::AssertUnwindSafe;
@@ -13,24 +13,20 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use understudy_dispatch::{
+    Answer, CachedBroadcast, Caller, Count, Failure, FromGateway, Inlet, Installation, Lane, Lanes,
+    OpenHandle, Outlet, OutletWriter, Packer, PooledWork, ProbeTurn, Producers, Pull, Replace,
+    Reply, Request, Shuffle, Sources, Stage, StageRun, StageTask, StageWork, Task, TaskHandle,
+    TaskLocation, TaskShare, ToGateway, in_safe_batches, install_each, panicked,
+    take_processor_time, yielding,
+};
 use understudy_host::codec;
+use understudy_operators::{Codec, Operation, Plan, Receive, RenewedGrant, for_this_worker};
 use understudy_placement::WorkerId;
 use understudy_rows::split_batch;
 use understudy_values::held_bytes;
 
 use super::Server;
-use crate::batches::in_safe_batches;
-use crate::dispatch::Caller;
-use crate::exchange::{Inlet, Outlet, OutletWriter, Packer, Producers, install_each};
-use crate::failure::Failure;
-use crate::operators::{Codec, Operation, Plan, Receive, RenewedGrant, for_this_worker};
-use crate::pools::{Work, panicked, take_processor_time, yielding};
-use crate::task_registry::OpenHandle;
-use crate::transport::{
-    Answer, CachedBroadcast, Count, FromGateway, Installation, Lane, Lanes, ProbeTurn, Pull,
-    Replace, Reply, Request, Shuffle, Sources, Stage, StageRun, StageTask, StageWork, Task,
-    TaskHandle, TaskLocation, TaskShare, ToGateway,
-};
 
 /// Larger batches are cut before they are packed, since a page holds whole parcels.
 const MAX_PACKED_BYTES: usize = 1 << 20;
@@ -42,7 +38,7 @@ type Installed = Mutex<HashMap<StageTask, Arc<Slot>>>;
 struct Slot {
     /// This is dropped first, so that the task's files are removed in its pool.
     task: Arc<InstalledTask>,
-    work: OnceLock<Work>,
+    work: OnceLock<PooledWork>,
 }
 
 struct InstalledTask {
@@ -290,7 +286,8 @@ fn rationed(
 ) -> BoxStream<'static, Result<Bytes>> {
     let Some(allowed) = allowed else { return parcels };
     let pay = move |some: Bytes| {
-        let rows = crate::exchange::Parcel::all_in(&some).map(|it| it.unwrap().run.0 as u32).sum();
+        let rows =
+            understudy_dispatch::Parcel::all_in(&some).map(|it| it.unwrap().run.0 as u32).sum();
         let permits = allowed.clone().acquire_many_owned(rows);
         permits.map(|permits| permits.expect("it is never closed").forget()).map(|()| Ok(some))
     };

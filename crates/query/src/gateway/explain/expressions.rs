@@ -9,8 +9,7 @@ use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Liter
 use datafusion::physical_expr::{PhysicalSortExpr, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::fmt_sql;
 use understudy_functions::quick_form;
-
-use crate::operators::Expression;
+use understudy_operators::Expression;
 
 /// Any one expression is cut short here, so that a long list of values does not hide the plan.
 const MAX_BYTES: usize = 300;

@@ -2,7 +2,7 @@
 //! what lies below it.
 //!
 //! A step comes with the planner's estimate of its rows. If the plan was run, it also has the rows
-//! and the time that were [measured](crate::operators::measured), wherever it ran.
+//! and the time that were [measured](understudy_operators::measured), wherever it ran.
 
 mod expressions;
 mod nodes;
@@ -12,15 +12,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use datafusion::physical_plan::coop::CooperativeExec;
-use understudy_placement::WorkerId;
-
-use super::Attempt;
-use crate::operators::{
+use understudy_dispatch::{Counts, StepCount, StepCounts};
+use understudy_operators::{
     Exchange, Fragment, GatewayBroadcast, Gather, Operation, PerPart, Plan, RuntimeFilter, Scan,
     Steps, step_for, steps_of,
 };
-use crate::planner::Estimator;
-use crate::transport::{Counts, StepCount, StepCounts};
+use understudy_placement::WorkerId;
+use understudy_planner::Estimator;
+
+use super::Attempt;
 use nodes::{Described, Names};
 pub use step::{Edge, Explanation, Step, milliseconds};
 

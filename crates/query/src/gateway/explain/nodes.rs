@@ -14,14 +14,14 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{WindowExpr, displayable};
-
-use super::expressions::{list, ordering, text};
-use crate::operators::{
+use understudy_dispatch::{Destination, Skew};
+use understudy_operators::{
     CollectKeys, Exchange, Gather, MaterializedScan, Operation, Plan, RowPartitioning,
     RuntimeFilter, Scan,
 };
-use crate::planner::{Join, origin};
-use crate::transport::{Destination, Skew};
+use understudy_planner::{Join, origin};
+
+use super::expressions::{list, ordering, text};
 
 /// A computed column whose expression is longer than this goes by its alias.
 const MAX_NAME_BYTES: usize = 60;

@@ -14,8 +14,8 @@
 //! The invariants:
 //!
 //! - A reader uses the rows of exactly one run of each task. Different readers may use different
-//!   runs, so exchanges are spooled only if their [rows repeat](crate::planner::exchanges_repeat),
-//!   or have been [made to](super::depositing).
+//!   runs, so exchanges are spooled only if their [rows
+//!   repeat](understudy_planner::exchanges_repeat), or have been [made to](super::depositing).
 //! - A task that writes has one slice to itself, which is undone before the task is replaced. Only
 //!   the gateway reads such a task, so none is replaced once the statement has its count.
 
@@ -25,20 +25,17 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
+use understudy_dispatch::{
+    Answer, Assignment, CachedBroadcast, EncodedStage, Failure, Installation, Lane, Node,
+    ProbeTurn, Producers, Pull, Replace, Request, RetryState, StageRun, StageTask, TaskHandle,
+    TaskLocation, TaskShare, install, install_each,
+};
+use understudy_operators::Sink;
 use understudy_placement::WorkerId;
 use understudy_transaction::TransactionError;
 
-use crate::dispatch::{Assignment, RetryState};
-use crate::exchange::{Producers, install, install_each};
-use crate::failure::Failure;
 use crate::gateway::Attempt;
 use crate::gateway::groups::group_size;
-use crate::node::Node;
-use crate::operators::Sink;
-use crate::transport::{
-    Answer, CachedBroadcast, EncodedStage, Installation, Lane, ProbeTurn, Pull, Replace, Request,
-    StageRun, StageTask, TaskHandle, TaskLocation, TaskShare,
-};
 
 /// A worker that passes plans on holds a copy for each of its group, so larger ones go straight.
 const MAX_PASSED_BYTES: usize = 8 << 20;

@@ -2,7 +2,8 @@
 //!
 //! A fragment whose rows might differ from run to run is first run by itself, with the gateway as
 //! its only reader. That uses the rows of exactly one run of each task, and
-//! [deposits](crate::deposit) them. The exchange then reads the deposit in place of the fragment.
+//! [deposits](understudy_dispatch::Deposit) them. The exchange then reads the deposit in place of
+//! the fragment.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,14 +17,13 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryFutureExt};
-
-use crate::batches::Batches;
-use crate::gateway::Attempt;
-use crate::operators::{
+use understudy_dispatch::{Batches, FragmentId};
+use understudy_operators::{
     Concat, Exchange, Expression, Fragment, GatewayBroadcast, Gather, Location, MaterializedScan,
     Operation, Plan, Scan, nodes_of,
 };
-use crate::transport::FragmentId;
+
+use crate::gateway::Attempt;
 
 pub(super) fn gather(
     attempt: Arc<Attempt>,

@@ -7,24 +7,23 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::projection::ProjectionExec;
+use understudy_dispatch::{
+    Assignment, Bounds, CachedBroadcast, EncodedStage, FragmentId, Lanes, PAGE_BYTES, Shuffle,
+    Sources, Stage, StageWork, Wiring,
+};
 use understudy_host::codec;
+use understudy_operators::{
+    Codec, Exchange, Expression, Fragment, GatewayBroadcast, Gather, Operation, Plan, Receive,
+    RowPartitioning, Sink, check_stage,
+};
 use understudy_placement::{BUCKETS, Bucket};
+use understudy_planner::merge_again;
 use understudy_rows::Filter;
 
 use super::coordinator::RoutedStage;
 use super::relays::Relays;
-use crate::dispatch::Assignment;
 use crate::gateway::Attempt;
 use crate::gateway::groups::group_size;
-use crate::operators::{
-    Codec, Exchange, Expression, Fragment, GatewayBroadcast, Gather, Operation, Plan, Receive,
-    RowPartitioning, Sink, check_stage,
-};
-use crate::planner::merge_again;
-use crate::transport::{
-    Bounds, CachedBroadcast, EncodedStage, FragmentId, Lanes, PAGE_BYTES, Shuffle, Sources, Stage,
-    StageWork, Wiring,
-};
 
 /// About how much waits at one end of an exchange, in a page for each of its lanes.
 const BYTES_IN_FLIGHT: usize = 2 << 20;

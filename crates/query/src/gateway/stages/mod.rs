@@ -1,8 +1,8 @@
 //! A fragment that reads from other workers, and everything below it, as stages.
 //!
 //! `lowering` makes each fragment a stage whose tasks are routed, and each exchange a set of
-//! [lanes](crate::exchange). Where that would take too many, `relays` puts stages in between.
-//! `coordinator` brings the stages to their workers.
+//! [lanes](understudy_dispatch::Lane). Where that would take too many, `relays` puts stages in
+//! between. `coordinator` brings the stages to their workers.
 //!
 //! An exchange is normally *pipelined*: rows flow as they are made, so the loss of any task ends
 //! the attempt. A query that has lost two attempts *spools* its exchanges instead, and a lost task
@@ -19,14 +19,10 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryFutureExt, stream};
+use understudy_dispatch::{Batches, Inlet, PriorityPool, Spool, StageRun, TaskHandle};
+use understudy_operators::{Gather, Operation, Sink};
 
 use super::{Attempt, direct};
-use crate::batches::Batches;
-use crate::exchange::Inlet;
-use crate::operators::{Gather, Operation, Sink};
-use crate::pools::PriorityPool;
-use crate::spool::Spool;
-use crate::transport::{StageRun, TaskHandle};
 use coordinator::Coordinator;
 pub(crate) use coordinator::SpoolingRuns;
 use lowering::Lowering;

@@ -16,9 +16,8 @@
 //! A group is one machine, so that a row crosses the network only once, and two machines have one
 //! connection each way. If even that would leave too few rows for each lane, it is several.
 
-use crate::dispatch::Assignment;
-use crate::planner::Tuning;
-use crate::transport::{Bounds, Machines};
+use understudy_dispatch::{Assignment, Bounds, Machines};
+use understudy_planner::Tuning;
 
 const MAX_RELAYS: usize = 400;
 

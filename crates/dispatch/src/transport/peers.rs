@@ -1,0 +1,287 @@
+//! Calls to workers that end even if the worker has been paused or cut off.
+//!
+//! A page may rightly take minutes, so a call has no deadline. Instead a worker that keeps us
+//! waiting is probed. One probe serves all callers. While it is overdue the worker is *suspect*,
+//! and new tasks go to other copies without waiting for the council to notice anything.
+//!
+//! It is *lost* only once the council has given it up, or it has no heartbeat either. Until then it
+//! may merely be busy, and running its tasks again would make everybody busier.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use understudy_council::Client;
+use understudy_host::{DISK_STALL, Host, LOST_AFTER, Service};
+use understudy_placement::{NodeId, WorkerId};
+use understudy_values::SqlState;
+
+use super::{Answer, Machines, Reply, Request};
+use crate::failure::Failure;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Keeps a node that waits for thousands of calls from spending itself on probes.
+const PROBE_INTERVAL_PER_CALL: Duration = Duration::from_micros(200);
+/// In an exchange every worker waits for another, and their probes together must stay few.
+const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(400);
+/// Those whose turns come first may have had their answers already.
+const MAX_WAIT_FOR_TURN: Duration = Duration::from_millis(1400);
+const SUSPECT_AFTER: Duration = Duration::from_millis(10);
+const JUDGED_EVERY: Duration = Duration::from_millis(300);
+/// Among thousands of workers one is always late, and losing it may cost the work of all.
+const TIMEOUT_PER_WORKER: Duration = Duration::from_millis(4);
+const MAX_TIMEOUT: Duration = Duration::from_secs(7);
+
+/// By now the council has taken a dead worker off the map, so nothing is routed to it anyway.
+const PROBE_LIMIT: Duration = Duration::from_secs(10);
+
+/// A worker may move to another machine. Groups that are out of date cost only time.
+const MACHINES_KEPT_FOR: Duration = Duration::from_secs(10);
+
+/// A plan may take this fraction of a worker's memory. The worker holds it several times over, and
+/// cannot refuse a message before it has read it.
+const PLAN_SHARE: usize = 8;
+/// It may always take this much, since the planner may put broadcasts of megabytes in it.
+const ALWAYS_ALLOWED_PLAN_BYTES: usize = 32 << 20;
+
+pub struct Peers {
+    host: Host,
+    council: Client,
+    /// Has a holder for each call that has kept us waiting.
+    waiting: Arc<()>,
+    probes: Mutex<HashMap<WorkerId, Probe>>,
+    max_plan_bytes: AtomicUsize,
+    /// When each worker last answered a probe.
+    answered_at: Mutex<HashMap<WorkerId, Instant>>,
+    /// When each last answered any other call. One whose disk has stalled may still do that.
+    replied_at: Mutex<HashMap<WorkerId, Instant>>,
+    /// With when that was worked out.
+    machines: Mutex<Option<(Arc<Machines>, Instant)>>,
+}
+
+/// A caller's place among several on other nodes that wait for the same worker, if it is enough
+/// that one of them loses it. They take turns to probe it.
+#[derive(Clone, Copy)]
+pub struct ProbeTurn {
+    pub own: usize,
+    pub among: usize,
+}
+
+impl ProbeTurn {
+    pub const ALONE: ProbeTurn = ProbeTurn { own: 0, among: 1 };
+}
+
+struct Probe {
+    sent: Instant,
+    suspect_from: Instant,
+    /// Whether the worker is lost. Closed when the probe ends.
+    is_lost: watch::Receiver<bool>,
+}
+
+impl Peers {
+    pub fn new(host: Host, council: Client) -> Arc<Peers> {
+        Arc::new(Peers {
+            host,
+            council,
+            waiting: Arc::default(),
+            probes: Mutex::default(),
+            max_plan_bytes: usize::MAX.into(),
+            answered_at: Mutex::default(),
+            replied_at: Mutex::default(),
+            machines: Mutex::default(),
+        })
+    }
+
+    pub fn machines(&self) -> Arc<Machines> {
+        let known = self.machines.lock().clone();
+        if let Some((machines, _)) = known.filter(|(_, at)| at.elapsed() < MACHINES_KEPT_FOR) {
+            return machines;
+        }
+        // It outlives the statement that asks, which must not be charged for it.
+        understudy_budget::uncounted(|| {
+            let machine_of = |worker: WorkerId| self.host.network.machine_of(worker.into());
+            let all = Vec::from_iter(self.council.map().layout.workers().map(machine_of));
+            let machines = Arc::new(Machines::new(&all));
+            *self.machines.lock() = Some((machines.clone(), Instant::now()));
+            machines
+        })
+    }
+
+    /// Gives the workers that share this one's machine. Those that are silent too will soon be
+    /// suspect, although no task has waited for them.
+    pub fn probe_machine_of(self: &Arc<Self>, worker: WorkerId) -> Vec<WorkerId> {
+        let workers = self.machines().beside(worker);
+        workers.inspect(|&worker| drop(self.probe(worker, SUSPECT_AFTER))).collect()
+    }
+
+    /// Refuses from now on the plans that are too large for workers with this much memory.
+    pub fn limit_plans(&self, worker_bytes: usize) {
+        let limit = (worker_bytes / PLAN_SHARE).max(ALWAYS_ALLOWED_PLAN_BYTES);
+        self.max_plan_bytes.store(limit, Ordering::Relaxed);
+    }
+
+    /// Sends the request before returning.
+    pub fn call(
+        self: &Arc<Self>,
+        worker: WorkerId,
+        request: &Request,
+    ) -> BoxFuture<'static, Answer> {
+        self.call_in_turn(worker, request, ProbeTurn::ALONE)
+    }
+
+    pub fn call_in_turn(
+        self: &Arc<Self>,
+        worker: WorkerId,
+        request: &Request,
+        turn: ProbeTurn,
+    ) -> BoxFuture<'static, Answer> {
+        let (bytes, limit) = (request.plan_bytes(), self.max_plan_bytes.load(Ordering::Relaxed));
+        if bytes > limit {
+            let message = format!(
+                "the statement's values are too big for a worker: size {bytes}, maximum size \
+                 {limit}; raise worker_memory"
+            );
+            let refusal = Failure::Sql(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
+            return Box::pin(std::future::ready(Err(refusal)));
+        }
+        let answer = self.host.call::<_, Answer>(worker.into(), Service::Query, request);
+        let peers = self.clone();
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                answer = answer => if let Ok(answer) = answer {
+                    peers.replied_at.lock().insert(worker, Instant::now());
+                    return answer;
+                },
+                () = peers.until_lost(worker, turn) => {}
+            }
+            drop(peers.probe(worker, Duration::ZERO));
+            Err(Failure::Lost(worker))
+        })
+    }
+
+    async fn until_lost(self: &Arc<Self>, worker: WorkerId, ProbeTurn { own, among }: ProbeTurn) {
+        let workers = self.council.map().layout.worker_count() as u32;
+        let alone = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_WORKER * workers);
+        let interval = (alone * among as u32).min(alone + MAX_WAIT_FOR_TURN);
+        sleep(alone + (interval - alone) * own as u32 / among as u32).await;
+        let waiting = self.waiting.clone();
+        while self.has_answered_within(worker, alone)
+            || self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err()
+        {
+            sleep(interval.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;
+        }
+    }
+
+    /// For a worker that is leaving a probe unanswered.
+    async fn until_given_up(&self, worker: WorkerId) {
+        let workers = self.council.map().layout.worker_count() as u32;
+        let max_wait = (TIMEOUT_PER_WORKER * workers).clamp(LOST_AFTER, MAX_TIMEOUT);
+        loop {
+            sleep(JUDGED_EVERY.max(max_wait / 8)).await;
+            if self.host.silence_of(worker.into()) >= max_wait || self.is_evicted(worker).await {
+                return;
+            }
+        }
+    }
+
+    async fn is_evicted(&self, worker: WorkerId) -> bool {
+        // Only a gateway is told of every change to the map.
+        if matches!(self.host.node, NodeId::Worker(_)) {
+            let slices =
+                self.council.map().layout.slices_on(worker).map(|slice| slice.id).collect();
+            _ = timeout(PROBE_INTERVAL, self.council.refresh_slices(slices)).await;
+        }
+        let map = self.council.map();
+        map.layout
+            .slices_on(worker)
+            .any(|slice| map.roles(slice.id).copies().all(|copy| copy.worker != worker))
+    }
+
+    /// Sends a request whose loss does no harm.
+    pub fn tell(&self, worker: WorkerId, request: &Request) {
+        drop(self.host.call::<_, Answer>(worker.into(), Service::Query, request));
+    }
+
+    pub fn is_suspect(&self, worker: WorkerId) -> bool {
+        self.probes.lock().get(&worker).is_some_and(|probe| probe.suspect_from <= Instant::now())
+    }
+
+    /// Whether it has shown since `moment` that it runs, so that a probe would tell no more.
+    pub fn has_replied_since(&self, worker: WorkerId, moment: Instant) -> bool {
+        let has_replied = self.replied_at.lock().get(&worker).is_some_and(|&at| at > moment);
+        has_replied && !self.is_suspect(worker)
+    }
+
+    /// Whether it answers a probe within `limit` of when that was sent, or has done so as lately.
+    pub async fn answers_within(self: &Arc<Self>, worker: WorkerId, limit: Duration) -> bool {
+        if self.has_answered_within(worker, limit) {
+            return true;
+        }
+        let sent = self.probes.lock().get(&worker).map_or_else(Instant::now, |probe| probe.sent);
+        timeout_at(sent + limit, self.probe(worker, SUSPECT_AFTER).wait_for(|_| false))
+            .await
+            .is_ok()
+    }
+
+    fn has_answered_within(&self, worker: WorkerId, period: Duration) -> bool {
+        let is_recent =
+            self.answered_at.lock().get(&worker).is_some_and(|at| at.elapsed() < period);
+        is_recent && !self.is_suspect(worker)
+    }
+
+    fn probe(self: &Arc<Self>, worker: WorkerId, grace: Duration) -> watch::Receiver<bool> {
+        let now = Instant::now();
+        let (verdict, is_lost) = match self.probes.lock().entry(worker) {
+            Entry::Occupied(probe) => {
+                let probe = probe.into_mut();
+                probe.suspect_from = probe.suspect_from.min(now + grace);
+                return probe.is_lost.clone();
+            }
+            Entry::Vacant(place) => {
+                let (verdict, is_lost) = watch::channel(false);
+                let probe = Probe { sent: now, suspect_from: now + grace, is_lost };
+                (verdict, place.insert(probe).is_lost.clone())
+            }
+        };
+        // Not under the lock: the woken thread preempts this one, and would then wait for it.
+        let peers = self.clone();
+        self.host.spawn(async move {
+            let ping =
+                || peers.host.call::<_, Answer>(worker.into(), Service::Query, &Request::Ping);
+            let answered = async {
+                while ping().await.is_err() {
+                    sleep(PROBE_INTERVAL).await;
+                }
+                peers.answered_at.lock().insert(worker, Instant::now());
+            };
+            let judged = async {
+                peers.until_given_up(worker).await;
+                verdict.send_replace(true);
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                _ = timeout(PROBE_LIMIT, answered) => {}
+                () = judged => {}
+            }
+            peers.probes.lock().remove(&worker);
+        });
+        is_lost
+    }
+}
+
+/// A worker whose disk has stalled may never finish a task, and so leaves probes unanswered. That
+/// makes it suspect, and lost once it is evicted.
+pub async fn answer_probe(host: Host) -> Answer {
+    while host.disk.longest_wait() >= DISK_STALL {
+        sleep(PROBE_INTERVAL).await;
+    }
+    Ok(Reply::Done)
+}

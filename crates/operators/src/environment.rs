@@ -1,0 +1,165 @@
+//! What plans need in order to run on a gateway or a worker.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
+
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::prelude::SessionConfig;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use understudy_budget::plan::queries::HASH_TABLES;
+use understudy_dispatch::{BATCH_ROWS, BroadcastHash, Node};
+
+use crate::label_index::LabelIndex;
+use crate::row_index::RowIndex;
+
+type PhysicalRules = Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>;
+
+/// A hash join with its hash table, which later queries may share.
+#[derive(Debug)]
+pub struct BuiltJoin {
+    pub join: Arc<dyn ExecutionPlan>,
+    /// How many copies of it have been run.
+    pub runs: AtomicUsize,
+    bytes: usize,
+}
+
+impl BuiltJoin {
+    pub fn new(join: Arc<dyn ExecutionPlan>, bytes: usize) -> Arc<BuiltJoin> {
+        Arc::new(BuiltJoin { join, runs: AtomicUsize::new(0), bytes })
+    }
+}
+
+/// The hash table of a broadcast, for the ordinary operators, a compiled plan or a lookup.
+#[derive(Clone)]
+pub enum HashTable {
+    OfJoin(Arc<BuiltJoin>),
+    OfRows(Arc<RowIndex>),
+    Labels(Arc<LabelIndex>),
+}
+
+#[derive(Clone)]
+pub struct ByBytes;
+
+impl<Key> Weighter<Key, HashTable> for ByBytes {
+    fn weight(&self, _: &Key, table: &HashTable) -> u64 {
+        match table {
+            HashTable::OfJoin(built) => built.bytes as u64,
+            HashTable::OfRows(index) => index.bytes() as u64,
+            HashTable::Labels(index) => index.bytes() as u64,
+        }
+    }
+}
+
+/// Each is under its broadcast, and a hash of how that is joined.
+type HashTables = Cache<(BroadcastHash, u128), HashTable, ByBytes>;
+
+/// The functions, options and hash tables that all plans share on one node.
+pub struct Environment {
+    pub node: Arc<Node>,
+    hash_tables: OnceLock<HashTables>,
+    physical_rules: PhysicalRules,
+    /// Built by the first query, so that an idle worker stays small.
+    session: OnceLock<(SessionState, Arc<TaskContext>)>,
+}
+
+impl Environment {
+    /// `physical_rules` replace DataFusion's physical optimizer. A worker plans nothing, and has
+    /// none.
+    pub fn new(node: Arc<Node>, physical_rules: PhysicalRules) -> Arc<Environment> {
+        let (hash_tables, session) = Default::default();
+        Arc::new(Environment { node, hash_tables, physical_rules, session })
+    }
+
+    pub fn state(&self) -> &SessionState {
+        &self.session().0
+    }
+
+    /// The node's memory for queries.
+    pub fn memory_bytes(&self) -> usize {
+        self.node.settings.memory_bytes
+    }
+
+    /// The hash tables of cached broadcasts.
+    pub fn hash_tables(&self) -> &HashTables {
+        /// So few that the cache has one shard, and an entry may take any part of it.
+        const EXPECTED_ENTRIES: usize = 32;
+        let bytes = HASH_TABLES.of(self.memory_bytes()) as u64;
+        self.hash_tables.get_or_init(|| Cache::with_weighter(EXPECTED_ENTRIES, bytes, ByBytes))
+    }
+
+    /// Knows every function by name, as encoding and decoding a plan need.
+    pub fn functions(&self) -> &Arc<TaskContext> {
+        &self.session().1
+    }
+
+    /// The settings that every plan runs with, to which a caller adds what its operators need.
+    pub fn config(self: &Arc<Self>) -> SessionConfig {
+        self.state().config().clone().with_extension(self.clone())
+    }
+
+    /// A context to run a plan in. It lists no functions, since copying them would take longer than
+    /// a short task does.
+    pub fn context(&self, config: SessionConfig) -> Arc<TaskContext> {
+        self.context_with(config, self.node.runtime().clone())
+    }
+
+    /// As [`context`](Self::context), with another runtime than the node's.
+    pub fn context_with(
+        &self,
+        config: SessionConfig,
+        runtime: Arc<RuntimeEnv>,
+    ) -> Arc<TaskContext> {
+        let (scalar, higher_order, aggregate, window) = Default::default();
+        Arc::new(TaskContext::new(
+            None,
+            String::new(),
+            config,
+            scalar,
+            higher_order,
+            aggregate,
+            window,
+            runtime,
+        ))
+    }
+
+    fn session(&self) -> &(SessionState, Arc<TaskContext>) {
+        self.session.get_or_init(|| {
+            let memory_bytes = self.memory_bytes();
+            let mut config =
+                SessionConfig::new().with_target_partitions(1).with_batch_size(BATCH_ROWS);
+            let options = config.options_mut();
+            options.optimizer.enable_dynamic_filter_pushdown = false;
+            // A join on one integer looks its keys up in an array, even if a filter has left few of
+            // them.
+            options.execution.perfect_hash_join_small_build_threshold = 1 << 16;
+            options.execution.perfect_hash_join_min_key_density = 0.03;
+            options.execution.sort_spill_reservation_bytes = (memory_bytes / 64).min(8 << 20);
+            let builder = SessionStateBuilder::new()
+                .with_config(config)
+                .with_runtime_env(self.node.runtime().clone());
+            let mut builder = builder.with_default_features();
+            builder.scalar_functions().get_or_insert_default().extend(crate::row_functions::all());
+            let state = understudy_rewrite::install(builder)
+                .with_physical_optimizer_rules(self.physical_rules.clone())
+                .build();
+            let functions = state.task_ctx();
+            (state, functions)
+        })
+    }
+}
+
+/// Something that whoever started the plan put in its context.
+pub(crate) fn provided<T: Send + Sync + 'static>(context: &TaskContext) -> Result<Arc<T>> {
+    let missing = || {
+        internal_datafusion_err!(
+            "an operator that needs {} ran elsewhere",
+            std::any::type_name::<T>()
+        )
+    };
+    context.session_config().get_extension().ok_or_else(missing)
+}

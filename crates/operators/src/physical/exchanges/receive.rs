@@ -1,0 +1,37 @@
+//! What stands for an exchange in the plan that its consumers run.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use serde::{Deserialize, Serialize};
+use understudy_dispatch::{Batches, Inlet, Sources};
+
+use crate::environment::provided;
+use crate::physical::{Operation, Plan};
+
+/// Those of another stage's rows that are for this task, in no order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receive(pub Sources);
+
+impl Operation for Receive {
+    const NAME: &str = "Receive";
+
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let inlet = provided::<Inlet>(&context)?;
+        Ok(inlet.batches(inlet.pages(&self.0), schema))
+    }
+}
+
+impl fmt::Display for Receive {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Receive from stage {}", self.0.stage)
+    }
+}

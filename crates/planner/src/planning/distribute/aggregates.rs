@@ -1,0 +1,157 @@
+//! Aggregates and windows: nodes that need each group's rows in one place.
+//!
+//! If the groups already lie together nothing moves. Otherwise each task aggregates what it has,
+//! and the partial states meet at the gateway if they are few, and are shuffled among workers if
+//! they are many.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use understudy_operators::{
+    Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of, with_inputs,
+};
+use understudy_placement::Hashing;
+
+use super::Distributor;
+use super::placement::{Place, Placed, is_hashable};
+use crate::planning::early_aggregate::{has_simple_states, reduce};
+use crate::planning::lineage::{is_deterministic, labels_one_scan};
+use crate::planning::{Tuning, merge_again};
+
+/// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
+pub(super) const MAX_CACHED_GROUPS: f64 = 10_000.0;
+/// More are cached for many segments together, if a worker has so many rows for each group.
+const MAX_GROUPS_OF_STRETCH: f64 = 100_000.0;
+const ROWS_PER_GROUP: f64 = 8.0;
+
+impl Distributor<'_> {
+    pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
+        let below = aggregate.input();
+        if *aggregate.mode() != AggregateMode::Final {
+            let input = self.place(below).await?;
+            return match aggregate.mode() {
+                AggregateMode::Partial | AggregateMode::PartialReduce => {
+                    self.partial(node, aggregate, input)
+                }
+                _ => self.gather(input, None).under(node),
+            };
+        }
+
+        let partial = below
+            .downcast_ref::<AggregateExec>()
+            .filter(|partial| *partial.mode() == AggregateMode::Partial);
+        let states = match partial.filter(|_| self.runs_on_workers(below)) {
+            None => self.place(below).await?,
+            Some(partial) => {
+                let mut input = self.place(partial.input()).await?;
+                let groups = partial.group_expr();
+                // Every task gives a grand total, even one that has none of the rows.
+                if !groups.is_single() && input.is_on_workers() {
+                    input.place = Place::Workers(None);
+                }
+                if groups.is_single()
+                    && !groups.is_empty()
+                    && input.keeps_together(&groups.input_exprs())
+                {
+                    self.context.expect_work(self.estimator.of(node).rows);
+                    return input.under(&in_one_step(partial)?);
+                }
+                self.partial(below, partial, input)?
+            }
+        };
+        let groups = aggregate.group_expr().input_exprs();
+        let rows = self.estimator.of(below).rows;
+        let Tuning { max_direct_tasks, gather_rows, .. } = self.context.tuning;
+        if self.estimator.workers > max_direct_tasks
+            && states.is_on_workers()
+            && !states.keeps_together(&groups)
+        {
+            // Intermediate aggregators merge their groups' states, so the gateway gets each group
+            // once from each of them.
+            let merges = merge_again(&states.plan, states.plan.clone())
+                .is_ok_and(|merged| merged.is::<AggregateExec>());
+            let merged = self.estimator.of(node).rows * (self.estimator.workers as f64).sqrt();
+            if merges && merged <= gather_rows {
+                self.context.expect_work(rows);
+                return self.gather(states, None).under(node);
+            }
+        }
+        self.bring_together(states, &groups, rows).under(node)
+    }
+
+    fn partial(&self, node: &Plan, partial: &AggregateExec, input: Placed) -> Result<Placed> {
+        let groups =
+            || self.estimator.of(partial.input()).combinations(&partial.group_expr().input_exprs());
+        let mut placed = input.under(node)?;
+        if !self.context.may_reuse || !has_simple_states(partial) {
+            return Ok(placed);
+        }
+        let whole = without_large_caches(&placed.plan)?;
+        if !labels_one_scan(whole.children()[0]) || !nodes_of(&whole).all(is_deterministic) {
+            return Ok(placed);
+        }
+        let scan = nodes_of(&whole).find(|it| Scan::of(it).is_some()).expect("it has one scan");
+        let (rows, groups) =
+            (self.estimator.of(scan).rows / self.estimator.workers as f64, groups());
+        if groups <= (rows / ROWS_PER_GROUP).clamp(MAX_CACHED_GROUPS, MAX_GROUPS_OF_STRETCH) {
+            let merging = reduce(partial, whole)?;
+            placed.plan = PerPart::new(groups, rows).plan(node.schema(), vec![merging]);
+        }
+        Ok(placed)
+    }
+
+    pub(super) async fn window(&self, node: &Plan, partition: Vec<Expression>) -> Result<Placed> {
+        let input = node.children()[0];
+        let rows = self.estimator.of(input).rows;
+        self.bring_together(self.place(input).await?, &partition, rows).under(node)
+    }
+
+    /// Moves about `rows` rows, if it must, so that those that agree on `keys` are in one place.
+    fn bring_together(&self, placed: Placed, keys: &[Expression], rows: f64) -> Placed {
+        self.context.expect_work(rows);
+        // With no keys there is one group, and a row for it even from a task that has no input.
+        if matches!(placed.place, Place::Gateway)
+            || (!keys.is_empty() && placed.keeps_together(keys))
+        {
+            return placed;
+        }
+        let keys: Vec<_> =
+            keys.iter().filter(|key| is_hashable(key, &placed.plan)).cloned().collect();
+        if keys.is_empty() || rows <= self.context.tuning.gather_rows {
+            return self.gather(placed, None);
+        }
+        self.exchange(placed, RowPartitioning::Shuffle(keys, Hashing::OneLevel), rows)
+    }
+}
+
+/// An early aggregate of many groups is better cached after its join, where it has fewer.
+fn without_large_caches(plan: &Plan) -> Result<Plan> {
+    if PerPart::of(plan).is_some_and(|it| it.groups as f64 > MAX_CACHED_GROUPS) {
+        return Ok(PerPart::partial_beneath(plan).clone());
+    }
+    with_inputs(plan, plan.children().into_iter().map(without_large_caches).collect::<Result<_>>()?)
+}
+
+/// If the node computes windows, the expressions by which all of them are partitioned.
+pub(super) fn window_partition(node: &Plan) -> Option<Vec<Expression>> {
+    let windows =
+        (node.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr)).or_else(|| {
+            node.downcast_ref::<BoundedWindowAggExec>().map(BoundedWindowAggExec::window_expr)
+        })?;
+    let shared =
+        |key: &&Expression| windows.iter().all(|window| window.partition_by().contains(key));
+    Some(windows.first()?.partition_by().iter().filter(shared).cloned().collect())
+}
+
+fn in_one_step(partial: &AggregateExec) -> Result<Plan> {
+    Ok(Arc::new(AggregateExec::try_new(
+        AggregateMode::Single,
+        partial.group_expr().clone(),
+        partial.aggr_expr().to_vec(),
+        partial.filter_expr().to_vec(),
+        partial.input().clone(),
+        partial.input_schema(),
+    )?))
+}

@@ -1,0 +1,439 @@
+//! Distributed joins: co-located, broadcast or shuffled, whichever moves the fewest bytes.
+//!
+//! If both sides are distributed by keys that the join equates, and hashed in the same way, they
+//! are co-located and nothing moves. Otherwise one side is broadcast to all tasks of the other, or
+//! rows are shuffled by key. A side that is already distributed by a join key stays, and only the
+//! other is shuffled.
+//!
+//! The gateway runs a join that allows none of these, such as a full join without keys. It also
+//! joins a few aggregated groups to a table that it has cached.
+
+use datafusion::common::{JoinType, Result};
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::execution_plan::reset_plan_states;
+use understudy_operators::{
+    Indexing, Location, Operation, Plan, RowPartitioning, Spilling, with_inputs,
+};
+use understudy_placement::Hashing;
+
+use super::gateway_broadcasts::Fetched;
+use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
+use super::runtime_filters::Prefetched;
+use super::{Distributor, rebuild};
+use crate::planning::estimate::{Estimate, matches};
+use crate::planning::lineage::Join;
+use crate::planning::materialized::{can_run_first, scan_of_all};
+use crate::planning::{Tuning, merge_again};
+
+/// A cached broadcast costs as much as this many copies, at most. Workers are not sent it, and all
+/// hash it at the same time.
+const MAX_CACHED_COPIES: f64 = 16.0;
+
+/// Setting up an exchange costs its usual amount among this many workers, and more in proportion
+/// among more, since each of them runs a task on both of its sides.
+const WORKERS_OF_USUAL_EXCHANGE: f64 = 16.0;
+
+/// A deposited row is written, fetched and exchanged, where a gathered one is only sent.
+const DEPOSIT_COST: f64 = 3.0;
+
+/// Sorting a row into an index, or looking one up there, costs as much as testing this many pairs.
+const PAIRS_PER_LOOKUP: f64 = 16.0;
+
+#[derive(Clone)]
+enum Strategy {
+    /// Copies this side to every task of the other, through the gateway.
+    GatewayBroadcast(usize),
+    /// Copies this side to every task of the other, from worker to worker.
+    Broadcast(usize),
+    /// Shuffles these sides by these of the join's keys, hashed as the other side's are if it
+    /// stays.
+    Shuffle { sides: Vec<usize>, keys: Vec<usize>, hashing: Hashing },
+}
+
+impl Distributor<'_> {
+    pub(super) async fn join(&self, node: &Plan, join: Join<'_>) -> Result<Placed> {
+        let left = self.place(join.sides[0]).await?;
+        if let Some((plan, fetched)) = self.compute_scalar(node, &join, &left).await? {
+            let join = Join::of(&plan).expect("only its sides have changed");
+            let left = Placed::at_gateway(fetched.0.plan.clone());
+            let placed = self.meet(&plan, join, left, Some(fetched)).await?;
+            self.estimator.observe(node, self.estimator.of(&plan).rows);
+            return Ok(placed);
+        }
+        let (settled, placed) = match self.prefetch_keys(node, &join, &left).await? {
+            None => return self.meet(node, join, left, None).await,
+            Some(Prefetched::JoinEliminated(plan)) => (plan.clone(), self.place(&plan).await?),
+            Some(Prefetched::Filtered(plan, fetched)) => {
+                let join = Join::of(&plan).expect("only its sides have changed");
+                (plan.clone(), self.meet(&plan, join, left, fetched).await?)
+            }
+        };
+        self.estimator.observe(node, self.estimator.of(&settled).rows);
+        Ok(placed)
+    }
+
+    /// Moves rows until those that match are in one task, and joins them there. `fetched` is the
+    /// left side, if the gateway has computed it already.
+    async fn meet(
+        &self,
+        node: &Plan,
+        join: Join<'_>,
+        left: Placed,
+        fetched: Option<Fetched>,
+    ) -> Result<Placed> {
+        let sides = [left, self.place(join.sides[1]).await?];
+        let estimates = join.sides.map(|side| self.estimator.of(side));
+        self.context.expect_work(estimates[0].rows + estimates[1].rows);
+        if have_met(&join, &sides) {
+            return self.join_on_workers(node, &join, sides);
+        }
+        if let Some(labels) = self.labels_at_gateway(&join, &sides, &estimates)
+            && let Some((cached, _)) = self.fetch(&sides, labels, &fetched).await?
+        {
+            // Each worker sends its own copy of most groups, and only one need be labelled.
+            let groups = self.gather(sides[1 - labels].clone(), None).plan;
+            let mut inputs = vec![merge_again(join.sides[1 - labels], groups)?];
+            inputs.insert(labels, cached.plan);
+            return Ok(Placed::at_gateway(rebuild(node, inputs)?));
+        }
+        let on_workers = async |sides: &[Placed; 2]| {
+            for strategy in self.strategies(&join, sides, &estimates, fetched.is_some()) {
+                let moved =
+                    self.apply(strategy, &join, sides.clone(), &estimates, &fetched).await?;
+                if let Some(moved) = moved {
+                    return self.join_on_workers(node, &join, moved).map(Some);
+                }
+            }
+            Ok(None)
+        };
+        if let Some(placed) = on_workers(&sides).await? {
+            return Ok(placed);
+        } else if let Some(sides) = self.with_deposit(&join, &sides, &estimates).await?
+            && let Some(placed) = on_workers(&sides).await?
+        {
+            return Ok(placed);
+        }
+        let gathered = sides.map(|side| self.gather(side, None).plan);
+        let mut plan = rebuild_join(node, gathered, self.is_worth_indexing(node, &join))?;
+        if self.context.tuning.spills_at_gateway && can_run_first(&plan) {
+            plan = Spilling.plan(plan.schema(), vec![plan]);
+        }
+        Ok(Placed::at_gateway(plan))
+    }
+
+    /// Both sides on workers, if one is at the gateway, and the other is too large to be brought
+    /// to it. The gateway keeps its side in a file, from which tasks fetch a part each.
+    async fn with_deposit(
+        &self,
+        join: &Join<'_>,
+        sides: &[Placed; 2],
+        estimates: &[Estimate; 2],
+    ) -> Result<Option<[Placed; 2]>> {
+        let (small, large) = if sides[0].is_on_workers() { (1, 0) } else { (0, 1) };
+        let bytes = |side: usize| estimates[side].bytes(&join.sides[side].schema());
+        let Distributor { estimator, context, executor, .. } = *self;
+        let plan = &sides[small].plan;
+        if sides[small].is_on_workers()
+            || !sides[large].is_on_workers()
+            || bytes(large) <= DEPOSIT_COST * bytes(small) + context.tuning.exchange_bytes
+            || estimates[small].rows <= 1.0
+            || join.null_aware
+            || (join.preserves(small) && !(0..join.on.len()).any(|nth| can_shuffle_by(join, nth)))
+            || !can_run_first(plan)
+        {
+            return Ok(None);
+        }
+        let batches = executor.fetch(&reset_plan_states(plan.clone())?).await?;
+        let readers = self.close(sides[large].clone());
+        let (location, rows) =
+            Location::deposit(&context.environment.node, batches, &readers).await?;
+        context.notes.lock().deposits.push(location.clone());
+        context.note_materialization(plan.clone());
+        let number = estimator.note_materialized(plan, context.executes.then_some(rows));
+        let mut sides = sides.clone();
+        let plan = scan_of_all(number, location, plan.schema());
+        sides[small] = Placed { rows: estimator.of(&plan).rows, plan, place: Place::Workers(None) };
+        Ok(Some(sides))
+    }
+
+    /// The side that the gateway can keep, if the other has been aggregated down to less than
+    /// copies of it would be. Other rows stay on their workers, since a wrong estimate of them
+    /// could flood the gateway.
+    fn labels_at_gateway(
+        &self,
+        join: &Join,
+        sides: &[Placed; 2],
+        estimates: &[Estimate; 2],
+    ) -> Option<usize> {
+        let bytes = |side: usize| estimates[side].bytes(&join.sides[side].schema());
+        (0..2).find(|&labels| {
+            let groups = 1 - labels;
+            let copies = bytes(labels) * self.estimator.workers as f64;
+            join.kind == JoinType::Inner
+                && join.sides[groups].is::<AggregateExec>()
+                && bytes(labels) <= self.gateway_broadcast_bytes(&sides[labels])
+                && bytes(groups) <= self.gateway_broadcast_bytes(&sides[groups]).min(2.0 * copies)
+                && estimates[groups].combinations(join.keys(groups)) * self.estimator.workers as f64
+                    <= self.context.tuning.gather_rows
+                && self.cacheable_scan(&sides[labels]).is_some()
+        })
+    }
+
+    /// The ways to join on workers, the cheapest first.
+    fn strategies(
+        &self,
+        join: &Join,
+        sides: &[Placed; 2],
+        estimates: &[Estimate; 2],
+        has_left: bool,
+    ) -> Vec<Strategy> {
+        let Tuning { gather_bytes, round_bytes, exchange_bytes, .. } = self.context.tuning;
+        let exchange_bytes =
+            exchange_bytes * (self.estimator.workers as f64 / WORKERS_OF_USUAL_EXCHANGE).max(1.0);
+        let bytes = [0, 1].map(|side| estimates[side].bytes(&join.sides[side].schema()));
+        let on_workers = [0, 1].map(|side| sides[side].is_on_workers());
+        if on_workers != [true, true]
+            && (0..2).all(|side| !on_workers[side] || bytes[side] <= gather_bytes)
+        {
+            return Vec::new();
+        }
+        let mut costed = Vec::new();
+        for side in (0..2).filter(|&side| !join.preserves(side) && on_workers[1 - side]) {
+            // Each task that gets a copy must also hash it or probe with it.
+            let copies =
+                2.0 * bytes[side] * self.context.tasks_for(sides[1 - side].rows, true) as f64;
+            if bytes[side] <= self.gateway_broadcast_bytes(&sides[side]) {
+                // Workers keep the hash table of an unchanged table, so only its first use pays.
+                let copies = if side == 0 && self.cacheable_scan(&sides[side]).is_some() {
+                    copies.min(2.0 * bytes[side])
+                } else if self.is_cached_by_workers(&sides[side]) {
+                    copies.min(2.0 * bytes[side] * MAX_CACHED_COPIES)
+                } else {
+                    copies
+                };
+                let needs_round = on_workers[side]
+                    && !(side == 0 && has_left)
+                    && self.cacheable_scan(&sides[side]).is_none();
+                costed.push((
+                    copies + if needs_round { round_bytes } else { 0.0 },
+                    Strategy::GatewayBroadcast(side),
+                ));
+            }
+            if on_workers[side] {
+                costed.push((copies + exchange_bytes, Strategy::Broadcast(side)));
+            }
+        }
+        let movable = |side: usize| {
+            on_workers[side] || bytes[side] <= self.gateway_broadcast_bytes(&sides[side])
+        };
+        let mut shuffle = |sides: Vec<usize>, keys: Vec<usize>, hashing| {
+            if !join.null_aware && !keys.is_empty() && sides.iter().all(|&side| movable(side)) {
+                let cost: f64 = sides.iter().map(|&side| bytes[side] + exchange_bytes).sum();
+                costed.push((cost, Strategy::Shuffle { sides, keys, hashing }));
+            }
+        };
+        let hashable = |nth: &usize| can_shuffle_by(join, *nth);
+        for (staying, side) in sides.iter().enumerate() {
+            let columns = join.key_columns(staying);
+            let equated = |part: &KeyPart| {
+                columns.iter().position(|key| key.is_some_and(|key| part.is_joined_by(key, join)))
+            };
+            let Some(key) = side.key() else { continue };
+            let keys = key.parts.iter().map(equated).collect::<Option<Vec<_>>>();
+            shuffle(
+                vec![1 - staying],
+                keys.filter(|keys| keys.iter().all(hashable)).unwrap_or_default(),
+                key.hashing,
+            );
+        }
+        shuffle(vec![0, 1], (0..join.on.len()).filter(hashable).collect(), Hashing::OneLevel);
+        costed.sort_by(|(one, _), (other, _)| one.total_cmp(other));
+        costed.into_iter().map(|(_, strategy)| strategy).collect()
+    }
+
+    /// Gives `None` if a side turns out too large to broadcast.
+    async fn apply(
+        &self,
+        strategy: Strategy,
+        join: &Join<'_>,
+        mut sides: [Placed; 2],
+        estimates: &[Estimate; 2],
+        fetched: &Option<Fetched>,
+    ) -> Result<Option<[Placed; 2]>> {
+        match strategy {
+            Strategy::GatewayBroadcast(side) => {
+                let Some(known) = self.fetch(&sides, side, fetched).await? else {
+                    return Ok(None);
+                };
+                let is_restricted = side == 0 && fetched.is_some();
+                if join.nulls_differ
+                    && !is_restricted
+                    && join.drops_unmatched(1 - side)
+                    && self.context.executes
+                {
+                    sides[1 - side].plan =
+                        self.add_key_conditions(&sides[1 - side].plan, join, side, &known)?;
+                }
+                let (broadcast_input, _) = known;
+                if self.context.executes {
+                    self.estimator.observe(join.sides[side], broadcast_input.rows);
+                }
+                sides[side] = broadcast_input;
+            }
+            Strategy::Broadcast(side) => {
+                sides[side] = self.exchange(
+                    sides[side].clone(),
+                    RowPartitioning::Broadcast,
+                    estimates[side].rows,
+                );
+            }
+            Strategy::Shuffle { sides: mut moving, keys, mut hashing } => {
+                let skews = self.skews(join, &moving, &keys, estimates);
+                if !skews[0].popular.is_empty() {
+                    (moving, hashing) = (vec![0, 1], Hashing::OneLevel);
+                }
+                for side in moving {
+                    let Some(on_workers) = self.move_to_workers(&sides[side]).await? else {
+                        return Ok(None);
+                    };
+                    let all: Vec<_> = join.keys(side).collect();
+                    let partitioning = RowPartitioning::Shuffle(
+                        keys.iter().map(|&nth| all[nth].clone()).collect(),
+                        hashing,
+                    );
+                    let (skew, rows) = (skews[side].clone(), estimates[side].rows);
+                    sides[side] = self.skewed_exchange(on_workers, partitioning, skew, rows);
+                }
+            }
+        }
+        Ok(Some(sides))
+    }
+
+    async fn fetch(
+        &self,
+        sides: &[Placed; 2],
+        side: usize,
+        left: &Option<Fetched>,
+    ) -> Result<Option<Fetched>> {
+        if side == 0 && left.is_some() {
+            Ok(left.clone())
+        } else {
+            self.broadcast_from_gateway(&sides[side], false).await
+        }
+    }
+
+    fn is_worth_indexing(&self, node: &Plan, join: &Join) -> bool {
+        if self.context.spills_joins || !Indexing::suits(node) {
+            return false;
+        }
+        let [left, right] = join.sides.map(|side| self.estimator.of(side));
+        let tolerable = PAIRS_PER_LOOKUP * (left.rows + right.rows);
+        matches(&left, &right, join.on) > tolerable + self.context.tuning.gather_rows
+    }
+
+    fn join_on_workers(&self, node: &Plan, join: &Join, mut sides: [Placed; 2]) -> Result<Placed> {
+        // The keys of a local filter must all be read before the right side, and blocks are not.
+        let is_indexed = self.is_worth_indexing(node, join);
+        if !self.writes && !is_indexed {
+            self.add_local_filters(join, &mut sides)?;
+        }
+        let mut placed = joined(node, join, sides, is_indexed)?;
+        if self.context.spills_joins {
+            placed.plan = Spilling.plan(placed.plan.schema(), vec![placed.plan]);
+        }
+        Ok(placed)
+    }
+}
+
+fn can_shuffle_by(join: &Join, nth: usize) -> bool {
+    is_hashable(&join.on[nth].0, join.sides[0]) && is_hashable(&join.on[nth].1, join.sides[1])
+}
+
+/// Whether rows that match are sure to have one bucket.
+fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
+    let (Some(left), Some(right)) = (sides[0].key(), sides[1].key()) else {
+        return false;
+    };
+    let pairs: Vec<_> = join
+        .key_columns(0)
+        .into_iter()
+        .zip(join.key_columns(1))
+        .filter_map(|(l, r)| l.zip(r))
+        .collect();
+    let equal = |(left, right): (&KeyPart, &KeyPart)| {
+        (left.constant.is_some() && left.constant == right.constant)
+            || pairs.iter().any(|&(one, other)| {
+                left.is_joined_by(one, join) && right.is_joined_by(other, join)
+            })
+    };
+    !join.null_aware
+        && left.hashing == right.hashing
+        && left.parts.len() == right.parts.len()
+        && left.parts.iter().zip(&right.parts).all(equal)
+}
+
+fn rebuild_join(node: &Plan, sides: [Plan; 2], is_indexed: bool) -> Result<Plan> {
+    if !is_indexed {
+        return rebuild(node, sides.into());
+    }
+    let join = with_inputs(node, sides.into())?;
+    Ok(Indexing.plan(join.schema(), vec![join]))
+}
+
+fn joined(node: &Plan, join: &Join, sides: [Placed; 2], is_indexed: bool) -> Result<Placed> {
+    // A side that is padded with nulls no longer holds the values that placed its rows.
+    let intact = (0..2).filter(|&side| !join.preserves(1 - side));
+    let mut key = intact
+        .filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?)))
+        .reduce(|mut key, other| {
+            assert_eq!(key.hashing, other.hashing, "sides that both have keys have met by them");
+            key.parts
+                .iter_mut()
+                .zip(other.parts)
+                .for_each(|(part, other)| part.columns.extend(other.columns));
+            key
+        });
+    if let Some(key) = key.as_mut().filter(|_| have_met(join, &sides)) {
+        for side in (0..2).filter(|&side| join.preserves(1 - side)) {
+            let padded =
+                sides[side].key().into_iter().flat_map(|key| key.through(node, side).parts);
+            key.parts
+                .iter_mut()
+                .zip(padded)
+                .for_each(|(part, padded)| part.or_null.extend(padded.columns));
+        }
+    }
+    let rows = sides[0].rows + sides[1].rows;
+    Ok(Placed {
+        plan: rebuild_join(node, sides.map(|side| side.plan), is_indexed)?,
+        place: Place::Workers(key),
+        rows,
+    })
+}
+
+/// A side's key in terms of the join's columns, with those of the other side that an inner join
+/// makes equal to it.
+fn with_equals(node: &Plan, join: &Join, side: usize, key: &Key) -> Key {
+    let mut carried = key.through(node, side);
+    if join.kind == JoinType::Inner {
+        let pairs: Vec<_> =
+            join.key_columns(side).into_iter().zip(join.key_columns(1 - side)).collect();
+        let equals = |part: &KeyPart| {
+            let equated = pairs
+                .iter()
+                .filter(|(ours, _)| ours.is_some_and(|ours| part.columns.contains(&ours)));
+            KeyPart {
+                columns: equated.filter_map(|(_, theirs)| *theirs).collect(),
+                ..KeyPart::default()
+            }
+        };
+        let others = Key { parts: key.parts.iter().map(equals).collect(), hashing: key.hashing }
+            .through(node, 1 - side);
+        carried
+            .parts
+            .iter_mut()
+            .zip(others.parts)
+            .for_each(|(part, other)| part.columns.extend(other.columns));
+    }
+    carried
+}

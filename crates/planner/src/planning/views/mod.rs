@@ -1,0 +1,262 @@
+//! Answering aggregates from the groups that incremental views keep with each segment.
+//!
+//! The query keeps its own scan, filters and joins. The scan is only allowed to give [one row for a
+//! whole group](understudy_operators::ViewGroups), and each call of the aggregate becomes one that
+//! takes either kind of row: `sum(x)` is now `sum(CASE WHEN weight IS NULL THEN x ELSE total END)`.
+//! So what the query reads, locks and validates is as it was, and a view that is read by its name
+//! is just one more such query.
+//!
+//! The premises are these:
+//!
+//! - Between the scan and the aggregate, each row is treated by itself, and by nothing but the
+//!   view's keys. Then a group's rows all fare alike. Any node that `route` does not list ends the
+//!   search. So no aggregate is matched with a scan across a security barrier.
+//! - The query drops every row that the view's filter does.
+//! - Each call is one of the view's, or looks only at keys and ignores repeated rows.
+//! - Nothing up to the aggregate, or in it, is volatile: it would be called once for a group.
+
+mod definition;
+mod route;
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, lit, when,
+};
+use understudy_functions::Effects;
+use understudy_placement::Layout;
+use understudy_rows::{ColumnId, Condition};
+
+pub use definition::IncrementalView;
+use definition::{Total, ignores_repeats, is_count};
+use route::Route;
+use understudy_host::miniature::scaled;
+use understudy_operators::{MIN_ROWS_PER_GROUP, WEIGHT};
+
+use super::{Estimator, StoredTable, filter_of};
+
+/// About the rows of a segment that has been merged as far as it will be.
+const SEGMENT_ROWS: f64 = 262_144.0;
+/// A worker reads fewer rows than this at a glance, which is quicker than starting a task.
+const MIN_ROWS_PER_WORKER: f64 = 6_000.0;
+/// Rows cost up to twice as much in a plan that may meet groups too.
+const MAX_CUT_SHARE: f64 = 0.5;
+/// Nothing is known of a computed key's values, but it was presumably chosen to have few.
+const MAX_COMPUTED_VALUES: f64 = 32.0;
+
+/// The incremental views that may stand in for a table's rows.
+#[derive(Clone, Debug, Default)]
+pub struct Views {
+    pub views: Vec<Arc<IncrementalView>>,
+    /// Whether one is used even where the rows are expected to be quicker.
+    pub are_forced: bool,
+}
+
+/// Has each aggregate of an optimized plan use the view that is expected to save the most.
+pub fn with_views(
+    plan: &LogicalPlan,
+    estimator: &Estimator,
+    layout: &Layout,
+) -> Result<LogicalPlan> {
+    if !has_views(plan) {
+        return Ok(plan.clone());
+    }
+    let rewrite = |node: LogicalPlan| {
+        let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
+        let routes = Route::all_to(&aggregate.input);
+        let costed = matches(aggregate, &routes).filter_map(|found| {
+            let (rows, share) = found.estimate(estimator, layout)?;
+            Some((rows * (1.0 - share), share, found))
+        });
+        match costed.max_by(|one, other| one.0.total_cmp(&other.0)) {
+            Some((_, share, found)) => found.rewrite(share).map(Transformed::yes),
+            None => Ok(Transformed::no(node)),
+        }
+    };
+    plan.clone().transform_up(rewrite).data()
+}
+
+/// How many pairs of an aggregate and a view match, whatever the filters of the scans.
+pub(super) fn count_matches(plan: &LogicalPlan) -> usize {
+    let mut count = 0;
+    let visit = |node: &LogicalPlan| {
+        if let LogicalPlan::Aggregate(aggregate) = node {
+            count += matches(aggregate, &Route::all_to(&aggregate.input)).count();
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    if has_views(plan) {
+        plan.apply(visit).expect("the visitor never fails");
+    }
+    count
+}
+
+fn has_views(plan: &LogicalPlan) -> bool {
+    let has_some = |node: &LogicalPlan| {
+        let LogicalPlan::TableScan(scan) = node else { return Ok(false) };
+        Ok(StoredTable::scanned_by(scan).is_some_and(|it| !it.views.views.is_empty()))
+    };
+    matches!(plan.exists(has_some), Ok(true))
+}
+
+fn matches<'p>(
+    aggregate: &'p Aggregate,
+    routes: &'p [Route<'p>],
+) -> impl Iterator<Item = Match<'p>> {
+    routes.iter().flat_map(move |route| {
+        route.table.views.views.iter().filter_map(move |view| Match::of(aggregate, route, view))
+    })
+}
+
+/// An aggregate that a view can answer.
+struct Match<'p> {
+    aggregate: &'p Aggregate,
+    route: &'p Route<'p>,
+    view: &'p Arc<IncrementalView>,
+    calls: Vec<Call>,
+}
+
+/// How one of the query's calls is answered.
+enum Call {
+    AsItIs,
+    /// From one of the view's totals, with the `FILTER` that remains to be applied.
+    Total(usize, Option<Box<Expr>>),
+}
+
+impl<'p> Match<'p> {
+    fn of(
+        aggregate: &'p Aggregate,
+        route: &'p Route<'p>,
+        view: &'p Arc<IncrementalView>,
+    ) -> Option<Match<'p>> {
+        let mut own = aggregate.group_expr.iter().chain(&aggregate.aggr_expr).map(Effects::of);
+        if !own.all(route::may_share_calls) {
+            return None;
+        }
+        let is_of_keys = |expr: &Expr| route.traced(expr).is_some_and(|it| view.determines(&it));
+        let treats_groups_alike = aggregate.group_expr.iter().all(is_of_keys)
+            && route.join_terms.iter().all(|it| view.determines(it))
+            && route.tests.iter().all(|it| view.determines(it) || view.tests.contains(it));
+        if !treats_groups_alike || !view.tests.iter().all(|it| route.tests.contains(it)) {
+            return None;
+        }
+        let call = |expr: &Expr| {
+            let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else {
+                return None;
+            };
+            let find = |call: &AggregateFunction| {
+                let total = Total::of(call, route).ok()?;
+                view.totals.iter().position(|it| *it == total)
+            };
+            if ignores_repeats(&call) && is_of_keys(expr) {
+                return Some(Call::AsItIs);
+            } else if let Some(nth) = find(&call) {
+                return Some(Call::Total(nth, None));
+            }
+            let filter = call.params.filter.take().filter(|it| is_of_keys(it))?;
+            Some(Call::Total(find(&call)?, Some(filter)))
+        };
+        let calls = aggregate.aggr_expr.iter().map(call).collect::<Option<_>>()?;
+        Some(Match { aggregate, route, view, calls })
+    }
+
+    /// The rows that the scan would give, and the share of them that is left with the view. It is
+    /// `None` if the rows are expected to be quicker.
+    fn estimate(&self, estimator: &Estimator, layout: &Layout) -> Option<(f64, f64)> {
+        let Route { table, scan, .. } = *self.route;
+        let (shape, filter) = (table.shape(), filter_of(table, &scan.filters));
+        let id_at = |&position: &usize| shape.columns[position].id;
+        // A range of this column takes in most of its segments whole.
+        let is_leading = |column: ColumnId| shape.order.first().map(id_at) == Some(column);
+        let is_on_leading = |condition: &Condition| is_leading(condition.column);
+        if !self.view.groups.can_answer(&filter, is_on_leading) {
+            return None;
+        }
+        let slices = layout.slices().len() as f64;
+        let slice_rows = (estimator.table_rows(shape.id) / slices).max(1.0);
+        let segment_rows = slice_rows.min(scaled(SEGMENT_ROWS));
+        let values_in_segment = |&column: &ColumnId| {
+            let is_first = shape.distribution.first().map(id_at) == Some(column);
+            let in_slice = match shape.spread {
+                Some(it) if is_first && it.leading == 1 => f64::from(it.workers) / slices,
+                None if is_first && shape.distribution.len() == 1 => 1.0 / slices,
+                _ => 1.0,
+            };
+            let in_segment = if is_leading(column) { segment_rows / slice_rows } else { 1.0 };
+            (estimator.distinct(shape.id, column) * in_slice.min(1.0) * in_segment).max(1.0)
+        };
+        let values_of = |key: &Expr| {
+            let values = route::columns_of(key).iter().map(values_in_segment).product::<f64>();
+            if matches!(key, Expr::Column(_)) { values } else { values.min(MAX_COMPUTED_VALUES) }
+        };
+        let share = self.view.keys.iter().map(values_of).product::<f64>() / segment_rows;
+        let rows = estimator.rows_passing(shape, &filter);
+        let workers = layout.slices_for_filter(shape, &filter).len().min(layout.worker_count());
+        let is_sum =
+            |call: &Call| matches!(call, Call::Total(nth, _) if self.view.totals[*nth].is_sum());
+        let zone_maps_suffice = self.aggregate.group_expr.is_empty()
+            && matches!(*self.aggregate.input, LogicalPlan::TableScan(_))
+            && filter.conditions.iter().all(is_on_leading)
+            && !self.calls.iter().any(is_sum);
+        // A segment at each end of such a range is read row by row.
+        let is_cut = !self.view.groups.can_answer(&filter, |_| false);
+        let cut_share = if is_cut { 2.0 * segment_rows * slices / rows } else { 0.0 };
+        let pays = share * MIN_ROWS_PER_GROUP as f64 <= 1.0
+            && rows >= scaled(MIN_ROWS_PER_WORKER) * workers as f64
+            && cut_share <= MAX_CUT_SHARE
+            && !zone_maps_suffice;
+        (pays || table.views.are_forced).then_some((rows, (share + cut_share).min(1.0)))
+    }
+
+    fn rewrite(&self, share: f64) -> Result<LogicalPlan> {
+        let Match { aggregate, route, view, calls } = self;
+        let mut wanted = vec![WEIGHT];
+        for call in calls {
+            if let Call::Total(nth, _) = *call {
+                wanted.push(IncrementalView::column_of_total(nth));
+                wanted.extend(route::columns_of(&view.totals[nth].argument));
+            }
+        }
+        wanted.sort_unstable();
+        wanted.dedup();
+        let input = route.rebuilt(&aggregate.input, view, share, &wanted)?;
+        let rewritten = |(call, original): (&Call, &Expr)| {
+            let Call::Total(nth, filter) = call else { return Ok(original.clone()) };
+            let total = &view.totals[*nth];
+            let function =
+                if is_count(&total.function) { sum_udaf() } else { total.function.clone() };
+            let of_row = route::carried(total.of_one_row()?, input.schema())?;
+            let of_row = of_row.cast_to(&view.totals_types[*nth].arrow(), input.schema())?;
+            let column = |id| route::carried(route::column(id), input.schema());
+            let either = when(column(WEIGHT)?.is_null(), of_row)
+                .otherwise(column(IncrementalView::column_of_total(*nth))?)?;
+            let filter = filter.clone();
+            let call =
+                AggregateFunction::new_udf(function, vec![either], false, filter, vec![], None);
+            Ok(Expr::AggregateFunction(call).alias(original.qualified_name().1))
+        };
+        let new_calls = calls.iter().zip(&aggregate.aggr_expr).map(rewritten);
+        let new_calls = new_calls.collect::<Result<Vec<_>>>()?;
+        let new = Aggregate::try_new(Arc::new(input), aggregate.group_expr.clone(), new_calls)?;
+        let first_call = aggregate.schema.fields().len() - calls.len();
+        let result = |position: usize| {
+            let mut value = Expr::from(new.schema.qualified_field(position));
+            let call = position.checked_sub(first_call).map(|nth| &calls[nth]);
+            let Some(Call::Total(nth, _)) = call else { return Ok(value) };
+            if is_count(&view.totals[*nth].function) {
+                value = when(value.clone().is_null(), lit(0i64)).otherwise(value)?;
+            }
+            // A sum of sums has a wider type.
+            let (qualifier, field) = aggregate.schema.qualified_field(position);
+            let value = value.cast_to(field.data_type(), &new.schema)?;
+            Ok(value.alias_qualified(qualifier.cloned(), field.name()))
+        };
+        let results = (0..new.schema.fields().len()).map(result).collect::<Result<_>>()?;
+        Projection::try_new(results, Arc::new(LogicalPlan::Aggregate(new)))
+            .map(LogicalPlan::Projection)
+    }
+}
