@@ -263,16 +263,16 @@ impl Admission {
 #[cfg(test)]
 impl super::Engine {
     /// Holds every slot for large readers, until the result is dropped.
-    pub(crate) fn take_large_slots(&self) -> impl Sized + use<> {
+    pub(crate) fn take_large_slots(&self) -> Vec<Permit> {
         Self::take_all(self.gateway.admission.for_readers.large.values().collect())
     }
 
     /// Likewise for short ones.
-    pub(crate) fn take_short_slots(&self) -> impl Sized + use<> {
+    pub(crate) fn take_short_slots(&self) -> Vec<Permit> {
         Self::take_all(vec![&self.gateway.admission.for_readers.short])
     }
 
-    fn take_all(queues: Vec<&FairQueue>) -> impl Sized + use<> {
+    fn take_all(queues: Vec<&FairQueue>) -> Vec<Permit> {
         let take = |queue: &FairQueue| {
             tokio::task::unconstrained(queue.acquire(UserId::default(), Claim::Slots(1)))
                 .now_or_never()

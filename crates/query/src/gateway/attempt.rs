@@ -1,6 +1,8 @@
 //! One try at a query: the fragments that it has planned, and the means to run them.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::task::{Poll, ready};
 
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
@@ -60,7 +62,8 @@ pub(super) enum Running {
 
 #[derive(Default)]
 struct Progress {
-    gathered: Vec<Fragment>,
+    /// Each with whether all of its tasks have said how many rows they read.
+    gathered: Vec<(Fragment, Arc<AtomicBool>)>,
     /// The nodes that the gateway has run and measured.
     steps: Steps,
     /// The rows that some fragments are known to take in.
@@ -150,11 +153,26 @@ impl Attempt {
         }
     }
 
-    /// The fragment, with its estimate corrected. The rows that it reads this time are recorded
-    /// when the attempt ends.
+    /// The fragment, with its estimate corrected.
     pub(super) fn as_expected(&self, fragment: &Fragment) -> Fragment {
-        self.progress.lock().gathered.push(fragment.clone());
         Fragment { rows: self.rows_of(fragment), ..fragment.clone() }
+    }
+
+    /// The same batches. When the attempt ends, the rows that were read for them are recorded, if
+    /// every task has reported by then. Otherwise a cancelled report would seem to have read none.
+    fn with_feedback(&self, gather: &Gather, mut batches: Batches) -> Batches {
+        let is_reported = Arc::new(AtomicBool::new(false));
+        self.progress.lock().gathered.push((gather.fragment.clone(), is_reported.clone()));
+        // A merge gives its first row once every task has sorted its own, and a limit may then
+        // keep it from ever reaching its end.
+        let (is_merged, mut has_failed) = (gather.order.is_some(), false);
+        let batches = futures::stream::poll_fn(move |context| {
+            let next = ready!(batches.poll_next_unpin(context));
+            has_failed |= matches!(next, Some(Err(_)));
+            is_reported.store(!has_failed && (is_merged || next.is_none()), Relaxed);
+            Poll::Ready(next)
+        });
+        batches.boxed()
     }
 
     /// The fragment's estimate, lowered by cardinality feedback or by a count.
@@ -312,7 +330,7 @@ impl Executor for Fetcher<'_> {
 impl RunFragment for Attempt {
     fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
         if self.is_direct(&gather.fragment) {
-            direct::gather(&self, gather, context)
+            Ok(self.with_feedback(gather, direct::gather(&self, gather, context)?))
         } else {
             stages::gather(self, gather, context)
         }
@@ -336,10 +354,10 @@ impl Drop for Attempt {
             usage.add_processor_time(own + self.caller.row_counts.take_processor_time());
         }
         let counts = self.caller.row_counts.take();
-        self.progress
-            .get_mut()
-            .gathered
-            .iter()
-            .for_each(|fragment| self.gateway.feedback.note(fragment, &counts));
+        for (fragment, is_reported) in &self.progress.get_mut().gathered {
+            if is_reported.load(Relaxed) {
+                self.gateway.feedback.note(fragment, &counts);
+            }
+        }
     }
 }

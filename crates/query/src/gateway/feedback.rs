@@ -1,4 +1,4 @@
-//! Cardinality feedback: how many rows a repeated fragment really read last time.
+//! Cardinality feedback: how many rows a repeated fragment really read when it last finished.
 //!
 //! The planner's estimate counts every row that the aggregate covers, but most of those may be in
 //! segments whose partial results are cached. Going by the estimate, a dashboard over a large day

@@ -1,6 +1,7 @@
 //! A query waits among the large ones only if it is large.
 
 use futures::{FutureExt, TryStreamExt};
+use understudy_placement::WorkerId;
 
 use super::shop;
 use super::system::{System, eventually, text_of};
@@ -55,4 +56,31 @@ async fn a_lookup_joined_to_a_cached_table_needs_no_slot() {
         () = eventually("it ends", async || queueing.is_waiting()) => panic!("it waits for a slot"),
         _ = system.check(&engine, &other) => {}
     }
+}
+
+#[tokio::test]
+async fn a_report_that_was_cancelled_still_waits_among_the_large() {
+    let mut system = System::patient(2, 2).await;
+    shop::stock(&mut system, 400_000).await;
+    let (engine, report) = (&system.engine, "SELECT store, sum(amount) FROM line GROUP BY 1");
+    system.explain(engine, report, false).await;
+    let free_slots = || engine.take_large_slots().len();
+    let (all, (plan, view, _transaction)) = (free_slots(), system.prepare(report).await);
+
+    let paused = [0, 1].map(|worker| system.pause(WorkerId(worker)));
+    let cancelled = tokio::spawn(engine.run(plan, view).try_collect::<Vec<_>>());
+    eventually("it runs", async || free_slots() < all).await;
+    cancelled.abort();
+    assert!(cancelled.await.is_err());
+    eventually("it has ended", async || free_slots() == all).await;
+    drop(paused);
+
+    let (queueing, slots) = (Queueing::default(), engine.take_large_slots());
+    let (rows, _transaction) = system.open(&engine.watched(&queueing), report).await;
+    let mut answer = tokio::spawn(rows.try_collect::<Vec<_>>());
+    tokio::select! {
+        () = eventually("it waits", async || queueing.is_waiting()) => drop(slots),
+        _ = &mut answer => panic!("it was taken for a short query"),
+    }
+    answer.await.unwrap().unwrap();
 }
