@@ -12,7 +12,8 @@
 
 use std::ops::ControlFlow;
 
-use understudy_parser::ast::{self, BinaryOperator, Expr, Value, VisitMut};
+use understudy_parser::ast::{self, BinaryOperator, Expr, Value};
+use understudy_parser::walk;
 
 use crate::bind::{function_name, is_aggregate, looks_constant, looks_immutable, unparenthesized};
 
@@ -37,7 +38,7 @@ impl Lifter {
     /// aggregates. Other results are left alone, since one may have to match a `GROUP BY` key.
     pub fn query(&mut self, query: &mut ast::Query) {
         if !has_grouping_sets(query) {
-            let _ = query.visit(self);
+            let _ = walk::visit_mut(query, self);
         } else if let ast::SetExpr::Select(select) = &mut *query.body {
             // It is tested before the rows are grouped, and no query around it has keys.
             self.condition(&mut select.selection);
@@ -45,14 +46,14 @@ impl Lifter {
     }
 
     /// Lifts whatever is compared with something that is not constant, anywhere in `condition`.
-    pub fn condition(&mut self, condition: &mut impl VisitMut) {
+    pub fn condition(&mut self, condition: &mut impl walk::Tree) {
         if !has_grouping_sets(condition) {
             self.comparisons(condition);
         }
     }
 
-    fn comparisons(&mut self, condition: &mut impl VisitMut) {
-        let _ = ast::visit_expressions_mut(condition, |part| {
+    fn comparisons(&mut self, condition: &mut impl walk::Tree) {
+        let _ = walk::visit_expressions_mut(condition, |part| {
             self.comparison(part);
             ControlFlow::<()>::Continue(())
         });
@@ -115,7 +116,7 @@ impl Lifter {
 
     /// One that can have no other value, such as `NULL` or `true`, is better left to the optimizer.
     fn lift(&mut self, constant: &mut Expr) {
-        let varies = ast::visit_expressions(constant, |part| match part {
+        let varies = walk::visit_expressions(constant, |part| match part {
             Expr::Value(value) if matches!(value.value, Value::Null | Value::Boolean(_)) => {
                 ControlFlow::Continue(())
             }
@@ -145,12 +146,12 @@ impl Lifter {
 
 /// Little is lifted from a query that has them. With a parameter in it, `a > 3` no longer matches
 /// that key of `GROUP BY`. It would be computed from the key `a`, which is null in other sets.
-fn has_grouping_sets(syntax: &mut impl VisitMut) -> bool {
+fn has_grouping_sets(syntax: &mut impl walk::Tree) -> bool {
     let stop_at_sets = |part: &mut Expr| match part {
         Expr::GroupingSets(_) | Expr::Rollup(_) | Expr::Cube(_) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
-    ast::visit_expressions_mut(syntax, stop_at_sets).is_break()
+    walk::visit_expressions_mut(syntax, stop_at_sets).is_break()
 }
 
 /// The `n` of `$n`.

@@ -19,6 +19,7 @@ mod respelling;
 pub mod scanning;
 mod text;
 mod tokens;
+pub mod walk;
 
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
@@ -51,7 +52,7 @@ pub fn parse_name(text: &str) -> Result<Vec<String>> {
         .map_err(|_| understudy_values::SqlState::new("42602").error("invalid name syntax"))
 }
 
-fn whole<T: ast::VisitMut>(
+fn whole<T: walk::Tree>(
     sql: &str,
     step: fn(&mut Parser<'static>) -> Result<T, ParserError>,
 ) -> Result<T> {

@@ -11,8 +11,8 @@ use super::expressions::keyword;
 use super::grammar::Grammar;
 use super::respelling::respelled;
 use super::scanning::for_tokenizer;
+use super::walk;
 use super::{clauses, depth, invalid, precedence, references, reserved_words, with_position};
-use crate::ast;
 
 /// The tokens of one text, which may hold several statements.
 pub struct Tokens<'t> {
@@ -84,7 +84,7 @@ impl<'t> Tokens<'t> {
 
     /// The tree that `step` reads, grouped as PostgreSQL groups it and shallow enough for recursive
     /// code.
-    pub fn read<T: ast::VisitMut>(
+    pub fn read<T: walk::Tree>(
         &mut self,
         step: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
     ) -> Result<T> {
@@ -93,21 +93,27 @@ impl<'t> Tokens<'t> {
         let mut tree =
             tree.map_err(|error| self.explaining(with_position(error.into(), self.text)))?;
         if self.may_be_misread {
-            tree.visit(&mut precedence::Repair).break_value().map_or(Ok(()), Err)?;
+            walk::visit_mut(&mut tree, &mut precedence::Repair)
+                .break_value()
+                .map_or(Ok(()), Err)?;
         }
         if self.may_be_deep {
-            tree.visit(&mut depth::Limit::default()).break_value().map_or(Ok(()), Err)?;
+            walk::visit_mut(&mut tree, &mut depth::Limit::default())
+                .break_value()
+                .map_or(Ok(()), Err)?;
         }
         if self.may_misread_names {
-            let _ = tree.visit(&mut references::Repair);
+            let _ = walk::visit_mut(&mut tree, &mut references::Repair);
         }
-        match tree.visit(&mut invalid::Refusal::since(start, &self.parser)).break_value() {
+        match walk::visit_mut(&mut tree, &mut invalid::Refusal::since(start, &self.parser))
+            .break_value()
+        {
             Some(error) if self.is_kept => self.invalid_form = Some(error),
             Some(error) => return Err(error),
             None => {}
         }
         if self.may_split_clauses {
-            let _ = tree.visit(&mut clauses::Repair { is_kept: self.is_kept });
+            let _ = walk::visit_mut(&mut tree, &mut clauses::Repair { is_kept: self.is_kept });
         }
         Ok(tree)
     }

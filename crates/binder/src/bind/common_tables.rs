@@ -11,7 +11,7 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableSource,
 };
-use understudy_parser::ast;
+use understudy_parser::{ast, walk};
 use understudy_rewrite::Barrier;
 use understudy_rewrite::materialization::share;
 use understudy_rewrite::nodes::{self, named};
@@ -77,7 +77,7 @@ impl Binder<'_> {
                     mentioned.contains([name.clone()].as_slice()),
                     "a WITH query that names a later one",
                 )])?;
-                _ = ast::visit_relations(&table.query, |relation| {
+                _ = walk::visit_relations(&table.query, |relation| {
                     mentioned.insert(understudy_parser::name_parts(relation));
                     std::ops::ControlFlow::<()>::Continue(())
                 });
@@ -191,7 +191,7 @@ impl Binder<'_> {
         {
             query = inner;
         }
-        let names_itself = ast::visit_relations(query, |relation| {
+        let names_itself = walk::visit_relations(query, |relation| {
             match understudy_parser::name_parts(relation) == [name] {
                 true => std::ops::ControlFlow::Break(()),
                 false => std::ops::ControlFlow::Continue(()),

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use understudy_functions as functions;
-use understudy_parser::ast;
+use understudy_parser::{ast, walk};
 use understudy_values::{Numeric, SqlType};
 
 use super::calls::function_name;
@@ -43,7 +43,7 @@ pub fn looks_constant(expr: &ast::Expr, is_allowed: impl Fn(&ast::Expr) -> bool)
     let visit = |part: &_| {
         if is_suitable(part) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     };
-    ast::visit_expressions(expr, visit).is_continue()
+    walk::visit_expressions(expr, visit).is_continue()
 }
 
 /// Whether it is a constant that would have the same value in any transaction, given the same
@@ -58,7 +58,7 @@ pub fn looks_immutable(expr: &ast::Expr) -> bool {
         }
         _ => ControlFlow::Continue(()),
     };
-    looks_constant(expr, |_| true) && ast::visit_expressions(expr, stop_at_clock).is_continue()
+    looks_constant(expr, |_| true) && walk::visit_expressions(expr, stop_at_clock).is_continue()
 }
 
 fn is_foldable(function: &str) -> bool {

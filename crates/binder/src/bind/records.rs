@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use datafusion::logical_expr::{Expr, lit};
 use understudy_functions::call;
 use understudy_parser::ast::{self, FunctionArg, FunctionArgExpr};
+use understudy_parser::walk;
 use understudy_rewrite::nodes::{self, text};
 use understudy_values::{Result, SqlError, SqlType, identifier};
 
@@ -67,7 +68,7 @@ impl Scope {
 impl Binder<'_> {
     /// Notes the names that may stand for whole rows, somewhere in the query.
     pub(super) fn note_row_names(&mut self, query: &ast::Query) {
-        let _ = ast::visit_expressions(query, |part| {
+        let _ = walk::visit_expressions(query, |part| {
             let last = |name| understudy_parser::name_parts(name).pop();
             match part {
                 ast::Expr::Identifier(name) => _ = self.row_names.insert(identifier(name)),

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, lit};
 use understudy_functions::Effects;
-use understudy_parser::ast;
+use understudy_parser::{ast, walk};
 use understudy_rewrite::markers::has_subquery;
 use understudy_rewrite::nodes;
 use understudy_rewrite::subplan::is_subplan;
@@ -46,7 +46,7 @@ fn takes_all_rows(select: &ast::Select) -> bool {
     };
     has_group_by(select)
         || select.distinct.is_some()
-        || ast::visit_expressions(&select.projection, find_aggregate).is_break()
+        || walk::visit_expressions(&select.projection, find_aggregate).is_break()
 }
 
 /// Adds the addresses of the queries that the `EXISTS` of this condition's own tests have.

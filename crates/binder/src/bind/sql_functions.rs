@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Field;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan, lit};
-use understudy_parser::{MAX_TREE_DEPTH, ast};
+use understudy_parser::{MAX_TREE_DEPTH, ast, walk};
 use understudy_rewrite::inlined_depth::depth_of;
 use understudy_rewrite::markers::has_subquery;
 use understudy_rewrite::nodes;
@@ -396,7 +396,7 @@ pub fn is_built_in(name: &str) -> bool {
 /// For a default, a check or an index. Those call only built-in functions, and must go on doing so
 /// whatever functions are made later.
 pub fn with_built_ins_qualified(mut expr: ast::Expr) -> ast::Expr {
-    let _ = ast::visit_expressions_mut(&mut expr, |part| {
+    let _ = walk::visit_expressions_mut(&mut expr, |part| {
         if let ast::Expr::Function(call) = part
             && let [bare] = &understudy_parser::name_parts(&call.name)[..]
             && is_built_in(bare)
@@ -481,7 +481,7 @@ fn only_expression<'f>(
         Ok(false) => ControlFlow::Continue(()),
         found => ControlFlow::Break(found),
     };
-    match ast::visit_expressions(expr, search) {
+    match walk::visit_expressions(expr, search) {
         ControlFlow::Continue(()) => Ok(Some(expr)),
         ControlFlow::Break(found) => found.map(|_| None),
     }

@@ -16,7 +16,7 @@ use std::ops::ControlFlow;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::Expr;
 use understudy_functions::{EXTRACT, EXTRACT_TO_COMPARE};
-use understudy_parser::ast;
+use understudy_parser::{ast, walk};
 use understudy_rewrite::nodes::{self, text};
 use understudy_values::{Result, SqlType, identifier};
 
@@ -68,7 +68,7 @@ impl WrittenKeys {
             let (own, mut has_subquery) =
                 ((spelling_of(key), calls_in(key), cast_type(key)), false);
             found.implicit_casts.targets.extend(cast_type(key));
-            let _ = ast::visit_expressions(key, |part| {
+            let _ = walk::visit_expressions(key, |part| {
                 use ast::Expr::{CompoundIdentifier, Exists, Identifier, InSubquery, Subquery};
                 has_subquery |= matches!(part, Subquery(_) | Exists { .. } | InSubquery { .. });
                 let column = match part {
@@ -98,7 +98,7 @@ impl WrittenKeys {
 /// The spellings of the functions that an expression calls, each with its position.
 fn calls_in(expr: &ast::Expr) -> Vec<(usize, String)> {
     let (mut calls, mut position) = (Vec::new(), 0);
-    let _ = ast::visit_expressions(expr, |part| {
+    let _ = walk::visit_expressions(expr, |part| {
         calls.extend(spelling_of(part).filter(|it| is_call(it)).map(|it| (position, it)));
         position += 1;
         ControlFlow::<()>::Continue(())
@@ -325,7 +325,7 @@ impl Binder<'_> {
         use ast::Expr::{Between, BinaryOp, Exists, InSubquery, Subquery};
         let Between { expr: value, negated, low, high } = form else { return None };
         self.keys_to_match().filter(|keys| keys.need_labels)?;
-        let costly = ast::visit_expressions(value, |part| match part {
+        let costly = walk::visit_expressions(value, |part| match part {
             Between { .. } | Exists { .. } | InSubquery { .. } | Subquery(_) => {
                 ControlFlow::Break(())
             }

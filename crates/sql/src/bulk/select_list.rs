@@ -9,6 +9,7 @@ use std::sync::Arc;
 use understudy_binder::{RelationColumn, RowTable, without_table};
 use understudy_parser::ast::{self, BinaryOperator, Expr, SelectItem};
 use understudy_parser::name_parts;
+use understudy_parser::walk;
 use understudy_values::{Result, ResultColumn, SqlError, SqlType, identifier};
 
 use super::conflicts::{Conflicts, KeyColumn};
@@ -283,7 +284,7 @@ impl Lowering<'_> {
             return Err(SqlError::unsupported("a subquery here"));
         }
         whole_rows_in(&expr).iter().try_for_each(|table| self.check_row(table, list))?;
-        let _ = ast::visit_expressions_mut(&mut expr, |part| {
+        let _ = walk::visit_expressions_mut(&mut expr, |part| {
             let is_other = match &*part {
                 Expr::Identifier(name) => self.table.find(&identifier(name)).is_none(),
                 Expr::CompoundIdentifier(parts) => !self
@@ -330,14 +331,14 @@ fn has_subquery(expr: &Expr) -> bool {
             ControlFlow::Break(())
         }
     }
-    ast::Visit::visit(expr, &mut Finder).is_break()
+    walk::visit(expr, &mut Finder).is_break()
 }
 
 /// The qualifier of each `t.*` in an expression.
 fn whole_rows_in(expr: &Expr) -> Vec<Vec<String>> {
     use ast::{FunctionArg::Unnamed, FunctionArgExpr::QualifiedWildcard};
     let mut found = Vec::new();
-    let _ = ast::visit_expressions(expr, |part| {
+    let _ = walk::visit_expressions(expr, |part| {
         match part {
             Expr::QualifiedWildcard(name, _) => found.push(name_parts(name)),
             Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) => found

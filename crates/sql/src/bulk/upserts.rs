@@ -2,7 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use understudy_parser::ast::{self, BinaryOperator, Expr};
+use understudy_parser::ast::{BinaryOperator, Expr};
+use understudy_parser::walk;
 use understudy_values::{Result, identifier};
 
 use crate::catalog::Table;
@@ -58,7 +59,7 @@ fn tests_only_existing_row(condition: &Expr) -> bool {
         | Expr::IsNotNull(_) => ControlFlow::Continue(()),
         _ => ControlFlow::Break(()),
     };
-    ast::visit_expressions(condition, visit).is_continue()
+    walk::visit_expressions(condition, visit).is_continue()
 }
 
 /// The condition that the proposed row and the table's row called `alias` have the same key.

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::tokenizer::Token;
 use foldhash::HashSet;
-use understudy_parser::{SqlText, ast, name_parts};
+use understudy_parser::{SqlText, ast, name_parts, walk};
 use understudy_values::Result;
 
 use super::{Binding, Oid, Relation, ViewDefinition};
@@ -42,7 +42,7 @@ impl ViewDefinition {
         let mut bindings = Vec::from_iter(&self.bindings);
         if bindings.iter().any(|binding| binding.called_name().is_some()) {
             let mut names = WrittenNames::default();
-            let _ = ast::Visit::visit(&*self.query.query()?, &mut names);
+            let _ = walk::visit(&*self.query.query()?, &mut names);
             bindings.retain(|it| it.written.is_empty() || names.0.contains(&it.written));
         }
         Ok(bindings)

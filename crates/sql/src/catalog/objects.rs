@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use understudy_parser::{SqlText, ast};
+use understudy_parser::{SqlText, ast, walk};
 use understudy_rows::{ColumnId, Spread, TableId, Value};
 use understudy_values::{Result, SqlError, SqlState, SqlType, identifier, quote_identifier};
 
@@ -340,7 +340,7 @@ pub fn rename_columns<'n>(
     new_name: impl Fn(&str) -> Option<&'n str>,
 ) -> Result<SqlText> {
     let mut edits = Vec::new();
-    let _ = ast::visit_expressions(&text.expression()?, |expr| {
+    let _ = walk::visit_expressions(&text.expression()?, |expr| {
         let parts = match expr {
             // An unquoted `user` or `current_date` is a function, whatever columns there are.
             ast::Expr::Identifier(word) if is_reserved(word) => &[],

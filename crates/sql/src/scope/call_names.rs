@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
 use understudy_binder::is_built_in;
-use understudy_parser::{SqlText, ast, name_parts};
+use understudy_parser::{SqlText, ast, name_parts, walk};
 use understudy_values::{Result, identifier};
 
 use super::Scope;
@@ -105,7 +105,7 @@ fn qualified(span: Span, schema: &str, name: &str) -> (Span, SqlText) {
 }
 
 /// The names of the calls that have no schema, by where they are.
-fn bare_calls(tree: &impl ast::Visit) -> HashMap<Span, String> {
+fn bare_calls(tree: &impl walk::Tree) -> HashMap<Span, String> {
     struct Calls(HashMap<Span, String>);
     impl Calls {
         fn note(&mut self, name: &ast::ObjectName) {
@@ -136,7 +136,7 @@ fn bare_calls(tree: &impl ast::Visit) -> HashMap<Span, String> {
         }
     }
     let mut calls = Calls(HashMap::default());
-    let _ = tree.visit(&mut calls);
+    let _ = walk::visit(tree, &mut calls);
     calls.0
 }
 
@@ -176,5 +176,5 @@ pub(super) fn qualify_calls(query: &mut ast::Query, meant: &HashMap<Name, [Strin
             ControlFlow::Continue(())
         }
     }
-    let _ = ast::VisitMut::visit(query, &mut Qualifier(meant));
+    let _ = walk::visit_mut(query, &mut Qualifier(meant));
 }

@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
 use understudy_binder::{FORMER_COLUMNS, FORMER_ROWS, NEWER_ROW};
-use understudy_parser::{SqlText, ast, is_table_with_clauses, name_parts};
+use understudy_parser::{SqlText, ast, is_table_with_clauses, name_parts, walk};
 use understudy_rows::ColumnId;
 use understudy_values::{Result, identifier};
 
@@ -172,7 +172,7 @@ fn is_renaming_join(factor: &ast::TableFactor) -> bool {
 
 fn references(text: &SqlText) -> Result<References> {
     let mut references = References::default();
-    let _ = ast::Visit::visit(&*text.query()?, &mut references);
+    let _ = walk::visit(&*text.query()?, &mut references);
     Ok(references)
 }
 

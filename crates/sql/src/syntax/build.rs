@@ -9,7 +9,7 @@ use understudy_parser::ast::helpers::attached_token::AttachedToken;
 use understudy_parser::ast::{
     self, BinaryOperator, Expr, Ident, SelectItem, TableFactor, TableWithJoins,
 };
-use understudy_parser::{SqlText, hidden_identifier};
+use understudy_parser::{SqlText, hidden_identifier, walk};
 use understudy_values::identifier;
 
 /// `SELECT * FROM t`, whose parts are copied because sqlparser's have dozens of fields and no
@@ -272,14 +272,14 @@ pub fn column_reference(expr: &Expr) -> Option<(Vec<String>, String)> {
     }
 }
 
-pub fn has_parameter(tree: &impl ast::Visit) -> bool {
+pub fn has_parameter(tree: &impl walk::Tree) -> bool {
     let find = |part: &Expr| match part {
         Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. }) => {
             ControlFlow::Break(())
         }
         _ => ControlFlow::Continue(()),
     };
-    ast::visit_expressions(tree, find).is_break()
+    walk::visit_expressions(tree, find).is_break()
 }
 
 /// The conditions that `AND` joins.
@@ -331,7 +331,7 @@ pub fn replace_columns(
             ControlFlow::Continue(())
         }
     }
-    let _ = ast::VisitMut::visit(expr, &mut Replacer { replacement, depth: 0 });
+    let _ = walk::visit_mut(expr, &mut Replacer { replacement, depth: 0 });
 }
 
 /// The schema of [`provided`] relations. No statement can spell it, which matters because they may

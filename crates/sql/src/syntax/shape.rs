@@ -13,7 +13,8 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 use understudy_binder::{Binder, Lifter, parameter_number};
-use understudy_parser::ast::{self, Value, ValueWithSpan, VisitMut};
+use understudy_parser::ast::{self, Value, ValueWithSpan};
+use understudy_parser::walk;
 use understudy_values::SqlType;
 
 use super::lexer::{Lexed, Literal};
@@ -195,13 +196,13 @@ fn positions_of(lexed: &Lexed) -> HashMap<Span, usize> {
     lexed.literals.iter().map(span).zip(0..).collect()
 }
 
-fn values_in(tree: &mut impl VisitMut) -> Vec<ValueWithSpan> {
+fn values_in(tree: &mut impl walk::Tree) -> Vec<ValueWithSpan> {
     let mut values = Vec::new();
     for_each_value(tree, |value| values.push(value.clone()));
     values
 }
 
-fn for_each_value(tree: &mut impl VisitMut, visit: impl FnMut(&mut ValueWithSpan)) {
+fn for_each_value(tree: &mut impl walk::Tree, visit: impl FnMut(&mut ValueWithSpan)) {
     struct Values<F>(F);
     impl<F: FnMut(&mut ValueWithSpan)> ast::VisitorMut for Values<F> {
         type Break = ();
@@ -211,5 +212,5 @@ fn for_each_value(tree: &mut impl VisitMut, visit: impl FnMut(&mut ValueWithSpan
             ControlFlow::Continue(())
         }
     }
-    let _ = tree.visit(&mut Values(visit));
+    let _ = walk::visit_mut(tree, &mut Values(visit));
 }

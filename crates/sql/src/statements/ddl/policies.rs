@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use understudy_parser::{SqlText, ast};
+use understudy_parser::{SqlText, ast, walk};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::create::define_unread_view;
@@ -129,7 +129,7 @@ async fn define_condition(
         }
     }
     // A policy has no owner of its own to answer for the time, as a view has.
-    if ast::Visit::visit(&condition.expression()?, &mut PastReads).is_break() {
+    if walk::visit(&condition.expression()?, &mut PastReads).is_break() {
         return Err(SqlError::unsupported("AS OF in a policy"));
     }
     let from = SqlText::of("SELECT 1 FROM ").name(&table.schema).syntax(".").name(&table.name);
