@@ -5,7 +5,7 @@ and bound cell by cell, each time. A `COPY` of ten rows took the bulk path, as d
 SELECT` from `unnest`, `MERGE` and `IN (VALUES ..)`. A statement that called `now()`, even through a
 column's default, was planned again at each execution.
 
-**Literal lists.** [Lifting literals](../crates/sql/src/syntax/shape.rs) gives one plan for each
+**Literal lists.** [Lifting literals](../crates/syntax/src/shape.rs) gives one plan for each
 length of list, and for each pattern of nulls and signs in it, so long lists would seldom repeat.
 Instead the list is replaced by one row of parameters, and the keyed path evaluates that row once
 for each row of literals. One plan then serves every length.

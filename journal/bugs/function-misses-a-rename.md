@@ -7,7 +7,7 @@ that name. PostgreSQL parses such a body once, and goes on reading the same colu
 **Cause.** The body was kept as text and looked up at each call, which is right only for a string.
 
 **Fix.** What its tables' and columns' names meant is [kept beside the
-function](../../crates/sql/src/catalog/function_reads.rs), as it is for a view. The text in
+function](../../crates/catalog/src/definitions/function_reads.rs), as it is for a view. The text in
 `pg_proc` and in a dump has their present names.
 
 **Tests.** [`function_renames.slt`](../../tests/sql/function_renames.slt) and

@@ -10,9 +10,9 @@ not see later changes.
 **Fix.** These get `0A000`, and only when the change has happened:
 
 - a change of more than one row, or a later part of its `WITH`, that calls a volatile function which
-  [reads what it changes](../../crates/sql/src/scope/volatile_reads.rs): the table if rows are added
-  or removed, and otherwise a column that is set. It may read the row that an `UPDATE` or `DELETE`
-  has come to, by its key;
+  [reads what it changes](../../crates/compiler/src/scope/volatile_reads.rs): the table if rows are
+  added or removed, and otherwise a column that is set. It may read the row that an `UPDATE` or
+  `DELETE` has come to, by its key;
 - a fetch after such a change;
 - under `FOR UPDATE`, the fetch of a row that [agrees with a replaced
   one](../../crates/sql/src/open_rows.rs) in the columns that it shows.

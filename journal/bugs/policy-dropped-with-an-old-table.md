@@ -10,11 +10,11 @@ on whatever the view's functions read.
 **Cause.** A view or a policy keeps bindings for all that was named when it was made, within its
 functions too. Dropping and the checks of privileges took them all for its own.
 
-**Fix.** Its [own bindings](../../crates/sql/src/catalog/body_names.rs) are those that its text
-names. That is worked out from the text, so it holds for what is already stored. Only those keep a
-relation from being dropped, or need the owner's privileges. When something that only a body names
-is dropped, the view or policy notes its schema, and seeks the name there from then on. A policy no
-longer goes with a column that only a body reads, either.
+**Fix.** Its [own bindings](../../crates/catalog/src/definitions/body_names.rs) are those that its
+text names. That is worked out from the text, so it holds for what is already stored. Only those
+keep a relation from being dropped, or need the owner's privileges. When something that only a body
+names is dropped, the view or policy notes its schema, and seeks the name there from then on. A
+policy no longer goes with a column that only a body reads, either.
 
 **Test.** [`functions_in_policies.slt`](../../tests/sql/functions_in_policies.slt). No test had
 dropped what a policy reads through a function.

@@ -11,8 +11,8 @@ view's whole row has the present ones. Its text was given the present names of c
 of the table.
 
 **Fix.** A policy's row follows the same rule as a view's. In [its
-text](../../crates/sql/src/scope/policy_text.rs), each whole row names the table as it is now, and
-the binder says which words those are.
+text](../../crates/compiler/src/scope/policy_text.rs), each whole row names the table as it is now,
+and the binder says which words those are.
 
 **Test.** [`policies_of_changes.slt`](../../tests/sql/policies_of_changes.slt) and
 `a_dump_keeps_the_whole_rows_of_policies`. No test had a whole row in a policy.

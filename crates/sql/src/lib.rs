@@ -13,55 +13,34 @@
 //! | session | `session` | keeps a client's transaction, prepared statements and cursors |
 //! | statements | `statements` | has a function that runs each kind of statement |
 //! | context | `context`, `activity` | what a statement works with, and shows to observers |
-//! | plan | `plan`, `keyed`, `bulk`, `expression` | chooses how to run a statement, and compiles it |
-//! | names | `scope` | resolves names and checks privileges |
-//! | services | `services`, `sequences`, `monitor` | what the gateway's sessions share |
-//! | catalog | `access`, `catalog` | the stored definitions, roles and grants |
-//! | syntax | `syntax`, `variables` | parses statements and settings |
+//!
+//! Beneath them are the crates `compiler`, `catalog` and `syntax`.
 //!
 //! To follow one statement, read `session/run.rs`. Its commit is in `session/transactions.rs`.
 
-mod access;
 mod activity;
-mod bulk;
-mod catalog;
 mod context;
 mod database;
-mod error;
-mod expression;
 mod interrupt;
-mod key_swaps;
-mod keyed;
-mod monitor;
-mod old_formats;
 mod open_rows;
-mod plan;
-mod query;
 mod results;
-mod scope;
-mod sequences;
-mod services;
 mod session;
 mod statements;
-mod syntax;
-mod targets;
-mod transition;
-mod variables;
 
-pub use access::{ADMINISTRATOR, Account, Actor, MAX_PASSWORD_BYTES, RoleId};
 pub use activity::{
     CancelKey, CopyReport, Histogram, LatencyHistograms, PastStatement, Report, SessionReport,
     TransactionStatus, gateway_of,
 };
 pub use database::{Database, Login, Settings, TableChoice, table_in_entry};
 pub use interrupt::HANG_UP_GRACE;
-pub use monitor::{Signal, SystemMonitor, Viewer};
-pub use old_formats::entry_of_unnumbered_backup;
 pub use results::{Notice, Rows};
 pub use session::{Prepared, SavepointNumber, Session, changed_result, is_changed_result};
 pub use statements::Salvage;
 pub use statements::{BindPoint, CopyOut, Response, serve_loads};
-pub use syntax::Parsed;
+pub use understudy_catalog::access::{ADMINISTRATOR, Account, Actor, MAX_PASSWORD_BYTES, RoleId};
+pub use understudy_catalog::entry_of_unnumbered_backup;
+pub use understudy_compiler::monitor::{Signal, SystemMonitor, Viewer};
 pub use understudy_functions::Encoding;
 pub use understudy_query::MessageTurn;
-pub use variables::parse_milliseconds;
+pub use understudy_syntax::Parsed;
+pub use understudy_syntax::variables::parse_milliseconds;

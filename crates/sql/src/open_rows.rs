@@ -14,13 +14,12 @@ use arrow::array::RecordBatch;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan};
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
+use understudy_compiler::keyed::Keyed;
+use understudy_compiler::plan::{ExecutionPath, Plan};
+use understudy_compiler::scope::VolatileReads;
 use understudy_query::StoredTable;
 use understudy_rows::{ColumnId, Filter, Row, TableId, TableShape, Test, Value, value_at};
 use understudy_values::{Result, SqlError};
-
-use crate::keyed::Keyed;
-use crate::plan::{ExecutionPath, Plan};
-use crate::scope::VolatileReads;
 
 /// The watches on a session's open rows.
 #[derive(Default)]

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use understudy_catalog::sequences::RowDraws;
+use understudy_compiler::plan::Plan;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use crate::interrupt::Interrupt;
 use crate::open_rows::Watch;
-use crate::plan::Plan;
-use crate::sequences::RowDraws;
 
 pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
 

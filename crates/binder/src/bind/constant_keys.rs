@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use understudy_parser::ast;
+use understudy_parser::{ast, walk};
 use understudy_values::identifier;
 
 use super::grouping::{has_sets, written_keys};
@@ -11,7 +11,7 @@ use super::{column_name, is_value_keyword};
 /// Whether grouping sets anywhere in the query may have a constant as a key, be that written out or
 /// a result's name or position. The `parameters` are a function's, and may be given constants.
 pub fn may_group_by_constant(query: &ast::Query, parameters: &[&str]) -> bool {
-    ast::Visit::visit(query, &mut Search { parameters }).is_break()
+    walk::visit(query, &mut Search { parameters }).is_break()
 }
 
 struct Search<'p> {
@@ -20,7 +20,7 @@ struct Search<'p> {
 
 impl Search<'_> {
     fn names_no_column(&self, expr: &ast::Expr) -> bool {
-        let columns = ast::visit_expressions(expr, |part| match part {
+        let columns = walk::visit_expressions(expr, |part| match part {
             ast::Expr::Identifier(name) if is_value_keyword(name) => ControlFlow::Continue(()),
             ast::Expr::Identifier(name) => self.stop_at_column(Some(name)),
             ast::Expr::CompoundIdentifier(parts) => self.stop_at_column(parts.last()),

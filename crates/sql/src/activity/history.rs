@@ -14,12 +14,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_budget::uncounted;
+use understudy_catalog::access::{Actor, RoleId};
+use understudy_compiler::scope::Identity;
 use understudy_placement::NodeId;
 use understudy_query::Usage;
 use understudy_values::SqlState;
-
-use crate::access::{Actor, RoleId};
-use crate::scope::Identity;
 
 const ENTRIES_OF_A_CLASS: usize = 1000;
 const SLOW: Duration = Duration::from_secs(1);

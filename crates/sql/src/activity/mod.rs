@@ -15,8 +15,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use understudy_budget::uncounted;
+use understudy_compiler::plan::{ExecutionPath, Plan};
+use understudy_compiler::scope::{CONCEALED_PLAN, Concealment, HiddenRows, Identity};
 use understudy_files::progress::Meter;
 use understudy_query::{BoundPlan, Queueing, Usage};
+use understudy_syntax::variables::Variables;
+use understudy_syntax::{Change, Command, Definition, Parsed};
 use understudy_values::SqlState;
 
 pub use history::PastStatement;
@@ -25,10 +29,6 @@ pub use report::{CopyReport, Report, SessionReport, gateway_of, process_id};
 pub use waits::{Histogram, LatencyHistograms};
 
 use crate::interrupt::Interrupt;
-use crate::plan::{ExecutionPath, Plan};
-use crate::scope::{CONCEALED_PLAN, Concealment, HiddenRows, Identity};
-use crate::syntax::{Change, Command, Definition, Parsed};
-use crate::variables::Variables;
 use history::{Class, Ending};
 
 /// An idle session keeps only so much of its latest statement, which may have been megabytes.

@@ -7,6 +7,8 @@ use foldhash::HashMap;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
+use understudy_catalog::access::{Account, RoleId};
+use understudy_compiler::monitor::{LiveSystem, Signal, SystemMonitor, Viewer};
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
 use understudy_rows::TableId;
@@ -16,8 +18,6 @@ use super::Activity;
 use super::history::History;
 use super::report::gateway_of;
 use super::waits::LatencyHistograms;
-use crate::access::{Account, RoleId};
-use crate::monitor::{LiveSystem, Signal, SystemMonitor, Viewer};
 
 /// Kept for superusers beyond `max_connections`, so that they can find and end others' sessions.
 const RESERVED_CONNECTIONS: usize = 16;

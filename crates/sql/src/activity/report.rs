@@ -5,6 +5,11 @@ use std::sync::atomic::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use understudy_catalog::access::{Actor, RoleId};
+use understudy_catalog::error::failed;
+use understudy_compiler::plan::ExecutionPath;
+use understudy_compiler::scope::{CONCEALED_PLAN, Concealment};
+use understudy_compiler::services::Services;
 use understudy_files::progress::Counts;
 use understudy_placement::{GatewayId, NodeId};
 use understudy_transaction::OpenTransaction;
@@ -13,11 +18,6 @@ use understudy_values::Result;
 use super::registry::SessionRegistry;
 use super::waits::LatencyHistograms;
 use super::{Activity, PastStatement, TransactionStatus, now};
-use crate::access::{Actor, RoleId};
-use crate::error::failed;
-use crate::plan::ExecutionPath;
-use crate::scope::{CONCEALED_PLAN, Concealment};
-use crate::services::Services;
 
 const MAX_TEXT_BYTES: usize = 4096;
 const HIDDEN_TEXT: &str = "<insufficient privilege>";

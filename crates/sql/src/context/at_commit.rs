@@ -1,11 +1,10 @@
 //! What a transaction's statements leave to be done when it commits.
 
+use understudy_catalog::{ForeignKey, Oid, Table};
 use understudy_values::SqlType;
 
 use understudy_rows::{ColumnId, TableId, Value};
 use understudy_transaction::ReadPoint;
-
-use crate::catalog::{ForeignKey, Oid, Table};
 
 /// Rolling back to a savepoint restores only `rewrites`, since a new default can shorten that list.
 /// Each step allows for what it names being gone.

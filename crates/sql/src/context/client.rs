@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
+use understudy_catalog::access::lock_policy;
+use understudy_compiler::scope::{Environment, Identity, Moments};
+use understudy_syntax::variables::{PendingSettings, Variables};
 use understudy_transaction::LockPolicy;
 use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState};
 
 use super::at_commit::AtCommit;
 use super::memory::Memory;
-use crate::access::lock_policy;
 use crate::activity::Activity;
 use crate::interrupt::Interrupt;
 use crate::open_rows::OpenRows;
 use crate::results::{Batches, Notice, Rows, Tag, one_batch};
-use crate::scope::{Environment, Identity, Moments};
-use crate::variables::{PendingSettings, Variables};
 
 pub struct ClientState {
     pub identity: Arc<Identity>,
@@ -84,7 +84,7 @@ impl ClientState {
             time_zone: self.variables.time_zone,
             is_day_first: self.variables.is_day_first,
             forbids_optional_rules: self.variables.is_on("forbid_optional_rules"),
-            view_use: crate::scope::ViewUse::of_setting(
+            view_use: understudy_compiler::scope::ViewUse::of_setting(
                 self.variables.changed("use_incremental_views"),
             ),
             refuses_policies: self.variables.changed("row_security") == Some("off"),

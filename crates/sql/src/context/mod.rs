@@ -13,25 +13,25 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
+use understudy_catalog::Table;
+use understudy_catalog::access::{changes_of_rules, lock_policy};
+use understudy_catalog::error::failed;
+use understudy_catalog::sequences::{Drawer, RowDraws};
+use understudy_compiler::plan::PlanCache;
+use understudy_compiler::query::Query;
+use understudy_compiler::scope::{Dependencies, Scope};
+use understudy_compiler::services::Services;
 use understudy_query::{BoundPlan, Engine, Reuse, Tuning, UserId};
 use understudy_rows::Filter;
+use understudy_syntax::Parsed;
+use understudy_syntax::variables::SESSION_USER;
 use understudy_transaction::{BulkGrant, LockMode, ReadView, Transaction};
 use understudy_values::{Context, Result, SqlState};
 
 pub use at_commit::{Bound, Bounds, ForeignKeyCheck, Rewrite};
 pub use client::ClientState;
 
-use crate::access::{changes_of_rules, lock_policy};
-use crate::catalog::Table;
-use crate::error::failed;
-use crate::plan::PlanCache;
-use crate::query::Query;
 use crate::results::Batches;
-use crate::scope::{Dependencies, Scope};
-use crate::sequences::{Drawer, RowDraws};
-use crate::services::Services;
-use crate::syntax::Parsed;
-use crate::variables::SESSION_USER;
 
 /// Borrows from the session for the length of one statement.
 pub struct StatementContext<'s> {

@@ -8,6 +8,11 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
+use understudy_catalog::error::failed;
+use understudy_catalog::sequences;
+use understudy_catalog::{
+    self as catalog, Body, LAST_BACKUP, Oid, RESTORED, TEMPORARY_PREFIX, Table,
+};
 use understudy_council::CatalogChange;
 use understudy_formats::{Encoded, Format};
 use understudy_jobs::backup::{Image, NamedTable, RESTORING, Tables};
@@ -16,9 +21,6 @@ use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 use understudy_values::{Result, SqlState, SqlType};
 
 use super::Database;
-use crate::catalog::{self, Body, LAST_BACKUP, Oid, RESTORED, TEMPORARY_PREFIX, Table};
-use crate::error::failed;
-use crate::sequences;
 use crate::statements::remove_within;
 
 /// A `setval` just after a backup's snapshot may take a sequence back behind that snapshot's rows,

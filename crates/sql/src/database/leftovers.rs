@@ -1,10 +1,10 @@
 //! The temporary tables of sessions that ended with their gateway, and could not clear up.
 
+use understudy_catalog::TEMPORARY_PREFIX;
+use understudy_compiler::services::Services;
 use understudy_council::{Client, Seats};
 use understudy_placement::NodeId;
 
-use crate::catalog::TEMPORARY_PREFIX;
-use crate::services::Services;
 use crate::statements::sweep_schemas;
 
 /// How the names of a gateway's temporary schemas begin.

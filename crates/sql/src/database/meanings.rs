@@ -2,14 +2,13 @@
 
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use understudy_binder::may_group_by_constant;
+use understudy_catalog::access::{Actor, all_roles};
+use understudy_catalog::{ForeignKey, Index, IndexKey, Relation, TableDefinition, is_word};
+use understudy_compiler::scope::Scope;
 use understudy_formats::Format;
 use understudy_parser::SqlText;
 use understudy_transaction::Catalog;
 use understudy_values::{Result, SqlType, TimeZone};
-
-use crate::access::{Actor, all_roles};
-use crate::catalog::{ForeignKey, Index, IndexKey, Relation, TableDefinition, is_word};
-use crate::scope::Scope;
 
 /// Whether a text's tokens, from some place on, begin with what a change concerns.
 type Test = fn(&[TokenWithSpan]) -> bool;

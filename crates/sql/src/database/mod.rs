@@ -13,6 +13,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use understudy_budget::plan::gateway::QUERIES;
+use understudy_catalog::access::{Account, Actor, RoleId};
+use understudy_catalog::error::failed;
+use understudy_compiler::monitor::{Signal, SystemMonitor};
+use understudy_compiler::plan::PlanCache;
+use understudy_compiler::scope::Identity;
+use understudy_compiler::services::Services;
 use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::{Incarnation, NodeId};
@@ -23,14 +29,8 @@ use understudy_values::{Result, SqlState};
 pub use one_table::TableChoice;
 pub use point_in_time::table_in_entry;
 
-use crate::access::{Account, Actor, RoleId};
 use crate::activity::{CancelKey, Report, SessionRegistry, process_id};
-use crate::error::failed;
 use crate::interrupt::Interrupt;
-use crate::monitor::{Signal, SystemMonitor};
-use crate::plan::PlanCache;
-use crate::scope::Identity;
-use crate::services::Services;
 use crate::session::Session;
 
 /// A system holds one database.

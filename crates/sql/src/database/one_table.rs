@@ -7,6 +7,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use understudy_catalog::access::RowSecurity;
+use understudy_catalog::error::failed;
+use understudy_catalog::sequences::COUNTERS;
+use understudy_catalog::{self as catalog, Body, Entries, Oid, Relation, Subject, oid_literals};
 use understudy_formats::Encoded;
 use understudy_jobs::backup::{Image, Tables};
 use understudy_parser::SqlText;
@@ -15,10 +19,6 @@ use understudy_values::{Result, SqlError, SqlState};
 
 use super::Database;
 use super::image::named_table;
-use crate::access::RowSecurity;
-use crate::catalog::{self, Body, Entries, Oid, Relation, Subject, oid_literals};
-use crate::error::failed;
-use crate::sequences::COUNTERS;
 use crate::statements::invented_name;
 
 /// Which table to restore, and what to call it. Each is a schema and a name.

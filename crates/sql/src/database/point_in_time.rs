@@ -3,6 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
+use understudy_catalog::access::{Object, Rights, RowSecurity};
+use understudy_catalog::error::failed;
+use understudy_catalog::sequences;
+use understudy_catalog::{
+    self as catalog, Body, Entries, LAST_BACKUP, Oid, Relation, TableDefinition,
+};
 use understudy_formats::{Encoded, Format};
 use understudy_jobs::backup::{Image, NamedTable, RestorePlan, Tables};
 use understudy_parser::SqlText;
@@ -14,10 +20,6 @@ use understudy_values::{Result, SqlError, SqlState};
 use super::image::{RESTORED_BY, is_bookkeeping, named_table, tables_of};
 use super::review::{administrator, title};
 use super::{Database, TableChoice};
-use crate::access::{Object, Rights, RowSecurity};
-use crate::catalog::{self, Body, Entries, LAST_BACKUP, Oid, Relation, TableDefinition};
-use crate::error::failed;
-use crate::sequences;
 use crate::statements::drop_relations;
 
 /// For so many seconds a command can learn that its restore has committed.

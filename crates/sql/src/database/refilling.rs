@@ -1,11 +1,11 @@
 //! A gateway's part in a salvage: it [refills](refill) each table that has lately been rewritten.
 
+use understudy_catalog::error::failed;
+use understudy_catalog::{self as catalog, Copying, Oid, Table};
 use understudy_values::Result;
 
 use super::Database;
 use super::review::administrator;
-use crate::catalog::{self, Copying, Oid, Table};
-use crate::error::failed;
 use crate::statements::{Refilled, Salvage, refill};
 
 /// Clients are at work again, and may conflict with it.

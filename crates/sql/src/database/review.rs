@@ -5,24 +5,24 @@
 //! afterwards: a backup may be the last copy of its rows, and no definition is worth losing them.
 
 use understudy_binder::Binder;
+use understudy_catalog::access::{RoleId, RowSecurity};
+use understudy_catalog::error::failed;
+use understudy_catalog::{
+    self as catalog, Body, Index, IndexKey, Oid, Relation, Table, TableDefinition, oid_literals,
+};
+use understudy_compiler::expression::Compiler;
+use understudy_compiler::scope::{Identity, Needed, Purpose, Scope};
 use understudy_formats::Format;
+use understudy_syntax::IndexKind;
+use understudy_syntax::variables::Variables;
 use understudy_transaction::Transaction;
 use understudy_values::{Context, Result, SqlError, SqlState};
 
 use super::meanings::{changed_meanings, new_superusers, padded_keys};
 use super::{DATABASE_NAME, Database, TableChoice};
-use crate::access::{RoleId, RowSecurity};
 use crate::activity::now;
-use crate::catalog::{
-    self, Body, Index, IndexKey, Oid, Relation, Table, TableDefinition, oid_literals,
-};
 use crate::context::{ClientState, StatementContext};
-use crate::error::failed;
-use crate::expression::Compiler;
-use crate::scope::{Identity, Needed, Purpose, Scope};
 use crate::statements::{validate_foreign_key, validate_unique_index};
-use crate::syntax::IndexKind;
-use crate::variables::Variables;
 
 /// A rule that a table's rows must keep together.
 enum Key {

@@ -1,10 +1,10 @@
 //! Checking, when a prepared statement is bound, that it still gives the columns that it was
 //! described with. Drivers keep that description, and would put new values under the old names.
 
+use understudy_syntax::Command;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState};
 
 use super::{Prepared, Session};
-use crate::syntax::Command;
 
 const CHANGED_RESULT: &str = "cached plan must not change result type";
 

@@ -8,13 +8,13 @@ use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::Mutex;
 use understudy_budget::Charge;
+use understudy_catalog::sequences::RowDraws;
 use understudy_query::{KeptOnDisk, Spool, UserId};
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, checkpoint};
 
 use super::Session;
 use crate::open_rows::Watch;
 use crate::results::{Batches, Delivery, Rows, Tag};
-use crate::sequences::RowDraws;
 use crate::statements::Response;
 
 /// Each holds a query open on the workers.

@@ -19,8 +19,13 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::HashMap;
 use understudy_budget::Budget;
+use understudy_compiler::plan::PlanCache;
+use understudy_compiler::scope::Identity;
+use understudy_compiler::services::Services;
 use understudy_functions::Encoding;
 use understudy_query::{MessageTurn, UserId};
+use understudy_syntax::Parsed;
+use understudy_syntax::variables::Variables;
 use understudy_values::{Context, Result, SqlError, SqlState, checkpoint};
 
 pub use binding::{changed_result, is_changed_result};
@@ -31,13 +36,8 @@ use transactions::{SavepointMarks, SessionTransaction};
 use crate::activity::{Activity, CancelKey, SessionRegistry, TransactionStatus, now};
 use crate::context::ClientState;
 use crate::interrupt::Interrupt;
-use crate::plan::PlanCache;
 use crate::results::Notice;
-use crate::scope::Identity;
-use crate::services::Services;
 use crate::statements::{CopyIn, sweep_schemas};
-use crate::syntax::Parsed;
-use crate::variables::Variables;
 
 /// The state of one connection. Dropping it, even in the middle of a call, rolls back its
 /// transaction.

@@ -4,19 +4,19 @@ use std::sync::{Arc, Weak};
 
 use datafusion::common::ScalarValue;
 use understudy_budget::Charge;
+use understudy_compiler::plan::Plan;
+use understudy_compiler::scope::PastTimes;
+use understudy_syntax::{Command, Parsed};
 use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::Session;
 use super::run::{Execution, Retries};
 use super::utility::CREATE_STATEMENT;
 use crate::activity::{TransactionStatus, now};
-use crate::plan::Plan;
 use crate::results::{Tag, text_columns};
-use crate::scope::PastTimes;
 use crate::statements::{
     BindPoint, Candidate, Response, explain_columns, find_plan, shared_candidate,
 };
-use crate::syntax::{Command, Parsed};
 
 const DATA_EXCEPTION_CLASS: &str = "22";
 

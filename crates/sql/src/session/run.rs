@@ -20,17 +20,17 @@ use std::pin::pin;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
+use understudy_catalog::error::failed;
+use understudy_catalog::sequences::DrawnFor;
+use understudy_syntax::{Command, Discard, Parsed};
 use understudy_transaction::MAX_RESTARTS;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Prepared, Session};
-use crate::error::failed;
-use crate::sequences::DrawnFor;
 use crate::statements::{
     BindPoint, Response, current_plan, execute, make_generic, plan_as_bound, run_candidate,
     shared_candidate,
 };
-use crate::syntax::{Command, Discard, Parsed};
 
 /// Two workers share two slices, and the salvage of each ends the snapshots of those who wait.
 const MAX_SNAPSHOT_RESTARTS: usize = 2;

@@ -12,6 +12,10 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use futures::{FutureExt, TryFutureExt};
+use understudy_catalog::error::{failed, failed_to_commit, suggest_sources};
+use understudy_compiler::scope::{ExportedSnapshots, PastTimes};
+use understudy_syntax::variables::{ROLE_VARIABLES, Variables};
+use understudy_syntax::{Command, Control};
 use understudy_transaction::{Savepoint, Transaction};
 use understudy_values::{Result, SqlError, SqlState};
 
@@ -19,11 +23,7 @@ use super::Session;
 use super::cursors::Cursor;
 use crate::activity::{TransactionStatus, now};
 use crate::context::{ClientState, Rewrite, StatementContext};
-use crate::error::{failed, failed_to_commit, suggest_sources};
-use crate::scope::{ExportedSnapshots, PastTimes};
 use crate::statements::before_commit;
-use crate::syntax::{Command, Control};
-use crate::variables::{ROLE_VARIABLES, Variables};
 
 const READ_ONLY: &str = "transaction_read_only";
 
@@ -535,14 +535,15 @@ impl Session {
     /// `None` resets the variable.
     pub(super) fn set(&mut self, name: &str, value: Option<&[String]>, local: bool) -> Result<()> {
         if name == READ_ONLY {
-            let read_only =
-                value.map_or(Some(false), |value| crate::variables::boolean(&value.concat()));
+            let read_only = value.map_or(Some(false), |value| {
+                understudy_syntax::variables::boolean(&value.concat())
+            });
             return self
                 .set_read_only(read_only.ok_or_else(|| {
                     SqlError::syntax(format!("{name} requires a Boolean value"))
                 })?);
         }
-        if value.is_some() && crate::variables::has_no_effect(name) {
+        if value.is_some() && understudy_syntax::variables::has_no_effect(name) {
             self.client.notice(format!(
                 "{name} has no effect, since plans and memory are managed for all sessions together"
             ));

@@ -4,20 +4,20 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use futures::FutureExt;
+use understudy_compiler::expression::{Arguments, Compiler, Inputs};
 use understudy_parser::ast;
+use understudy_syntax::variables::ROLE_VARIABLES;
+use understudy_syntax::{Command, Discard};
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::run::Execution;
 use super::{Prepared, Session};
 use crate::activity::TransactionStatus;
-use crate::expression::{Arguments, Compiler, Inputs};
 use crate::results::{Rows, text_columns};
 use crate::statements::{
     CopyIn, CopyOut, Response, current_plan, define, drop_temporary_relations, explain, export,
     load, lock_tables, maintain,
 };
-use crate::syntax::{Command, Discard};
-use crate::variables::ROLE_VARIABLES;
 
 /// The one column of `SHOW CREATE`.
 pub(super) const CREATE_STATEMENT: &str = "create_statement";

@@ -6,14 +6,14 @@
 
 use std::sync::Arc;
 
+use understudy_compiler::plan::{ExecutionPath, Plan, lock_of};
+use understudy_compiler::scope::Scope;
+use understudy_syntax::Parsed;
 use understudy_transaction::ReadPoint;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::planning::{Parameters, declared};
 use crate::context::StatementContext;
-use crate::plan::{ExecutionPath, Plan, lock_of};
-use crate::scope::Scope;
-use crate::syntax::Parsed;
 
 /// What decided the rows of a query when it was bound.
 #[derive(Clone, Debug)]

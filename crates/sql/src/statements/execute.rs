@@ -14,7 +14,14 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use futures::future::select;
+use understudy_catalog::Table;
+use understudy_catalog::error::{failed, no_parameter};
+use understudy_compiler::expression::Arguments;
+use understudy_compiler::keyed::SerialSource;
+use understudy_compiler::plan::{ExecutionPath, Plan, lock_of};
+use understudy_compiler::scope::Dependencies;
 use understudy_query::BoundPlan;
+use understudy_syntax::{Change, Command, Parsed};
 use understudy_transaction::LockMode;
 use understudy_values::Result;
 
@@ -26,15 +33,8 @@ use super::listing::explain_listing;
 use super::outage::until_surprised;
 use super::planning::bind_values;
 use super::response::Response;
-use crate::catalog::Table;
 use crate::context::StatementContext;
-use crate::error::{failed, no_parameter};
-use crate::expression::Arguments;
-use crate::keyed::SerialSource;
-use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::results::{Batches, Rows, Tag, one_batch};
-use crate::scope::Dependencies;
-use crate::syntax::{Change, Command, Parsed};
 
 /// One way to run a statement: a tree, a plan of it, and the values of that plan's parameters.
 pub struct Candidate<'c> {

@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use understudy_catalog::error::{failed, no_parameter};
+use understudy_compiler::plan::{ExecutionPath, Plan};
+use understudy_compiler::scope::{CONCEALED_PLAN, Concealment};
 use understudy_query::{BoundPlan, Explanation, Step, milliseconds};
+use understudy_syntax::{Change, ExplainOptions, Parsed};
 use understudy_values::{Result, ResultColumn, SqlError, SqlType};
 
 use super::execute::execute;
 use super::planning::bind_values;
 use super::response::Response;
 use crate::context::StatementContext;
-use crate::error::{failed, no_parameter};
-use crate::plan::{ExecutionPath, Plan};
-use crate::scope::{CONCEALED_PLAN, Concealment};
-use crate::syntax::{Change, ExplainOptions, Parsed};
 
 /// What PostgreSQL guesses for a value of varying length.
 const TEXT_BYTES: usize = 32;

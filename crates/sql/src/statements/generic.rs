@@ -1,5 +1,5 @@
-//! The candidates that a statement shares with all others of its [shape](crate::syntax::Shape) or
-//! its [template](crate::syntax::Templated).
+//! The candidates that a statement shares with all others of its [shape](understudy_syntax::Shape)
+//! or its [template](understudy_syntax::Templated).
 //!
 //! The statement is treated as if its client had prepared the shared tree and sent the literals as
 //! parameters. A keyed statement then needs nothing more. A query gets a *generic* plan, which was
@@ -14,14 +14,14 @@ use std::cell::OnceCell;
 
 use datafusion::common::ScalarValue;
 use understudy_binder::{Binder, BuiltInRival, Catalog, NoTables, Relation, SqlFunction};
+use understudy_compiler::plan::PlanKey;
+use understudy_compiler::scope::Scope;
+use understudy_syntax::{Command, Lifted, Parsed, Shortcut, Templated};
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::execute::Candidate;
 use super::planning::{Parameters, Purpose, cached_plan, declared, find_plan, key_of, make_plan};
 use crate::context::StatementContext;
-use crate::plan::PlanKey;
-use crate::scope::Scope;
-use crate::syntax::{Command, Lifted, Parsed, Shortcut, Templated};
 
 /// The plan that the shared tree would be prepared with, and the values of all its parameters.
 pub async fn shared_candidate<'s>(

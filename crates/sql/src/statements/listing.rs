@@ -15,16 +15,16 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use tokio::sync::OnceCell;
 use understudy_binder::is_streamed;
+use understudy_compiler::plan::{ExecutionPath, Plan};
+use understudy_compiler::scope::Scope;
 use understudy_functions::Effects;
 use understudy_query::{BoundPlan, Engine};
 use understudy_rewrite::Materialization;
+use understudy_syntax::Command;
 use understudy_transaction::{Catalog, Listing, ReadView};
 use understudy_values::{Result, SqlError, SqlType};
 
 use crate::context::StatementContext;
-use crate::plan::{ExecutionPath, Plan};
-use crate::scope::Scope;
-use crate::syntax::Command;
 
 /// About what is kept for a query besides its tree.
 const OVERHEAD_BYTES: usize = 4096;

@@ -1,13 +1,13 @@
 //! `LOCK TABLE`, `ANALYZE` and `VACUUM`.
 
+use understudy_catalog::error::failed;
+use understudy_catalog::{self as catalog, Body, Table};
+use understudy_syntax::{Name, Privileges};
 use understudy_values::{Result, SqlState};
 
 use understudy_transaction::LockMode;
 
-use crate::catalog::{self, Body, Table};
 use crate::context::StatementContext;
-use crate::error::failed;
-use crate::syntax::{Name, Privileges};
 
 pub async fn lock_tables(
     context: &mut StatementContext<'_>,

@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
+use understudy_compiler::services::Services;
 use understudy_values::{Result, SqlState};
 
 use crate::context::StatementContext;
-use crate::services::Services;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Later than this, a restart would throw too much work away on a suspicion.

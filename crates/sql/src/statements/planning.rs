@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use understudy_compiler::plan::{Plan, PlanKey, Planned};
+use understudy_syntax::Parsed;
 use understudy_values::{Result, SqlType};
 
 use crate::context::StatementContext;
-use crate::plan::{Plan, PlanKey, Planned};
-use crate::syntax::Parsed;
 
 /// A statement up to this long is tried on the keyed path on the session's own thread, because that
 /// costs less than moving to a planning thread, where it could also wait behind queries.

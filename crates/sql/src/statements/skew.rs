@@ -5,11 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use understudy_catalog as catalog;
 use understudy_placement::{Layout, SliceId, WorkerId};
 use understudy_transaction::Transaction;
 use understudy_values::{Result, SqlError, SqlState};
-
-use crate::catalog;
 
 /// A worker takes fewer rows than this too quickly for their placement to matter.
 const MIN_ROWS_ON_A_WORKER: u64 = 10_000;

@@ -1,4 +1,4 @@
-//! Searching staged rows for a [swap](crate::key_swaps) of unique values.
+//! Searching staged rows for a [swap](understudy_compiler::key_swaps) of unique values.
 //!
 //! Each row *moves* from its old entry to its new one, and a swap is a cycle of moves. The
 //! gateway can follow only so many. If there are more, the workers first shorten the paths, in
@@ -7,17 +7,17 @@
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, ident, when};
 use futures::TryStreamExt;
 use understudy_binder::{RelationColumn, RowTable};
+use understudy_compiler::bulk::{UpdatedKey, name_at, project};
+use understudy_compiler::expression::Compiler;
+use understudy_compiler::key_swaps::{Moves, swap_refused};
 use understudy_parser::ast;
 use understudy_rows::value_at;
+use understudy_syntax::build;
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::{Staged, Staging};
-use crate::bulk::{UpdatedKey, name_at, project};
 use crate::context::StatementContext;
-use crate::expression::Compiler;
-use crate::key_swaps::{Moves, swap_refused};
 use crate::results::Batches;
-use crate::syntax::build;
 
 /// The gateway keeps this many moves in memory.
 const MAX_FOLLOWED_MOVES: u64 = 1 << 16;

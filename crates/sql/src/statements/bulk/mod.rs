@@ -21,6 +21,11 @@ use arrow::datatypes::{Field, Schema};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::FutureExt;
+use understudy_catalog::error::{UPSERT, affected_twice, failed};
+use understudy_compiler::bulk::{BulkWrite, Lowered, RepeatedKey, name_at};
+use understudy_compiler::query::Query;
+use understudy_compiler::targets::Arbiter;
+use understudy_compiler::transition::{NewReferences, Transition};
 use understudy_query::{Output, StoredTable, WriteError, new_row_id};
 use understudy_rows::{Column, ColumnId, ColumnType, Filter, Spread, TableShape, Value};
 use understudy_transaction::{BulkAction, BulkGrant, LockMode, TransactionError};
@@ -31,13 +36,8 @@ pub use modifying_with::run_modifying_with;
 use scan_conditions::add_scan_conditions;
 use whole_segments::delete_whole_segments;
 
-use crate::bulk::{BulkWrite, Lowered, RepeatedKey, name_at};
 use crate::context::StatementContext;
-use crate::error::{UPSERT, affected_twice, failed};
-use crate::query::Query;
 use crate::results::Batches;
-use crate::targets::Arbiter;
-use crate::transition::{NewReferences, Transition};
 
 /// Up to this many rows of `RETURNING` that have no order of their own are sorted into the one in
 /// which they were staged.

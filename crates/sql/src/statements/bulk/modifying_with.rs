@@ -17,27 +17,27 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use understudy_binder::{BoundQuery, has_written_order};
+use understudy_catalog::error::failed;
+use understudy_compiler::bulk::{
+    BulkWrite, ModifyingWith, Returning, described, inserted_earlier, numbered, project,
+};
+use understudy_compiler::expression::Compiler;
+use understudy_compiler::plan::{ExecutionPath, Plan, lock_of};
+use understudy_compiler::scope::{LastDraw, Scope, SequenceUses};
 use understudy_functions::packed;
 use understudy_rewrite::is_repeatable;
+use understudy_syntax::Command;
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::{Staged, Staging, apply_staged, returned_rows, rows_in_order, stage_rows};
-use crate::bulk::{
-    BulkWrite, ModifyingWith, Returning, described, inserted_earlier, numbered, project,
-};
 use crate::context::StatementContext;
-use crate::error::failed;
-use crate::expression::Compiler;
-use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::results::Batches;
-use crate::scope::{LastDraw, Scope, SequenceUses};
 use crate::statements::execute::run_query;
 use crate::statements::integrity::{
     TableChange, enforce_constraints, enforce_unique, locate, note_referred, refuse_own_conflicts,
     watch_during_outage,
 };
-use crate::syntax::Command;
 
 /// Returns the count and the rows of the last part.
 pub async fn run_modifying_with(

@@ -12,14 +12,14 @@ use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit};
 use futures::TryStreamExt;
+use understudy_catalog::error::failed;
+use understudy_compiler::query::Query;
 use understudy_rows::{Filter, TableId};
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError};
 
 use super::matching::{Match, is_scan_of, matches};
 use crate::context::StatementContext;
-use crate::error::failed;
-use crate::query::Query;
 
 /// The list is sent to every slice and written to its log, so it must stay small.
 const MAX_VALUES: usize = 4096;

@@ -4,14 +4,14 @@
 //! finds only the ones in other segments.
 
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use understudy_compiler::bulk::{BulkWrite, RepeatedKey};
+use understudy_compiler::query::Query;
 use understudy_query::StoredTable;
 use understudy_rows::{Condition, Filter, TableShape, Test};
 use understudy_transaction::{BulkAction, BulkWriter};
 use understudy_values::Result;
 
-use crate::bulk::{BulkWrite, RepeatedKey};
 use crate::context::StatementContext;
-use crate::query::Query;
 
 /// `query` is that of `write`, and its rows must have been locked. Gives the count of deleted rows.
 pub(super) async fn delete_whole_segments(

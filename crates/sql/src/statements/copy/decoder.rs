@@ -5,21 +5,20 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::execution::SessionState;
 use understudy_binder::Binder;
+use understudy_catalog::{ColumnDefinition, Table};
+use understudy_compiler::expression::{Arguments, CompiledExpression, Compiler, Inputs};
+use understudy_compiler::keyed::RowConstraints;
+use understudy_compiler::scope::Scope;
 use understudy_files::Location;
 use understudy_files::text::{
     CopyFormat, CopyOptions, Encoding, Fields, TextBlock, malformed, named_by,
 };
 use understudy_functions::pack_column;
 use understudy_query::row_ids;
+use understudy_syntax::Name;
 use understudy_values::{
     ColumnDecoder, Context, Result, ResultColumn, SqlError, SqlState, SqlType, round_column,
 };
-
-use crate::catalog::{ColumnDefinition, Table};
-use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
-use crate::keyed::RowConstraints;
-use crate::scope::Scope;
-use crate::syntax::Name;
 
 /// Turns the rows of a block into whole, checked rows of the table.
 pub(super) struct Decoder {

@@ -5,17 +5,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
+use understudy_compiler::keyed::{Insert, KeyedResult, MAX_LOADED_ROWS};
 use understudy_files::text::{BlockSplitter, CopyOptions, Origin, TextBlock};
 use understudy_rows::value_at;
+use understudy_syntax::Name;
 use understudy_transaction::{BulkAction, BulkWriter};
 use understudy_values::{Result, SqlError};
 
 use super::decoder::{BadRow, Block, Decoder};
 use crate::context::StatementContext;
-use crate::keyed::{Insert, KeyedResult, MAX_LOADED_ROWS};
 use crate::statements::integrity::{TableChange, enforce_constraints, lock_for_checks};
 use crate::statements::response::Response;
-use crate::syntax::Name;
 
 /// How many blocks of one stream are decoded at once. When they are all waiting, so does the
 /// client.

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use understudy_compiler::services::Services;
 use understudy_files::text::{CopyOptions, Encoder};
 use understudy_values::{Format, Result, TimeZone};
 
 use crate::results::Rows;
-use crate::services::Services;
 
 /// The data of `COPY .. TO STDOUT`.
 pub struct CopyOut {

@@ -11,12 +11,20 @@ use std::sync::Arc;
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
+use understudy_catalog::access::Object;
+use understudy_catalog::{
+    self as catalog, Body, Check, Oid, Relation, Table, TableDefinition, ViewOptions,
+};
+use understudy_compiler::bulk::checked;
+use understudy_compiler::expression::{Arguments, Compiler, Inputs};
+use understudy_compiler::scope::{SequenceUses, TablePart};
 use understudy_functions::pack_column;
 use understudy_rows::{ColumnId, Value, value_at};
+use understudy_syntax::{Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name};
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState, round_microseconds};
 
-use super::columns::compile_default;
+use super::columns::{add_check, compile_default};
 use super::create::{key_name, second_primary_key};
 use super::drop::drop_relations;
 use super::indexes::{add_foreign_key, add_index, drop_broken_references, rename_index};
@@ -28,13 +36,7 @@ use super::sequences::{
     serves_an_identity,
 };
 use super::{ensure_free, new_table_id, store_relation};
-use crate::access::Object;
-use crate::bulk::checked;
-use crate::catalog::{self, Body, Check, Oid, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
-use crate::expression::{Arguments, Compiler, Inputs};
-use crate::scope::{SequenceUses, TablePart};
-use crate::syntax::{Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name};
 
 /// For all of a table's `missing` values together. They travel with every request for the table,
 /// and merges write them out for old rows, outside any quota.
@@ -437,7 +439,8 @@ async fn add_constraint(
     let mut table = old.definition.clone();
     match constraint {
         Constraint::Check { name, condition } => {
-            table.add_check(
+            add_check(
+                &mut table,
                 &context.scope(),
                 (&old.schema, &old.name),
                 name.as_deref(),

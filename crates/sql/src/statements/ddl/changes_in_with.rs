@@ -4,17 +4,17 @@
 use std::sync::Arc;
 
 use understudy_binder::BoundQuery;
+use understudy_catalog::Table;
+use understudy_catalog::error::no_parameter;
+use understudy_compiler::bulk::ModifyingWith;
+use understudy_compiler::expression::Compiler;
+use understudy_compiler::plan::{ExecutionPath, Plan};
 use understudy_parser::ast;
+use understudy_syntax::{Action, Change, Command, NewTable};
 use understudy_values::{Result, SqlError};
 
-use crate::bulk::ModifyingWith;
-use crate::catalog::Table;
 use crate::context::StatementContext;
-use crate::error::no_parameter;
-use crate::expression::Compiler;
-use crate::plan::{ExecutionPath, Plan};
 use crate::statements::bulk::run_modifying_with;
-use crate::syntax::{Action, Change, Command, NewTable};
 
 /// The query's columns. Its plan cannot be run.
 pub(super) async fn describe(

@@ -1,11 +1,11 @@
 //! `COMMENT ON`. A comment is an entry of its own, so that writing one disturbs nobody who is using
 //! the table.
 
+use understudy_catalog::{self as catalog, ColumnDefinition, Subject};
+use understudy_syntax::{Kind, Name};
 use understudy_values::{Result, SqlError, SqlState};
 
-use crate::catalog::{self, ColumnDefinition, Subject};
 use crate::context::StatementContext;
-use crate::syntax::{Kind, Name};
 
 /// Without a `kind`, the name is a column's.
 pub(super) fn comment_on(

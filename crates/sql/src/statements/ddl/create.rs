@@ -4,11 +4,22 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
 use understudy_binder::{Binder, BoundQuery};
+use understudy_catalog::access::Object;
+use understudy_catalog::error::{failed, no_parameter};
+use understudy_catalog::{
+    self as catalog, Binding, Body, MAX_COLUMNS, Relation, Table, TableDefinition, ViewDefinition,
+    ViewOptions, without_places,
+};
+use understudy_compiler::bulk::{BulkWrite, Lowered, whole_rows};
+use understudy_compiler::expression::Compiler;
+use understudy_compiler::scope::{Needed, Purpose, Scope};
+use understudy_compiler::targets::RowPattern;
 use understudy_parser::{SqlText, ast};
 use understudy_rows::Value;
+use understudy_syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
-use super::columns::MAX_COLUMNS;
+use super::columns::add_check;
 use super::indexes::{add_foreign_key, add_index};
 use super::like::copy_comments;
 use super::materialized::fill_view;
@@ -17,19 +28,8 @@ use super::{
     changes_in_with, ensure_free, ensure_free_in, give_to_user, new_oid, new_table_id,
     store_relation,
 };
-use crate::access::Object;
-use crate::bulk::{BulkWrite, Lowered, whole_rows};
-use crate::catalog::{
-    self, Binding, Body, Relation, Table, TableDefinition, ViewDefinition, ViewOptions,
-    without_places,
-};
 use crate::context::StatementContext;
-use crate::error::{failed, no_parameter};
-use crate::expression::Compiler;
-use crate::scope::{Needed, Purpose, Scope};
 use crate::statements::bulk::run_bulk_write;
-use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
-use crate::targets::RowPattern;
 
 /// Returns the number of rows, if a query filled the table.
 pub(super) async fn create_table(
@@ -343,7 +343,7 @@ fn fill_in(
     for constraint in &new.constraints {
         match constraint {
             Constraint::Check { name, condition } => {
-                definition.add_check(scope, (schema, table), name.as_deref(), condition)?
+                add_check(definition, scope, (schema, table), name.as_deref(), condition)?
             }
             Constraint::Unique(_) | Constraint::ForeignKey(_) => {}
             Constraint::PrimaryKey { .. } if primary_key.is_some() => {

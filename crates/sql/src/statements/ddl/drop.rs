@@ -4,6 +4,15 @@
 use std::time::Duration;
 
 use foldhash::HashSet;
+use understudy_catalog::access::{
+    Object, Rights, RoleId, RowSecurity, keep_last_rule, keep_last_rules,
+};
+use understudy_catalog::error::failed;
+use understudy_catalog::{
+    self as catalog, BUILT_IN_SCHEMAS, FunctionReads, Oid, Relation, Table, ViewOptions,
+};
+use understudy_compiler::services::Services;
+use understudy_syntax::{Kind, Name, Privileges};
 use understudy_transaction::{LockMode, Transaction};
 use understudy_values::{Result, SqlError, SqlState};
 
@@ -11,12 +20,7 @@ use super::indexes::{drop_index, drop_reference};
 use super::new_table_id;
 use super::policies::release_from_policies;
 use super::sequences::{drop_defaults_of, restart_sequence, sequences_of};
-use crate::access::{Object, Rights, RoleId, RowSecurity, keep_last_rule, keep_last_rules};
-use crate::catalog::{self, BUILT_IN_SCHEMAS, FunctionReads, Oid, Relation, Table, ViewOptions};
 use crate::context::StatementContext;
-use crate::error::failed;
-use crate::services::Services;
-use crate::syntax::{Kind, Name, Privileges};
 
 const SWEEP_PAUSE: Duration = Duration::from_secs(5);
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -2,13 +2,13 @@
 //! dropped, commented on and backed up as a view is.
 
 use understudy_binder::{Binder, Returns};
+use understudy_catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition};
+use understudy_compiler::scope::{Needed, Purpose, Scope};
+use understudy_syntax::{FunctionDefinition, Name};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{ensure_free, give_to_user, new_oid, store_relation};
-use crate::catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition};
 use crate::context::StatementContext;
-use crate::scope::{Needed, Purpose, Scope};
-use crate::syntax::{FunctionDefinition, Name};
 
 /// `RETURNS SETOF` a table is `RETURNS TABLE` of the columns that the table has now.
 pub(super) fn with_rows_of(

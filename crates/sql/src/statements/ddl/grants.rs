@@ -1,12 +1,12 @@
 //! Running `GRANT`, `REVOKE` and `ALTER DEFAULT PRIVILEGES`.
 
+use understudy_catalog::access::{Actor, Grant, Object, Rights, RoleId, denied};
+use understudy_catalog::{self as catalog, ColumnDefinition, Oid, Relation};
 use understudy_rows::ColumnId;
+use understudy_syntax::{Granting, Kind, Name, Privileges, Target, invalid_grant};
 use understudy_values::{Result, SqlError, SqlState};
 
-use crate::access::{Actor, Grant, Object, Rights, RoleId, denied};
-use crate::catalog::{self, ColumnDefinition, Oid, Relation};
 use crate::context::StatementContext;
-use crate::syntax::{Granting, Kind, Name, Privileges, Target, invalid_grant};
 
 /// One of the objects that a statement names.
 pub(super) struct Named<'n> {

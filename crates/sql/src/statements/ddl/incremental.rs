@@ -9,14 +9,14 @@ use datafusion::arrow::datatypes::Int64Type;
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
 use futures::TryStreamExt;
+use understudy_catalog::Relation;
+use understudy_compiler::query::Query;
+use understudy_compiler::scope::{Scope, ViewUse};
 use understudy_query::IncrementalView;
+use understudy_syntax::NewTable;
 use understudy_values::{Result, SqlError};
 
-use crate::catalog::Relation;
 use crate::context::StatementContext;
-use crate::query::Query;
-use crate::scope::{Scope, ViewUse};
-use crate::syntax::NewTable;
 
 /// Like an index, it takes room beside the table and changes others' plans, so it is for the
 /// table's owner to make.

@@ -2,23 +2,24 @@
 //! name.
 
 use understudy_binder::Binder;
+use understudy_catalog::{
+    self as catalog, ForeignKey, Index, IndexKey, Oid, Relation, Table, TableDefinition,
+    rename_columns,
+};
+use understudy_compiler::expression::{Compiler, Tables};
+use understudy_compiler::scope::Scope;
 use understudy_parser::SqlText;
 use understudy_parser::ast::BinaryOperator;
 use understudy_rows::ColumnId;
+use understudy_syntax::{ForeignKeySpec, IndexKind, IndexSpec, Kind, Name, Privileges, build};
 use understudy_transaction::{LockMode, ReadsFor};
 use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, TimeZone};
 
 use super::columns::{boolean, compile_stored};
 use super::names::invented_name;
 use super::{ensure_free, store_relation};
-use crate::catalog::{
-    self, ForeignKey, Index, IndexKey, Oid, Relation, Table, TableDefinition, rename_columns,
-};
 use crate::context::StatementContext;
-use crate::expression::{Compiler, Tables};
-use crate::scope::Scope;
 use crate::statements::integrity::{validate_foreign_key, validate_unique_index};
-use crate::syntax::{ForeignKeySpec, IndexKind, IndexSpec, Kind, Name, Privileges, build};
 
 /// As in PostgreSQL, and as `max_index_keys` shows.
 const MAX_INDEX_KEYS: usize = 32;
@@ -381,46 +382,4 @@ pub(super) fn index_spec(
         predicate: index.predicate.as_ref().map(again).transpose()?,
         nulls_are_distinct: index.nulls_are_distinct,
     })
-}
-
-impl TableDefinition {
-    /// Of a constraint or an index.
-    pub(super) fn rename_part(&mut self, old: &str, new: &str) {
-        let checks = self.checks.iter_mut().map(|it| &mut it.name);
-        let links = self
-            .indexes
-            .iter_mut()
-            .map(|it| &mut it.name)
-            .chain(self.foreign_keys.iter_mut().map(|it| &mut it.name));
-        checks
-            .chain(links)
-            .chain(&mut self.key_name)
-            .filter(|name| *name == old)
-            .for_each(|name| *name = new.to_owned());
-    }
-
-    pub(super) fn rename_in_indexes(&mut self, old: &str, new: &str) -> Result<()> {
-        for Index { keys, predicate, .. } in &mut self.indexes {
-            let expressions = keys.iter_mut().filter_map(|key| {
-                if let IndexKey::Expression(text) = key { Some(text) } else { None }
-            });
-            for text in expressions.chain(predicate) {
-                *text = rename_columns(text, |name| (name == old).then_some(new))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn is_unique_by(&self, columns: &[ColumnId]) -> bool {
-        self.unique_sets()
-            .any(|(_, set)| set.len() == columns.len() && set.iter().all(|id| columns.contains(id)))
-    }
-
-    pub(super) fn ensure_no_constraint(&self, name: &str, table: &str) -> Result<(), SqlError> {
-        let taken = || {
-            SqlState::DUPLICATE_OBJECT
-                .error(format!("constraint \"{name}\" for relation \"{table}\" already exists"))
-        };
-        if self.has_constraint(name) { Err(taken()) } else { Ok(()) }
-    }
 }

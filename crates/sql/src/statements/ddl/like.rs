@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
+use understudy_catalog::{self as catalog, Body, Oid, Relation, Subject, Table, TableDefinition};
+use understudy_compiler::scope::Scope;
 use understudy_rows::{TableId, Value};
-use understudy_values::Result;
-
-use super::sequences::identity_sequence;
-use crate::catalog::{self, Body, Oid, Relation, Subject, Table, TableDefinition};
-use crate::context::StatementContext;
-use crate::scope::Scope;
-use crate::syntax::{
+use understudy_syntax::{
     ColumnSpec, Constraint, Distribution, IndexSpec, Likeness, NewTable, Privileges,
     SequenceOptions,
 };
+use understudy_values::Result;
+
+use super::sequences::identity_sequence;
+use crate::context::StatementContext;
 
 /// What one table takes from another, as if it had been written out.
 pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Result<NewTable> {

@@ -8,6 +8,10 @@
 //! transaction's snapshot, in new storage. So neither its sources' writers nor its own readers can
 //! conflict with a refresh, unless such a reader writes too.
 
+use understudy_catalog::error::failed;
+use understudy_catalog::{self as catalog, Relation, Table, relation_key};
+use understudy_compiler::scope::Scope;
+use understudy_syntax::{Definition, Kind, Name};
 use understudy_values::Result;
 
 use datafusion::logical_expr::LogicalPlan;
@@ -15,12 +19,8 @@ use understudy_rows::Filter;
 use understudy_transaction::LockMode;
 
 use super::create::fill;
-use crate::catalog::{self, Relation, Table, relation_key};
 use crate::context::StatementContext;
-use crate::error::failed;
-use crate::scope::Scope;
 use crate::statements::integrity::validate_unique_index;
-use crate::syntax::{Definition, Kind, Name};
 
 /// Locks the view that is to be refreshed, before the transaction relies on its entry. A refresh
 /// that has waited for another then starts from what that one left. Any error is left for the

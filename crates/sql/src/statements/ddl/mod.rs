@@ -27,6 +27,11 @@ mod rewriting;
 mod roles;
 mod sequences;
 
+use understudy_catalog::access::Object;
+use understudy_catalog::error::failed;
+use understudy_catalog::{self as catalog, Oid, Relation};
+use understudy_compiler::scope::Scope;
+use understudy_syntax::Definition;
 use understudy_values::{Result, SqlState};
 
 use understudy_rows::TableId;
@@ -45,12 +50,7 @@ pub(super) use rewriting::record_rewrites;
 use roles::change_access;
 use sequences::{create_sequence, sequence_owner};
 
-use crate::access::Object;
-use crate::catalog::{self, Oid, Relation};
 use crate::context::StatementContext;
-use crate::error::failed;
-use crate::scope::Scope;
-use crate::syntax::Definition;
 
 /// Returns the command tag.
 pub async fn define(context: &mut StatementContext<'_>, definition: &Definition) -> Result<String> {

@@ -1,16 +1,16 @@
 //! `OWNER TO`, `REASSIGN OWNED` and `DROP OWNED`.
 
+use understudy_catalog::access::{ADMINISTRATOR, Object, Rights, RoleId, RowSecurity};
+use understudy_catalog::{self as catalog, Oid};
+use understudy_compiler::scope::Scope;
+use understudy_syntax::{Kind, Privileges, Target};
 use understudy_transaction::Catalog;
 use understudy_values::{Result, SqlState};
 
 use super::drop::{drop_objects, drop_relations};
 use super::grants::for_each_object;
 use super::sequences::sequences_of;
-use crate::access::{ADMINISTRATOR, Object, Rights, RoleId, RowSecurity};
-use crate::catalog::{self, Oid};
 use crate::context::StatementContext;
-use crate::scope::Scope;
-use crate::syntax::{Kind, Privileges, Target};
 
 pub(super) fn change_owner(
     context: &mut StatementContext<'_>,

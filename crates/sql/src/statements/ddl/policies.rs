@@ -2,15 +2,15 @@
 
 use std::ops::ControlFlow;
 
+use understudy_catalog::access::{Object, Policy, RoleId, RowSecurity};
+use understudy_catalog::{Oid, Relation, ViewDefinition};
 use understudy_parser::{SqlText, ast, walk};
+use understudy_syntax::{Alteration, Kind, PolicyAction, PolicyChange, PolicyClauses, Privileges};
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::create::define_unread_view;
 use super::drop::needed_by;
-use crate::access::{Object, Policy, RoleId, RowSecurity};
-use crate::catalog::{Oid, Relation, ViewDefinition};
 use crate::context::StatementContext;
-use crate::syntax::{Alteration, Kind, PolicyAction, PolicyChange, PolicyClauses, Privileges};
 
 pub(super) async fn change_policy(
     context: &mut StatementContext<'_>,

@@ -1,15 +1,15 @@
 //! Dropping a primary key, as the output of `pg_dump --clean` does before it drops the table.
 
+use understudy_catalog::{Relation, Table};
+use understudy_compiler::scope::TablePart;
+use understudy_syntax::Distribution;
 use understudy_values::Result;
 
 use super::alter::{policies_using, rewrite, users_of};
 use super::drop::{drop_relations, still_needed};
 use super::indexes::drop_broken_references;
 use super::policies::drop_policies;
-use crate::catalog::{Relation, Table};
 use crate::context::StatementContext;
-use crate::scope::TablePart;
-use crate::syntax::Distribution;
 
 /// Rows are stored by their keys, so the table is copied with a hidden one.
 pub(super) async fn drop_primary_key(

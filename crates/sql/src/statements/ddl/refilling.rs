@@ -23,18 +23,18 @@ use datafusion::logical_expr::{
 };
 use futures::TryStreamExt;
 use understudy_binder::explicit_cast;
+use understudy_catalog::error::failed;
+use understudy_catalog::{self as catalog, AddedWith, Conversion, Copying, Oid, Table};
+use understudy_compiler::bulk::project;
+use understudy_compiler::expression::Compiler;
+use understudy_compiler::scope::Scope;
 use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::create::fill_in_scope;
-use crate::bulk::project;
-use crate::catalog::{self, AddedWith, Conversion, Copying, Oid, Table};
 use crate::context::StatementContext;
-use crate::error::failed;
-use crate::expression::Compiler;
-use crate::scope::Scope;
 use crate::statements::validate_unique_index;
 
 /// What is known of a salvage that has just been done.

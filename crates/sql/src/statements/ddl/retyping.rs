@@ -5,22 +5,22 @@ use std::collections::BTreeMap;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
 use understudy_binder::{RowTable, with_effects_kept};
+use understudy_catalog::{Body, Check, Conversion, Relation, Table};
+use understudy_compiler::bulk::{by_position, project};
+use understudy_compiler::expression::Compiler;
+use understudy_compiler::scope::TablePart;
 use understudy_parser::{SqlText, ast};
 use understudy_rows::Value;
+use understudy_syntax::{Alteration, build};
 use understudy_values::{Result, ResultColumn, SqlError, SqlType};
 
 use super::alter::{expect_plain_table, policies_using, users_of, with_checks};
-use super::columns::compile_default;
+use super::columns::{add_check, compile_default};
 use super::indexes::{bind_index, index_spec, validate_cross_row_constraints};
 use super::rewriting::{copied_columns, copy_rows};
 use super::sequences::{identity_sequence, retype_sequence};
 use super::{new_table_id, store_relation};
-use crate::bulk::{by_position, project};
-use crate::catalog::{Body, Check, Conversion, Relation, Table};
 use crate::context::StatementContext;
-use crate::expression::Compiler;
-use crate::scope::TablePart;
-use crate::syntax::{Alteration, build};
 
 /// Carries out all the statement's changes of type in one copy of the table. Each `USING` sees the
 /// row as it was `before` the statement, even its columns that have just been dropped.
@@ -108,7 +108,7 @@ pub(super) async fn set_types(
         if is_affected(&check) {
             let condition = scope.with_calls_qualified(&table.current_condition(&check)?)?;
             let condition = keep_literals(&condition)?;
-            table.add_check(&scope, (&old.schema, &old.name), Some(&check.name), &condition)?;
+            add_check(&mut table, &scope, (&old.schema, &old.name), Some(&check.name), &condition)?;
         } else {
             table.checks.push(check);
         }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
+use understudy_catalog::{AddedWith, ColumnDefinition, Copying, Relation, Table, TableDefinition};
 use understudy_placement::Timestamp;
 use understudy_transaction::{ReadPoint, Transaction};
 use understudy_values::Result;
 
 use super::create::fill_columns;
 use super::refilling::table_at;
-use crate::catalog::{AddedWith, ColumnDefinition, Copying, Relation, Table, TableDefinition};
 use crate::context::{Rewrite, StatementContext};
 
 /// The positions in `old` of the columns that `new` has too. A row keeps its hidden key, by which

@@ -3,24 +3,24 @@
 //! A superuser manages all roles. `CREATEROLE` manages those that lead to no superuser, and an
 //! admin option the members of one group. Anybody may change their own password and variables.
 
+use understudy_catalog as catalog;
+use understudy_catalog::access::{
+    ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, RoleSettings, RowSecurity, all_roles,
+    denied, put,
+};
+use understudy_compiler::scope::{OWN_NAMES, Scope};
 use understudy_rows::Value;
+use understudy_syntax::variables::{join_values, validate_default};
+use understudy_syntax::{
+    AccessChange, Kind, Name, Password, RoleOption, Target, VariableChange, invalid_grant,
+};
 use understudy_values::{Format, Result, SqlError, SqlState, SqlType, decode_value};
 
 use super::grants::{change_privileges, no_database};
 use super::new_oid;
 use super::owners::{all_rights, change_owner, drop_owned, reassign_owned};
 use super::policies::change_policy;
-use crate::access::{
-    ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, RoleSettings, RowSecurity, all_roles,
-    denied, put,
-};
-use crate::catalog;
 use crate::context::StatementContext;
-use crate::scope::{OWN_NAMES, Scope};
-use crate::syntax::{
-    AccessChange, Kind, Name, Password, RoleOption, Target, VariableChange, invalid_grant,
-};
-use crate::variables::{join_values, validate_default};
 
 pub async fn change_access(
     context: &mut StatementContext<'_>,

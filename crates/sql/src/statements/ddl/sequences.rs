@@ -1,7 +1,14 @@
 //! `CREATE SEQUENCE`, its alterations, and the sequences that `serial` and identity columns bring
 //! with them.
 
+use understudy_catalog::access::RoleId;
+use understudy_catalog::{
+    self as catalog, Body, ColumnDefinition, Oid, Relation, SequenceDefinition, Table, oid_literals,
+};
+use understudy_compiler::scope::Scope;
+use understudy_compiler::scope::next_value_of;
 use understudy_parser::SqlText;
+use understudy_syntax::{ColumnSpec, Kind, Name, SequenceOptions};
 use understudy_transaction::Transaction;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
@@ -10,14 +17,7 @@ use understudy_rows::ColumnId;
 use super::columns::compile_default;
 use super::names::invented_name;
 use super::{ensure_free, give_to_user, new_oid, store_relation};
-use crate::access::RoleId;
-use crate::catalog::{
-    self, Body, ColumnDefinition, Oid, Relation, SequenceDefinition, Table, oid_literals,
-};
 use crate::context::StatementContext;
-use crate::scope::Scope;
-use crate::scope::next_value_of;
-use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions};
 
 pub(super) async fn create_sequence(
     context: &mut StatementContext<'_>,

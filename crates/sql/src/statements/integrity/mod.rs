@@ -18,8 +18,12 @@ mod table_change;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use understudy_catalog::error::{UPSERT, affected_twice, failed};
+use understudy_catalog::{ForeignKey, Index, Oid, Table};
+use understudy_compiler::targets::Arbiter;
 use understudy_parser::SqlText;
 use understudy_rows::{Filter, TableShape};
+use understudy_syntax::ReferentialAction;
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlState};
 
@@ -29,11 +33,7 @@ pub use table_change::TableChange;
 use table_change::{Event, MAX_VALUES, MAX_VALUES_IN_OUTAGE, Turn, can_be_bounded, useful_bound};
 
 use super::outage::is_outage;
-use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bounds, ForeignKeyCheck, StatementContext};
-use crate::error::{UPSERT, affected_twice, failed};
-use crate::syntax::ReferentialAction;
-use crate::targets::Arbiter;
 
 /// Beyond this many deferred checks, each is widened to its whole table, so that duplicates can be
 /// merged.

@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
 use futures::TryStreamExt;
+use understudy_compiler::bulk::BulkWrite;
+use understudy_compiler::expression::values_of;
 use understudy_transaction::BulkAction;
 use understudy_values::Result;
 
 use super::table_change::{MAX_VALUES_IN_OUTAGE, TableChange, can_be_bounded};
-use crate::bulk::BulkWrite;
 use crate::context::{Bound, StatementContext};
-use crate::expression::values_of;
 use crate::statements::bulk::{Staged, Written, run_bulk_write};
 use crate::statements::outage::is_outage;
 

@@ -3,12 +3,12 @@
 use datafusion::arrow::array::RecordBatch;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use understudy_catalog::error::failed;
 use understudy_query::{BoundPlan, Engine, Reuse};
 use understudy_transaction::{ReadView, Search};
 use understudy_values::Result;
 
 use crate::context::StatementContext;
-use crate::error::failed;
 
 struct KeptSearch {
     engine: Engine,

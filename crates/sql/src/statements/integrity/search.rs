@@ -9,23 +9,23 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
+use understudy_catalog::{ForeignKey, Index, Oid, Table};
+use understudy_compiler::expression::values_of;
+use understudy_compiler::plan::{ExecutionPath, Plan};
+use understudy_compiler::transition::{NewReferences, TAKEN, Transition, TransitionName, WRITTEN};
 use understudy_parser::ast::{self, BinaryOperator, Expr};
 use understudy_rows::{ColumnId, Value, array_of};
+use understudy_syntax::{
+    Action, Assignment, Change, Command, Effect, Privileges, ReferentialAction, build,
+};
 use understudy_transaction::ReadsFor;
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::repeatable::run_repeatable;
 use super::table_change::{Event, TableChange, can_be_bounded};
 use super::{redact_detail, write_for_checks};
-use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bound, Bounds, StatementContext};
-use crate::expression::values_of;
-use crate::plan::{ExecutionPath, Plan};
 use crate::statements::execute::run_query;
-use crate::syntax::{
-    Action, Assignment, Change, Command, Effect, Privileges, ReferentialAction, build,
-};
-use crate::transition::{NewReferences, TAKEN, Transition, TransitionName, WRITTEN};
 
 const CHILD: &str = "child";
 const PARENT: &str = "parent";

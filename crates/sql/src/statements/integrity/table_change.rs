@@ -3,19 +3,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use understudy_catalog::{ForeignKey, Index, IndexKey, Table};
+use understudy_compiler::keyed::ChangedRows;
+use understudy_compiler::scope::VolatileReads;
+use understudy_compiler::transition::{NewReferences, Transition};
 use understudy_placement::MAX_PRUNING_COMBINATIONS;
 use understudy_rows::TableShape;
 use understudy_rows::{ColumnId, Filter, Row, Test, Value};
+use understudy_syntax::{Action, Change, Effect, ReferentialAction};
 use understudy_transaction::MAX_LISTED_VALUES;
 use understudy_values::{Result, SqlError, SqlType};
 
-use crate::catalog::{ForeignKey, Index, IndexKey, Table};
 use crate::context::{Bound, Bounds};
-use crate::keyed::ChangedRows;
 use crate::open_rows::{OpenRows, Replaced};
-use crate::scope::VolatileReads;
-use crate::syntax::{Action, Change, Effect, ReferentialAction};
-use crate::transition::{NewReferences, Transition};
 
 /// More values than this are no quicker to look for than all.
 pub(super) const MAX_VALUES: usize = 2000;

@@ -1,22 +1,22 @@
 //! An export: a query whose rows go to files, which [`Output`] then puts in place.
 
 use futures::{TryStreamExt, stream};
+use understudy_catalog::access::RoleId;
+use understudy_compiler::plan::{ExecutionPath, lock_of};
+use understudy_compiler::query::Query;
 use understudy_files::progress::Counts;
 use understudy_files::text::named_by;
 use understudy_files::{self as files, FileFormat, WrittenFile, aside};
 use understudy_jobs::export::Output;
 use understudy_query::{exported_files, exporting, reads};
+use understudy_syntax::Export;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::permitted;
-use crate::access::RoleId;
 use crate::activity::CopyReport;
 use crate::context::StatementContext;
-use crate::plan::{ExecutionPath, lock_of};
-use crate::query::Query;
 use crate::statements::response::Response;
 use crate::statements::{current_plan, execute};
-use crate::syntax::Export;
 
 /// For rows that the gateway writes itself.
 const BUFFER_BYTES: usize = 32 << 20;

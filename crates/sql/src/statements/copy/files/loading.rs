@@ -4,25 +4,25 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
+use understudy_catalog::access::RoleId;
+use understudy_catalog::error::failed;
+use understudy_compiler::services::Services;
 use understudy_files::aside_with_budget;
 use understudy_files::progress::MeterId;
 use understudy_host::Service;
 use understudy_jobs::pieces::{Piece, divide};
 use understudy_jobs::{Rounds, TASKS_PER_WORKER};
 use understudy_placement::WorkerId;
+use understudy_syntax::Load;
 use understudy_transaction::{BulkGrant, BulkWriter};
 use understudy_values::{Result, SqlState};
 
 use super::task::{LoadSpec, LoadTask, Loaded};
 use super::{permitted, rejects};
-use crate::access::RoleId;
 use crate::activity::CopyReport;
 use crate::context::StatementContext;
-use crate::error::failed;
-use crate::services::Services;
 use crate::statements::copy::decoder::Decoder;
 use crate::statements::integrity::{TableChange, enforce_constraints, lock_for_checks};
-use crate::syntax::Load;
 
 const TASKS_AT_THE_GATEWAY: usize = 4;
 const MAX_GATEWAY_BUFFER_BYTES: usize = 32 << 20;

@@ -11,6 +11,7 @@ mod reading;
 mod rejects;
 mod task;
 
+use understudy_catalog::access::{RoleId, denied};
 use understudy_values::Result;
 
 use understudy_files::Location;
@@ -19,7 +20,6 @@ pub use exporting::export;
 pub use loading::load;
 pub use task::serve_loads;
 
-use crate::access::{RoleId, denied};
 use crate::context::StatementContext;
 
 /// The one way from a statement's text to a location. The user must be a member of `group`.

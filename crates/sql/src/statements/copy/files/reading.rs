@@ -13,17 +13,17 @@ use arrow::util::display::array_value_to_string;
 use datafusion::execution::SessionState;
 use memchr::memchr_iter;
 use understudy_binder::{Binder, NoTables, RelationColumn, RowTable};
+use understudy_compiler::expression::{Arguments, CompiledExpression, Inputs};
 use understudy_files::columnar::{ColumnSource, FileColumn, ParquetReader, WantedColumns};
 use understudy_files::progress::Counts;
 use understudy_files::text::{CopyFormat, Fields, FileBlock, TextReader, malformed};
 use understudy_files::{FileFormat, Source, cut_by_size, rows_that_fit};
 use understudy_jobs::pieces::Piece;
+use understudy_syntax::build;
 use understudy_values::{ColumnDecoder, Result, SqlError, SqlState, checkpoint};
 
 use super::rejects::Reject;
-use crate::expression::{Arguments, CompiledExpression, Inputs};
 use crate::statements::copy::decoder::Decoder;
-use crate::syntax::build;
 
 /// What is done with a file's rows. An error from any method ends the reading.
 pub trait RowConsumer {

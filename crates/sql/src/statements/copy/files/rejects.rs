@@ -6,13 +6,13 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::logical_expr::LogicalPlanBuilder;
 use serde::{Deserialize, Serialize};
+use understudy_catalog::Table;
+use understudy_syntax::{ColumnSpec, Definition, Name, NewTable, Privileges};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
-use crate::catalog::Table;
 use crate::context::StatementContext;
 use crate::statements::ddl::{define, fill};
 use crate::statements::integrity::{TableChange, enforce_constraints, lock_for_checks};
-use crate::syntax::{ColumnSpec, Definition, Name, NewTable, Privileges};
 
 /// Of a reject's message, and of its data.
 const MAX_TEXT_BYTES: usize = 1024;

@@ -11,6 +11,7 @@ use datafusion::execution::SessionState;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 use understudy_binder::{Binder, NoTables};
+use understudy_catalog::{Relation, Table};
 use understudy_files::progress::{Counts, MeterId, Reporter};
 use understudy_files::text::CopyOptions;
 use understudy_files::{FileFormat, aside_with_budget};
@@ -25,7 +26,6 @@ use understudy_worker::Worker;
 
 use super::reading::{PieceReader, RowConsumer};
 use super::rejects::Reject;
-use crate::catalog::{Relation, Table};
 use crate::statements::copy::decoder::Decoder;
 
 /// The part of a worker's memory that the writers of its tasks share. It is small, because a slice
