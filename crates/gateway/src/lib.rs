@@ -29,7 +29,7 @@ use understudy_host::real::LogRation;
 use understudy_sql::Database;
 use understudy_values::{SqlError, SqlState};
 
-pub use access::Access;
+pub use access::{Access, check_password};
 pub use cancel::CancelRelay;
 pub use failures::errors_by_class;
 pub use listener::{Arrival, LoginLimits, accept_clients};
@@ -64,8 +64,8 @@ pub struct Gateway {
 
 /// Serves one client that has no network in between, until it leaves.
 pub async fn serve_one(socket: impl Socket, gateway: &Gateway) {
-    _ = connection::converse(socket, None, gateway, &Arrival::new((Ipv4Addr::LOCALHOST, 0).into()))
-        .await;
+    let arrival = Arrival::new((Ipv4Addr::LOCALHOST, 0).into(), None);
+    _ = connection::converse(socket, None, gateway, &arrival).await;
 }
 
 /// Serves clients for ever.

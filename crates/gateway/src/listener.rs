@@ -17,6 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use understudy_host::real::ConnectionPool;
+use understudy_host::real::local_users::{self, Stranger};
 
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
@@ -45,13 +46,15 @@ enum Progress {
 #[derive(Clone)]
 pub struct Arrival {
     pub address: SocketAddr,
+    /// Present unless it is on loopback, and is root or the Linux user who runs the system.
+    pub stranger: Option<Stranger>,
     progress: watch::Sender<Progress>,
 }
 
 impl Arrival {
     /// Nothing limits its login until [`accept_clients`] does.
-    pub fn new(address: SocketAddr) -> Arrival {
-        Arrival { address, progress: watch::Sender::new(Progress::Begun) }
+    pub fn new(address: SocketAddr, stranger: Option<Stranger>) -> Arrival {
+        Arrival { address, stranger, progress: watch::Sender::new(Progress::Begun) }
     }
 
     /// Notes who the client claims to be.
@@ -108,7 +111,7 @@ pub async fn accept_clients<Serving: Future<Output = ()> + Send>(
             }
             slot = logging_in.enter(address.ip());
             _ = socket.set_nodelay(true);
-            let arrival = Arrival::new(address);
+            let arrival = Arrival::new(address, local_users::check_caller(&socket).err());
             let mut progress = arrival.progress.subscribe();
             let mut serving = pin!(serve(socket, arrival.clone()));
             loop {

@@ -98,7 +98,8 @@ impl Newcomer<'_> {
         Ok(Some((user, session)))
     }
 
-    /// With credentials everybody must prove a password. Without, only a role that has one.
+    /// With credentials everybody must prove a password. Without, only a role that has one,
+    /// and the machine's other users can log in only as such a role.
     async fn identify(&mut self, user: &str, gateway: &Gateway) -> Result<Account> {
         let unauthorized = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
         if gateway.access.is_some() && !self.encrypted {
@@ -136,6 +137,12 @@ impl Newcomer<'_> {
                 );
             };
             self.outbox.put(Authentication::SASLFinal(proof.into()))?;
+        } else if let Some(stranger) = self.arrival.stranger {
+            let message = format!("{stranger} needs a password, and role \"{user}\" has none");
+            return Err(Interruption::Fatal(unauthorized.error(message).with_hint(
+                "Only root and the Linux user who runs the system need none. Either can run \
+                 CREATE USER .. PASSWORD for you.",
+            )));
         }
         account.map_or_else(|| refuse(unauthorized, format!("role \"{user}\" does not exist")), Ok)
     }

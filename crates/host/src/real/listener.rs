@@ -22,6 +22,7 @@ use super::Peers;
 use super::frame::{
     self, Frame, FrameReader, MAX_BODY_BYTES, NO_CALL, Status, UNREADABLE_GREETING,
 };
+use super::local_users::{self, Stranger};
 use super::log_ration::LogRation;
 use super::movable::Movable;
 use super::network::TcpNetwork;
@@ -96,6 +97,16 @@ struct Admitted {
 type Stream = Either<Box<TlsStream<Movable>>, Movable>;
 
 async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Result<Admitted> {
+    if local_users::must_check(peers, &socket)
+        && let Err(stranger) = local_users::check_caller(&socket)
+    {
+        // Nobody is there to be told, as after a mere test of the port.
+        if stranger == Stranger::Unknown(io::ErrorKind::NotConnected) {
+            return Err(io::Error::other(stranger));
+        }
+        let reason = format!("{stranger} called, but only root and the system's own user may");
+        return turn_away(socket, reason).await;
+    }
     let mut socket = Movable::new(socket);
     let stream = match &peers.tls {
         Some(tls) => {

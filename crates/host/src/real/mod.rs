@@ -8,6 +8,7 @@ mod disk_calls;
 mod format_mark;
 mod frame;
 mod listener;
+pub mod local_users;
 mod log_ration;
 mod movable;
 mod network;

@@ -30,7 +30,7 @@ use understudy_placement::NodeId;
 use super::frame::{self, Frame, FrameReader, Greeting};
 use super::outbox::Sink;
 use super::sockets::{self, Tuning};
-use super::{Peers, Tls};
+use super::{Peers, Tls, local_users};
 use crate::network::Channel;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
@@ -254,7 +254,11 @@ pub(super) async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> i
 
 async fn connect(peers: &Peers, node: NodeId) -> io::Result<TcpStream> {
     let address = peers.addresses.get(&node).ok_or(io::ErrorKind::ConnectionRefused)?;
-    TcpStream::connect(address).await
+    let socket = TcpStream::connect(address).await?;
+    if local_users::must_check(peers, &socket) {
+        local_users::check_callee(&socket).map_err(|stranger| stranger.in_place_of(node))?;
+    }
+    Ok(socket)
 }
 
 async fn shake_hands(

@@ -1,10 +1,12 @@
 //! Who is asking, and whether it is really they.
 //!
 //! With credentials, each request carries a user's own password, under TLS. Without, the console is
-//! on loopback and every visitor is the administrator, as in SQL. Either way a browser will send
-//! requests here for any site that its user visits. So one that changes anything needs a header
-//! that no other site may add, and on loopback the request must be addressed to loopback, or
-//! another site could point its own name here and read the answers.
+//! on loopback. Root and the Linux user who runs the system are then the administrator, and any
+//! other gives a role's password.
+//!
+//! Either way a browser will send requests here for any site that its user visits. So one that
+//! changes anything needs a header that no other site may add, and on loopback the request must be
+//! addressed to loopback, or another site could point its own name here and read the answers.
 
 use std::net::IpAddr;
 
@@ -15,6 +17,7 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use understudy_gateway::{Arrival, check_password};
 use understudy_sql::Actor;
 use understudy_values::SqlError;
 
@@ -37,12 +40,20 @@ pub async fn guard(
         return (StatusCode::FORBIDDEN, "this request may have come from another site")
             .into_response();
     }
-    match console.identify(connection.arrival.address.ip(), basic_credentials(headers)).await {
+    match console.identify(&connection.arrival, basic_credentials(headers)).await {
         Ok(Some(user)) => request.extensions_mut().insert(user),
         Ok(None) => {
             let challenge =
                 [(header::WWW_AUTHENTICATE, "Basic realm=\"Understudy\", charset=\"UTF-8\"")];
-            return (StatusCode::UNAUTHORIZED, challenge).into_response();
+            let stranger = connection.arrival.stranger.filter(|_| console.access.is_none());
+            let reason = stranger.map(|stranger| {
+                format!(
+                    "{stranger} needs a role's name and password; only root and the Linux user \
+                     who runs the system need none\n"
+                )
+            });
+            return (StatusCode::UNAUTHORIZED, challenge, reason.unwrap_or_default())
+                .into_response();
         }
         Err(error) => return refusal(error).into_response(),
     };
@@ -61,18 +72,17 @@ pub async fn guard(
 impl Console {
     async fn identify(
         &self,
-        client: IpAddr,
+        arrival: &Arrival,
         offered: Option<(String, String)>,
     ) -> Result<Option<Actor>, SqlError> {
-        match (&self.access, offered) {
-            (None, _) => Ok(Some(Actor::administrator())),
-            (Some(_), None) => Ok(None),
-            (Some(access), Some((user, password))) => {
-                let actor = access.admit(self.database.get(), &user, password).await?;
-                self.throttle.delay_verdict(client, &user, actor.is_some()).await;
-                Ok(actor)
-            }
+        let access = self.access.as_ref();
+        if access.is_none() && arrival.stranger.is_none() {
+            return Ok(Some(Actor::administrator()));
         }
+        let Some((user, password)) = offered else { return Ok(None) };
+        let actor = check_password(access, self.database.get(), &user, password).await?;
+        self.throttle.delay_verdict(arrival.address.ip(), &user, actor.is_some()).await;
+        Ok(actor)
     }
 }
 

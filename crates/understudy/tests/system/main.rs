@@ -36,6 +36,7 @@ mod interleavings;
 mod isolation;
 mod layouts;
 mod listings;
+mod local_users;
 mod logins;
 mod lost_files;
 mod memory;
