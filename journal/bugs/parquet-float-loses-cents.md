@@ -8,15 +8,14 @@ saved as CSV kept them.
 **Cause.** A file's value was converted as by an assignment, and PostgreSQL's from `real` to
 `numeric` keeps six digits.
 
-**Fix.** Such a column passes through its shortest text into `double precision`, whose assignment
-keeps all of those digits.
+**Fix.** Such a column is read from its shortest text.
 
 **Test.** `a_real_keeps_all_its_digits_as_a_numeric`. The earlier tests' only float was 1.5.
 
 **Cost.** Each such value is printed and parsed once more. Not measured.
 
-**Rejected.** A plain widening gives 12345.669921875. A `DOUBLE` still keeps 15 digits: the further
-ones are mostly the noise of arithmetic, as in 0.30000000000000004.
+**Rejected.** A plain widening gives 12345.669921875. A `DOUBLE` was left at 15 digits, since the
+further ones are mostly the noise of arithmetic. [That was wrong](whole-double-is-rounded.md).
 
 **Not a bug here.** The same review saw fastparquet's timestamps in seconds arrive as 1970. That
 library stores them wrongly: pyarrow reads the same, and fastparquet fails on its own file.

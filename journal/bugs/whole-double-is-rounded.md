@@ -1,13 +1,21 @@
-# A load rounds a whole double
+# A load rounded a double to 15 digits
 
 **Found by** an independent review of loads, by a model.
 
-**How it shows.** A Parquet `DOUBLE` of 1234567890123456 becomes 1234567890123460 in a `numeric`.
-pandas saves integers as doubles if one of them is null. A `bigint` gets every digit.
+**How it showed.** A Parquet `DOUBLE` of 1234567890123456 became 1234567890123460 in a `numeric`,
+and 12345678901234.56 became 12345678901234.60 in a `numeric(20, 2)`. pandas saves integers as
+doubles if one of them is null. A list of `FLOAT`s still kept only six digits in a `numeric[]`.
 
-**Cause.** The cast keeps 15 digits, as an assignment does in PostgreSQL.
+**Cause.** The value was converted as by an assignment, which keeps 15 digits in PostgreSQL. The
+[fix for `FLOAT`](parquet-float-loses-cents.md) covered neither doubles nor lists.
 
-**It is open, and no fix has been tried.** Keeping all digits would turn the sum of 0.1 and 0.2 into
-0.30000000000000004, so a fix should be only for whole numbers.
+**Fix.** Any float that is meant for a `numeric`, also in a list, is written as the shortest decimal
+that reads back the same, and is then read as a CSV field would be.
 
-**Test.** `tests/open_bugs/test_corners_of_loads.py`.
+**Test.** `a_double_and_a_list_of_floats_keep_all_their_digits_as_numerics`. No earlier test had a
+double of over 15 digits.
+
+**Cost.** A plain `numeric` shows the sum of 0.1 and 0.2 as 0.30000000000000004, which is what the
+file holds. Each value is printed and parsed once. Not measured.
+
+**Rejected.** Doing so only for whole numbers would still lose the cents of a large amount.

@@ -79,6 +79,12 @@ fixed = {"word": pa.array([b"b"], pa.binary(1)), "words": pa.array([[b"b"]], pa.
 pq.write_table(pa.table(fixed), "fixed.parquet")
 reals = pa.array([12345.67, 1234567, 0.1, 20, -1e-7, float("nan"), float("-inf"), None], pa.float32())
 pq.write_table(pa.table({"n": range(8), "amount": reals}), "reals.parquet")
+doubles = [1234567890123456.0, 12345678901234.56, 0.1 + 0.2, -0.0, 1e22, -1e-7, float("inf"), None]
+lists = {
+    "doubles": [[it, None] for it in doubles],
+    "reals": pa.array([[it] for it in reals.to_pylist()], pa.list_(pa.float32())),
+}
+pq.write_table(pa.table({"n": range(8), "amount": doubles, **lists}), "doubles.parquet")
 
 os.mkdir("encodings")
 words = [f"a long prefix {n}" if n % 7 else None for n in range(3000)]

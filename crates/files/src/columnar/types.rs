@@ -3,16 +3,18 @@
 //! Parquet's interval is too coarse, so one is stored as its three parts. What has no counterpart
 //! on the other side travels as text, which loses nothing.
 
+use std::fmt::{Display, Write};
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, IntervalMonthDayNanoArray, ListArray,
-    StructArray, new_empty_array,
+    StringViewBuilder, StructArray, new_empty_array,
 };
 use arrow::compute::{CastOptions, can_cast_types, cast_with_options};
 use arrow::datatypes::{
-    DataType, Date32Type, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, IntervalUnit, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, Field, Fields, Float32Type, Float64Type, Int32Type, Int64Type,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
 use understudy_functions::pack_column;
@@ -56,12 +58,19 @@ impl FileColumn {
         }
         let held = sample.data_type();
         let nearest = nearest_type(held, target).ok_or_else(unsupported)?;
-        // An assignment would keep six digits of a `real`, and make 12345.70 of 12345.67. The
-        // fewest digits that tell it from every other are all kept of a `double precision`.
-        let is_widened = nearest == SqlType::Float4 && target.unconstrained() == SqlType::Numeric;
-        let nearest = if is_widened { SqlType::Float8 } else { nearest };
+        // An assignment to a `numeric` would keep 6 digits of a `real` and 15 of a `double
+        // precision`, and make 12345.70 of 12345.67. So a float is read from its text.
+        let would_round = |from: SqlType, to: SqlType| {
+            matches!(from, SqlType::Float4 | SqlType::Float8)
+                && to.unconstrained() == SqlType::Numeric
+        };
+        let (floats, nearest) = match nearest.element().zip(target.element()) {
+            Some((from, to)) if would_round(from, to) => (Some(nearest), SqlType::Text.array()),
+            None if would_round(nearest, target) => (Some(nearest), SqlType::Text),
+            _ => (None, nearest),
+        };
         let by_way_of = match held {
-            _ if is_widened => Some(SqlType::Text),
+            _ if floats.is_some() => floats,
             // Arrow has no cast from bytes of a fixed length to text.
             DataType::FixedSizeBinary(_) => Some(SqlType::Bytea),
             DataType::List(it) if matches!(it.data_type(), DataType::FixedSizeBinary(_)) => {
@@ -85,9 +94,13 @@ impl FileColumn {
     pub fn convert(&self, values: &ArrayRef) -> Result<ArrayRef> {
         let options = CastOptions { safe: false, ..CastOptions::default() };
         let cast = |values: &ArrayRef| {
-            (self.by_way_of.iter().chain([&self.nearest])).try_fold(values.clone(), |values, to| {
-                cast_with_options(&values, &to.arrow(), &options)
-            })
+            let values = match self.by_way_of {
+                Some(first) => {
+                    map_elements(&cast_with_options(values, &first.arrow(), &options)?, as_digits)
+                }
+                None => values.clone(),
+            };
+            cast_with_options(&values, &self.nearest.arrow(), &options)
         };
         let values = match (values.as_struct_opt(), self.annotation) {
             (Some(parts), _) => Ok(join_intervals(parts)),
@@ -111,11 +124,30 @@ impl FileColumn {
     }
 }
 
-/// Applies `change` to the values, or to their elements if they are lists. It must keep the type.
+/// Applies `change` to the values, or to their elements if they are lists.
 pub(super) fn map_elements(values: &ArrayRef, change: fn(&ArrayRef) -> ArrayRef) -> ArrayRef {
     let Some(lists) = values.as_list_opt::<i32>() else { return change(values) };
     let (field, offsets, elements, nulls) = lists.clone().into_parts();
-    Arc::new(ListArray::new(field, offsets, change(&elements), nulls))
+    let elements = change(&elements);
+    let field = Field::clone(&field).with_data_type(elements.data_type().clone());
+    Arc::new(ListArray::new(field.into(), offsets, elements, nulls))
+}
+
+/// Floats become the fewest digits that read back as the same floats. Other values stay.
+fn as_digits(values: &ArrayRef) -> ArrayRef {
+    fn spell<T: ArrowPrimitiveType<Native: Display>>(values: &ArrayRef) -> ArrayRef {
+        let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), String::new());
+        for value in values.as_primitive::<T>() {
+            text.clear();
+            texts.append_option(value.and_then(|it| write!(text, "{it}").ok()).map(|()| &text));
+        }
+        Arc::new(texts.finish())
+    }
+    match values.data_type() {
+        DataType::Float32 => spell::<Float32Type>(values),
+        DataType::Float64 => spell::<Float64Type>(values),
+        _ => values.clone(),
+    }
 }
 
 /// Intervals lose their nanoseconds, as timestamps do, and DuckDB's `-infinity` becomes ours.

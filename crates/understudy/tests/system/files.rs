@@ -136,6 +136,33 @@ async fn a_real_keeps_all_its_digits_as_a_numeric() {
 }
 
 #[tokio::test]
+async fn a_double_and_a_list_of_floats_keep_all_their_digits_as_numerics() {
+    let (_system, client, _folder, path) = with_files("2").await;
+    let load = format!(
+        "CREATE TABLE t (n int, amount numeric, doubles numeric[], reals numeric[]);
+        COPY t FROM '{path}/doubles.parquet'; SELECT amount, doubles, reals FROM t ORDER BY n"
+    );
+    let expected = [
+        "1234567890123456 {1234567890123456,NULL} {12345.67}",
+        "12345678901234.56 {12345678901234.56,NULL} {1234567}",
+        "0.30000000000000004 {0.30000000000000004,NULL} {0.1}",
+        "0 {0,NULL} {20}",
+        "10000000000000000000000 {10000000000000000000000,NULL} {-0.0000001}",
+        "-0.0000001 {-0.0000001,NULL} {NaN}",
+        "Infinity {Infinity,NULL} {-Infinity}",
+        "NULL {NULL,NULL} {NULL}",
+    ];
+    assert_eq!(rows(&client, &load).await, expected);
+    let load = format!(
+        "CREATE TABLE u (n int, amount numeric(20, 2));
+        COPY u (n, amount) FROM '{path}/doubles.parquet' (REJECT_LIMIT 2); TABLE u ORDER BY n"
+    );
+    let expected =
+        ["0 1234567890123456.00", "1 12345678901234.56", "2 0.30", "3 0.00", "5 0.00", "7 NULL"];
+    assert_eq!(rows(&client, &load).await, expected);
+}
+
+#[tokio::test]
 async fn an_int96_is_an_instant_unless_the_file_says_that_it_is_local() {
     let (_system, client, _folder, path) = with_files("2").await;
     rows(&client, "CREATE TABLE t (at timestamptz, times timestamptz[])").await;
