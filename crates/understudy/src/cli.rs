@@ -80,6 +80,9 @@ enum Command {
         /// The machines that the system is to have. Run `up` with it on each new one first
         #[arg(long, value_name = "FILE")]
         topology: PathBuf,
+        /// Go on although both copies of some rows would come to lie on one machine
+        #[arg(long)]
+        accept_copies_together: bool,
     },
     /// Stop every node on this machine
     Down(Directory),
@@ -102,6 +105,9 @@ enum Command {
         /// Compare every file in PATH with its checksum, and list the backups; needs no system
         #[arg(long, value_name = "PATH", value_parser = location)]
         verify: Option<Location>,
+        /// Let --verify pass although an earlier release may have stored wrong rows
+        #[arg(long, requires = "verify", conflicts_with_all = ["to", "prune"])]
+        accept_doubt: bool,
         /// Remove the older chains of incremental backups in PATH; needs no system
         #[arg(long, value_name = "PATH", value_parser = location, requires = "keep")]
         prune: Option<Location>,
@@ -130,6 +136,9 @@ enum Command {
         #[arg(long = "as", value_name = "[SCHEMA.]TABLE", value_parser = table_name)]
         #[arg(requires = "table")]
         new_name: Option<(String, String)>,
+        /// Restore a backup in which an earlier release may have stored wrong rows
+        #[arg(long, conflicts_with = "discard")]
+        accept_doubt: bool,
     },
     /// Let a bare majority of the council start, on your word that their disks are current
     Vouch {
@@ -210,12 +219,16 @@ impl Cli {
             Command::Replace { directory, topology } => {
                 call_nodes(&directory, async |it| replace::run(it, &topology).await)
             }
-            Command::Resize { directory, topology } => {
-                call_nodes(&directory, async |it| resize::run(it, &topology).await)
+            Command::Resize { directory, topology, accept_copies_together } => {
+                call_nodes(&directory, async |it| {
+                    resize::run(it, &topology, accept_copies_together).await
+                })
             }
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => call_nodes(&directory, async |it| check::run(it).await),
-            Command::Backup { verify: Some(path), .. } => block_on(backup::verify(&path)),
+            Command::Backup { verify: Some(path), accept_doubt, .. } => {
+                block_on(backup::verify(&path, accept_doubt))
+            }
             Command::Backup { prune: Some(path), keep: Some(chains), .. } => {
                 block_on(backup::prune(&path, chains))
             }
@@ -227,11 +240,15 @@ impl Cli {
                 };
                 call_nodes(&directory, async |it| backup::run(it, job).await)
             }
-            Command::Restore { directory, from, at, table, new_name, discard: _ } => {
+            Command::Restore { directory, from, at, table, new_name, accept_doubt, discard: _ } => {
                 let choice = table
                     .map(|saved| TableChoice { new: new_name.unwrap_or(saved.clone()), saved });
-                let job =
-                    from.map_or(Job::DiscardRestores, |from| Job::Restore { from, at, choice });
+                let job = from.map_or(Job::DiscardRestores, |from| Job::Restore {
+                    from,
+                    at,
+                    choice,
+                    accepts_doubt: accept_doubt,
+                });
                 call_nodes(&directory, async |it| backup::run(it, job).await)
             }
             Command::Vouch { directory } => call_nodes(&directory, async |it| vouch::run(it).await),

@@ -82,6 +82,12 @@ pub enum Error {
     #[error("the system cannot take this topology, and nothing was changed: {0}")]
     NotAResize(Conflict),
     #[error(
+        "nothing was changed, because these shares would put both copies of some rows on {0}, so \
+         that one dead machine could lose them. Give no machine more workers than there are \
+         clusters, or add --accept-copies-together"
+    )]
+    CopiesTogether(String),
+    #[error(
         "the resize is not finished, because {0}. Nothing is lost. Run `understudy resize` again \
          to go on, or with another topology"
     )]
@@ -181,6 +187,16 @@ pub enum Error {
     NotConverted(usize),
     #[error(transparent)]
     Council(#[from] understudy_council::CouncilError),
+    #[error(
+        "{0} of the backups may restore wrong rows. Begin a new chain and prune them, or add \
+         --accept-doubt"
+    )]
+    BackupsInDoubt(usize),
+    #[error(
+        "the backup is restored, but its rows break {0} of its keys. Mend the tables that the \
+         warnings name before you use them"
+    )]
+    BrokenKeys(usize),
     #[error("no gateway is serving")]
     NoGateway,
     #[error(
@@ -204,6 +220,16 @@ pub enum Error {
     Worker(#[from] understudy_worker::StartError),
     #[error(transparent)]
     Bench(#[from] understudy_bench::BenchError),
+}
+
+impl Error {
+    /// It is 3 if the command has done its work, and has left rows that are wrong or missing.
+    pub fn exit_status(&self) -> u8 {
+        match self {
+            Error::BrokenKeys(_) => 3,
+            _ => 1,
+        }
+    }
 }
 
 pub trait Context<T> {

@@ -29,6 +29,7 @@ pub enum Job {
         from: Location,
         at: Option<i64>,
         choice: Option<TableChoice>,
+        accepts_doubt: bool,
     },
     DiscardRestores,
 }
@@ -111,11 +112,20 @@ impl Jobs {
                 progress.lock().covers = Some(covers);
                 warnings
             }
-            Job::Restore { from, at, choice } => {
+            &Job::Restore { ref from, at, ref choice, accepts_doubt } => {
                 let (workers, choice) = (&workers, choice.as_ref());
-                return Restore { database, workers, id, from, at: *at, choice, progress }
-                    .run()
-                    .await;
+                return Restore {
+                    database,
+                    workers,
+                    id,
+                    from,
+                    at,
+                    choice,
+                    accepts_doubt,
+                    progress,
+                }
+                .run()
+                .await;
             }
             Job::DiscardRestores => {
                 let tables = backup::discard_unfinished(&workers, database.coordinator()).await?;
@@ -137,6 +147,7 @@ struct Restore<'r> {
     from: &'r Location,
     at: Option<i64>,
     choice: Option<&'r TableChoice>,
+    accepts_doubt: bool,
     progress: &'r Mutex<Progress>,
 }
 
@@ -166,10 +177,13 @@ impl Restore<'_> {
             return Err(error);
         }
         progress.lock().is_reviewing = true;
-        let unreviewed = |error| vec![format!("the definitions could not be checked: {error}")];
-        let review = database.review_restore(choice, found.rules).await;
-        progress.lock().is_reviewing = false;
-        Ok([found.warnings, review.unwrap_or_else(unreviewed)].concat())
+        let unreviewed =
+            |error| (vec![format!("the definitions could not be checked: {error}")], 0);
+        let (warnings, broken_keys) =
+            database.review_restore(choice, found.rules).await.unwrap_or_else(unreviewed);
+        let mut progress = progress.lock();
+        (progress.is_reviewing, progress.broken_keys) = (false, broken_keys);
+        Ok([found.warnings, warnings].concat())
     }
 
     async fn load_series(self, series: Series, found: &mut Findings) -> Result<()> {
@@ -181,6 +195,12 @@ impl Restore<'_> {
             let (series, only) = (series.clone(), only.clone());
             let mut plan = aside(move || series.plan(number, at, only.as_ref())).await;
             let loaded = match &mut plan {
+                Ok(RestorePlan { doubt: Some(doubt), .. }) if !self.accepts_doubt => {
+                    found.warnings.push(doubt.clone());
+                    return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                        .error(format!("nothing was restored: {}", found.warnings.join("; and ")))
+                        .with_hint("To restore it all the same, add --accept-doubt."));
+                }
                 Ok(plan) => self.load_plan(plan).await,
                 Err(error) => Err(error.clone()),
             };

@@ -72,6 +72,8 @@ pub struct Progress {
     pub bytes: u64,
     /// A restore has committed, and its definitions and keys are being checked.
     pub is_reviewing: bool,
+    /// How many keys the rows of a finished restore break.
+    pub broken_keys: usize,
     /// Its files hold versions of rows.
     pub is_of_series: bool,
     /// The first and the last time that a finished incremental backup can restore.

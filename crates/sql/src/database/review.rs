@@ -60,18 +60,18 @@ impl Database {
     }
 
     /// Binds every definition of a restore that has committed, and tests its keys on its rows.
-    /// Gives the warnings.
+    /// Gives the warnings, and how many of them are of broken keys.
     pub async fn review_restore(
         &self,
         choice: Option<&TableChoice>,
         rules: Format,
-    ) -> Result<Vec<String>> {
+    ) -> Result<(Vec<String>, usize)> {
         self.review(choice, rules, true).await
     }
 
     /// The same after an upgrade in place. Rows are read only where a definition is in doubt.
     pub async fn review_upgrade(&self, rules: Format) -> Result<Vec<String>> {
-        self.review(None, rules, false).await
+        Ok(self.review(None, rules, false).await?.0)
     }
 
     async fn review(
@@ -79,7 +79,8 @@ impl Database {
         choice: Option<&TableChoice>,
         rules: Format,
         tests_every_key: bool,
-    ) -> Result<Vec<String>> {
+    ) -> Result<(Vec<String>, usize)> {
+        let mut broken_keys = 0;
         let (mut transaction, mut warnings) = (self.begin_reading().await?, Vec::new());
         let scope = self.context(&mut transaction, &mut administrator()?).scope();
         let mut relations = catalog::relations(transaction.catalog())?;
@@ -106,6 +107,7 @@ impl Database {
                 match self.test_key(&relation, key).await {
                     Ok(()) => {}
                     Err(error) if error.state.code().starts_with("23") => {
+                        broken_keys += 1;
                         found.push(format!("has rows that break a key: {}", words(&error)));
                     }
                     Err(error) => found.push(format!("has a key that {}", unchecked(error))),
@@ -113,7 +115,7 @@ impl Database {
             }
             warnings.extend(found.iter().map(|it| format!("{} {it}", title(&relation))));
         }
-        Ok(warnings)
+        Ok((warnings, broken_keys))
     }
 
     /// Each has a transaction of its own, so that none holds an old snapshot for long.

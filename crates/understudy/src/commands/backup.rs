@@ -56,7 +56,10 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
         Job::DiscardRestores => println!("Discarded the rows of {} tables.", progress.tables),
     }
     progress.covers.iter().for_each(|span| println!("It covers {}.", show_coverage(&[*span])));
-    Ok(())
+    match progress.broken_keys {
+        0 => Ok(()),
+        count => Err(Error::BrokenKeys(count)),
+    }
 }
 
 /// `None` if the gateway was lost.
@@ -92,7 +95,7 @@ async fn attempt(host: &Host, gateway: NodeId, id: JobId, job: &Job) -> Option<R
     reply
 }
 
-pub async fn verify(path: &Location) -> Result<()> {
+pub async fn verify(path: &Location, accepts_doubt: bool) -> Result<()> {
     let (mut damaged, mut in_doubt) = (0, Vec::new());
     let report = |Verified { number, begins_chain, is_in_doubt, covers, amount, flaws }| {
         let name = number.map_or("A full backup".to_owned(), |it| format!("Backup {it}"));
@@ -114,6 +117,9 @@ pub async fn verify(path: &Location) -> Result<()> {
         return Err(Error::Job(SqlState::DATA_CORRUPTED.error(message)));
     }
     println!("Every file matches its checksum.");
+    if !in_doubt.is_empty() && !accepts_doubt {
+        return Err(Error::BackupsInDoubt(in_doubt.len()));
+    }
     Ok(())
 }
 

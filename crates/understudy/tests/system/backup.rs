@@ -343,9 +343,13 @@ async fn a_full_system_of_the_smallest_workers_is_restored_into_another_like_it(
 
 /// The warnings of a restore that must succeed.
 pub fn warnings_of(command: &mut Command) -> Vec<String> {
+    warnings_with_status(command, 0)
+}
+
+fn warnings_with_status(command: &mut Command, status: i32) -> Vec<String> {
     let output = command.output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success(), "{said}");
+    assert_eq!(output.status.code(), Some(status), "{said}");
     said.lines().filter_map(|line| line.strip_prefix("warning: ")).map(str::to_owned).collect()
 }
 
@@ -353,7 +357,7 @@ pub fn warnings_of(command: &mut Command) -> Vec<String> {
 #[tokio::test]
 async fn an_old_backup_shows_nothing_that_it_hid_and_says_what_no_longer_works() {
     let (system, old) = (System::start(&["--workers", "2"]), repository().join("tests/backups"));
-    let warnings = warnings_of(&mut restore(&system, &old.join("awkward")));
+    let warnings = warnings_with_status(&mut restore(&system, &old.join("awkward")), 3);
     let expected = [
         "view public.card was rewritten",
         "view public.cards was rewritten",
@@ -400,7 +404,7 @@ async fn an_old_backup_shows_nothing_that_it_hid_and_says_what_no_longer_works()
     }
 
     let alone = ["--table", "reading", "--as", "again"];
-    let warnings = warnings_of(restore(&system, &old.join("awkward")).args(alone));
+    let warnings = warnings_with_status(restore(&system, &old.join("awkward")).args(alone), 3);
     assert!(matches!(&warnings[..], [only] if only.contains("again has rows")), "{warnings:#?}");
 }
 

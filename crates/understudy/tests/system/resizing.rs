@@ -126,6 +126,22 @@ fn two_copies_in_one_rack_are_parted() {
 }
 
 #[test]
+fn copies_that_are_apart_are_put_on_one_machine_only_on_request() {
+    let fleet = Fleet::new(2);
+    fleet.start(&shares(&[(0, 1, 1), (1, 0, 1)]));
+    fleet.write(&shares(&[(0, 1, 2)]));
+    let said = fail(&mut resize(&fleet));
+    assert!(said.contains("would put both copies of some rows on 127.0.0.1"), "{said}");
+    assert_eq!(fleet.nodes_on(1), ["worker-1"]);
+    assert!(!succeed(&mut fleet.disks[0].command("status")).contains("resize"));
+
+    succeed(resize(&fleet).arg("--accept-copies-together"));
+    assert_eq!(workers_on(&fleet, 0), 2);
+    // Those that are together already may stay so.
+    succeed(&mut resize(&fleet));
+}
+
+#[test]
 fn a_wrong_topology_a_full_disk_and_an_interruption_lose_nothing() {
     let fleet = Fleet::new(3);
     fleet.start(&shares(&[(0, 1, 3)]));

@@ -32,6 +32,8 @@ pub struct RestorePlan {
     /// The keys of the image's scratch tables whose rows the backup lacks.
     pub left_out: Vec<String>,
     pub(super) tables: BTreeMap<Name, TablePlan>,
+    /// Why its rows may be wrong although its files are whole.
+    pub doubt: Option<String>,
     pub warnings: Vec<String>,
 }
 
@@ -175,7 +177,8 @@ impl Series {
             tables.insert(name.clone(), TablePlan { source, steps: steps_to(place, &chain) });
         }
         let in_doubt = chain.iter().filter(|it| it.is_in_doubt()).map(|it| it.number);
-        let mut warnings = Vec::from_iter(doubt_about(&Vec::from_iter(in_doubt)));
+        let doubt = doubt_about(&Vec::from_iter(in_doubt));
+        let mut warnings = Vec::from_iter(doubt.clone());
         if let Some(old) = &backup.of_format_9
             && time.is_some_and(|time| time < backup.covers.1)
         {
@@ -192,6 +195,7 @@ impl Series {
             former_entries,
             left_out,
             tables,
+            doubt,
             warnings,
         })
     }

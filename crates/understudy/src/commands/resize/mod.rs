@@ -43,7 +43,7 @@ const RIVAL_LIMIT: Duration = Duration::from_secs(10);
 const TIDYING_LIMIT: Duration = Duration::from_secs(10);
 const REPORT_PERIOD: Duration = Duration::from_secs(5);
 
-pub async fn run(system: &System, file: &Path) -> Result<()> {
+pub async fn run(system: &System, file: &Path, may_join_copies: bool) -> Result<()> {
     let (file, system) = (Topology::read(file)?, &as_running(system).await?);
     let layout = system.layout()?;
     let observer = Observer::new(system)?;
@@ -54,7 +54,7 @@ pub async fn run(system: &System, file: &Path) -> Result<()> {
     tokio::select! {
         _ = tokio::signal::ctrl_c() => Err(Error::ResizeStopped("it was interrupted".into())),
         Err(error) = repeating => Err(error),
-        done = resize.run(&file) => done,
+        done = resize.run(&file, may_join_copies) => done,
     }
 }
 
@@ -103,9 +103,17 @@ struct Remainder {
 }
 
 impl Resize {
-    async fn run(mut self, file: &Topology) -> Result<()> {
+    async fn run(mut self, file: &Topology, may_join_copies: bool) -> Result<()> {
         let (before, layout) = (self.observer.system.clone(), self.layout.clone());
-        self.amend(|it| plan::roster_for(it, &layout, file).map_err(Error::NotAResize)).await?;
+        let wanted = |system: &System| {
+            let roster = plan::roster_for(system, &layout, file).map_err(Error::NotAResize)?;
+            let hosts = plan::hosts_that_join_copies(system, &layout, &roster);
+            match may_join_copies || hosts.is_empty() {
+                true => Ok(roster),
+                false => Err(Error::CopiesTogether(first_few(hosts))),
+            }
+        };
+        self.amend(wanted).await?;
         self.move_nodes().await?;
         self.amend(|system| Ok(plan::without_old_gateways(system))).await?;
         self.wait_for_tidying().await?;

@@ -1,8 +1,9 @@
 //! What a new topology changes: the roster, and the nodes that must move. No I/O happens here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use understudy_council::{Room, Roster, RosterEntry, Standing};
+use understudy_council::{Room, Roster, RosterEntry, Seats, Standing};
 use understudy_placement::moves::plan_moves;
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, Site, WorkerId};
 
@@ -45,6 +46,28 @@ pub fn roster_for(system: &System, layout: &Layout, file: &Topology) -> Result<R
     }
     roster.is_resizing |= roster != system.roster() || !steps(system, layout).is_empty();
     Ok(roster)
+}
+
+/// The hosts on which the moves for `roster` would bring together the two copies of some slice.
+pub fn hosts_that_join_copies(
+    system: &System,
+    layout: &Layout,
+    roster: &Roster,
+) -> BTreeSet<String> {
+    let seats = Seats { roster: Some(roster.clone()), ..Seats::clone(&system.seats) };
+    let wanted = system.with_seats(Arc::new(seats));
+    let now = Vec::from_iter(wanted.worker_sites().iter().map(|site| site.machine));
+    let mut then = now.clone();
+    for step in steps(&wanted, layout) {
+        if let NodeId::Worker(worker) = step.node {
+            then[worker.0 as usize] = step.to;
+        }
+    }
+    let joined = layout.slices().iter().filter_map(|slice| {
+        let [one, other] = [slice.primary, slice.fallback].map(|it| it.0 as usize);
+        (now[one] != now[other] && then[one] == then[other]).then_some(then[one])
+    });
+    joined.map(|place| wanted.topology.machines[place as usize].host.clone()).collect()
 }
 
 /// The moves that are left. They are worked out again only if some node is not where they would

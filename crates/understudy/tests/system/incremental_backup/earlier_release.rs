@@ -6,16 +6,24 @@ use sha2::{Digest, Sha256};
 use super::*;
 use crate::support::repository;
 
+const ACCEPT: &str = "--accept-doubt";
+
 fn old_series() -> PathBuf {
     repository().join("tests/backups/series")
 }
 
 #[tokio::test]
-async fn it_is_in_doubt_and_is_still_restored_but_not_built_on() {
-    let said = warnings_of(&mut without_system("--verify", &old_series())).concat();
+async fn it_is_in_doubt_and_is_restored_only_on_request_and_not_built_on() {
+    assert!(fail(&mut without_system("--verify", &old_series())).contains(ACCEPT));
+    let said = warnings_of(without_system("--verify", &old_series()).arg(ACCEPT)).concat();
     assert!(said.starts_with("backups 1 to 2 are in doubt"), "{said}");
     let (system, series) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
-    assert_eq!(warnings_of(&mut restore(&system, &old_series())), [said]);
+    let time = fs::read_to_string(old_series().join("time")).unwrap();
+    for options in [&[][..], &["--at", &time], &["--table", "t"]] {
+        let complaint = fail(restore(&system, &old_series()).args(options));
+        assert!(complaint.contains("in doubt") && complaint.contains(ACCEPT), "{complaint}");
+    }
+    assert_eq!(warnings_of(restore(&system, &old_series()).arg(ACCEPT)), [said]);
     assert_eq!(contents(&system.connect().await, "t").await, ["1 NULL 1", "2 NULL 2"]);
 
     // Its first backup is made to pass for one of this system's.
@@ -38,7 +46,7 @@ async fn it_is_in_doubt_and_is_still_restored_but_not_built_on() {
 async fn an_earlier_definition_takes_nothing_from_later_columns_or_refreshes() {
     let (new, series) = (System::start(&["--workers", "2"]), old_series());
     let (restored, time) = (new.connect().await, fs::read_to_string(series.join("time")).unwrap());
-    let said = warnings_of(restore(&new, &series).args(["--at", &time])).join("\n");
+    let said = warnings_of(restore(&new, &series).args([ACCEPT, "--at", &time])).join("\n");
     for part in ["sequences and grants are those of", "a policy \"late\"", "a default for \"n\""] {
         assert!(said.contains(part), "{part}: {said}");
     }
@@ -50,6 +58,6 @@ async fn an_earlier_definition_takes_nothing_from_later_columns_or_refreshes() {
     let dated = "SELECT rows_as_of FROM understudy.materialized_views";
     assert_eq!(rows(&restored, dated).await, ["NULL"]);
 
-    succeed(restore(&new, &series).args(["--at", &time, "--table", "t", "--as", "copy"]));
+    succeed(restore(&new, &series).args([ACCEPT, "--at", &time, "--table", "t", "--as", "copy"]));
     assert_eq!(contents(&restored, "copy").await, ["1 NULL"]);
 }
