@@ -34,7 +34,21 @@ statuses missed a store that refuses with 405, as a later review by a model poin
 are `the_last_request_of_a_cancelled_export_replaces_no_later_one` and
 `a_store_that_takes_no_preconditions_takes_an_export`.
 
-**What is left.** Only the store can stop a request that it has. It does not if it ignores
-conditions, if the request was the one sent again without, or if the nodes may not read the tag. A
-tag is usually a hash of the contents, so a later export of just the earlier bytes is not protected
-either.
+**A store need not heed a condition,** and the nodes may not be allowed to read the tag. The root of
+the harm was the answer: `57014` says that nothing happened, while the store still had the request.
+So that request is now treated as a commit, and so are the moves that publish a folder or a local
+file. Under one lock (`LastStep` in the statement's `Interrupt`), either the step begins or an
+interruption forbids it. Once it has begun, a cancel or a timeout waits for up to 10 s, and then
+gives `40003`. So does a terminated session, and a failure after any attempt that the store did not
+clearly refuse. The cancel stays pending, and stops the next statement of the same request. The
+tests are `a_cancel_waits_for_the_answer_to_an_exports_last_request` and
+`an_export_says_that_it_failed_only_if_the_store_refused_every_attempt`. The earlier test expected
+`57014`, and now expects `40003`.
+
+**Rejected.** Waiting for as long as the store is silent would make an export impossible to cancel
+for minutes. Holding the cancel from the start of `finish` would include the last part's upload,
+which can safely be given up.
+
+**What is left.** Only the store can stop a request that it has. After a `40003` it may apply it at
+any time, unless it heeds the condition. So it may an attempt that timed out before a repeat of it
+succeeded, which holds for any client of such a store.

@@ -28,9 +28,16 @@ fixed names, and knows the names that Iceberg and Hudi give their own. The test 
 `a_table_in_a_lake_is_refused_although_its_log_may_not_be_listed`. It costs up to four requests for
 each such folder above the load, and a plain folder of files with those names is refused there.
 
-**What is left.** Delta Lake's files look like any from Spark, so nothing shows a log that may not
-be read either. Refusing whenever a listing is denied would stop every load by a node whose
-credentials cover one prefix.
+**A log that may not be read either** was taken for absent, and Delta Lake's files look like any
+from Spark. Refusing at every denial would stop every load by a node whose credentials cover one
+prefix. So the load is refused only if the files are Parquet with the names that Spark or delta-rs
+give, and no `_SUCCESS` lies beside them or their partitions. Spark's plain writer leaves that mark,
+and Delta Lake's does not. `PLAIN_FILES` overrides the doubt, but not a log that was seen. The test
+is `files_from_spark_need_a_mark_or_the_users_word_if_a_log_may_not_be_read`. One partition of plain
+Spark output needs the option if the credentials cover nothing more.
+
+**What is left.** Under such credentials a table still passes if its writer names files otherwise,
+or if it was converted in place and has kept its `_SUCCESS`. The files alone do not tell.
 
 **What an independent review of the fix, by a model, found.** An empty marker or a link beside
 `_day=1/` hid every partition. Those no longer count, and several such folders beside real files are

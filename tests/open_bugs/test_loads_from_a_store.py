@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 ROWS = "stock/day=1/part-0.csv"
-OBJECTS = {ROWS: b"1\n", f"stock/_delta_log/{0:020}.json": b"{}"}
+OBJECTS = {ROWS: b"1\n"}
 
 
 class Store(BaseHTTPRequestHandler):
@@ -45,14 +45,6 @@ def store(monkeypatch):
         lab.use_store(monkeypatch, server)
         yield "s3://lake/stock"
         server.shutdown()
-
-
-# Nothing else tells a Delta Lake table from plain files.
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_table_is_refused_although_its_log_may_not_be_read(store):
-    with lab.System(workers=2, file_locations=store) as system, system.connect() as client:
-        client.execute("CREATE TABLE t (n int)")
-        assert lab.outcome(client, f"COPY t FROM '{store}/day=1/' (FORMAT csv)") == "0A000"
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidParameterValue)

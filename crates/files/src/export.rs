@@ -17,7 +17,7 @@ use crate::batches::{MAX_PART_BYTES, written_bytes};
 use crate::columnar::ParquetWriter;
 use crate::progress::{Counts, MeterId, Reporter};
 use crate::text::{CopyFormat, CopyOptions, Encoder};
-use crate::{Location, Readers, Target, aside_with_budget};
+use crate::{Location, Permission, Readers, Target, aside_with_budget};
 
 /// A folder's file is ended once it has this size, so that a store can move it in one request.
 const FILE_BYTES: u64 = 256 << 20;
@@ -88,11 +88,23 @@ impl Export {
         &self,
         host: &Host,
         memory_bytes: usize,
+        batches: impl Stream<Item = Result<RecordBatch, E>> + Unpin,
+    ) -> Result<Vec<WrittenFile>, E> {
+        self.write_with_permission(host, memory_bytes, batches, Box::new(|| Ok(()))).await
+    }
+
+    /// The same. If its one file is an object in a store, that appears only with `permission`.
+    pub async fn write_with_permission<E: From<SqlError>>(
+        &self,
+        host: &Host,
+        memory_bytes: usize,
         mut batches: impl Stream<Item = Result<RecordBatch, E>> + Unpin,
+        permission: Permission,
     ) -> Result<Vec<WrittenFile>, E> {
         let (sender, receiver) = mpsc::channel(1);
         let (export, host) = (self.clone(), host.clone());
-        let writing = aside_with_budget(move || export.write_files(host, memory_bytes, receiver));
+        let writing =
+            aside_with_budget(move || export.write_files(host, memory_bytes, receiver, permission));
         // Each batch is expected to be as large as the one before it.
         let mut bytes = MAX_PART_BYTES;
         loop {
@@ -131,13 +143,15 @@ impl Export {
         host: Host,
         memory_bytes: usize,
         mut batches: mpsc::Receiver<Option<(Option<Permit>, RecordBatch)>>,
+        permission: Permission,
     ) -> Result<Vec<WrittenFile>> {
         let (mut reporter, mut written) = (Reporter::new(host.clone(), self.meter), Vec::new());
-        let start = || match self.is_folder {
-            true => self.start(&self.location.join(&format!("{:x}", host.random())), memory_bytes),
-            false => self.start(&self.location, memory_bytes),
+        let start = || {
+            let location = self.location.join(&format!("{:x}", host.random()));
+            self.start(&location, None, memory_bytes)
         };
-        let mut open = (!self.is_folder).then(start).transpose()?;
+        let start_only = || self.start(&self.location, Some(permission), memory_bytes);
+        let mut open = (!self.is_folder).then(start_only).transpose()?;
         let abandoned = || SqlState::QUERY_CANCELED.error("the export was abandoned");
         while let Some((_turn, batch)) = batches.blocking_recv().ok_or_else(abandoned)? {
             if batch.num_rows() == 0 {
@@ -161,10 +175,15 @@ impl Export {
         Ok(written)
     }
 
-    fn start(&self, location: &Location, memory_bytes: usize) -> Result<(WrittenFile, Writer)> {
-        let target = match self.is_folder {
-            true => location.create(Readers::Everybody)?,
-            false => location.create(Readers::Everybody)?.guarded(),
+    fn start(
+        &self,
+        location: &Location,
+        permission: Option<Permission>,
+        memory_bytes: usize,
+    ) -> Result<(WrittenFile, Writer)> {
+        let target = match permission {
+            None => location.create(Readers::Everybody)?,
+            Some(permission) => location.create(Readers::Everybody)?.guarded(permission),
         };
         let writer = match &self.format {
             FileFormat::Parquet => {

@@ -28,7 +28,7 @@ mod thread;
 pub use batches::{cut_by_size, rows_that_fit, written_bytes};
 pub use export::{Compression, Export, FileFormat, WrittenFile};
 pub use location::{Location, Locations};
-pub use store::{Parts, Readers, Source, StoredFile, Target};
+pub use store::{Parts, Permission, Readers, Source, StoredFile, Target};
 pub use thread::{aside, aside_with_budget};
 
 /// A column's name in a form that is the same however it is capitalized, in any alphabet. Only the

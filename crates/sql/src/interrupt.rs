@@ -2,23 +2,27 @@
 //!
 //! A statement is stopped by dropping its future, wherever it waits. Every layer below allows that,
 //! provided that the transaction is then rolled back, as after any error. A commit is guarded only
-//! until it is proposed, so a cancel cannot leave its outcome in doubt.
+//! until it is proposed, so a cancel cannot leave its outcome in doubt. An export has such a
+//! [`LastStep`] too, but a store may never answer, so that holds a cancel back only for a time.
 //!
 //! A statement that is computing does not wait, so its [checkpoints](understudy_budget) ask here
 //! too.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use understudy_budget::Stopped;
-use understudy_values::{Result, SqlError};
+use understudy_values::{Result, SqlError, SqlState};
 
 /// A client may send its last statement and close without waiting, so a short one is allowed to
 /// finish.
 pub const HANG_UP_GRACE: Duration = Duration::from_millis(250);
+
+/// For how long after its beginning a [`LastStep`] holds an interruption back.
+const LAST_STEP_GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Interrupt {
@@ -32,6 +36,53 @@ struct State {
     timeout: Option<Duration>,
     /// `None` while the session is idle, when a cancel has nothing to stop and is forgotten.
     running: Option<Running>,
+    last_step: Option<LastStep>,
+}
+
+/// The step by which a statement changes something outside the system. It cannot be taken back, and
+/// may take effect after the statement has been dropped. So either it never begins, or the client
+/// is not told that the statement was cancelled while its outcome is open.
+#[derive(Clone, Default)]
+pub struct LastStep(Arc<Mutex<Phase>>);
+
+#[derive(Clone, Copy, Default)]
+enum Phase {
+    #[default]
+    Ahead,
+    Forbidden,
+    Begun {
+        at: Instant,
+        has_ended: bool,
+    },
+}
+
+impl LastStep {
+    /// Fails if the statement has been interrupted. Any thread may call it, and more than once.
+    pub fn begin(&self) -> Result<()> {
+        match &mut *self.0.lock() {
+            Phase::Forbidden => return Err(Stopped::Abandoned.into()),
+            phase @ Phase::Ahead => *phase = Phase::Begun { at: Instant::now(), has_ended: false },
+            Phase::Begun { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// The statement still gets the rest of its time, in which to commit and say that it succeeded.
+    pub fn end(&self) {
+        if let Phase::Begun { has_ended, .. } = &mut *self.0.lock() {
+            *has_ended = true;
+        }
+    }
+
+    /// Until when an interruption must wait, or `None` if the step will now never begin.
+    fn forbid(&self) -> Option<Instant> {
+        let mut phase = self.0.lock();
+        if let Phase::Begun { at, .. } = *phase {
+            return Some(at + LAST_STEP_GRACE);
+        }
+        *phase = Phase::Forbidden;
+        None
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -47,11 +98,34 @@ impl Interrupt {
         let mut state = self.state.lock();
         let is_cancelled = state.running.is_some_and(|running| running.is_cancelled);
         let deadline = timeout.map(|timeout| Instant::now() + timeout);
-        *state = State { timeout, running: Some(Running { deadline, is_cancelled }) };
+        let running = Some(Running { deadline, is_cancelled });
+        *state = State { timeout, running, last_step: None };
     }
 
     pub fn go_idle(&self) {
-        self.state.lock().running = None;
+        let mut state = self.state.lock();
+        (state.running, state.last_step) = (None, None);
+    }
+
+    /// Gives the running statement a last step.
+    pub fn last_step(&self) -> LastStep {
+        self.state.lock().last_step.insert(LastStep::default()).clone()
+    }
+
+    /// For a session that ends. Tells whether that comes too late, as the step has begun.
+    pub fn forbid_last_step(&self) -> bool {
+        self.state.lock().last_step.as_ref().and_then(LastStep::forbid).is_some()
+    }
+
+    /// Whether a last step may yet take effect.
+    fn is_in_doubt(&self) -> bool {
+        let phase = self.state.lock().last_step.as_ref().map(|step| *step.0.lock());
+        matches!(phase, Some(Phase::Begun { has_ended: false, .. }))
+    }
+
+    /// For a statement that is to be stopped: the time for which that must wait, if any.
+    fn held_until(&self) -> Option<Instant> {
+        self.state.lock().last_step.as_ref()?.forbid().filter(|until| *until > Instant::now())
     }
 
     pub fn cancel(&self) {
@@ -69,7 +143,7 @@ impl Interrupt {
     /// For a statement that has computed for so long without waiting.
     pub fn reason_to_stop(&self, time_computing: Duration) -> Option<Stopped> {
         let running = self.state.lock().running;
-        match running {
+        let reason = match running {
             Some(Running { is_cancelled: true, .. }) => Some(Stopped::Cancelled),
             Some(Running { deadline: Some(deadline), .. }) if deadline <= Instant::now() => {
                 Some(Stopped::TimedOut)
@@ -78,7 +152,8 @@ impl Interrupt {
                 Some(Stopped::Abandoned)
             }
             _ => None,
-        }
+        };
+        reason.filter(|_| self.held_until().is_none() && !self.is_in_doubt())
     }
 
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -91,6 +166,20 @@ impl Interrupt {
     }
 
     async fn interruption(&self) -> SqlError {
+        let reason = self.request().await;
+        if let Some(until) = self.held_until() {
+            // Boxed, since it is rare and every statement's future holds this one.
+            Box::pin(sleep_until(until)).await;
+        }
+        if !self.is_in_doubt() {
+            return reason;
+        }
+        SqlState::STATEMENT_COMPLETION_UNKNOWN
+            .error(format!("the outcome of the export is unknown: {}", reason.message))
+            .with_detail("Its files were being put in place, and may yet appear.")
+    }
+
+    async fn request(&self) -> SqlError {
         loop {
             let request = self.requests.notified();
             match self.running() {
@@ -106,7 +195,7 @@ impl Interrupt {
 
     /// A suspended portal that is read again starts anew.
     fn running(&self) -> Running {
-        let State { timeout, running } = &mut *self.state.lock();
+        let State { timeout, running, .. } = &mut *self.state.lock();
         *running.get_or_insert_with(|| Running {
             deadline: timeout.map(|timeout| Instant::now() + timeout),
             is_cancelled: false,

@@ -20,6 +20,8 @@ pub struct Load {
     pub path: String,
     pub format: FileFormat,
     pub rejects: Rejects,
+    /// The user's word that the files are of no table in a lake.
+    pub has_plain_files: bool,
 }
 
 /// What becomes of a load's bad rows.
@@ -94,8 +96,10 @@ impl Reader<'_> {
                 options: StreamOptions::of(&written, true)?,
             });
         };
+        let plain_files = written.extract_if(.., |(name, _)| name == "plain_files").next();
+        let has_plain_files = plain_files.map_or(Ok(false), |(name, it)| switch(&name, &it))?;
         let (rejects, format) = (rejects(&mut written)?, file_format(written, &path, true)?);
-        Ok(Command::Load(Box::new(Load { table, columns, path, format, rejects })))
+        Ok(Command::Load(Box::new(Load { table, columns, path, format, rejects, has_plain_files })))
     }
 
     fn copy_to(&mut self, source: Parsed) -> Result<Command> {
@@ -191,6 +195,11 @@ fn take_option(written: &mut Vec<Written>, wanted: &str) -> Result<Option<String
     taken.map(only).transpose()
 }
 
+fn switch(name: &str, arguments: &[String]) -> Result<bool> {
+    (arguments.first().map_or(Some(true), |value| crate::variables::boolean(value)))
+        .ok_or_else(|| SqlError::unsupported(format!("COPY {name} \"{}\"", arguments[0])))
+}
+
 fn unrecognized(option: &str, value: &str) -> SqlError {
     SqlError::invalid_parameter(format!("COPY {option} \"{value}\" not recognized"))
 }
@@ -249,10 +258,7 @@ fn options(written: &[Written], inward: bool) -> Result<CopyOptions> {
             &[byte] if byte != b'\n' && byte != b'\r' => Ok(byte),
             _ => Err(SqlError::unsupported(format!("a COPY {name} other than one byte"))),
         };
-        let switch = || {
-            (arguments.first().map_or(Some(true), |value| crate::variables::boolean(value)))
-                .ok_or_else(|| SqlError::unsupported(format!("COPY {name} \"{}\"", arguments[0])))
-        };
+        let switch = || switch(name, arguments);
         let (is_text, is_csv) =
             (options.format != CopyFormat::Binary, options.format == CopyFormat::Csv);
         match name.as_str() {
@@ -276,7 +282,7 @@ fn options(written: &[Written], inward: bool) -> Result<CopyOptions> {
             "force_null" if is_csv && inward => options.force_null = arguments.clone(),
             "freeze" | "encoding" | "delimiter" | "null" | "header" | "quote" | "escape"
             | "force_quote" | "force_not_null" | "force_null" | "compression" | "on_error"
-            | "reject_limit" | "reject_table" => {
+            | "reject_limit" | "reject_table" | "plain_files" => {
                 return Err(SqlError::unsupported(format!(
                     "this use of the COPY option \"{name}\""
                 )));

@@ -13,20 +13,29 @@ impl Location {
     /// a pattern matches or that lie in a folder which it matches. The last two leave out names
     /// that begin with `.` or `_`, which by custom are markers and unfinished work. They fail
     /// rather than give part of an export, or the files of a table in a lake. `is_column` tells the
-    /// names after which a folder of a partition may be called.
-    pub fn files(&self, is_column: impl Fn(&str) -> bool) -> Result<Vec<StoredFile>> {
+    /// names after which a folder of a partition may be called. `are_plain` is the user's word
+    /// that they are of no table, for when a log may not be read.
+    pub fn files(
+        &self,
+        is_column: impl Fn(&str) -> bool,
+        are_plain: bool,
+    ) -> Result<Vec<StoredFile>> {
         match if self.names_folder() { None } else { self.file()? } {
             // Some tools make an empty object to stand for a folder.
             Some(file) if file.bytes == 0 && !self.is_local() => {
-                let within = self.listed_files(&is_column)?;
+                let within = self.listed_files(&is_column, are_plain)?;
                 Ok(if within.is_empty() { vec![file] } else { within })
             }
             Some(file) => Ok(vec![file]),
-            None => self.listed_files(&is_column),
+            None => self.listed_files(&is_column, are_plain),
         }
     }
 
-    fn listed_files(&self, is_column: &dyn Fn(&str) -> bool) -> Result<Vec<StoredFile>> {
+    fn listed_files(
+        &self,
+        is_column: &dyn Fn(&str) -> bool,
+        are_plain: bool,
+    ) -> Result<Vec<StoredFile>> {
         let depth = self.literal_depth()?;
         // A pattern that ends in a slash matches only folders.
         let parts = self.components[depth..].iter().map(String::as_str);
@@ -50,7 +59,7 @@ impl Location {
             distinct(without_false_partitions(files, &with_rows, depth, is_column)?)
         })?;
         listing.files = files;
-        lakes::refuse_tables(&folder, &listing)?;
+        lakes::refuse_tables(&folder, &listing, are_plain)?;
         let doubtful = listing.files.iter().find_map(|it| wanted.doubtful_folder(&it.location));
         if let Some(within) = doubtful {
             let message = format!("the pattern \"{self}\" matches the folder \"{within}\"");
@@ -96,7 +105,7 @@ fn ends_like_data(name: &str) -> bool {
 }
 
 /// The column after which a folder is named, if it looks like a partition.
-fn partition_key(folder_name: &str) -> Option<&str> {
+pub(super) fn partition_key(folder_name: &str) -> Option<&str> {
     Some(folder_name.split_once('=')?.0)
 }
 

@@ -23,6 +23,7 @@ use local::At;
 pub use parts::Parts;
 use s3::Object;
 pub use source::Source;
+pub use upload::Permission;
 use upload::Upload;
 
 use crate::Location;
@@ -164,9 +165,9 @@ enum Sink {
 impl Target {
     /// For a name that may be written again. A store is asked not to let this file replace one that
     /// appears after it was sent, as it otherwise may if the request is slow and is given up.
-    pub fn guarded(mut self) -> Target {
+    pub fn guarded(mut self, permission: Permission) -> Target {
         if let Sink::Store(upload) = &mut self.sink {
-            upload.is_guarded = true;
+            upload.permission = Some(permission);
         }
         self
     }

@@ -4,6 +4,7 @@
 //! and not the hours of work around it. The library's own retries end after three seconds, and do
 //! not cover an answer that breaks off.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use object_store::ClientOptions;
@@ -14,11 +15,11 @@ use object_store::client::{
 use tokio::time::{Instant, sleep};
 use understudy_host::{Retry, Setback};
 
-use super::answers::{Expected, Verdict};
+use super::answers::{Expected, Flaw, Verdict};
 
 tokio::task_local! {
-    /// The library has no way to give one to the request that ends an upload.
-    static PRECONDITION: Precondition;
+    /// The library has no way to pass this along with the request that ends an upload.
+    static LAST_REQUEST: LastRequest;
 }
 
 /// What must be true of an object for a write to take effect after its sender has given up. One who
@@ -30,19 +31,52 @@ pub enum Precondition {
     HasTag(String),
 }
 
-impl Precondition {
-    pub fn apply_to<T>(self, write: impl Future<Output = T>) -> impl Future<Output = T> {
-        PRECONDITION.scope(self, write)
+/// The request that makes an object appear, over all its attempts.
+#[derive(Clone)]
+pub struct LastRequest {
+    precondition: Precondition,
+    is_in_doubt: Arc<AtomicBool>,
+}
+
+impl LastRequest {
+    pub fn new(precondition: Precondition) -> LastRequest {
+        LastRequest { precondition, is_in_doubt: Arc::default() }
     }
 
+    pub fn apply_to<F: Future>(&self, write: F) -> impl Future<Output = F::Output> + use<F> {
+        LAST_REQUEST.scope(self.clone(), write)
+    }
+
+    /// Whether some attempt may have reached the store, and was not refused.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(Relaxed)
+    }
+
+    /// `None` for any other request. The write may first have to ask for credentials.
+    fn of(request: &HttpRequest) -> Option<LastRequest> {
+        request.headers().get("x-amz-content-sha256")?;
+        LAST_REQUEST.try_with(LastRequest::clone).ok()
+    }
+
+    fn note(&self, attempt: &Result<(HttpResponse, Verdict), HttpError>) {
+        let is_refused = match attempt {
+            Ok((_, Verdict { flaw: Some(flaw), .. })) => matches!(flaw, Flaw::Reported(_)),
+            Ok((response, _)) => matches!(response.status().as_u16(), 300..=499 | 501 | 503),
+            Err(error) => {
+                matches!(error.kind(), HttpErrorKind::Connect | HttpErrorKind::InvalidRequest)
+            }
+        };
+        self.is_in_doubt.fetch_or(!is_refused, Relaxed);
+    }
+}
+
+impl Precondition {
     fn added_to(request: &HttpRequest) -> Option<HttpRequest> {
-        let (name, value) = match PRECONDITION.try_with(Precondition::clone).ok()? {
+        let (name, value) = match LastRequest::of(request)?.precondition {
             Precondition::None => return None,
             Precondition::IsAbsent => ("if-none-match", "*".to_owned()),
             Precondition::HasTag(tag) => ("if-match", tag),
         };
-        // The write may first have to ask for credentials.
-        request.headers().get("x-amz-content-sha256")?;
         let mut request = request.clone();
         request.headers_mut().insert(name, value.parse().ok()?);
         Some(request)
@@ -87,7 +121,9 @@ impl Patient {
     async fn persist(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let mut retry = Retry::default();
         loop {
-            let (may_pass, outcome) = match self.attempt(request.clone()).await {
+            let attempt = self.attempt(request.clone()).await;
+            LastRequest::of(&request).inspect(|last| last.note(&attempt));
+            let (may_pass, outcome) = match attempt {
                 Ok((response, Verdict { flaw: None, may_pass })) => (may_pass, Ok(response)),
                 Ok((_, Verdict { flaw: Some(flaw), may_pass })) => {
                     (may_pass, Err(HttpError::new(HttpErrorKind::Decode, flaw)))

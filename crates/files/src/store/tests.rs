@@ -37,7 +37,7 @@ impl Folders {
 
 /// The files that are loaded into a table with this column.
 fn names_at(location: Location, column: &str) -> Vec<String> {
-    let files = location.files(|name| name == column).unwrap();
+    let files = location.files(|name| name == column, false).unwrap();
     files.iter().map(|it| it.location.name().to_owned()).collect()
 }
 
@@ -89,7 +89,7 @@ fn no_link_leads_out() {
         assert!(is_refused(folders.at(path).open()), "{path}");
     }
     for path in ["", "f*", "folder", "folder/*", "*/secret"] {
-        assert!(is_refused(folders.at(path).files(|_| false)), "{path}");
+        assert!(is_refused(folders.at(path).files(|_| false, false)), "{path}");
     }
     assert!(is_refused(folders.at("folder/new").create(Readers::Owner)));
     assert!(is_refused(folders.at("folder/new/deeper").create_folder()));
@@ -107,7 +107,7 @@ fn no_link_leads_out() {
 fn part_of_an_export_is_not_listed() {
     let folders = Folders::with(&["in/x/part-00000-0000002a.csv", "in/x/_incomplete-0000002a"]);
     for path in ["", "x", "x/part-*", "*/*.csv"] {
-        let error = folders.at(path).files(|_| false).unwrap_err();
+        let error = folders.at(path).files(|_| false, false).unwrap_err();
         assert_eq!(error.state, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "{path}");
     }
     // The mark says nothing of a later export to the same folder.
@@ -118,7 +118,7 @@ fn part_of_an_export_is_not_listed() {
 #[test]
 fn an_export_that_ends_during_a_listing_is_listed_whole() {
     let folders = Folders::with(&["in/part-00000-0000002a.csv", "in/part-00001-0000002a.csv"]);
-    let whole = folders.at("").files(|_| false).unwrap();
+    let whole = folders.at("").files(|_| false, false).unwrap();
     let mut listings = [whole[..1].to_vec(), whole].into_iter();
     let listed = super::parts::of_whole_exports(|| Ok(listings.next().unwrap()));
     assert_eq!(listed.unwrap().len(), 2);
@@ -127,7 +127,7 @@ fn an_export_that_ends_during_a_listing_is_listed_whole() {
 #[test]
 fn a_file_that_has_changed_but_kept_its_size_is_not_taken_for_the_one_that_was_found() {
     let folders = Folders::with(&["in/a.csv"]);
-    let found = folders.at("a.csv").files(|_| false).unwrap().remove(0);
+    let found = folders.at("a.csv").files(|_| false, false).unwrap().remove(0);
     let opened = found.location.open().unwrap();
     opened.ensure_is(&found).unwrap();
     let file = fs::File::options().write(true).open(found.location.to_string()).unwrap();
@@ -142,7 +142,7 @@ fn a_name_that_ends_in_a_slash_is_a_folders() {
     at("stock").claim(b"").unwrap();
     let names = |key| {
         Vec::from_iter(
-            at(key).files(|_| false).unwrap().iter().map(|it| it.location.name().to_owned()),
+            at(key).files(|_| false, false).unwrap().iter().map(|it| it.location.name().to_owned()),
         )
     };
     assert_eq!(names("sales"), ["sales"]);
@@ -176,14 +176,17 @@ fn the_files_of_a_table_in_a_lake_are_not_listed() {
             ("Iceberg", &["iceberg/", "iceberg/data/", "iceberg/data/day=1", "*/data/*/*"]),
         ] {
             for path in paths {
-                let error = at(path).files(|_| false).unwrap_err();
+                let error = at(path).files(|_| false, false).unwrap_err();
                 assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED, "{path}");
                 assert!(error.message.contains(kind), "{path}: {error}");
             }
         }
-        assert_eq!(at("").files(|_| false).unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
+        assert_eq!(
+            at("").files(|_| false, false).unwrap_err().state,
+            SqlState::FEATURE_NOT_SUPPORTED
+        );
         for path in ["plain/data/", "p*/**/*.parquet", "delta/day=1/a.parquet"] {
-            assert_eq!(at(path).files(|_| false).unwrap().len(), 1, "{path}");
+            assert_eq!(at(path).files(|_| false, false).unwrap().len(), 1, "{path}");
         }
     }
 }
@@ -192,7 +195,7 @@ fn the_files_of_a_table_in_a_lake_are_not_listed() {
 fn a_log_counts_although_it_is_a_link_that_leads_out() {
     let folders = Folders::with(&["in/day=1/a.parquet", "out/7.json"]);
     folders.link("in/_delta_log", "out");
-    let error = folders.at("day=1/").files(|_| false).unwrap_err();
+    let error = folders.at("day=1/").files(|_| false, false).unwrap_err();
     assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED);
 }
 
@@ -257,7 +260,7 @@ fn a_name_with_an_underscore_is_taken_only_for_a_partitions_folder() {
 #[test]
 fn partitions_are_never_skipped_in_silence_for_what_lies_beside_them() {
     let folders = Folders::with(&["in/_day=1/a", "in/_day=2/b", "in/DONE"]);
-    let refusal = folders.at("").files(|_| false).map(drop).unwrap_err();
+    let refusal = folders.at("").files(|_| false, false).map(drop).unwrap_err();
     assert!(refusal.message.contains("_day=1\" looks like a partition"), "{refusal}");
     assert_eq!(folders.names("_*=*/"), ["a", "b"]);
     assert_eq!(folders.names("[!_]*"), ["DONE"]);
@@ -266,7 +269,7 @@ fn partitions_are_never_skipped_in_silence_for_what_lies_beside_them() {
     assert_eq!(folders.names(""), ["DONE", "a", "b"]);
 
     let folders = Folders::with(&["in/1/_day=1/a", "in/2/_day=1/b", "in/2/part.csv"]);
-    assert!(folders.at("").files(|_| false).is_err());
+    assert!(folders.at("").files(|_| false, false).is_err());
     fs::write(folders.at("2/part.csv").to_string(), "").unwrap();
     assert_eq!(folders.names("2"), ["part.csv"]);
 }
@@ -274,7 +277,7 @@ fn partitions_are_never_skipped_in_silence_for_what_lies_beside_them() {
 #[test]
 fn a_pattern_neither_takes_nor_skips_a_folder_that_may_be_an_archive() {
     let folders = Folders::with(&["in/a.csv", "in/done.2026/b.csv"]);
-    let refusal = folders.at("*").files(|_| false).map(drop).unwrap_err();
+    let refusal = folders.at("*").files(|_| false, false).map(drop).unwrap_err();
     assert!(refusal.message.ends_with("in/done.2026\""), "{refusal}");
     assert_eq!(folders.names("*.csv"), ["a.csv"]);
     assert_eq!(folders.names("*/"), ["b.csv"]);
@@ -284,7 +287,7 @@ fn a_pattern_neither_takes_nor_skips_a_folder_that_may_be_an_archive() {
 #[test]
 fn a_folder_that_was_put_aside_is_not_taken_for_data() {
     let folders = Folders::with(&["in/may.csv", "in/may.csv.old/a.csv", "in/june.csv.gz/b.csv"]);
-    let refusal = folders.at("*.csv*").files(|_| false).map(drop).unwrap_err();
+    let refusal = folders.at("*.csv*").files(|_| false, false).map(drop).unwrap_err();
     assert!(refusal.message.ends_with("in/may.csv.old\""), "{refusal}");
     assert_eq!(folders.names("june*"), ["b.csv"]);
 }
@@ -295,7 +298,10 @@ fn a_link_beside_its_folder_adds_no_file_unless_it_is_another_partition() {
     folders.link("in/all/current", "in/all/day=1");
     folders.link("in/all/more", "in/other");
     assert_eq!(folders.names("all"), ["a", "b"]);
-    assert_eq!(folders.at("all").files(|_| false).unwrap()[0].location.parent().name(), "day=1");
+    assert_eq!(
+        folders.at("all").files(|_| false, false).unwrap()[0].location.parent().name(),
+        "day=1"
+    );
     assert_eq!(folders.names("all/c*/"), ["a"]);
     folders.link("in/all/day=2", "in/all/day=1");
     assert_eq!(folders.names("all"), ["a", "a", "b"]);
@@ -307,6 +313,9 @@ fn a_table_is_recognized_by_a_log_above_the_allowed_prefix() {
     drop(bucket("above", &["t/_delta_log/0.json", "t/day=1/a.parquet"])(""));
     let prefix = "s3://above/t/day=1";
     for folder in [folders.at(""), Locations::parse(prefix).unwrap().resolve(prefix).unwrap()] {
-        assert_eq!(folder.files(|_| false).unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
+        assert_eq!(
+            folder.files(|_| false, false).unwrap_err().state,
+            SqlState::FEATURE_NOT_SUPPORTED
+        );
     }
 }

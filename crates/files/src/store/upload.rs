@@ -1,19 +1,23 @@
 //! Writing an object: in one request if it is small, and otherwise in parts.
 //!
 //! The request that makes the object appear is sent only by the thread that finishes the upload,
-//! and only while its work is wanted. Once sent it cannot be taken back, so it may be made to
-//! depend on the object being still as it was then.
+//! and only while its work is wanted. Once sent it cannot be taken back. So for a name that may be
+//! written again it is treated as a commit: it needs a [`Permission`], it depends on the object
+//! being still as it was then, and without a clear answer its outcome is unknown.
 
 use bytes::Bytes;
 use object_store::{Error, MultipartUpload, ObjectStoreExt, PutPayloadMut};
 use tokio::task::JoinSet;
-use understudy_values::{Result, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
-use super::patience::Precondition;
+use super::patience::{LastRequest, Precondition};
 use super::s3::{Object, connections};
 
 /// An object has at most 10,000 parts, so this allows files of 160 GB.
 const PART_BYTES: usize = 16 << 20;
+
+/// Asked just before the request that makes an object appear.
+pub type Permission = Box<dyn Fn() -> Result<()> + Send + Sync>;
 
 /// An object that is being written. It appears, whole, only when it is finished.
 pub struct Upload {
@@ -25,13 +29,13 @@ pub struct Upload {
     in_flight: JoinSet<object_store::Result<()>>,
     bytes: u64,
     checksum: crc32fast::Hasher,
-    pub is_guarded: bool,
+    pub permission: Option<Permission>,
 }
 
 impl Upload {
     pub fn new(object: Object) -> Upload {
         let (unsent, in_flight, checksum) = Default::default();
-        Upload { object, unsent, parts: None, in_flight, bytes: 0, checksum, is_guarded: false }
+        Upload { object, unsent, parts: None, in_flight, bytes: 0, checksum, permission: None }
     }
 
     pub fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -51,28 +55,48 @@ impl Upload {
 
     pub fn finish(mut self) -> Result<()> {
         if self.parts.is_none() {
-            let (object, whole) = (&self.object, std::mem::take(&mut self.unsent).freeze());
-            let put = self.precondition().apply_to(object.store.put(&object.key, whole));
-            return object.wait(put).map(drop);
+            let (whole, last) = (std::mem::take(&mut self.unsent).freeze(), self.last_request()?);
+            let put = last.apply_to(self.object.store.put(&self.object.key, whole));
+            return self.object.wait(put).map(drop).map_err(|error| self.qualify(&last, error));
         }
         self.send_part()?;
         self.await_part()?;
-        let precondition = self.precondition();
+        let last = self.last_request()?;
         let parts = self.parts.as_mut().expect("a part has been sent");
-        match self.object.wait(precondition.apply_to(parts.complete())) {
+        let completed = match self.object.wait(last.apply_to(parts.complete())) {
             // Some stores forget an upload when they complete it, and their answer may be lost.
-            Err(error) if error.state == SqlState::UNDEFINED_FILE && self.has_appeared()? => {}
-            completed => drop(completed?),
-        }
+            Err(error) if error.state == SqlState::UNDEFINED_FILE => {
+                self.has_appeared().and_then(|it| if it { Ok(()) } else { Err(error) })
+            }
+            completed => completed.map(drop),
+        };
+        completed.map_err(|error| self.qualify(&last, error))?;
         self.parts = None;
         Ok(())
     }
 
+    fn last_request(&self) -> Result<LastRequest> {
+        let Some(permission) = &self.permission else {
+            return Ok(LastRequest::new(Precondition::None));
+        };
+        let precondition = self.precondition();
+        permission().map(|()| LastRequest::new(precondition))
+    }
+
+    /// A failure must not claim that the object is as it was, if the store may have the request.
+    fn qualify(&self, last: &LastRequest, mut error: SqlError) -> SqlError {
+        if self.permission.is_some() && last.is_in_doubt() {
+            error.state = SqlState::STATEMENT_COMPLETION_UNKNOWN;
+            error.message = format!("the outcome of the export is unknown: {}", error.message);
+        }
+        error
+    }
+
     /// That the object is as it is now. Credentials that may only write get none.
     fn precondition(&self) -> Precondition {
-        match self.is_guarded.then(|| self.object.describe()) {
-            Some(Ok(found)) => found.e_tag.map_or(Precondition::None, Precondition::HasTag),
-            Some(Err(error)) if error.state == SqlState::UNDEFINED_FILE => Precondition::IsAbsent,
+        match self.object.describe() {
+            Ok(found) => found.e_tag.map_or(Precondition::None, Precondition::HasTag),
+            Err(error) if error.state == SqlState::UNDEFINED_FILE => Precondition::IsAbsent,
             _ => Precondition::None,
         }
     }

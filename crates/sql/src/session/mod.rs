@@ -106,11 +106,13 @@ impl Session {
         self.activity().termination.clone().cancelled_owned()
     }
 
-    /// Gives a test of whether the client's present request has got as far as proposing a commit.
-    /// If it has, an error that ends the session must not claim that the request failed.
+    /// Gives a test of whether the client's present request has got as far as proposing a commit,
+    /// or as an export's last step. If it has, an error that ends the session must not claim that
+    /// the request failed.
     pub fn may_have_committed(&self) -> impl Fn() -> bool + use<> {
         let flag = self.request.may_have_committed.clone();
-        move || flag.load(Ordering::Relaxed)
+        let interrupt = self.client.interrupt.clone();
+        move || flag.load(Ordering::Relaxed) || interrupt.forbid_last_step()
     }
 
     /// The session's memory and cancellation budget. Make every call on the session under it, or

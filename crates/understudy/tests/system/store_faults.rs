@@ -3,12 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Query};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use tokio::time::sleep;
 use tokio_postgres::{Client, NoTls};
 
 use crate::sick_nodes::{limit_descriptors, process_of};
@@ -27,11 +29,19 @@ enum Fault {
     LostCompletion,
     /// A request that would make an object is kept for later, and is not answered.
     Late,
+    /// A request that would make an object is answered only once the test has removed this fault.
+    Slow,
+    /// Such a request gets this status, and has no effect.
+    Answer(StatusCode),
     /// A request with a precondition is refused with this status.
     NoPreconditions(StatusCode),
 }
 
 type Request = (Method, Uri, HeaderMap, Bytes);
+
+fn makes_object((method, uri, ..): &Request) -> bool {
+    *method == if uri.query().is_some_and(|it| it.contains("uploadId")) { "POST" } else { "PUT" }
+}
 
 fn tag_of(body: &Bytes) -> String {
     format!("t{}", body.len())
@@ -47,7 +57,10 @@ struct Store {
     refused_parts: usize,
     /// If there is one, only the folders of this name may be listed.
     listable: Option<&'static str>,
+    /// The same for the objects that may be read.
+    readable: Option<&'static str>,
     late: Option<Request>,
+    is_holding: bool,
 }
 
 impl Store {
@@ -55,10 +68,17 @@ impl Store {
         self.faults.pop_if(|next| *next == fault).is_some()
     }
 
+    fn holds(&mut self, request: &Request) -> bool {
+        self.is_holding = makes_object(request) && self.faults == [Fault::Slow];
+        self.is_holding
+    }
+
     fn answer_unless_late(&mut self, request: Request) -> Option<Response> {
-        let is_of_upload = request.1.query().is_some_and(|it| it.contains("uploadId"));
-        let makes_object = request.0 == if is_of_upload { "POST" } else { "PUT" };
-        if makes_object && self.meets(Fault::Late) {
+        let makes_object = makes_object(&request);
+        if makes_object && let Some(&Fault::Answer(status)) = self.faults.last() {
+            self.faults.pop();
+            return Some(status.into_response());
+        } else if makes_object && self.meets(Fault::Late) {
             self.late = Some(request);
             return None;
         }
@@ -68,7 +88,7 @@ impl Store {
 
     fn answer(&mut self, (method, uri, headers, body): Request) -> Response {
         let Query(query) = Query::<BTreeMap<String, String>>::try_from_uri(&uri).unwrap();
-        let key = uri.path().strip_prefix("/lake/").unwrap_or_default().to_owned();
+        let key = uri.path().strip_prefix("/lake/").unwrap_or_default().replace("%3D", "=");
         let done = |fields: &str| ([("etag", "t")], format!("<R>{fields}</R>")).into_response();
         let source = headers.get("x-amz-copy-source").map(|it| it.to_str().unwrap());
         let is_of_upload = query.contains_key("uploadId");
@@ -98,6 +118,9 @@ impl Store {
                     format!("<Contents>{fields}{time}</Contents>")
                 }));
                 done(&format!("{entries}<IsTruncated>{is_cut}</IsTruncated>"))
+            }
+            ("GET" | "HEAD", _) if self.readable.is_some_and(|name| !key.contains(name)) => {
+                StatusCode::FORBIDDEN.into_response()
             }
             ("GET" | "HEAD", _) => match self.objects.get(&key).cloned() {
                 None => StatusCode::NOT_FOUND.into_response(),
@@ -170,8 +193,12 @@ async fn with_store(faults: &[Fault]) -> (System, Client, Arc<Mutex<Store>>) {
     ];
     let served = store.clone();
     let answer = move |method, uri, headers, body| {
-        let answer = served.lock().unwrap().answer_unless_late((method, uri, headers, body));
+        let (store, request) = (served.clone(), (method, uri, headers, body));
         async move {
+            while store.lock().unwrap().holds(&request) {
+                sleep(Duration::from_millis(10)).await;
+            }
+            let answer = store.lock().unwrap().answer_unless_late(request);
             match answer {
                 Some(answer) => answer,
                 None => std::future::pending().await,
@@ -253,6 +280,38 @@ async fn a_table_in_a_lake_is_refused_although_its_log_may_not_be_listed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn files_from_spark_need_a_mark_or_the_users_word_if_a_log_may_not_be_read() {
+    let (_system, client, store) = with_store(&[]).await;
+    rows(&client, "COPY (SELECT 0 AS k) TO 's3://lake/one.parquet'").await;
+    let spark = "part-00000-0b1c7e52-3f4a-4d6e-9a81-5c2d7f903e14.c000.snappy.parquet";
+    let add = |keys: &[&str]| {
+        let objects = &mut store.lock().unwrap().objects;
+        let file = objects["one.parquet"].clone();
+        objects.extend(keys.iter().map(|key| (key.replace('*', spark), file.clone())));
+    };
+    let load = |path, option| format!("COPY t FROM 's3://lake/{path}/' (FORMAT parquet{option})");
+    add(&["delta/day=open/*", "delta/_delta_log/00000000000000000000.json", "one/day=open/*"]);
+    add(&["open/marked/day=1/*", "open/marked/day=2/*", "open/marked/_SUCCESS"]);
+    add(&["open/other/sales.parquet", "open/unmarked/*", "open/_SUCCESS"]);
+    store.lock().unwrap().listable = Some("open");
+    rows(&client, &load("one/day=open", "")).await;
+    assert_eq!(refusal(&client, &load("delta/day=open", ", PLAIN_FILES")).await.0, "0A000");
+
+    store.lock().unwrap().readable = Some("open");
+    for path in ["delta/day=open", "one/day=open", "open/unmarked", "open"] {
+        for option in ["", ", PLAIN_FILES false"] {
+            let (state, message) = refusal(&client, &load(path, option)).await;
+            assert!(state == "0A000" && message.contains("may belong to a Delta"), "{message}");
+        }
+    }
+    rows(&client, &load("one/day=open", ", PLAIN_FILES")).await;
+    for path in ["open/marked", "open/marked/day=1", "open/other"] {
+        rows(&client, &load(path, "")).await;
+    }
+    assert_eq!(rows(&client, "SELECT count(*) FROM t WHERE k = 0").await, ["6"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_last_request_of_a_cancelled_export_replaces_no_later_one() {
     let (_system, client, store) = with_store(&[]).await;
     // The first finds no object.
@@ -266,7 +325,7 @@ async fn the_last_request_of_a_cancelled_export_replaces_no_later_one() {
         });
         assert_eq!(
             refusal(&client, &format!("COPY {query} TO 's3://lake/report'")).await.0,
-            "57014"
+            "40003"
         );
         let later = "x".repeat(nth);
         rows(&client, &format!("COPY (SELECT '{later}') TO 's3://lake/report'")).await;
@@ -274,6 +333,50 @@ async fn the_last_request_of_a_cancelled_export_replaces_no_later_one() {
         let late = store.late.take().unwrap();
         store.answer(late);
         assert!(store.objects["report"] == later + "\n", "{query}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cancel_waits_for_the_answer_to_an_exports_last_request() {
+    let (_system, client, store) = with_store(&[]).await;
+    for (export, rest) in [
+        ("COPY t TO 's3://lake/small'".to_owned(), ""),
+        (format!("COPY {LARGE} TO 's3://lake/large'"), ""),
+        ("COPY t TO 's3://lake/first'".to_owned(), "; DELETE FROM t"),
+    ] {
+        store.lock().unwrap().faults.push(Fault::Slow);
+        let (token, watched) = (client.cancel_token(), store.clone());
+        tokio::spawn(async move {
+            while !watched.lock().unwrap().is_holding {
+                sleep(Duration::from_millis(10)).await;
+            }
+            token.cancel_query(NoTls).await.unwrap();
+            // A cancel has no answer. The gateway that does not hold it back fails in this time.
+            sleep(Duration::from_secs(1)).await;
+            watched.lock().unwrap().faults.clear();
+        });
+        match rest {
+            "" => drop(rows(&client, &export).await),
+            _ => assert_eq!(refusal(&client, &(export + rest)).await.0, "57014"),
+        }
+    }
+    assert_eq!(Vec::from_iter(store.lock().unwrap().objects.keys()), ["first", "large", "small"]);
+    assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["100"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_says_that_it_failed_only_if_the_store_refused_every_attempt() {
+    let (_system, client, store) = with_store(&[]).await;
+    let denied = Fault::Answer(StatusCode::FORBIDDEN);
+    for (first, state) in
+        [(StatusCode::SERVICE_UNAVAILABLE, "42501"), (StatusCode::GATEWAY_TIMEOUT, "40003")]
+    {
+        for query in ["t", LARGE] {
+            store.lock().unwrap().faults = vec![denied, denied, Fault::Answer(first)];
+            let export = format!("COPY {query} TO 's3://lake/report'");
+            assert_eq!(refusal(&client, &export).await.0, state, "{query}");
+            eventually("the upload has ended", || store.lock().unwrap().upload.is_none());
+        }
     }
 }
 

@@ -45,6 +45,7 @@ pub async fn export(context: &mut StatementContext<'_>, statement: &Export) -> R
         time_zone: context.evaluation.time_zone,
         meter: meter.id,
     };
+    let last_step = context.client.interrupt.last_step();
     let is_plain = lock_of(&statement.source.command).is_none() && plan.pause.is_zero();
     let mut written: Vec<WrittenFile> = match &plan.path {
         Some(ExecutionPath::Query(query)) if output.is_folder && is_plain => {
@@ -55,7 +56,11 @@ pub async fn export(context: &mut StatementContext<'_>, statement: &Export) -> R
             results.map_ok(|batch| exported_files(&batch)).try_concat().await?
         }
         _ => match Box::pin(execute(context, &statement.source, plan, &[])).await? {
-            Response::Rows(rows) => export.write(&host, BUFFER_BYTES, rows.batches).await?,
+            Response::Rows(rows) => {
+                let step = last_step.clone();
+                let permission = Box::new(move || step.begin());
+                export.write_with_permission(&host, BUFFER_BYTES, rows.batches, permission).await?
+            }
             _ => return Err(SqlError::internal("a statement with columns gave no rows")),
         },
     };
@@ -65,7 +70,9 @@ pub async fn export(context: &mut StatementContext<'_>, statement: &Export) -> R
         let export = files::Export { location, is_folder: false, ..export.clone() };
         written = export.write::<SqlError>(&host, BUFFER_BYTES, stream::empty()).await?;
     }
+    last_step.begin()?;
     output.publish(&written, &export.extension()).await?;
+    last_step.end();
     Ok(written.iter().map(|file| file.rows).sum())
 }
 

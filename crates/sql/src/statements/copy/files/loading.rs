@@ -49,7 +49,8 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
     };
     let names = Vec::from_iter(table.columns.iter().map(|column| column.name.to_lowercase()));
     let is_column = move |name: &str| names.contains(&name.to_lowercase());
-    let files = aside_with_budget(move || location.files(is_column)).await?;
+    let are_plain = statement.has_plain_files;
+    let files = aside_with_budget(move || location.files(is_column, are_plain)).await?;
     if files.is_empty() {
         let message = format!("no file matches \"{}\"", statement.path);
         return Err(SqlState::UNDEFINED_FILE.error(message));
