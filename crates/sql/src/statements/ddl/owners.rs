@@ -5,7 +5,7 @@ use understudy_catalog::{self as catalog, Oid};
 use understudy_compiler::scope::Scope;
 use understudy_syntax::{Kind, Privileges, Target};
 use understudy_transaction::Catalog;
-use understudy_values::{Result, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::drop::{drop_objects, drop_relations};
 use super::grants::for_each_object;
@@ -19,8 +19,23 @@ pub(super) fn change_owner(
 ) -> Result<()> {
     for_each_object(context, target, |context, named| {
         context.scope().must_own(named.object, &named.what)?;
+        ensure_stays_with_table(&context.scope(), named.object, owner)?;
         give_away(context, named.object, owner)
     })
+}
+
+/// A column's sequence has its table's owner, or a dump's `OWNED BY` would be refused. An earlier
+/// release may have parted the two, so the sequence can still be given to that owner.
+fn ensure_stays_with_table(scope: &Scope, object: Object, owner: &RoleId) -> Result<()> {
+    let (Object::Relation(oid) | Object::Temporary { oid, .. }) = object else { return Ok(()) };
+    let relation = scope.relation_of(oid)?;
+    let Some((table, _)) = relation.sequence().and_then(|it| it.owner) else { return Ok(()) };
+    let table = scope.relation_of(table)?;
+    if scope.owner_of(&table)?.oid == owner.oid {
+        return Ok(());
+    }
+    let refused = SqlError::unsupported("changing the owner of a column's sequence");
+    Err(refused.with_hint(format!("Change the owner of table \"{}\".", table.name)))
 }
 
 fn give_away(context: &mut StatementContext<'_>, object: Object, owner: &RoleId) -> Result<()> {
