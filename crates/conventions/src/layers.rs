@@ -29,6 +29,17 @@ fn no_crate_has_a_cycle_between_its_top_level_modules() {
     assert!(complaints.is_empty(), "these imports are in cycles:\n{}", complaints.join("\n"));
 }
 
+/// An edit rebuilds its whole crate, and the compiler reads a crate on one core.
+#[test]
+fn no_crate_is_too_long_to_rebuild_quickly() {
+    const MAX_LINES: usize = 20_000;
+    for package in tree::entries(&tree::root().join("crates")) {
+        let files = tree::files(&package.join("src"), "rs");
+        let lines: usize = files.iter().map(|file| tree::read(file).lines().count()).sum();
+        assert!(lines <= MAX_LINES, "{} has {lines} lines: split it", package.display());
+    }
+}
+
 #[test]
 fn paths_are_followed_to_the_root_of_the_crate() {
     let source = "use crate::{a::X, B}; use super::sibling; use super::super::c::Y;
