@@ -5,7 +5,7 @@ use understudy_budget::current_bytes;
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError};
 
-use super::definitions::Definition;
+use super::ddl::definitions::Definition;
 use super::reader::Reader;
 use super::{Command, Control, Discard, Parsed};
 

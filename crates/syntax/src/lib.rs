@@ -5,20 +5,14 @@
 //! a dozen databases, and each one that a caller forgets to look at is silently ignored; here a
 //! clause that is not read is an error by construction.
 
-mod access;
 pub mod build;
 mod changes;
 mod commands;
 mod copy;
 mod ddl;
-mod definitions;
-mod functions;
-mod grants;
 mod lexer;
-mod links;
 mod literal_rows;
 mod old_formats;
-mod policies;
 mod privileges;
 mod queries;
 mod reader;
@@ -34,20 +28,20 @@ use understudy_parser::ast;
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlType};
 
-pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{Export, Load, StreamOptions};
-pub use definitions::{
+pub use ddl::access::{AccessChange, Password, RoleOption, Target, VariableChange};
+pub use ddl::definitions::{
     Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
-pub use functions::FunctionDefinition;
-pub use grants::{Granting, invalid_grant};
-pub use lexer::{Lexed, lex};
-pub use links::{
+pub use ddl::functions::FunctionDefinition;
+pub use ddl::grants::{Granting, invalid_grant};
+pub use ddl::links::{
     ForeignKeySpec, Generated, IndexKind, IndexSpec, KeyOrder, ReferentialAction, SequenceOptions,
 };
+pub use ddl::policies::{PolicyAction, PolicyChange, PolicyClauses};
+pub use lexer::{Lexed, lex};
 pub use literal_rows::LiteralRows;
-pub use policies::{PolicyAction, PolicyChange, PolicyClauses};
 pub use privileges::Privileges;
 use reader::Reader;
 pub use shape::{Lifted, Shape};

@@ -10,7 +10,7 @@ use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError};
 
 use super::changes::Change;
-use super::definitions::{Definition, NewTable};
+use super::ddl::definitions::{Definition, NewTable};
 use super::reader::Reader;
 use super::{Command, build};
 

@@ -1,4 +1,4 @@
-//! What a statement that changes the catalog can say. [`ddl`](super::ddl) reads these.
+//! What a statement that changes the catalog can say. [`ddl`](super) reads these.
 
 use std::fmt;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use understudy_values::SqlType;
 use super::access::AccessChange;
 use super::functions::FunctionDefinition;
 use super::links::{ForeignKeySpec, Generated, IndexSpec, SequenceOptions};
-use super::{Command, Name};
+use crate::{Command, Name};
 
 /// A statement that changes the catalog.
 #[derive(Debug)]

@@ -3,8 +3,8 @@
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::access::{AccessChange, Target};
-use super::privileges::Privileges;
-use super::reader::Reader;
+use crate::privileges::Privileges;
+use crate::reader::Reader;
 
 /// A `GRANT` or a `REVOKE` of privileges.
 #[derive(Debug)]
@@ -26,7 +26,7 @@ pub fn invalid_grant(message: impl Into<String>) -> SqlError {
 }
 
 impl Reader<'_> {
-    pub(super) fn default_privileges(&mut self) -> Result<AccessChange> {
+    pub(crate) fn default_privileges(&mut self) -> Result<AccessChange> {
         let (mut owners, mut schemas) = (Vec::new(), Vec::new());
         while let Some(phrase) = self.take_any(&["FOR ROLE", "FOR USER", "IN SCHEMA"]) {
             let names = if phrase == "IN SCHEMA" { &mut schemas } else { &mut owners };
@@ -47,7 +47,7 @@ impl Reader<'_> {
     }
 
     /// `target` reads what follows `ON`.
-    pub(super) fn grant(
+    pub(crate) fn grant(
         &mut self,
         verb: &str,
         target: impl FnOnce(&mut Self) -> Result<Target>,
@@ -108,7 +108,7 @@ impl Reader<'_> {
         }))
     }
 
-    pub(super) fn target(&mut self, verb: &str) -> Result<Target> {
+    pub(crate) fn target(&mut self, verb: &str) -> Result<Target> {
         if self.take("ALL TABLES IN SCHEMA") {
             return self.list(Self::identifier).map(Target::AllIn);
         } else if self.take("ALL SEQUENCES IN SCHEMA") {

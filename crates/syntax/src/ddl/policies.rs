@@ -3,9 +3,9 @@
 use understudy_parser::SqlText;
 use understudy_values::Result;
 
-use super::Name;
-use super::privileges::Privileges;
-use super::reader::Reader;
+use crate::Name;
+use crate::privileges::Privileges;
+use crate::reader::Reader;
 
 #[derive(Debug)]
 pub struct PolicyChange {
@@ -41,7 +41,7 @@ impl PolicyChange {
 }
 
 impl Reader<'_> {
-    pub(super) fn policy(&mut self, opening: &str) -> Result<PolicyChange> {
+    pub(crate) fn policy(&mut self, opening: &str) -> Result<PolicyChange> {
         let if_exists = opening == "DROP POLICY" && self.take("IF EXISTS");
         let name = self.identifier()?;
         let table = self.expect("ON").and_then(|()| self.name())?;

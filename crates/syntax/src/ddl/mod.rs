@@ -1,16 +1,23 @@
 //! The grammar of `CREATE`, `ALTER`, `DROP`, `TRUNCATE` and `COMMENT`.
 
+pub mod access;
+pub mod definitions;
+pub mod functions;
+pub mod grants;
+pub mod links;
+pub mod policies;
+
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::tokenizer::Token;
 use understudy_parser::SqlText;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
-use super::access::{AccessChange, Target};
-use super::definitions::{
+use self::access::{AccessChange, Target};
+use self::definitions::{
     Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
-use super::links::IndexKind;
-use super::reader::Reader;
+use self::links::IndexKind;
+use crate::reader::Reader;
 
 const KINDS: [(&str, Kind); 7] = [
     ("TABLE", Kind::Table),
@@ -112,11 +119,11 @@ impl Reader<'_> {
         found.map(|(_, kind)| kind).ok_or_else(|| self.unsupported(statement))
     }
 
-    pub(super) fn show_create(&mut self) -> Result<super::Command> {
+    pub(super) fn show_create(&mut self) -> Result<crate::Command> {
         self.expect("CREATE")?;
         let kind =
             self.kind(&[Kind::Schema, Kind::Sequence, Kind::Index, Kind::Function], "SHOW CREATE")?;
-        Ok(super::Command::ShowCreate(kind, self.name()?))
+        Ok(crate::Command::ShowCreate(kind, self.name()?))
     }
 
     pub(super) fn refresh(&mut self) -> Result<Definition> {
@@ -170,12 +177,12 @@ impl Reader<'_> {
                 let command = self.data_command()?;
                 let (last, earlier) =
                     command.parts().split_last().ok_or_else(|| self.unexpected())?;
-                let super::Command::Select { query, .. } = &**last else {
+                let crate::Command::Select { query, .. } = &**last else {
                     return Err(self.unexpected());
                 };
                 (table.query, table.earlier_parts) = (Some(query.clone()), earlier.to_vec());
             } else if self.take("TABLE") {
-                table.query = Some(super::build::select_from(&self.table_name()?, &[]));
+                table.query = Some(crate::build::select_from(&self.table_name()?, &[]));
             } else {
                 table.query = Some(query(self)?);
             }

@@ -5,11 +5,11 @@ use std::fmt;
 use sqlparser::tokenizer::Token;
 use understudy_values::{Result, SqlError, SqlState};
 
-use super::Name;
 use super::definitions::{Definition, Kind};
 use super::grants::Granting;
 use super::policies::PolicyChange;
-use super::reader::Reader;
+use crate::Name;
+use crate::reader::Reader;
 
 /// `grant` is false for `REVOKE`.
 #[derive(Debug)]
@@ -132,7 +132,7 @@ impl AccessChange {
 
 impl Definition {
     /// What is kept in place of a statement's text, if that may hold a password.
-    pub(super) fn harmless_text(&self) -> Option<String> {
+    pub(crate) fn harmless_text(&self) -> Option<String> {
         match self {
             Definition::Access(
                 AccessChange::CreateRole { name, .. } | AccessChange::AlterRole { name, .. },
@@ -144,7 +144,7 @@ impl Definition {
 
 impl Reader<'_> {
     /// Reads nothing unless one of these statements comes next.
-    pub(super) fn access_change(&mut self) -> Result<Option<AccessChange>> {
+    pub(crate) fn access_change(&mut self) -> Result<Option<AccessChange>> {
         let openings = [
             "CREATE USER",
             "CREATE ROLE",

@@ -5,9 +5,9 @@ use sqlparser::tokenizer::Token;
 use understudy_parser::{SqlText, ast};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
-use super::Name;
 use super::definitions::{Alteration, Constraint, Definition};
-use super::reader::Reader;
+use crate::Name;
+use crate::reader::Reader;
 
 #[derive(Clone, Debug)]
 pub struct IndexSpec {
@@ -57,7 +57,7 @@ pub struct SequenceOptions {
 impl Reader<'_> {
     /// An index finds equal values and is built as scans need it, so neither its order nor
     /// `CONCURRENTLY` changes anything.
-    pub(super) fn create_index(&mut self, kind: IndexKind) -> Result<Definition> {
+    pub(crate) fn create_index(&mut self, kind: IndexKind) -> Result<Definition> {
         self.take("CONCURRENTLY");
         let if_not_exists = self.take("IF NOT EXISTS");
         let name = (!self.sees("ON")).then(|| self.identifier()).transpose()?;
@@ -94,7 +94,7 @@ impl Reader<'_> {
     }
 
     /// What follows `UNIQUE`, which has a list unless it belongs to a `column`.
-    pub(super) fn unique(
+    pub(crate) fn unique(
         &mut self,
         name: Option<String>,
         column: Option<&str>,
@@ -115,7 +115,7 @@ impl Reader<'_> {
 
     /// What follows `REFERENCES`. With no `SET CONSTRAINTS`, a key that starts as immediate stays
     /// so.
-    pub(super) fn references(
+    pub(crate) fn references(
         &mut self,
         name: Option<String>,
         columns: Vec<String>,
@@ -149,7 +149,7 @@ impl Reader<'_> {
     }
 
     /// What follows `GENERATED`.
-    pub(super) fn identity(&mut self) -> Result<(Generated, SequenceOptions)> {
+    pub(crate) fn identity(&mut self) -> Result<(Generated, SequenceOptions)> {
         let generated = if self.take("ALWAYS") {
             Generated::Always
         } else {
@@ -168,7 +168,7 @@ impl Reader<'_> {
         ))
     }
 
-    pub(super) fn sequence_options(&mut self) -> Result<SequenceOptions> {
+    pub(crate) fn sequence_options(&mut self) -> Result<SequenceOptions> {
         let mut options = SequenceOptions::default();
         let words = [
             "AS",
@@ -205,7 +205,7 @@ impl Reader<'_> {
         Ok(options)
     }
 
-    pub(super) fn sequence_alteration(&mut self) -> Result<Alteration> {
+    pub(crate) fn sequence_alteration(&mut self) -> Result<Alteration> {
         match self.take_any(&["RESTART", "OWNED BY NONE", "OWNED BY", "RENAME TO", "SET SCHEMA"]) {
             Some("RESTART") => self.restart(None),
             Some("OWNED BY NONE") => Ok(Alteration::OwnedBy(None)),
@@ -216,7 +216,7 @@ impl Reader<'_> {
         }
     }
 
-    pub(super) fn restart(&mut self, column: Option<String>) -> Result<Alteration> {
+    pub(crate) fn restart(&mut self, column: Option<String>) -> Result<Alteration> {
         let has_value =
             self.take("WITH") || matches!(self.token(), Token::Number(..) | Token::Minus);
         Ok(Alteration::Restart { column, first: has_value.then(|| self.integer()).transpose()? })

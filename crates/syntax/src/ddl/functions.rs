@@ -8,8 +8,9 @@ use understudy_parser::ast::DataType;
 use understudy_parser::{SqlText, name_parts};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
-use super::reader::Reader;
-use super::{Definition, Name};
+use super::definitions::Definition;
+use crate::Name;
+use crate::reader::Reader;
 
 /// As in PostgreSQL.
 const MAX_PARAMETERS: usize = 100;
@@ -39,7 +40,7 @@ pub fn signature(name: &str, parameters: &[(String, SqlType)]) -> String {
 }
 
 impl Reader<'_> {
-    pub(super) fn create_function(&mut self, or_replace: bool) -> Result<Definition> {
+    pub(crate) fn create_function(&mut self, or_replace: bool) -> Result<Definition> {
         let (mut name, parameters) = (self.name()?, self.parameters()?);
         self.expect("RETURNS")?;
         let mut rows_of = None;
@@ -102,7 +103,7 @@ impl Reader<'_> {
     }
 
     /// A function's name, which ends in its signature if its parameters are listed.
-    pub(super) fn function_name(&mut self) -> Result<Name> {
+    pub(crate) fn function_name(&mut self) -> Result<Name> {
         let mut name = self.name()?;
         if let (Some(own), Token::LParen) = (name.last_mut(), self.token()) {
             *own = signature(own, &self.parameters()?);
