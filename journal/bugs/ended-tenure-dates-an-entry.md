@@ -15,11 +15,14 @@ begun by 53 s. That period then covers times that have yet to come. By reading, 
 refused as ambiguous if the true period covers it too. If it lies between two leaders, only the
 false period does, and answers.
 
-**It is open.** It was found too late for a fix to be reviewed and checked. [A
-trial](../trials/one-last-entry-for-all-tenures.patch) shares that uptime among a member's tenures,
-and changes no format. With it, that seed and the next 300 pass. By reading, a narrower race
-remains: the ended tenure may date its entry before the new one begins, and log it afterwards.
-Ignoring the time of an entry whose tenure has ended should close both.
+**Fix.** Each entry names its tenure to Raft, which appends it only under that vote. The tenure also
+has its own note of the commits that are on their way, which an ended one used to clear.
 
-**Test.** `a_time_between_two_leaders_has_every_earlier_commit`, in `crates/sim/tests/seeds.rs`, is
-expected to fail.
+**Rejected.** A trial shared the uptime of the last entry among a member's tenures. That seed
+passed, but the ended tenure could still date its entry before the new one began, and log it
+afterwards.
+
+**Tests.** `a_leader_that_is_elected_again_logs_nothing_for_its_ended_tenure`, in the council's
+`clocks.rs`, hands the council away and back while an entry is being dated, and catches the planted
+`LogForEndedTenure`. Stalling a busy council at random did not catch it in 100 seeds, which is why
+the tests missed it.

@@ -29,8 +29,10 @@ node, and that ran during every restart that changed their files.
 
 **Cost.** None.
 
-**What is left.** A machine that misses a restart and keeps its nodes also keeps its settings, until
-the next `restart`. The first one names its nodes. If its member leads meanwhile, a shorter
-retention discards history. A leader cannot tell that it is behind, since lowering the setting looks
-the same. That would take a count of restarts in the council, which changes a stored format. The
-case is in `tests/open_bugs/test_machines_that_are_away.py`.
+**The root.** A machine that missed a restart and kept its nodes also kept its settings, and its
+member discarded history if it came to lead. Now a leader only raises the retention by itself. It
+lowers it once it has asked every member and none has a longer one, and `restart` lowers it
+outright, in case a member is down. Having only `up --set` and `restart` lower it was rejected,
+since an edit of the file between `down` and `up` must work too, and no command can tell that from
+an old file. The tests are in the council's `retention.rs`, with the planted `LowerRetentionAlone`,
+and in `tests/system/as_of.rs`.

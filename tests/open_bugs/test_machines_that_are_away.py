@@ -1,9 +1,7 @@
 """Systems of several machines, each of which is a loopback address. See docs/design/seats.md."""
 
 import json
-import os
 import shutil
-import signal
 import subprocess
 import tempfile
 from pathlib import Path
@@ -122,31 +120,4 @@ def test_a_restart_takes_a_setting_that_was_edited_on_a_spare():
         file.write_text(file.read_text().replace('"2h"', '"5h"'))
         assert fleet.run("restart", 0).returncode == 0
         if '"5h"' not in (fleet.root / "0/topology.toml").read_text():
-            raise Refused
-
-
-@is_open
-def test_a_member_that_hung_during_a_restart_learns_the_longer_retention():
-    settings = 'history_retention = "2s"'
-    with Fleet(workers=[2, 0], cluster_size=2, settings=settings, members=[4, 1]) as fleet:
-        assert not any(it.wait() for it in [fleet.begin_up(nth) for nth in fleet.machines])
-        nodes = json.loads(fleet.run("status", 1, "--json").stdout)["nodes"]
-        (member,) = [it["pid"] for it in nodes if it["name"] == "council-4"]
-        processes, file = [os.getsid(member), member], fleet.root / "topology.toml"
-        try:
-            for process in processes:
-                os.kill(process, signal.SIGSTOP)
-            lab.wait_until(lambda: fleet.ask("SELECT 1") == [(1,)], 60, "another member leads")
-            file.write_text(file.read_text().replace('"2s"', '"9h"'))
-            assert "but council-4" in fleet.run("restart", 0).stdout
-        finally:
-            for process in processes:
-                os.kill(process, signal.SIGCONT)
-
-        def have_all_returned():
-            return all(it["state"] == "serving" for it in fleet.status()["nodes"])
-
-        lab.wait_until(have_all_returned, 60, "it serves")
-        # It may now come to lead, and would then discard all but the last two seconds.
-        if '"9h"' not in (fleet.root / "1/topology.toml").read_text():
             raise Refused

@@ -114,6 +114,10 @@ pub enum Bug {
     ExcuseByLaterMap,
     /// The council answers for a time of day although a commit may yet be dated before it.
     AnswerOpenTime,
+    /// A member that leads again logs an entry which it had prepared in an earlier tenure.
+    LogForEndedTenure,
+    /// A leader lowers the retention of history to its own, whatever the other members have.
+    LowerRetentionAlone,
     /// A read of the past allows for backdated commits before it has ended its table's
     /// reservations.
     CorrectBeforeDeclaring,
@@ -124,7 +128,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 58] = [
+    pub const ALL: &[Bug] = &[
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -180,6 +184,8 @@ impl Bug {
         Bug::SeedUnderFinalName,
         Bug::ExcuseByLaterMap,
         Bug::AnswerOpenTime,
+        Bug::LogForEndedTenure,
+        Bug::LowerRetentionAlone,
         Bug::CorrectBeforeDeclaring,
         Bug::CommitDeferredSync,
         Bug::RecordDeferredSync,

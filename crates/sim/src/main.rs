@@ -35,7 +35,8 @@ struct Arguments {
 
 fn bug_named(name: &str) -> Result<Bug, String> {
     Bug::ALL
-        .into_iter()
+        .iter()
+        .copied()
         .find(|bug| format!("{bug:?}") == name)
         .ok_or(format!("choose from {:?}", Bug::ALL))
 }

@@ -116,7 +116,7 @@ pub fn settle_former_spare(system: &System, members: &[Settings]) -> Result<()> 
     let Some(longest) = members.iter().max_by_key(|it| it.history_retention()) else {
         return pass_over_edits(system, |name| name == RETENTION);
     };
-    // A member that came to lead with a shorter retention would discard everybody's history.
+    // If all the members came to have a shorter retention, everybody's history would be discarded.
     let is_shorter = |it: &Settings| it.history_retention() < longest.history_retention();
     let own = System::open(&system.directory)?.topology.settings;
     if is_shorter(&own) {

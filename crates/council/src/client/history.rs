@@ -88,6 +88,11 @@ impl Client {
         self.propose(Command::HoldHistory { series, from, former_bytes }).await
     }
 
+    /// Sets the retention, although a silent member may have been started with a longer one.
+    pub async fn set_retention(&self, retention: Duration) -> Result<(), CouncilError> {
+        self.propose(Command::SetRetention(retention)).await
+    }
+
     /// No history below this will be read, as far as this client has heard.
     pub fn history_horizon(&self) -> Timestamp {
         self.cache.rest.read().history_horizon

@@ -32,6 +32,13 @@ pub(super) struct Clock {
     offsets: Mutex<Option<Offsets>>,
     /// The last entry before the clock last went back a little.
     before_step: Mutex<Option<Dated>>,
+}
+
+/// The times of one tenure's entries. A tenure that has ended may still be preparing an entry, so
+/// it shares none of this with the next.
+pub(super) struct Tenure {
+    /// This member's uptime when it last put the time in the log, or else when it began to lead.
+    noted_at: AtomicI64,
     /// While commits are on their way through the log, a time that is not after theirs.
     logging_since: Mutex<Option<i64>>,
 }
@@ -51,12 +58,16 @@ struct Offsets {
 
 impl Clock {
     pub fn new() -> Clock {
-        Clock {
-            started: Instant::now(),
-            offsets: Mutex::default(),
-            before_step: Mutex::default(),
-            logging_since: Mutex::default(),
-        }
+        Clock { started: Instant::now(), offsets: Mutex::default(), before_step: Mutex::default() }
+    }
+
+    pub fn begin_tenure(&self) -> Tenure {
+        Tenure { noted_at: AtomicI64::new(self.uptime()), logging_since: Mutex::default() }
+    }
+
+    /// The microseconds since the tenure last put the time in the log.
+    pub fn unnoted(&self, tenure: &Tenure) -> i64 {
+        self.uptime() - tenure.noted_at.load(Ordering::SeqCst)
     }
 
     /// In microseconds, by the monotonic clock.
@@ -99,21 +110,21 @@ impl MemberContext {
     }
 
     /// Says whether the entry that is about to be dated and logged has commits.
-    pub(super) fn set_logging_commits(&self, is_logging: bool) {
-        let mut since = self.clock.logging_since.lock();
+    pub(super) fn set_logging_commits(&self, tenure: &Tenure, is_logging: bool) {
+        let mut since = tenure.logging_since.lock();
         *since = is_logging.then(|| self.time_at_once());
     }
 
     /// The time of day, and a time that is before that of every commit which is yet to be applied.
-    pub(super) fn time_before_next_commit(&self) -> (i64, i64) {
+    pub(super) fn time_before_next_commit(&self, tenure: &Tenure) -> (i64, i64) {
         let now = self.time_at_once();
-        (now, self.clock.logging_since.lock().unwrap_or(now) - 1)
+        (now, tenure.logging_since.lock().unwrap_or(now) - 1)
     }
 
     /// What the clock shows, and the least that the time `ago` microseconds before can be called if
     /// it is to follow every commit that had been made by then.
-    pub(super) async fn read_clock(&self, noted_at: &AtomicI64, ago: i64) -> ClockReading {
-        let now = self.time_noting_steps(noted_at).await;
+    pub(super) async fn read_clock(&self, tenure: &Tenure, ago: i64) -> ClockReading {
+        let now = self.time_noting_steps(&tenure.noted_at).await;
         let then = self.clock.uptime() - ago;
         let before_step = *self.clock.before_step.lock();
         ClockReading { now, least_then: before_step.map(|it| it.time - (it.uptime - then).max(0)) }
@@ -132,8 +143,7 @@ impl MemberContext {
     }
 
     /// The time of the next log entry, once that would not date its commits after their answers.
-    /// `noted_at` holds this member's uptime at its last entry.
-    pub(super) async fn time_for_entry(&self, noted_at: &AtomicI64) -> EntryTime {
+    pub(super) async fn time_for_entry(&self, Tenure { noted_at, .. }: &Tenure) -> EntryTime {
         loop {
             let (now, uptime) = (self.time_noting_steps(noted_at).await, self.clock.uptime());
             let time = EntryTime { now, elapsed: uptime - noted_at.load(Ordering::SeqCst) };
@@ -151,7 +161,9 @@ impl MemberContext {
 
     pub(super) async fn keep_time(self: Arc<MemberContext>) {
         loop {
-            self.compare_clocks().await;
+            if self.keeps_history() {
+                self.compare_clocks().await;
+            }
             sleep(COMPARE_PERIOD).await;
         }
     }

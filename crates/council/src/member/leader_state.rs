@@ -15,18 +15,20 @@
 //! 2. The leader issues timestamps only from within the range that the log has reserved.
 //! 3. A timestamp arrives with every change that was made below it to the map, the catalog and the
 //!    list of unsettled transactions.
+//! 4. A tenure that has ended logs nothing, even if the same member leads again.
 //!
 //! None of these rests on a lease or a clock. While history is kept, timestamps also carry the time
 //! of day, but that only makes them skip ahead: see `state::chronology`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -34,6 +36,7 @@ use understudy_host::codec::{decode, encode};
 use understudy_host::{Bug, NetworkError, PING_TIMEOUT, Service, probe};
 use understudy_placement::{Member, NodeId, Timestamp, WorkerId};
 
+use super::clock::Tenure;
 use super::detector::Detector;
 use super::gateways::Gateways;
 use super::handover::hand_over_if_unfit;
@@ -71,8 +74,7 @@ pub(super) struct LeaderState {
     answers_from: Instant,
     last_issued: AtomicU64,
     running_low: Notify,
-    /// This member's uptime when it last put the time in the log, or else when it began to lead.
-    noted_at: Arc<AtomicI64>,
+    tenure: Arc<Tenure>,
     /// The last timestamp that each incarnation of a gateway may have been issued, by this leader
     /// or another.
     issued_to: Mutex<BTreeMap<GatewayProcess, Timestamp>>,
@@ -107,6 +109,9 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
         loop {
             sleep(REPORT_PERIOD).await;
             leader_state.review_gateways().await;
+            if let Some(change) = context.retention_change().await {
+                leader_state.proposals.call(change).await;
+            }
         }
     };
     // Each commit opens a new range too, so this is needed only when there are long spells without
@@ -124,11 +129,11 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
 
 impl LeaderState {
     async fn begin(context: &Arc<MemberContext>, raft: &Raft, vote: Vote) -> Option<LeaderState> {
-        let noted_at = Arc::new(AtomicI64::new(context.clock.uptime()));
+        let tenure = Arc::new(context.clock.begin_tenure());
         let proposals = Batcher::start(&context.host, {
-            let (context, raft, noted_at) = (context.clone(), raft.clone(), noted_at.clone());
+            let (context, raft, tenure) = (context.clone(), raft.clone(), tenure.clone());
             move |commands| {
-                let entry = append(context.clone(), raft.clone(), vote, commands, noted_at.clone());
+                let entry = append(context.clone(), raft.clone(), vote, commands, tenure.clone());
                 on_host(&context.host, entry)
             }
         });
@@ -137,11 +142,8 @@ impl LeaderState {
             move |callers| confirm(context.clone(), vote, callers)
         });
         proposals.call(Command::BeginTenure(context.host.random())).await?;
-        if context.machine.state().history.retention != context.retention {
-            proposals.call(Command::SetRetention(context.retention)).await?;
-        }
-        if !context.retention.is_zero() && context.machine.state().history.catalog.is_none() {
-            proposals.call(Command::KeepCatalogHistory).await?;
+        while let Some(change) = context.retention_change().await {
+            proposals.call(change).await?;
         }
         let (proposals, members) =
             (Arc::new(proposals), context.remote_members().map(NodeId::from).collect());
@@ -160,7 +162,7 @@ impl LeaderState {
             answers_from: *context.recovered_at.get()? + WITNESS_WAIT,
             last_issued: AtomicU64::default(),
             running_low: Notify::new(),
-            noted_at,
+            tenure,
             confirmations,
             healer: Healer::new(context.clone(), proposals.clone()),
             proposals,
@@ -290,7 +292,7 @@ impl LeaderState {
                 Some(encode(&machine.state().usage.can_backdate(transaction, snapshot)))
             }
             Question::TimeOfDay { ago } => {
-                Some(encode(&self.context.read_clock(&self.noted_at, ago).await))
+                Some(encode(&self.context.read_clock(&self.tenure, ago).await))
             }
             Question::TimestampAt(time) => Some(encode(&self.timestamp_at(time).await?)),
             Question::TimeOf(timestamp) => {
@@ -392,7 +394,7 @@ impl LeaderState {
 
     /// Issues timestamps. The caller may use them only if a confirmation also succeeds.
     fn timestamps(&self, wanted: &TimestampRequest) -> Option<Bytes> {
-        let (now, before_next_commit) = self.context.time_before_next_commit();
+        let (now, before_next_commit) = self.context.time_before_next_commit(&self.tenure);
         // One state gives both the timestamps and the update, which therefore holds every change
         // below them.
         let state = self.context.machine.state();
@@ -521,7 +523,7 @@ impl LeaderState {
             let state = self.context.machine.state();
             let mut review = self.gateways.lock().review(&state, self.last_issued(&state));
             // An idle system has no other entry that would let its history expire.
-            let unnoted = self.context.clock.uptime() - self.noted_at.load(Ordering::SeqCst);
+            let unnoted = self.context.clock.unnoted(&self.tenure);
             if state.history.should_age(unnoted) {
                 review.commands.push(Command::ForgetHistory(state.history.horizon));
             }
@@ -543,23 +545,33 @@ impl LeaderState {
     }
 }
 
-/// Gives no answers unless the entry was committed under `vote`.
+/// Logs the commands only under `vote`, and gives no answers unless they were committed.
+///
+/// The entry's time counts from the last entry of this tenure. In a later one it would pass for a
+/// jump of the clock, so Raft itself must refuse it: any earlier test could be overtaken.
 async fn append(
     context: Arc<MemberContext>,
     raft: Raft,
     vote: Vote,
     mut commands: Vec<Command>,
-    noted_at: Arc<AtomicI64>,
+    tenure: Arc<Tenure>,
 ) -> Vec<Bytes> {
     let count = commands.len();
-    context.set_logging_commits(commands.iter().any(Command::has_proposals));
-    if !context.retention.is_zero() {
-        commands.push(Command::DateEntry(context.time_for_entry(&noted_at).await));
+    context.set_logging_commits(&tenure, commands.iter().any(Command::has_proposals));
+    if context.keeps_history() {
+        commands.push(Command::DateEntry(context.time_for_entry(&tenure).await));
     }
-    let written = raft.client_write(Commands(commands)).await;
-    context.set_logging_commits(false);
+    let (responder, written) = ProgressResponder::complete_only();
+    let mut write = raft.write(Commands(commands)).responder(responder);
+    if !context.host.planted(Bug::LogForEndedTenure) {
+        write = write.with_leader(vote.leader_id);
+    }
+    // If Raft has stopped, the responder is dropped.
+    _ = write.await;
+    let written = written.await;
+    context.set_logging_commits(&tenure, false);
     match written {
-        Ok(mut written) if written.log_id.leader_id == vote.leader_id => {
+        Ok(Ok(mut written)) if written.log_id.leader_id == vote.leader_id => {
             written.data.truncate(count);
             written.data
         }

@@ -18,6 +18,7 @@ mod pace;
 mod peers;
 mod recovery;
 mod repeats;
+mod retention;
 mod seating;
 mod store;
 mod suspicions;
@@ -76,7 +77,7 @@ pub fn serve(host: &Host, config: Config) {
     serve_with_history(host, config, Duration::ZERO);
 }
 
-/// Like [`serve`]. While this member leads, the system keeps its history for `retention`.
+/// Like [`serve`]. Once this member has led, the system keeps its history for at least `retention`.
 pub fn serve_with_history(host: &Host, config: Config, retention: Duration) {
     serve_seated(host, config, retention, Seating::default());
 }
@@ -200,9 +201,7 @@ async fn run(
         host.spawn(pace::keep_measuring(context.sender(), member));
     }
     recovery::recover(&context).await?;
-    if !retention.is_zero() {
-        host.spawn(context.clone().keep_time());
-    }
+    host.spawn(context.clone().keep_time());
     host.spawn({
         let context = context.clone();
         async move { context.fences.learn_terms(&context).await }

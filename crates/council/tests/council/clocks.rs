@@ -1,7 +1,7 @@
 //! Wrong clocks, and the history that `AS OF` reads.
 
 use understudy_council::serve_with_history;
-use understudy_host::Host;
+use understudy_host::{Bug, Host};
 use understudy_placement::Timestamp;
 
 use super::*;
@@ -125,4 +125,50 @@ fn the_present_lacks_no_commit_when_the_clock_has_gone_back_a_little() {
             assert!(client.timestamp_at(then).await.unwrap().unwrap() >= committed);
         });
     }
+}
+
+/// A leader is preparing an entry, long after its last, when the council passes to another member
+/// and back. Gives whether the times just after that show their commits.
+fn are_times_right_after_leading_again(seed: u64, bug: Option<Bug>) -> bool {
+    simulate(seed, 3, async |system| {
+        bug.into_iter().for_each(|bug| system.world.plant(bug));
+        let past = Past::begin(&system).await;
+        system.world.kill(GatewayId(0));
+        sleep(seconds(50)).await;
+        let [leader, second, third] = system.ranks().await;
+        let client = system.operator.clone();
+        client.timestamp().await.unwrap();
+
+        // It must compare the clocks before it can date the entry, and that waits for the third.
+        system.world.pause(third);
+        system.world.set_clock_error(leader, 60);
+        past.right_clock.spawn(async move { drop(client.allocate_ids(1).await) });
+        sleep(Duration::from_millis(10)).await;
+        system.operator.hand_over(leader, second).await.unwrap();
+        for _ in 0..10 {
+            sleep(Duration::from_millis(10)).await;
+            system.operator.hand_over(second, leader).await.unwrap();
+        }
+        system.world.resume(third);
+        sleep(seconds(2)).await;
+        assert_eq!(system.leader().await, leader);
+
+        for (time, committed) in past.commit(3).await {
+            let found = system.operator.timestamp_at(time).await.unwrap();
+            if !found.is_ok_and(|found| found >= committed) {
+                return false;
+            }
+        }
+        true
+    })
+}
+
+#[test]
+fn a_leader_that_is_elected_again_logs_nothing_for_its_ended_tenure() {
+    let right =
+        |bug| (0..10).filter(|&seed| are_times_right_after_leading_again(seed, bug)).count();
+    assert_eq!(right(None), 10);
+    let missed = right(Some(Bug::LogForEndedTenure));
+    println!("the planted bug was missed in {missed} seeds");
+    assert!(missed < 10);
 }

@@ -8,6 +8,7 @@ mod lineage;
 mod lossy;
 mod map;
 mod recovery;
+mod retention;
 mod scale;
 mod seats;
 mod stalls;

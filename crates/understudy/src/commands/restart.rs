@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::{Layout, NodeId};
 
@@ -84,6 +85,11 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
         try_join_all(round.iter().map(|&node| send_off(&host, node, Departure::Restart))).await?;
         pending.retain(|node| !round.contains(node));
         nodes = observer.wait_for(|node| nodes[&node].state == State::Serving).await?;
+    }
+    // A leader lowers it by itself only if every member is there to agree.
+    if changes.contains_key("history_retention") {
+        let retention = Settings::default().with(&changes)?.history_retention();
+        Client::new(&host, observer.system.council_config()?).set_retention(retention).await?;
     }
     match absent(&nodes) {
         None => println!("Every node is serving."),

@@ -304,6 +304,20 @@ async fn history_expires() {
 }
 
 #[tokio::test]
+async fn a_restart_ends_the_history_when_the_retention_is_lowered() {
+    let system = System::start(&["--workers", "2", "--set", "history_retention=9h"]);
+    let client = system.connect().await;
+    rows(&client, STOCK).await;
+    let query = format!("SELECT * FROM stock {}", as_of_now(&client).await);
+    let file = system.directory.path().join("topology.toml");
+    std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace("\"9h\"", "\"0\""))
+        .unwrap();
+    rows(&client, &query).await;
+    succeed(&mut system.command("restart"));
+    assert_eq!(refusal(&client, &query).await.0, "72000");
+}
+
+#[tokio::test]
 async fn a_time_after_the_snapshot_shows_every_commit_before_it() {
     let system = System::start(&["--workers", "2"]);
     let (reader, writer) = (system.connect().await, system.connect().await);
