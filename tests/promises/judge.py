@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import json
+import re
 
 import record
 from suite import WORKLOADS
@@ -16,6 +17,10 @@ STOPPED_AFTER = (
 )
 IN_FLIGHT = 1  # Seconds for which an error may still be on its way after its cause has ended.
 SETTLING = 0.25  # Seconds after a commit in which an image of a disk may lack its outcome.
+# Seconds by which the council may date a fill otherwise than its client does. A snapshot has the
+# time of the council's last entry, and a commit may be decided after its client was cut off.
+DATING = 1
+WITHIN_A_FILL = re.compile(r'cannot read both "(\w+)" and "(\w+)" as of this time: one was being')
 
 
 @dataclasses.dataclass
@@ -85,9 +90,8 @@ class Record:
             found += [Violation(anomaly, name, detail) for anomaly, detail in answers]
             for t in txns:
                 faults = self.during(t)
-                anomalies = (
-                    [] if is_past_a_setting(name, t, self.settings) else [judge_error(t, faults)]
-                )
+                is_excused = is_past_a_setting(name, t, self.settings) or is_within_a_fill(t, txns)
+                anomalies = [] if is_excused else [judge_error(t, faults)]
                 anomalies += judge_probe(t, faults) if name == "probe" else ()
                 for anomaly in filter(None, anomalies):
                     detail = f"{t} at gateway-{t.gateway} took {t.t1 - t.t0:.1f} s, "
@@ -139,6 +143,25 @@ def is_past_a_setting(workload, t, settings):
         return t.kind == "as of" or t.t1 - t.t0 > 5
     if "history_retention" in settings and t.error == "72000" and t.kind == "as of":
         return t.t1 - t.facts["as of"] > int(settings["history_retention"].removesuffix("s"))
+
+
+def is_within_a_fill(t, txns):
+    """A read of two tables is refused for a time at which one of them was being filled. The error
+    must say so, and the record must have that fill."""
+    named = t.error == "72000" and t.kind == "as of" and WITHIN_A_FILL.match(t.message)
+    return bool(named) and any(
+        other.outcome != "fail"
+        and other.t0 - DATING <= t.facts["as of"] <= other.t1 + DATING
+        and any(fills(other, table) for table in named.groups())
+        for other in txns
+    )
+
+
+def fills(t, table):
+    """Whether it wrote the table, and queried any."""
+    text = ";".join(statement[2] for statement in t.statements)
+    writes = rf"\b(INTO|UPDATE|DELETE FROM|TRUNCATE|TABLE|VIEW) (\w+\.)?{table}\b"
+    return re.search(writes, text) and re.search(r"(?<!DELETE )\bFROM\b|\bUSING\b", text)
 
 
 def judge_error(t, faults):
