@@ -24,7 +24,8 @@ version once. A segment that a batch has replaced entirely moves to the archive 
 
 Until a part is rewritten, its old commits are in memory at 16 bytes for each version. A part is
 rewritten when a quarter of it is garbage, so that memory is bounded by the table's size and not by
-the retention. Each archived file has zone maps in memory, so a worker keeps at most 16,384 of them.
+the retention. Each archived file has zone maps in memory, which [bounds their
+number](limits-of-history.md).
 
 The horizon of history is one number for the whole system, kept by the council. A worker that is
 short of room asks to have [some tables cut](bugs/writer-pushes-out-all-history.md) later than that.

@@ -55,7 +55,7 @@ pub use fleet::{
 };
 pub use indirect::Hearsay;
 pub use member::{
-    Config, MemberAddress, Seating, fuzzing, seats_of_member, serve, serve_seated,
+    Config, HistoryLimits, MemberAddress, Seating, fuzzing, seats_of_member, serve, serve_seated,
     serve_with_history, system_of_member,
 };
 pub use protocol::{ClockReading, MAX_SKEW};

@@ -4,6 +4,7 @@
 //! replay old commands from different snapshots, so what a released command does must never change.
 //! The catalog's values keep their own formats, and are read by the SQL layer.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Deserializer};
@@ -13,7 +14,7 @@ use understudy_rows::TableId;
 
 use crate::member::image::{Frame, Image, Record};
 use crate::seats::Seats;
-use crate::state::{Backdated, Mark, Resource, Scale, State};
+use crate::state::{Backdated, Kept, Mark, Packed, Resource, Scale, State};
 
 understudy_formats::stored_types! {
     "frame" => Frame,
@@ -39,6 +40,23 @@ pub fn absent_before_holds<'de, D: Deserializer<'de>, T: Deserialize<'de> + Defa
 /// An earlier hold made no more room for former tables.
 pub fn former_bytes<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
     changed_in(Format(11), from, |()| 0)
+}
+
+/// For what came with the history's room, which a leader sets after the upgrade.
+pub fn absent_before_room<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    changed_in(Format(12), from, |()| T::default())
+}
+
+pub fn kept<'de, D: Deserializer<'de>>(from: D) -> Result<Kept, D::Error> {
+    changed_in(Format(12), from, Kept::Whole)
+}
+
+pub fn packed<'de, D: Deserializer<'de>>(from: D) -> Result<VecDeque<Packed>, D::Error> {
+    changed_in(Format(12), from, |old: VecDeque<crate::Superseded>| {
+        old.into_iter().map(Packed::from).collect()
+    })
 }
 
 pub fn backdated<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Backdated>, D::Error> {

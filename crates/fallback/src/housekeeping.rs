@@ -1,5 +1,8 @@
 //! Keeps the disk from filling: checkpoints, trimming the log, and sweeping files.
 //!
+//! Checkpoints bound the time of a restart. They are due by the size of the log that it would read,
+//! and by the work of applying that, since a small entry may be costly.
+//!
 //! The log is trimmed from its old end only. A file there stays while recovery would replay any of
 //! it, or while it holds part of a missed-change record and what is kept for such records fits the
 //! budget. Past that, the worker's own record is abandoned. The entries of one that it stores for
@@ -46,6 +49,7 @@ pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: boo
         // took.
         let period = local.node.settings.heartbeat_timeout;
         if local.node.is_idle() { local.node.sleep_aligned(period) } else { sleep(period) }.await;
+        limit_replay_work(&local).await;
         let sealed = local.node.log.files.sealed();
         let rewrite = damaged && local.copies().all(|copy| *copy.role.borrow() != Role::Stale);
         if sealed.is_empty() && !rewrite {
@@ -70,6 +74,22 @@ pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: boo
             if let Err(error) = local.node.log.files.trim(last.name.number + 1).await {
                 tracing::warn!(%error, "cannot trim the log");
             }
+        }
+    }
+}
+
+/// If a restart would have too much work, checkpoints the copies that make up at least half of it.
+async fn limit_replay_work<M: Machine>(local: &LocalCopies<M>) {
+    let work_of = |copy: &SliceCopy<M>| copy.state.lock().machine.replay_work();
+    let total: u64 = local.copies().map(|copy| work_of(copy)).sum();
+    if total <= local.node.settings.replay_work {
+        return;
+    }
+    probe!("a checkpoint is due by the work of a replay");
+    let least = total.div_ceil(2 * local.copies().count() as u64);
+    for copy in local.copies() {
+        if work_of(copy) >= least {
+            checkpoint::attempt(copy, false).await;
         }
     }
 }
@@ -100,10 +120,7 @@ async fn write_checkpoints<M: Machine>(
     for copy in local.copies() {
         let from = *copy.checkpointed.lock().await;
         if all || files.iter().any(|file| file.contents.has_record_from(copy.slice(), from)) {
-            complete &= checkpoint::checkpoint(copy, force).await.unwrap_or_else(|error| {
-                tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
-                false
-            });
+            complete &= checkpoint::attempt(copy, force).await;
         }
     }
     complete

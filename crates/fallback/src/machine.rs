@@ -52,6 +52,15 @@ pub trait Machine: Sized + Send + 'static {
     /// open no file, because a copy that is catching up fetches files afterwards.
     fn apply(&mut self, entry: Self::Entry);
 
+    /// What replaying the entries since it was made, restored or checkpointed would cost, in steps
+    /// of a few microseconds. A machine whose entries cost no more than their size can say nothing.
+    fn replay_work(&self) -> u64 {
+        0
+    }
+
+    /// Tells the machine that a checkpoint has saved so much of that work.
+    fn forget_replay_work(&mut self, _work: u64) {}
+
     /// The files that `entry` adds to the state.
     fn files_of_entry(entry: &Self::Entry) -> Vec<FilePath>;
 

@@ -2,14 +2,15 @@
 //! still a good copy to repair it from. The page cache could hide it, so that is emptied first.
 //!
 //! - The slices' files, and those stored as a third worker, are read in the order of their paths.
-//!   A pass may take days, so its place is kept on the disk, and a restart goes on from there.
+//!   A pass is paced to end by a deadline. It may take hours, so its place is kept on the disk, and
+//!   a restart goes on from there.
 //! - The log and the checkpoints are small, and are read in passes of their own. What they hold is
 //!   also in memory, so new checkpoints repair them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use understudy_formats::unseal;
 use understudy_host::probe;
 
@@ -20,6 +21,7 @@ use crate::log::{self, LogFile, Lsn};
 use crate::machine::{FilePath, Machine, Role};
 use crate::node::Node;
 use crate::recovery::checkpoint::{self, CheckpointFile};
+use crate::settings::Settings;
 use crate::third_copy::stored_path;
 use crate::third_worker;
 
@@ -46,16 +48,18 @@ pub(crate) async fn scrub_files<M: Machine>(local: LocalCopies<M>) {
         }
         let mut saved_at = Instant::now();
         let after = place.take();
-        for (path, file) in files_by_path(&local) {
-            if Some(&path) <= after.as_ref() {
-                continue;
-            }
+        let mut files = files_by_path(&local).await;
+        let whole = total_bytes(&files);
+        files.retain(|path, _| Some(path) > after.as_ref());
+        let mut pace = Pace::new(&node.settings, total_bytes(&files), whole);
+        for (path, (file, bytes)) in files {
+            let began = Instant::now();
             transfer::forget_cached(node, &path).await;
-            let bytes = match file {
+            match file {
                 Scrubbed::Own(copy) => scrub_own(copy, path.clone()).await,
                 Scrubbed::Stored(file) => third_worker::scrub_stored(&local, file).await,
-            };
-            pace(node, bytes).await;
+            }
+            pace.wait_after(began, bytes).await;
             if saved_at.elapsed() > rest / SAVES_PER_REST {
                 // A failure costs only some reading.
                 _ = node.host.disk.replace(PLACE, path.into()).await;
@@ -67,37 +71,69 @@ pub(crate) async fn scrub_files<M: Machine>(local: LocalCopies<M>) {
     }
 }
 
-fn files_by_path<M: Machine>(local: &LocalCopies<M>) -> BTreeMap<String, Scrubbed<'_, M>> {
+/// Each file by its path, with its size.
+type Files<'l, M> = BTreeMap<String, (Scrubbed<'l, M>, u64)>;
+
+async fn files_by_path<M: Machine>(local: &LocalCopies<M>) -> Files<'_, M> {
     let mut files = BTreeMap::new();
     for copy in local.copies() {
-        let named = transfer::named_files(copy);
-        files.extend(named.into_iter().map(|file| (file, Scrubbed::Own(&**copy))));
+        let named = Vec::from_iter(transfer::named_files(copy));
+        let sizes = transfer::sizes_by_name(copy, named.clone()).await;
+        for file in named {
+            let bytes = sizes.get(&file).copied().unwrap_or(0);
+            files.insert(file, (Scrubbed::Own(&**copy), bytes));
+        }
     }
-    let copies = local.node.third_copies.lock();
-    let stored = copies.files.keys();
-    files.extend(stored.map(|file| (stored_path(file), Scrubbed::Stored(file.clone()))));
+    for (file, &bytes) in &local.node.third_copies.lock().files {
+        files.insert(stored_path(file), (Scrubbed::Stored(file.clone()), bytes));
+    }
     files
 }
 
-async fn pace(node: &Node, bytes: u64) {
-    let seconds = bytes as f64 / node.settings.scrub_bytes_per_second as f64;
-    sleep(Duration::from_secs_f64(seconds)).await;
+fn total_bytes<M: Machine>(files: &Files<'_, M>) -> u64 {
+    files.values().map(|(_, bytes)| bytes).sum()
 }
 
-/// Returns the bytes read. A file that cannot be repaired now is met again in the next pass.
+/// Spreads what is left of a pass over the time that is left, so it makes up for any delay.
+struct Pace {
+    bytes_left: u64,
+    deadline: Instant,
+    least_bytes_per_second: u64,
+}
+
+impl Pace {
+    /// A pass that is resumed has only its share of the time.
+    fn new(settings: &Settings, bytes_left: u64, whole_bytes: u64) -> Pace {
+        let whole_time = settings.scrub_period.saturating_sub(settings.scrub_rest);
+        let time = whole_time.mul_f64(bytes_left as f64 / whole_bytes.max(1) as f64);
+        let least_bytes_per_second = settings.scrub_bytes_per_second;
+        Pace { bytes_left, deadline: Instant::now() + time, least_bytes_per_second }
+    }
+
+    /// Waits out the time of a file whose reading began at `began`.
+    async fn wait_after(&mut self, began: Instant, bytes: u64) {
+        let share = bytes as f64 / self.bytes_left.max(1) as f64;
+        let by_deadline = self.deadline.saturating_duration_since(began).mul_f64(share);
+        let slowest = Duration::from_secs_f64(bytes as f64 / self.least_bytes_per_second as f64);
+        self.bytes_left -= bytes;
+        sleep_until(began + by_deadline.min(slowest)).await;
+    }
+}
+
+/// A file that cannot be repaired now is met again in the next pass.
 ///
 /// A stale copy is read too, since it is half of its slice's second copy. The files that it lacks
 /// are left to catch-up.
-async fn scrub_own<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> u64 {
+async fn scrub_own<M: Machine>(copy: &SliceCopy<M>, file: FilePath) {
     let _pinned = copy.pin(vec![file.clone()]);
     let is_lost = || *copy.role.borrow() != Role::Stale && transfer::is_named(copy, &file);
     if !copy.is_complete(&file) && !is_lost() {
-        return 0;
+        return;
     }
     let is_intact = loop {
         match transfer::is_intact(copy, &file).await {
             Ok(is_intact) => break is_intact,
-            // No other file could be read either, and the next pass may be days away.
+            // No other file could be read either, and the next pass may be hours away.
             Err(_) => sleep(EXHAUSTION_PAUSE).await,
         }
     };
@@ -107,7 +143,6 @@ async fn scrub_own<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> u64 {
             tracing::warn!(%error, "{file} is damaged, and cannot yet be replaced");
         }
     }
-    transfer::file_sizes(copy, vec![file]).await.iter().sum()
 }
 
 /// Whatever cannot be repaired now is met again in the next pass.
@@ -119,13 +154,16 @@ pub(crate) async fn scrub_log<M: Machine>(local: LocalCopies<M>) {
             if !is_checkpoint_intact(copy).await {
                 probe!("a scrub finds a damaged checkpoint");
                 tracing::warn!("{} is damaged", checkpoint::path_of(copy.slice()));
-                rewrite_checkpoint(copy).await;
+                checkpoint::attempt(copy, false).await;
             }
         }
         let files = node.log.files.all();
+        let bytes = files.iter().map(|file| file.bytes).sum();
+        let mut pace = Pace::new(&node.settings, bytes, bytes);
         // Some of their batches may still be on their way to the disk.
         node.log.sync_all().await;
         for file in files {
+            let began = Instant::now();
             let lost = lost_batches(node, &file).await;
             // A file that was trimmed meanwhile has lost nothing.
             if lost > 0 && node.log.files.all().iter().any(|kept| kept.name == file.name) {
@@ -135,7 +173,7 @@ pub(crate) async fn scrub_log<M: Machine>(local: LocalCopies<M>) {
                     node.log.files.forget_batches(file.name, lost);
                 }
             }
-            pace(node, file.bytes).await;
+            pace.wait_after(began, file.bytes).await;
         }
     }
 }
@@ -155,13 +193,6 @@ async fn is_checkpoint_intact<M: Machine>(copy: &SliceCopy<M>) -> bool {
     copy.node.host.compute(read).await == Some((copy.slice(), *checkpointed))
 }
 
-async fn rewrite_checkpoint<M: Machine>(copy: &SliceCopy<M>) -> bool {
-    checkpoint::checkpoint(copy, false).await.unwrap_or_else(|error| {
-        tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
-        false
-    })
-}
-
 async fn lost_batches(node: &Node, file: &LogFile) -> usize {
     let (disk, name) = (node.host.disk.clone(), file.name);
     let count = move || {
@@ -179,7 +210,8 @@ async fn supersede<M: Machine>(local: &LocalCopies<M>, file: &LogFile) -> bool {
         is_complete &= match local.copy(slice) {
             Some(copy) => {
                 let from = *copy.checkpointed.lock().await;
-                !file.contents.has_record_from(slice, from) || rewrite_checkpoint(copy).await
+                !file.contents.has_record_from(slice, from)
+                    || checkpoint::attempt(copy, false).await
             }
             None => {
                 let after = node.third_copies.lock().span(slice).map(|span| span.after);

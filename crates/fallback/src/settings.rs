@@ -12,6 +12,9 @@ pub struct Settings {
     pub missed_change_budget: u64,
     /// The log is trimmed by checkpoints once it holds about this much.
     pub log_bytes: u64,
+    /// Checkpoints are also due once a restart would have this much
+    /// [work](crate::Machine::replay_work) to do, however small the log is.
+    pub replay_work: u64,
     /// With less disk than this free, new writes are refused, so that old ones can still finish.
     pub disk_reserve: u64,
     /// A peer that answers nothing for this long is reported to the council.
@@ -21,8 +24,10 @@ pub struct Settings {
     /// timers take. It is off elsewhere, because upkeep then waits longer. A node turns it on above
     /// 16 workers a core. See `journal/overload.md`.
     pub is_crowded: bool,
-    /// How fast files are read in the background to look for damage.
+    /// The least speed at which files are read in the background, to look for damage.
     pub scrub_bytes_per_second: u64,
+    /// They are read faster if a pass and the rest before it would otherwise take longer than this.
+    pub scrub_period: Duration,
     /// The pause before each pass of the scrub over all the files, or over the log.
     pub scrub_rest: Duration,
     /// Where each worker began, so that a third worker can be sought on a third machine and in a
@@ -39,10 +44,12 @@ impl Default for Settings {
         Settings {
             missed_change_budget: 1 << 30,
             log_bytes: 128 << 20,
+            replay_work: 1 << 20,
             disk_reserve: 64 << 20,
             heartbeat_timeout: Duration::from_secs(1),
             is_crowded: false,
             scrub_bytes_per_second: 4 << 20,
+            scrub_period: Duration::from_secs(6 * 3600),
             scrub_rest: Duration::from_secs(600),
             sites: Vec::new(),
             present_sites: None,

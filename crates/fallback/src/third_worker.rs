@@ -195,14 +195,14 @@ pub(crate) async fn clean_third_copies<M: Machine>(local: LocalCopies<M>) {
     }
 }
 
-/// Checks a stored file, and has a damaged one replaced from the survivor. Returns the bytes read.
-pub(crate) async fn scrub_stored<M: Machine>(local: &LocalCopies<M>, file: FilePath) -> u64 {
+/// Checks a stored file, and has a damaged one replaced from the survivor.
+pub(crate) async fn scrub_stored<M: Machine>(local: &LocalCopies<M>, file: FilePath) {
     let node = &local.node;
-    let (slice, bytes) = {
+    let slice = {
         let copies = node.third_copies.lock();
         let slice = copies.records.keys().copied().find(|slice| is_of(*slice, &file));
-        let Some(found) = slice.zip(copies.files.get(&file).copied()) else { return 0 };
-        found
+        let Some(slice) = slice.filter(|_| copies.files.contains_key(&file)) else { return };
+        slice
     };
     // A file that cannot be read is put in doubt too, which costs only another look at it.
     let is_intact = match is_snapshot_file(&file) {
@@ -210,13 +210,12 @@ pub(crate) async fn scrub_stored<M: Machine>(local: &LocalCopies<M>, file: FileP
         false => is_stored_intact(local, &file).await,
     };
     if is_intact || !node.third_copies.lock().files.contains_key(&file) {
-        return bytes;
+        return;
     }
     probe!("a scrub finds a damaged third copy");
     tracing::warn!("the third copy of {file} is damaged");
     node.third_copies.lock().doubted_files.insert(file);
     mend_record(local, slice).await;
-    bytes
 }
 
 async fn is_stored_intact<M: Machine>(local: &LocalCopies<M>, file: &str) -> bool {

@@ -36,7 +36,8 @@ pub(crate) type Late = (Timestamp, Arc<LateAddition>);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Archive {
-    /// The history horizon. Nothing is kept that only earlier snapshots could see.
+    /// The history horizon. Nothing is kept that only earlier snapshots could see. It lags behind
+    /// the slice's while the tablet is [at rest](crate::agenda).
     pub horizon: Timestamp,
     pub parts: Vector<(PartId, Arc<Part>)>,
     /// No part of the tablet has a retired commit that is older than this.
@@ -57,6 +58,13 @@ impl Archive {
         let parts =
             self.parts.iter().filter_map(|(_, it)| Some((it.newest_change(), it.segment()?)));
         parts.chain(self.late_files.iter().map(|file| (file.newest_stamp, file)))
+    }
+
+    /// The next history horizon at which anything of the tablet's expires.
+    pub fn next_expiry(&self) -> Option<Timestamp> {
+        let in_memory = self.late.front().map(|(at, _)| *at).into_iter().chain(self.oldest_retired);
+        let oldest = self.files().map(|(until, _)| until).chain(in_memory).min()?;
+        Some(oldest.max(Timestamp(self.horizon.0.saturating_add(1))))
     }
 
     /// Advances the history horizon, and gives the segments that are dropped.

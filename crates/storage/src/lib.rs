@@ -67,6 +67,7 @@
 
 #![warn(missing_docs)]
 
+mod agenda;
 mod archive;
 mod change;
 mod column;
@@ -75,6 +76,8 @@ mod encoding;
 mod error;
 mod escrow;
 mod file;
+mod history;
+mod history_usage;
 mod interned;
 mod journal;
 mod key;
@@ -105,6 +108,7 @@ pub use change::{Change, Indexed, Rewritten, Written};
 pub use derived::GroupsName;
 pub use encoding::{Integers, Lanes, Packed, Shape, StoredColumn};
 pub use error::{Result, StorageError};
+pub use history_usage::{HistoryPiece, HistoryWeight};
 pub use maintenance::{FinishedJob, Job, Maintenance};
 pub use read::{
     Allowance, Chosen, Coded, Codes, Concatenator, Few, Lifetime, Narrow, PartIdentity, PartView,
@@ -112,7 +116,7 @@ pub use read::{
 };
 pub use segment::{fuzzing, write_as_parquet};
 pub use settings::Settings;
-pub use slice::{HistoryPiece, SliceRows, TableSize, UndoSpace};
+pub use slice::{SliceRows, TableSize, UndoSpace};
 pub use snapshot::{Digest, StateSnapshot};
 pub use store::Store;
 pub use vectors::{vectorized, with_vectors};

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
+use crate::agenda::Agenda;
 use crate::change::{Written, paths};
+use crate::history_usage::HistoryUsage;
 use crate::journal::UndoJournal;
 use crate::memory_usage::MemoryUsage;
 use crate::part::Body;
@@ -72,6 +74,20 @@ impl State {
         cut.max(self.tombstones.horizon_of(table)).unwrap_or_default().max(self.history_horizon)
     }
 
+    /// The timestamp up to which a table's history has expired, unless it has been cut later.
+    pub fn expiry_of(&self, table: TableId) -> Timestamp {
+        if table.temporary_owner().is_some() { self.horizon } else { self.history_horizon }
+    }
+
+    /// A tablet, for a change. The advances that have passed it by had nothing to take from it, so
+    /// it need only learn how far they went.
+    fn tablet_mut(&mut self, table: TableId) -> Option<&mut Tablet> {
+        let expiry = self.expiry_of(table);
+        let tablet = self.tablets.get_mut(&table)?;
+        tablet.archive.horizon = tablet.archive.horizon.max(expiry);
+        Some(tablet)
+    }
+
     /// The paths of its segments, and of the files of its tablet indexes.
     pub fn files(&self) -> Vec<String> {
         let parts = || self.tablets.values().map(|tablet| &tablet.parts);
@@ -93,6 +109,9 @@ pub struct SliceRows {
     written: BTreeMap<TransactionId, BTreeSet<TableId>>,
     /// The tables that have changed since maintenance last looked. This is not replicated state.
     pub(crate) changed_tables: Mutex<BTreeSet<TableId>>,
+    pub(crate) agenda: Agenda,
+    pub(crate) history_usage: Mutex<HistoryUsage>,
+    work: u64,
     temporary_usage: TemporaryUsage,
     pub(crate) recent_usage: MemoryUsage,
     summary_usage: MemoryUsage,
@@ -112,19 +131,6 @@ pub struct TableSize {
     pub segments: u64,
     /// The versions that are in memory and have yet to be flushed.
     pub recent_rows: u64,
-}
-
-/// Some history that can be given up only as a whole.
-#[derive(Clone, Copy, Debug)]
-pub struct HistoryPiece {
-    /// The stored table that it belongs to.
-    pub table: TableId,
-    /// The history horizon at which it is dropped.
-    pub until: Timestamp,
-    /// What it takes on disk.
-    pub bytes: u64,
-    /// What the summaries of its segments take.
-    pub memory: u64,
 }
 
 /// The space that a copy spends on rollback and on old snapshots.
@@ -188,6 +194,9 @@ impl SliceRows {
             run_indexes,
             written,
             changed_tables,
+            agenda: Agenda::default(),
+            history_usage: Mutex::default(),
+            work: 0,
             temporary_usage,
             recent_usage,
             summary_usage,
@@ -195,7 +204,7 @@ impl SliceRows {
         };
         for table in rows.tables() {
             rows.recount_runs(table);
-            rows.recount_summaries(table);
+            rows.recount(table);
         }
         rows
     }
@@ -209,6 +218,7 @@ impl SliceRows {
     /// invariants. To carry on would be to give wrong answers.
     pub fn apply(&mut self, change: &Change) {
         change.segments().into_iter().for_each(|segment| self.store.note_user(segment));
+        self.work += 1;
         let horizon = self.state.horizon;
         match *change {
             Change::Write(ref written) => self.write(written),
@@ -281,13 +291,14 @@ impl SliceRows {
         let history_horizon = history_horizon.min(horizon).max(self.state.history_horizon);
         (self.state.horizon, self.state.history_horizon) = (horizon, history_horizon);
         self.state.tombstones.expire(history_horizon);
-        for table in self.tables() {
-            let Some(tablet) = self.state.tablets.get_mut(&table) else { continue };
+        for table in self.agenda.due_at(history_horizon) {
+            let expiry = self.state.expiry_of(table);
+            let tablet = self.state.tablets.get_mut(&table).expect("the agenda has only tablets");
+            self.work += 1 + tablet.parts.active().count() as u64;
             if tablet.parts.active().any(|(_, part)| part.history.reaches_back_to(horizon)) {
                 self.changed_tables.get_mut().insert(table);
             }
-            let is_temporary = table.temporary_owner().is_some();
-            let expired = tablet.expire(if is_temporary { horizon } else { history_horizon });
+            let expired = tablet.expire(expiry);
             self.store.note_dropped(expired.iter().map(|segment| segment.file));
             let removed = tablet.trim_history(horizon);
             self.retire(table, removed);
@@ -299,13 +310,10 @@ impl SliceRows {
             return;
         }
         let table = written.shape.id;
-        self.state
-            .tablets
-            .entry(table)
-            .or_insert_with(|| Tablet::new(written.shape.clone()))
-            .write(written);
+        self.state.tablets.entry(table).or_insert_with(|| Tablet::new(written.shape.clone()));
+        self.state.tablet_mut(table).expect("it has just been made").write(written);
         self.temporary_usage.recount(table, self.state.tablets.get(&table));
-        self.recount_summaries(table);
+        self.recount(table);
         self.changed_tables.get_mut().insert(table);
         self.written.entry(written.transaction).or_default().insert(table);
         if let Some((run, rows)) = &written.recent {
@@ -323,14 +331,14 @@ impl SliceRows {
     }
 
     fn alter(&mut self, table: TableId, alter: impl FnOnce(&mut Tablet) -> Removed) {
-        let Some(removed) = self.state.tablets.get_mut(&table).map(alter) else { return };
+        let Some(removed) = self.state.tablet_mut(table).map(alter) else { return };
         self.changed_tables.get_mut().insert(table);
         self.retire(table, removed);
     }
 
     /// Releases what this process holds for parts that have left the state.
     fn retire(&mut self, table: TableId, removed: Removed) {
-        self.recount_summaries(table);
+        self.recount(table);
         let tablet = self.state.tablets.get(&table);
         if !removed.is_empty() || tablet.is_none() {
             self.temporary_usage.recount(table, tablet);
@@ -345,9 +353,12 @@ impl SliceRows {
         }
     }
 
-    fn recount_summaries(&mut self, table: TableId) {
-        let copies = self.store.settings.copies;
-        self.summary_usage.set(table, self.tablet(table).map_or(0, |it| it.summary_bytes(copies)));
+    /// Updates what is derived from a tablet that has been made, changed or dropped.
+    fn recount(&mut self, table: TableId) {
+        let (tablet, copies) = (self.state.tablets.get(&table), self.store.settings.copies);
+        self.summary_usage.set(table, tablet.map_or(0, |it| it.summary_bytes(copies)));
+        self.agenda.note(table, tablet, self.state.horizon);
+        self.history_usage.get_mut().changed.insert(table);
     }
 
     fn recount_runs(&mut self, table: TableId) {
@@ -379,7 +390,7 @@ impl SliceRows {
 
     /// Whether advancing the history horizon could free anything.
     pub fn has_history(&self) -> bool {
-        self.state.tablets.values().any(|tablet| tablet.latest_commit > self.state.history_horizon)
+        self.tables_changed_after(self.state.history_horizon).next().is_some()
     }
 
     /// Whether [`Change::CutHistory`] could free anything.
@@ -391,33 +402,37 @@ impl SliceRows {
         })
     }
 
-    /// Each file that is kept only for `AS OF`.
-    pub fn archived_files(&self) -> impl Iterator<Item = HistoryPiece> {
-        self.state.tablets.iter().flat_map(|(&table, tablet)| {
-            tablet.archive.files().map(move |(until, file)| HistoryPiece {
-                table,
-                until,
-                bytes: file.file_bytes,
-                memory: file.memory_bytes() as u64,
-            })
-        })
-    }
-
-    /// A whole table that was replaced at `until`, apart from its archived files.
-    pub fn former_table(&self, table: TableId, until: Timestamp) -> HistoryPiece {
-        let memory = self.tablet(table).map_or(0, |tablet| tablet.parts.summary_bytes) as u64;
-        HistoryPiece { table, until, bytes: self.size(table).bytes, memory }
-    }
-
     /// The tables that have been written here and not dropped, in order of id.
     pub fn tables(&self) -> Vec<TableId> {
         self.state.tablets.keys().copied().collect()
     }
 
-    /// Those of them that have a commit after `timestamp`.
+    /// Their [numbers](TableId::number).
+    pub fn table_numbers(&self) -> &RoaringTreemap {
+        &self.agenda.numbers
+    }
+
+    /// The table that has one of those numbers.
+    pub fn table_numbered(&self, number: u64) -> TableId {
+        self.agenda.table_numbered(number)
+    }
+
+    /// The tables that have a commit after `timestamp`.
     pub fn tables_changed_after(&self, timestamp: Timestamp) -> impl Iterator<Item = TableId> {
-        let changed = self.state.tablets.iter().filter(move |(_, it)| it.latest_commit > timestamp);
-        changed.map(|(&table, _)| table)
+        let is_changed = move |table: &_| self.state.tablets[table].latest_commit > timestamp;
+        self.agenda.maybe_changed_after(timestamp).filter(is_changed)
+    }
+
+    /// What it has cost to apply the changes since it was made, restored or
+    /// [checkpointed](Self::forget_work): one for each change, and for each tablet and part that an
+    /// advance of the horizons has visited.
+    pub fn work(&self) -> u64 {
+        self.work
+    }
+
+    /// Notes that a checkpoint has saved so much of that work.
+    pub fn forget_work(&mut self, work: u64) {
+        self.work = self.work.saturating_sub(work);
     }
 
     /// The transactions with unresolved changes to a table.
@@ -479,9 +494,13 @@ impl SliceRows {
         self.undo_bytes_by_table().map(|(_, bytes)| bytes).sum()
     }
 
-    /// Each table's share of [`undo_bytes`](Self::undo_bytes).
+    fn unsettled(&self) -> impl Iterator<Item = (TableId, &Tablet)> {
+        self.agenda.unsettled.iter().map(|table| (*table, &self.state.tablets[table]))
+    }
+
+    /// Each table's share of [`undo_bytes`](Self::undo_bytes). It may leave out those of zero.
     pub fn undo_bytes_by_table(&self) -> impl Iterator<Item = (TableId, u64)> {
-        self.state.tablets.iter().map(|(&table, tablet)| {
+        self.unsettled().map(|(table, tablet)| {
             let committed = tablet
                 .parts
                 .active()
@@ -494,7 +513,7 @@ impl SliceRows {
     /// For each segment that was deleted whole: a timestamp by which it had all its rows, and its
     /// part of [`undo_bytes`](Self::undo_bytes).
     pub fn emptied_segments(&self) -> impl Iterator<Item = (Timestamp, u64)> {
-        let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.active());
+        let parts = self.unsettled().flat_map(|(_, tablet)| tablet.parts.active());
         parts.filter(|(_, part)| part.was_emptied).map(|(_, part)| {
             (part.filled_by(), part.bytes_of(part.retained_before_images(self.horizon())))
         })
@@ -502,7 +521,7 @@ impl SliceRows {
 
     /// The part of [`undo_bytes`](Self::undo_bytes) that old snapshots keep in memory.
     pub fn history_memory(&self) -> u64 {
-        self.state.tablets.values().map(Tablet::history_memory).sum()
+        self.unsettled().map(|(_, tablet)| tablet.history_memory()).sum()
     }
 
     /// The memory that an unresolved transaction's undo journals take.

@@ -120,9 +120,24 @@ impl Tablet {
     pub fn summary_bytes(&self, copies: usize) -> usize {
         let archived = self.archive.parts.len() + self.archive.late_files.len();
         let each_archived = self.archive.segments().next().map_or(0, |it| it.memory_bytes());
+        self.parts.summary_bytes + archived * each_archived + self.column_bytes(copies)
+    }
+
+    pub fn column_bytes(&self, copies: usize) -> usize {
         // The shape has a list of them, and the segments another.
-        let of_columns = 2 * self.shape.columns.len() * size_of::<Column>();
-        self.parts.summary_bytes + archived * each_archived + of_columns / copies
+        2 * self.shape.columns.len() * size_of::<Column>() / copies
+    }
+
+    /// Whether it keeps nothing for a rollback or a snapshot, so that no horizon can trim it.
+    pub fn is_at_rest(&self, horizon: Timestamp) -> bool {
+        let is_settled = |(id, part): (PartId, &Arc<Part>)| {
+            part.history.len() == 0
+                && part.retained_before_images(horizon) == 0
+                && !self.is_dead(id, horizon)
+        };
+        self.journals.is_empty()
+            && self.escrow.late_bytes() == 0
+            && self.parts.active().all(is_settled)
     }
 
     pub fn write(&mut self, written: &Written) {
@@ -379,13 +394,7 @@ impl Tablet {
     /// compaction. One that `AS OF` may still read goes to the archive, or else stays until a
     /// rewrite has put its versions there.
     fn remove_dead_parts(&mut self, mut candidates: Vec<PartId>, horizon: Timestamp) -> Removed {
-        candidates.retain(|id| {
-            let part = &self.parts[id];
-            part.hidden.len() == u64::from(part.rows())
-                && part.retained_before_images(horizon) == 0
-                && self.entries_of(*id).next().is_none()
-                && (part.newest_change() <= self.archive.horizon || can_be_archived(part))
-        });
+        candidates.retain(|&id| self.is_dead(id, horizon));
         let removed: Removed = candidates.into_iter().map(|id| self.remove(id)).collect();
         let horizon = self.archive.horizon;
         let wanted = removed.iter().filter(|(_, part)| part.newest_change() > horizon);
@@ -395,6 +404,14 @@ impl Tablet {
             (*id, Arc::new(part))
         }));
         removed
+    }
+
+    fn is_dead(&self, id: PartId, horizon: Timestamp) -> bool {
+        let part = &self.parts[&id];
+        part.hidden.len() == u64::from(part.rows())
+            && part.retained_before_images(horizon) == 0
+            && self.entries_of(id).next().is_none()
+            && (part.newest_change() <= self.archive.horizon || can_be_archived(part))
     }
 
     /// The run with this id, which is started unless it is the open one.

@@ -89,7 +89,10 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
             NodeId::Council(_) => understudy_council::serve_seated(
                 &host,
                 system.council_config()?,
-                system.topology.settings.history_retention(),
+                understudy_council::HistoryLimits {
+                    retention: system.topology.settings.history_retention(),
+                    undo_budget: system.topology.settings.undo_budget_bytes(),
+                },
                 lifecycle.seating.clone(),
             ),
             NodeId::Gateway(_) => {

@@ -17,6 +17,9 @@
 //! each cut holds on every worker. That history is never counted against a transaction. Since the
 //! step cannot be undone, only current copies ask for it, and never for one disk's passing trouble.
 //! A dropped table is the exception, since it may have been dropped to make that room.
+//!
+//! All this runs twice a second on the thread for commits, so it must not visit every table. It
+//! works from running totals, and lists the pieces of history only when one is over its limit.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -29,7 +32,7 @@ use understudy_fallback::{Role, SliceCopy, room_on_other_copy};
 use understudy_host::probe;
 use understudy_placement::{Epoch, Timestamp};
 use understudy_rows::TableId;
-use understudy_storage::{Change, HistoryPiece, Store};
+use understudy_storage::{Change, HistoryPiece, HistoryWeight, Store};
 use understudy_transaction::{Budgets, Entry, SliceState};
 
 use crate::Worker;
@@ -41,8 +44,6 @@ const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 const HORIZON_IS_HELD_AFTER: Duration = Duration::from_secs(10);
 const REPLACED_TABLES_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SAMPLES: usize = 64;
-/// Each file of history takes memory too, so it is charged at least this fraction of the budget.
-const MAX_HISTORY_FILES: u64 = 16_384;
 /// Writes are refused when the summaries of a copy's segments fill its share of memory, so history
 /// may take only this fraction of each share.
 const SHARE_OF_SUMMARIES: u64 = 4;
@@ -182,12 +183,20 @@ impl Worker {
         }
     }
 
-    pub(crate) fn history(&self, copy: &SliceCopy<SliceState>) -> Vec<HistoryPiece> {
+    pub(crate) fn history_weight(&self, copy: &SliceCopy<SliceState>) -> HistoryWeight {
         let state = copy.inspect();
-        let former =
-            |table| Some(state.rows().former_table(table, self.council.replaced_at(table)?));
-        let former_tables = state.rows().tables().into_iter().filter_map(former);
-        state.rows().archived_files().chain(former_tables).collect()
+        state.rows().history_weight(self.council.former_among(state.rows().table_numbers()))
+    }
+
+    /// The pieces of a copy's history that have not been given up yet. It must have been weighed.
+    fn history_pieces(&self, copy: &SliceCopy<SliceState>) -> Vec<HistoryPiece> {
+        let (state, mut pieces) = (copy.inspect(), Vec::new());
+        for table in state.rows().tables_with_history() {
+            let horizon = self.council.history_horizon_of(table);
+            let all = state.rows().history_of(table, self.council.replaced_at(table));
+            pieces.extend(all.filter(|piece| piece.until > horizon));
+        }
+        pieces
     }
 
     /// A stale copy applies no horizon, so giving up history would free nothing of it.
@@ -197,16 +206,14 @@ impl Worker {
 
     /// Gives up the dropped tables that are kept for a backup, if this disk is short of room.
     async fn free_dropped_tables(&self, reserve: u64) {
-        let dropped = self.council.kept_after_drop();
-        if dropped.is_empty() {
-            return;
-        }
-        let history = self.fallback.copies().flat_map(|copy| self.history(copy));
-        let bytes = history.map(|piece| piece.bytes).sum();
+        let bytes = self.fallback.copies().map(|copy| self.history_weight(copy).bytes).sum();
         let free = self.host.disk.free_bytes().unwrap_or(u64::MAX);
         // With no history here, it may be a copy that has no room to catch up with those tables.
         if share_of_disk(free, bytes, reserve) <= bytes {
-            _ = self.council.cut_history(dropped).await;
+            let dropped = self.council.kept_after_drop();
+            if !dropped.is_empty() {
+                _ = self.council.cut_history(dropped).await;
+            }
         }
     }
 
@@ -241,26 +248,29 @@ impl Worker {
         disk_reserve: u64,
         short_since: &mut Option<Instant>,
     ) {
-        let mut by_copy = Vec::from_iter(self.copies_in_service().map(|copy| self.history(copy)));
-        let bytes: u64 = by_copy.iter().flatten().map(|piece| piece.bytes).sum();
-        for pieces in &mut by_copy {
-            pieces.retain(|piece| piece.until > self.council.history_horizon_of(piece.table));
-        }
-        let pieces = by_copy.concat();
-        if pieces.is_empty() {
-            *short_since = None;
-            return;
-        }
+        let weights = Vec::from_iter(self.copies_in_service().map(|it| self.history_weight(it)));
+        let bytes: u64 = weights.iter().map(|it| it.bytes).sum();
         let mut undo = Vec::new();
         for copy in self.copies_in_service() {
             undo.extend(copy.inspect().rows().undo_bytes_by_table().filter(|(_, it)| *it > 0));
         }
         let on_disk = self.disk_allowance(bytes, disk_reserve, short_since).await;
-        let least_charge = undo_budget / MAX_HISTORY_FILES;
-        let by = |pieces: &[HistoryPiece], weight: &dyn Fn(&HistoryPiece) -> u64| {
-            Vec::from_iter(pieces.iter().map(|piece| (piece.table, piece.until, weight(piece))))
+        let in_use: u64 = undo.iter().map(|(_, bytes)| bytes).sum();
+        if bytes <= on_disk.min(undo_budget.saturating_sub(in_use))
+            && weights.iter().all(|it| it.memory <= memory_per_copy)
+        {
+            return;
+        }
+        let by_copy = Vec::from_iter(self.copies_in_service().map(|it| self.history_pieces(it)));
+        let pieces = by_copy.concat();
+        if pieces.is_empty() {
+            *short_since = None;
+            return;
+        }
+        let by = |pieces: &[HistoryPiece], measure: &dyn Fn(HistoryWeight) -> u64| {
+            Vec::from_iter(pieces.iter().map(|it| (it.table, it.until, measure(it.weight))))
         };
-        let mut charged = by(&pieces, &|piece| piece.bytes.max(least_charge));
+        let mut charged = by(&pieces, &|it| it.bytes);
         // What open transactions and snapshots keep is weighed as its table's newest history. It
         // cannot be given up, but nor is it made up for at the expense of those who have less.
         charged.extend(undo.into_iter().map(|(table, bytes)| (table, IN_USE, bytes)));
@@ -295,8 +305,8 @@ impl Worker {
     fn advance_horizon(&self, horizon: Timestamp) {
         for copy in self.fallback.copies() {
             let Ok(mut state) = copy.primary(Epoch::default()) else { continue };
-            let mut dropped = state.rows().tables();
-            dropped.retain(|table| self.council.is_dropped(*table));
+            let dropped = self.council.dropped_among(state.rows().table_numbers());
+            let dropped = Vec::from_iter(dropped.iter().map(|it| state.rows().table_numbered(it)));
             // Read afterwards, so that it is past every snapshot that would find a dropped table
             // empty.
             let horizon = horizon.max(self.council.horizon());
@@ -307,11 +317,8 @@ impl Worker {
                 let change = Change::AdvanceHorizons { horizon, history_horizon };
                 state.append_lazily(Entry::housekeeping(change));
             }
-            for table in state.rows().tables() {
-                let before = self.council.history_horizon_of(table);
-                if before > self.council.history_horizon()
-                    && state.rows().has_history_before(table, before)
-                {
+            for (table, before) in self.council.history_cuts() {
+                if state.rows().has_history_before(table, before) {
                     state.append_lazily(Entry::housekeeping(Change::CutHistory { table, before }));
                 }
             }

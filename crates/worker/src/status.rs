@@ -32,17 +32,20 @@ pub struct Status {
 }
 
 impl Worker {
-    /// Like [`status`](Self::status), but on another thread if there are many segments to look at,
-    /// so that commits are not delayed.
+    /// Like [`status`](Self::status), but on another thread if there is much to look at, so
+    /// that commits are not delayed.
     pub async fn status_aside(self) -> Status {
-        let files = self.fallback.copies().map(|copy| copy.file_count()).max().unwrap_or(0);
-        self.host.clone().compute_over(files, move || self.status()).await
+        let items = self.fallback.copies().map(|copy| {
+            let files = copy.file_count();
+            files.max(copy.inspect().rows().table_numbers().len() as usize)
+        });
+        let items = items.max().unwrap_or(0);
+        self.host.clone().compute_over(items, move || self.status()).await
     }
 
     pub fn status(&self) -> Status {
         let mut status = Status { fallback: self.fallback.status(), ..Status::default() };
-        let history = self.fallback.copies().flat_map(|copy| self.history(copy));
-        status.history_bytes = history.map(|piece| piece.bytes).sum();
+        status.history_bytes = self.fallback.copies().map(|it| self.history_weight(it).bytes).sum();
         let mut open = BTreeSet::new();
         for copy in self.fallback.copies() {
             for bytes in understudy_fallback::unswept_files(copy) {

@@ -29,8 +29,9 @@ use super::past_columns::PastRows;
 use super::{Purpose, Scope};
 use crate::services::wait_for;
 
-const LIMITS_OF_HISTORY: &str =
-    "History is kept for history_retention, while it fits in undo_budget.";
+const LIMITS_OF_HISTORY: &str = "History is kept for history_retention, while it fits in each \
+    worker's undo_budget, in half of its free disk and in a twelfth of its worker_memory. The \
+    council's record of replaced tables and of fills may take 1/512 of undo_budget.";
 
 /// Stands for a time that cannot be looked up, in a plan that is made only for its types. No worker
 /// would read a table at it.

@@ -38,6 +38,8 @@ pub(super) struct OtherState {
     pub horizon: Timestamp,
     pub history_horizon: Timestamp,
     pub former: BTreeMap<understudy_rows::TableId, (Timestamp, bool)>,
+    /// The same tables. None is temporary, so these are their ids too.
+    pub former_numbers: RoaringTreemap,
     pub cuts: BTreeMap<understudy_rows::TableId, Timestamp>,
     pub gateways: BTreeMap<GatewayId, GatewayStatus>,
     /// By [`TableId::number`](understudy_rows::TableId::number).
@@ -138,9 +140,13 @@ impl StateCache {
             rest.own_slices = rest.own_slices.max(cursor.map);
             rest.dropped_count = rest.dropped_count.max(cursor.dropped);
             rest.replacements = rest.replacements.max(cursor.replacements);
+            rest.former_numbers.extend(update.former.iter().map(|(table, _)| table.number()));
             rest.former.extend(update.former);
             if let Some(dropped) = update.dropped {
-                rest.former.retain(|table, _| !dropped.contains(table.number()));
+                for number in &rest.former_numbers & &dropped {
+                    rest.former_numbers.remove(number);
+                    rest.former.remove(&understudy_rows::TableId(number));
+                }
                 rest.dropped |= dropped;
             }
             rest.cut_count = rest.cut_count.max(cursor.cuts);

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use roaring::RoaringTreemap;
 use understudy_host::Bug;
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use super::Client;
 use crate::protocol::{ClockReading, Question};
-use crate::state::{Command, MAX_HELD_BYTES, Unreadable};
+use crate::state::{Command, LEAST_HELD_BYTES, Unreadable};
 use crate::{CouncilError, HistoryAccount, Past, PastTable, Resource};
 
 impl Client {
@@ -78,13 +79,13 @@ impl Client {
 
     /// All that is known of the past, but for the changes to the catalog up to `after`.
     pub async fn past(&self, after: Timestamp) -> Result<Past, CouncilError> {
-        self.ask(Question::Past(after)).await
+        self.ask(Question::Past(after)).await.map(Past::unpack)
     }
 
     /// Keeps the history from a timestamp on, and the tables that are dropped after it, for the
     /// next backup to a series. A hold never moves back, and ends unless it is renewed.
     pub async fn hold_history(&self, series: String, from: Timestamp) -> Result<(), CouncilError> {
-        let former_bytes = MAX_HELD_BYTES as u64;
+        let former_bytes = LEAST_HELD_BYTES;
         self.propose(Command::HoldHistory { series, from, former_bytes }).await
     }
 
@@ -102,6 +103,13 @@ impl Client {
     pub fn history_horizon_of(&self, table: TableId) -> Timestamp {
         let rest = self.cache.rest.read();
         rest.cuts.get(&table).map_or(rest.history_horizon, |cut| rest.history_horizon.max(*cut))
+    }
+
+    /// For a worker: the tables that have been cut, each with that later timestamp.
+    pub fn history_cuts(&self) -> Vec<(TableId, Timestamp)> {
+        let rest = self.cache.rest.read();
+        let later = rest.cuts.iter().filter(|(_, cut)| **cut > rest.history_horizon);
+        later.map(|(table, cut)| (*table, *cut)).collect()
     }
 
     /// Who is charged for the history of these tables. Those that no committed catalog entry has
@@ -133,6 +141,16 @@ impl Client {
     /// For a worker: when this table was replaced, if it is kept only as history.
     pub fn replaced_at(&self, table: TableId) -> Option<Timestamp> {
         self.cache.rest.read().former.get(&table).map(|(until, _)| *until)
+    }
+
+    /// For a worker: those of these [numbers](TableId::number) whose tables have been replaced so.
+    pub fn former_among(&self, numbers: &RoaringTreemap) -> RoaringTreemap {
+        &self.cache.rest.read().former_numbers & numbers
+    }
+
+    /// For a worker: those of these numbers whose tables are [dropped](Self::is_dropped).
+    pub fn dropped_among(&self, numbers: &RoaringTreemap) -> RoaringTreemap {
+        &self.cache.rest.read().dropped & numbers
     }
 
     /// For a worker: the dropped tables that are kept for a backup, and when each was dropped.

@@ -109,7 +109,7 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
         loop {
             sleep(REPORT_PERIOD).await;
             leader_state.review_gateways().await;
-            if let Some(change) = context.retention_change().await {
+            if let Some(change) = context.change_of_limits().await {
                 leader_state.proposals.call(change).await;
             }
         }
@@ -142,7 +142,7 @@ impl LeaderState {
             move |callers| confirm(context.clone(), vote, callers)
         });
         proposals.call(Command::BeginTenure(context.host.random())).await?;
-        while let Some(change) = context.retention_change().await {
+        while let Some(change) = context.change_of_limits().await {
             proposals.call(change).await?;
         }
         let (proposals, members) =

@@ -45,6 +45,7 @@ use self::machine::{Raft, StateMachine};
 use self::pace::Pace;
 use self::peers::{Peers, Sender};
 use self::recovery::Fences;
+pub use self::retention::HistoryLimits;
 use self::seating::KnownSeats;
 pub use self::seating::{MemberAddress, Seating, seats_of_member};
 use self::store::Store;
@@ -83,10 +84,15 @@ pub fn serve_with_history(host: &Host, config: Config, retention: Duration) {
 }
 
 /// Like [`serve_with_history`]. While this member leads, it also heals silent machines.
-pub fn serve_seated(host: &Host, config: Config, retention: Duration, seating: Seating) {
-    let member = host.clone();
+pub fn serve_seated(
+    host: &Host,
+    config: Config,
+    limits: impl Into<HistoryLimits>,
+    seating: Seating,
+) {
+    let (member, limits) = (host.clone(), limits.into());
     host.spawn(on_host(host, async move {
-        let Err(failure) = run(&member, config, retention, seating).await;
+        let Err(failure) = run(&member, config, limits, seating).await;
         member.halt(failure).await
     }));
 }
@@ -132,7 +138,7 @@ struct MemberContext {
     host: Host,
     id: CouncilId,
     members: u32,
-    retention: Duration,
+    limits: HistoryLimits,
     clock: Clock,
     store: Store,
     machine: StateMachine,
@@ -153,7 +159,7 @@ struct MemberContext {
 async fn run(
     host: &Host,
     Config { members, layout }: Config,
-    retention: Duration,
+    limits: HistoryLimits,
     seating: Seating,
 ) -> Result<Infallible, Failure> {
     let NodeId::Council(id) = host.node else {
@@ -182,7 +188,7 @@ async fn run(
         host: host.clone(),
         id,
         members,
-        retention,
+        limits,
         clock: Clock::new(),
         machine: StateMachine::new(State::initial(layout.clone()), store.clone(), seats.clone()),
         store,

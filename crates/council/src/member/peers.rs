@@ -68,8 +68,8 @@ pub(super) enum Message {
     UsualRoundTrip,
     /// Gives whether the member has recovered. Unlike a ping, its predecessor cannot answer this.
     HasRecovered,
-    /// Gives the retention of history that the member was started with.
-    Retention,
+    /// Gives those that the member was started with.
+    HistoryLimits,
 }
 
 /// An [`AppendResult`] on the wire.
@@ -169,7 +169,7 @@ pub(super) async fn answer(
     Some(match message {
         Message::Inspect { absent, .. } => encode(&context.fences.summarize(&context, &absent)),
         Message::TimeOfDay => encode(&context.host.time_of_day()),
-        Message::Retention => encode(&context.retention),
+        Message::HistoryLimits => encode(&context.limits),
         Message::UsualRoundTrip => encode(&context.host.usual_round_trip()),
         Message::HasRecovered => encode(&context.has_recovered()),
         Message::Fetch => encode(&*context.store.image()),

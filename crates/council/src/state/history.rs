@@ -30,14 +30,15 @@ use understudy_rows::TableId;
 
 use super::catalog_history::CatalogHistory;
 use super::chronology::{AGE_PER_GAP, Chronology, EntryTime, Unreadable};
+use super::definitions::{Definitions, Kept};
 use crate::{CatalogEntry, CouncilError, HistoryAccount, fair_cuts};
 
 /// The history horizon moves this many times in the period of retention. Each move costs a log
 /// entry on every slice.
 const MOVES_PER_RETENTION: i64 = 32;
-/// The catalog entries of former tables, unless a hold allows more. Past that, whoever has most of
-/// them loses the oldest.
-const MAX_FORMER_BYTES: u64 = 4 << 20;
+/// The least that former tables may take, however small the [room](History::room). Past what they
+/// may, whoever has most of them loses the oldest.
+const LEAST_FORMER_BYTES: u64 = 4 << 20;
 /// A hold ends if no backup has renewed it for the retention and this much more, since its series
 /// may have been given up.
 const HOLD_PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -46,7 +47,8 @@ const HOLD_PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FormerTable {
     pub account: HistoryAccount,
-    pub entry: CatalogEntry,
+    #[serde(deserialize_with = "crate::old_formats::kept")]
+    pub entry: Kept,
     pub table: TableId,
     /// The first snapshot that sees its successor.
     pub until: Timestamp,
@@ -60,7 +62,7 @@ struct Hold {
     from: Timestamp,
     /// The history's `age` when it was last renewed.
     renewed: i64,
-    /// See [`MAX_FORMER_BYTES`].
+    /// Raises [`LEAST_FORMER_BYTES`].
     #[serde(deserialize_with = "crate::old_formats::former_bytes")]
     former_bytes: u64,
 }
@@ -106,6 +108,20 @@ pub(crate) struct History {
     /// whichever snapshots of an earlier release they started.
     #[serde(deserialize_with = "crate::old_formats::absent_before_holds")]
     pub catalog: Option<CatalogHistory>,
+    /// The memory that the former tables may take. The other limits on the council's part of the
+    /// history follow from it. It is zero until a leader has set it.
+    #[serde(deserialize_with = "crate::old_formats::absent_before_room")]
+    pub room: u64,
+    /// Those of the former tables, from when the room was set. Until then each is kept and charged
+    /// whole, since the members must replay the entries of an earlier release as that did.
+    #[serde(deserialize_with = "crate::old_formats::absent_before_room")]
+    definitions: Option<Definitions>,
+}
+
+impl FormerTable {
+    fn share(&mut self, definitions: &mut Definitions) {
+        self.entry = definitions.keep(&self.account.key, Definitions::entry(None, &self.entry));
+    }
 }
 
 impl Backdated {
@@ -241,6 +257,16 @@ impl History {
         self.forget_before(now)
     }
 
+    /// A lower limit applies when the next thing is kept.
+    pub fn set_room(&mut self, room: u64) {
+        self.room = room;
+        self.catalog.iter_mut().for_each(CatalogHistory::share_definitions);
+        if self.definitions.is_none() {
+            let definitions = self.definitions.insert(Definitions::default());
+            self.former.iter_mut().for_each(|(_, former)| former.share(definitions));
+        }
+    }
+
     fn held_from(&self) -> Timestamp {
         self.holds.values().map(|hold| hold.from).min().unwrap_or(Timestamp(u64::MAX))
     }
@@ -257,7 +283,7 @@ impl History {
 
     pub fn trim_catalog(&mut self) {
         let (horizon, held_from) = (self.horizon, self.held_from());
-        self.catalog.iter_mut().for_each(|catalog| catalog.trim(horizon, held_from));
+        self.catalog.iter_mut().for_each(|catalog| catalog.trim(horizon, held_from, self.room));
     }
 
     /// Gives up each key's history below a timestamp. Gives the tables that may be dropped.
@@ -329,41 +355,59 @@ impl History {
         let old_key = last.account.key.clone();
         let new_key = format!("{}{}", HistoryAccount::DROPPED, last.table.0);
         self.cuts.remove(&old_key);
-        last.until = at;
-        let all = self.former.iter_mut().map(|(_, former)| former).chain([&mut last]);
-        for former in all.filter(|former| former.account.key == old_key) {
+        let disown = |former: &mut FormerTable| {
             (former.account.key, former.dropped_at) = (new_key.clone(), Some(at));
             // The catalog's history has the definition.
-            former.entry.value = Default::default();
+            let blank = CatalogEntry { value: Default::default(), table: Some(former.table) };
+            std::mem::replace(&mut former.entry, Kept::Whole(blank))
+        };
+        for (_, former) in self.former.iter_mut().filter(|(_, it)| it.account.key == old_key) {
+            let entry = disown(former);
+            if let Some(definitions) = &mut self.definitions {
+                definitions.release(&entry);
+                former.share(definitions);
+            }
         }
+        disown(&mut last);
+        last.until = at;
         [self.keep(last), self.forget_before(self.horizon)].concat()
     }
 
     /// Keeps a table for as long as some time in its life can be read. Gives the tables that may be
     /// dropped, which may include this one.
-    pub fn keep(&mut self, former: FormerTable) -> Vec<TableId> {
+    pub fn keep(&mut self, mut former: FormerTable) -> Vec<TableId> {
         if self.retention.is_zero() || former.table.temporary_owner().is_some() {
             return vec![former.table];
         }
+        self.definitions.iter_mut().for_each(|definitions| former.share(definitions));
+        let is_cut = self.cut_of(&former.account.key) >= former.until;
         self.former.push_back((self.replacements, former));
         self.replacements += 1;
-        let bytes = |former: &FormerTable| former.entry.value.bytes().len() as u64;
-        let mut cuts = Vec::new();
-        let room = self.holds.values().map(|it| it.former_bytes).fold(MAX_FORMER_BYTES, u64::max);
-        if self.former().map(bytes).sum::<u64>() > room {
+        let bytes = |former: &FormerTable| match &self.definitions {
+            Some(definitions) => definitions.share_of(&former.entry),
+            None => former.entry.len() as u64,
+        };
+        let total = self.definitions.as_ref().map(|definitions| definitions.bytes);
+        let least =
+            self.holds.values().map(|it| it.former_bytes).fold(LEAST_FORMER_BYTES, u64::max);
+        let (room, mut cuts) = (self.room.max(least), Vec::new());
+        if total.unwrap_or_else(|| self.former().map(bytes).sum()) > room {
             let all = self.former().map(|it| (&it.account, (it.until, &it.account.key), bytes(it)));
             // A little more than need be, so that this is not done for every table.
             let excess = fair_cuts(all, room - room / 64);
             cuts.extend(excess.into_iter().map(|(until, key)| (key.clone(), until)));
         }
-        self.cut_keys(cuts)
+        if is_cut || !cuts.is_empty() { self.cut_keys(cuts) } else { Vec::new() }
     }
 
     /// Lets go of the former tables that `is_over` picks.
     fn release(&mut self, is_over: impl Fn(&FormerTable) -> bool) -> Vec<TableId> {
-        let over = self.former.iter().filter(|(_, former)| is_over(former));
-        let tables = Vec::from_iter(over.map(|(_, former)| former.table));
-        tables.iter().for_each(|table| _ = self.table_cuts.remove(table));
+        let mut tables = Vec::new();
+        for (_, former) in self.former.iter().filter(|(_, former)| is_over(former)) {
+            tables.push(former.table);
+            self.table_cuts.remove(&former.table);
+            self.definitions.iter_mut().for_each(|it| it.release(&former.entry));
+        }
         self.former.retain(|(_, former)| !is_over(former));
         tables
     }
@@ -405,9 +449,11 @@ impl History {
     }
 
     /// The entry that `key` had at `timestamp`, if its table has been replaced since.
-    pub fn former_entry(&self, key: &str, timestamp: Timestamp) -> Option<&CatalogEntry> {
+    pub fn former_entry(&self, key: &str, timestamp: Timestamp) -> Option<CatalogEntry> {
         let is_wanted = |it: &&FormerTable| it.account.key == key && it.until > timestamp;
-        self.former().find(is_wanted).map(|it| &it.entry)
+        self.former()
+            .find(is_wanted)
+            .map(|it| Definitions::entry(self.definitions.as_ref(), &it.entry))
     }
 
     /// The former tables from this number on, each with when it ended and whether it was dropped.
@@ -433,7 +479,7 @@ mod tests {
         history.hold("series".to_owned(), Timestamp(1), 0);
         let gone = (1..=3).flat_map(|nth| {
             let (table, until) = (TableId(nth), Timestamp(nth));
-            let entry = CatalogEntry { value: Default::default(), table: Some(table) };
+            let entry = Kept::Whole(CatalogEntry { value: Default::default(), table: Some(table) });
             let account = HistoryAccount { author: None, key: "t".to_owned() };
             let last = FormerTable { account, entry, table, until, dropped_at: None };
             history.note_dropped(last, until)
@@ -449,21 +495,48 @@ mod tests {
         assert_eq!(lapsed, Some(1 + 7 * 24));
     }
 
+    /// Keeps a former table whose entry has 100,000 bytes, of which the first 8 are its id.
+    fn replace(history: &mut History, key: &str, nth: u64, rest: u8) -> Vec<TableId> {
+        let (table, until) = (TableId(nth), Timestamp(nth));
+        let value = [&nth.to_le_bytes()[..], &[rest; 99_992]].concat().into();
+        let entry = Kept::Whole(CatalogEntry { value, table: Some(table) });
+        let account = HistoryAccount { author: None, key: key.to_owned() };
+        history.keep(FormerTable { account, entry, table, until, dropped_at: None })
+    }
+
     #[test]
-    fn a_table_that_is_truncated_again_and_again_loses_only_its_own_former_tables() {
-        let (mut history, mut dropped) = (keeping_an_hour(), Vec::new());
-        for nth in 1..=100 {
-            let key = if nth == 1 { "quiet" } else { "busy" }.to_owned();
-            let entry = CatalogEntry { value: vec![0; 100_000].into(), table: Some(TableId(nth)) };
-            let account = HistoryAccount { author: None, key };
-            let (table, until) = (TableId(nth), Timestamp(nth));
-            let former = FormerTable { account, entry, table, until, dropped_at: None };
-            dropped.extend(history.keep(former));
+    fn a_table_that_is_rewritten_again_and_again_loses_only_its_own_former_tables() {
+        for (room, last_dropped) in [(None, 60), (Some(1), 60), (Some(8 << 20), 19)] {
+            let (mut history, mut dropped) = (keeping_an_hour(), Vec::new());
+            room.into_iter().for_each(|room| history.set_room(room));
+            for nth in 1..=100 {
+                let key = if nth == 1 { "quiet" } else { "busy" };
+                dropped.extend(replace(&mut history, key, nth, nth as u8));
+            }
+            assert_eq!(dropped, Vec::from_iter((2..=last_dropped).map(TableId)));
+            assert_eq!(history.horizon, Timestamp(0));
+            assert!(history.check_cut("quiet", None, Timestamp(0)).is_ok());
+            assert!(history.check_cut("busy", None, Timestamp(last_dropped - 1)).is_err());
+            assert!(history.check_cut("busy", None, Timestamp(last_dropped)).is_ok());
         }
-        assert_eq!(dropped, Vec::from_iter((2..=60).map(TableId)));
-        assert_eq!(history.horizon, Timestamp(0));
-        assert!(history.check_cut("quiet", None, Timestamp(0)).is_ok());
-        assert!(history.check_cut("busy", None, Timestamp(59)).is_err());
-        assert!(history.check_cut("busy", None, Timestamp(60)).is_ok());
+    }
+
+    #[test]
+    fn an_unchanged_definition_is_kept_once_and_even_those_from_before_the_room_was_set() {
+        let mut history = keeping_an_hour();
+        for nth in 1..=1_440 {
+            if nth == 30 {
+                history.set_room(1);
+            }
+            assert_eq!(replace(&mut history, "wide", nth, 7), []);
+        }
+        assert!(understudy_host::codec::encode(&history).len() < 100_000 + 1_440 * 40);
+        for nth in [1, 29, 30, 1_440] {
+            let entry = history.former_entry("wide", Timestamp(nth - 1)).unwrap();
+            assert_eq!(entry.table, Some(TableId(nth)));
+            assert!(*entry.value.bytes() == [&nth.to_le_bytes()[..], &[7; 99_992]].concat());
+        }
+        assert_eq!(history.forget_before(Timestamp(1_440)).len(), 1_440);
+        assert_eq!(history.definitions.unwrap().bytes, 0);
     }
 }

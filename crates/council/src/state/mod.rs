@@ -9,6 +9,7 @@ mod changes;
 mod chronology;
 mod counters;
 mod decisions;
+mod definitions;
 mod dropped;
 mod history;
 mod lineage;
@@ -38,8 +39,8 @@ use understudy_placement::{
 use understudy_rows::TableId;
 
 use self::catalog_history::CatalogHistory;
-pub(crate) use self::catalog_history::MAX_HELD_BYTES;
 pub use self::catalog_history::Superseded;
+pub(crate) use self::catalog_history::{LEAST_HELD_BYTES, Packed};
 use self::changes::Changes;
 pub use self::chronology::Unreadable;
 pub(crate) use self::chronology::{EntryTime, Scale};
@@ -47,6 +48,7 @@ pub use self::counters::Counter;
 use self::counters::Counters;
 use self::decisions::Decisions;
 pub use self::decisions::GatewayProcess;
+pub(crate) use self::definitions::Kept;
 use self::dropped::Dropped;
 pub(crate) use self::history::Backdated;
 use self::history::{FormerTable, History};
@@ -181,6 +183,8 @@ pub(crate) enum Command {
     /// each of these seats, which stay at their places.
     Replace(Roster, Vec<Move>),
     AdvanceHorizon(Timestamp),
+    /// A `KeepCatalogHistory` that also sets the history's [room](History::room).
+    SetHistoryRoom(u64),
 }
 
 impl Command {
@@ -356,10 +360,10 @@ impl State {
                 }
                 self.history.retention = retention;
             }
-            Command::KeepCatalogHistory => {
-                self.history
-                    .catalog
-                    .get_or_insert(CatalogHistory::after(self.catalog.last_change()));
+            Command::KeepCatalogHistory => self.keep_catalog_history(),
+            Command::SetHistoryRoom(room) => {
+                self.keep_catalog_history();
+                self.history.set_room(room);
             }
             Command::HoldHistory { series, from, former_bytes } => {
                 self.dropped.extend(self.history.hold(series, from, former_bytes))
@@ -381,6 +385,10 @@ impl State {
         self.fold_catalog();
     }
 
+    fn keep_catalog_history(&mut self) {
+        self.history.catalog.get_or_insert(CatalogHistory::after(self.catalog.last_change()));
+    }
+
     /// Forgets the catalog's versions behind the horizon. The rows that they owned are dropped,
     /// unless they are the past of a table that still exists, or a backup needs them.
     fn fold_catalog(&mut self) {
@@ -389,7 +397,7 @@ impl State {
         let replaced = Vec::from_iter(replaced);
         let mut disowned = BTreeSet::from_iter(self.catalog.advance_horizon(horizon));
         for Replacement { key, entry, table, author, until, has_successor, decided } in replaced {
-            let account = HistoryAccount { author, key };
+            let (account, entry) = (HistoryAccount { author, key }, Kept::Whole(entry));
             let former = FormerTable { account, entry, table, until, dropped_at: None };
             self.dropped.extend(match (disowned.remove(&table), has_successor) {
                 (true, true) => self.history.keep(former),

@@ -12,9 +12,10 @@ use super::{Backdated, Resource, State};
 use crate::catalog::{CatalogChange, CatalogEntry, Replacement};
 use crate::{CouncilError, HistoryAccount, fair_cuts};
 
-/// How many writes of backdated commits are remembered, at about 17 bytes each. Past this, whoever
-/// has most of them loses the history of the oldest.
-pub(super) const MAX_BACKDATED: usize = 100_000;
+/// One write of a backdated commit is remembered for this much of the history's room, or else the
+/// least number. Past that, whoever has most of them loses the history of the oldest.
+const ROOM_PER_BACKDATED: u64 = 128;
+pub(super) const LEAST_BACKDATED: usize = 100_000;
 
 /// Where the rows are that a table had at some time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,7 +103,7 @@ impl State {
         while snapshot >= horizon {
             self.history.check_cut(key, None, snapshot)?;
             let is_later = |it: &Replacement| it.key == key && it.until > snapshot;
-            let entry = (self.history.former_entry(key, snapshot).cloned())
+            let entry = (self.history.former_entry(key, snapshot))
                 .or_else(|| self.catalog.replacements().find(is_later).map(|it| it.entry))
                 .or_else(|| self.catalog.latest().get(key).cloned());
             let table = entry.as_ref().and_then(|entry| entry.table);
@@ -156,7 +157,8 @@ impl State {
     }
 
     pub(super) fn limit_backdated(&mut self) {
-        if self.history.backdated.len() <= MAX_BACKDATED {
+        let limit = LEAST_BACKDATED.max((self.history.room / ROOM_PER_BACKDATED) as usize);
+        if self.history.backdated.len() <= limit {
             return;
         }
         self.history.backdated.retain(|it| !self.dropped.contains(it.table));
@@ -167,7 +169,7 @@ impl State {
             (accounts.get(table).unwrap_or(&nobody), (undecided.end, *table), 1)
         });
         // A little more than need be, so that this is not done for every commit.
-        let excess = fair_cuts(pieces, (MAX_BACKDATED - MAX_BACKDATED / 64) as u64);
+        let excess = fair_cuts(pieces, (limit - limit / 64) as u64);
         // Each table's pieces come oldest first, so its last is what stays in the map.
         let cuts = BTreeMap::from_iter(excess.into_iter().map(|(end, table)| (table, end)));
         self.history

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
+use super::catalog_history::CatalogHistory;
 use super::changes::Changes;
 use super::chronology::Chronology;
 use super::dropped::Dropped;
@@ -22,6 +23,8 @@ pub struct Past {
     /// The changes to the catalog since then, oldest first. The counters follow, as they are now,
     /// with an `until` that never comes.
     pub superseded: Vec<Superseded>,
+    /// Those changes, until they are [unpacked](Past::unpack).
+    packed: Option<CatalogHistory>,
     cuts: BTreeMap<TableId, Timestamp>,
     changes: Changes,
     dropped: Dropped,
@@ -44,12 +47,12 @@ impl State {
             let (leased, until) = (self.counters.leased(key, &entry.value), Timestamp(u64::MAX));
             Some(Superseded { key: key.clone(), entry: Some(entry), leased, until })
         });
-        let changed = history.catalog.iter().flat_map(|it| it.since(known_from)).cloned();
         let (chronology, backdated) = (history.chronology.clone(), history.backdated.clone());
         Past {
             times: PastTimes { chronology, backdated },
             known_from,
-            superseded: changed.chain(counters).collect(),
+            superseded: counters.collect(),
+            packed: history.catalog.as_ref().map(|it| it.since(known_from)),
             cuts: history.cuts_since(0).into_iter().collect(),
             changes: self.changes.clone(),
             dropped: self.dropped.clone(),
@@ -58,6 +61,13 @@ impl State {
 }
 
 impl Past {
+    /// The client does this, so that the council sends a definition only once.
+    pub(crate) fn unpack(mut self) -> Past {
+        let changes = self.packed.take().into_iter().flat_map(CatalogHistory::unpack);
+        self.superseded.splice(..0, changes);
+        self
+    }
+
     /// The stored table's history has been given up below this.
     pub fn cut_of(&self, table: TableId) -> Timestamp {
         self.cuts.get(&table).copied().unwrap_or_default()

@@ -126,15 +126,21 @@ pub(crate) async fn checkpoint<M: Machine>(
     force: bool,
 ) -> Result<bool, FileError> {
     let mut checkpointed = copy.checkpointed.lock().await;
-    let (snapshot, position, replay_from) = {
+    let (snapshot, work, position, replay_from) = {
         let state = copy.state.lock();
-        (state.machine.snapshot(), state.last, copy.node.log.next_lsn())
+        (
+            state.machine.snapshot(),
+            state.machine.replay_work(),
+            state.last,
+            copy.node.log.next_lsn(),
+        )
     };
     let with_tail = match becomes_permanent(copy, position).await {
         true => None,
         false if force => extend_tail(copy, position, replay_from).await,
         false => return Ok(false),
     };
+    let saved_work = if with_tail.is_some() { 0 } else { work };
     let live = M::files_of_snapshot(&snapshot).into_iter().collect();
     let missed = {
         let mut state = copy.state.lock();
@@ -148,7 +154,16 @@ pub(crate) async fn checkpoint<M: Machine>(
     };
     write_checkpoint(copy, make).await?;
     *checkpointed = replay_from;
+    copy.state.lock().machine.forget_replay_work(saved_work);
     Ok(true)
+}
+
+/// Like [`checkpoint`], for a caller that will try again: an error is only logged.
+pub(crate) async fn attempt<M: Machine>(copy: &SliceCopy<M>, force: bool) -> bool {
+    checkpoint(copy, force).await.unwrap_or_else(|error| {
+        tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
+        false
+    })
 }
 
 /// The present checkpoint, with a tail that reaches `last`. Returns `None` if that would be too

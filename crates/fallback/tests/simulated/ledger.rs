@@ -18,6 +18,9 @@ const UNCHECKED_BYTES: usize = 16;
 pub struct Ledger {
     pub numbers: Vec<u64>,
     pub files: Vec<FilePath>,
+    /// One for each line.
+    #[serde(skip)]
+    work: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,11 +47,20 @@ impl Machine for Ledger {
     }
 
     fn apply(&mut self, line: Line) {
+        self.work += 1;
         self.numbers.push(line.number);
         self.files.extend(line.file);
         if self.files.len() > FILES_KEPT {
             self.files.remove(0);
         }
+    }
+
+    fn replay_work(&self) -> u64 {
+        self.work
+    }
+
+    fn forget_replay_work(&mut self, work: u64) {
+        self.work = self.work.saturating_sub(work);
     }
 
     fn files_of_entry(line: &Line) -> Vec<FilePath> {

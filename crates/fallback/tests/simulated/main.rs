@@ -5,6 +5,7 @@ mod last_good_copy;
 mod ledger;
 mod races;
 mod random_faults;
+mod restarts;
 mod scenarios;
 mod system;
 mod third_copy;

@@ -69,7 +69,11 @@ impl Maintenance {
     pub fn candidates(&self, rows: &SliceRows) -> StateSnapshot {
         let mut tables = std::mem::take(&mut *rows.changed_tables.lock());
         tables.extend(self.last_written.keys());
-        let tablet = |table| Some((table, rows.state.tablets.get(&table)?.clone()));
+        let tablet = |table| {
+            let mut tablet = rows.state.tablets.get(&table)?.clone();
+            tablet.archive.horizon = tablet.archive.horizon.max(rows.state.expiry_of(table));
+            Some((table, tablet))
+        };
         let is_short = rows.recent_usage.total_bytes > rows.store.settings.recent_bytes;
         let largest = is_short.then(|| rows.recent_usage.largest()).flatten();
         let mut state = State {

@@ -2,6 +2,7 @@
 
 mod added_columns;
 mod expiry;
+mod idle_tables;
 mod indexes;
 mod loads;
 mod searches;

@@ -160,6 +160,12 @@ impl History {
         self.copies[1]
             .apply(&postcard::from_bytes(&postcard::to_stdvec(&change).unwrap()).unwrap());
         assert_eq!(self.copies[0].undo_bytes(), self.copies[1].undo_bytes());
+        // Running totals, against walks of everything.
+        let rows = &self.copies[0];
+        let space = rows.undo_space();
+        assert!(rows.undo_bytes() > 0 || space.journal_bytes + space.pinned_bytes == 0);
+        let weight = rows.archived_files().map(|piece| piece.weight).sum();
+        assert_eq!(rows.history_weight(Default::default()), weight);
     }
 
     /// Often the present, and otherwise any time since the horizon.
@@ -207,6 +213,8 @@ impl History {
 
     fn restore_and_swap(&mut self) {
         let encoded = self.copies[1].snapshot().encode();
+        // One of them was restored the last time, and has worked out afresh what to visit.
+        assert_eq!(self.copies[0].files(), self.copies[1].files());
         self.copies[1] = SliceRows::restore(self.store.clone(), SLICE, &encoded).unwrap();
         self.copies.swap(0, 1);
         let at = self.snapshot();

@@ -280,6 +280,14 @@ impl Machine for SliceState {
         }
     }
 
+    fn replay_work(&self) -> u64 {
+        self.rows.work()
+    }
+
+    fn forget_replay_work(&mut self, work: u64) {
+        self.rows.forget_work(work)
+    }
+
     fn files_of_entry(entry: &Entry) -> Vec<FilePath> {
         match &entry.0 {
             Body::Housekeeping(change) | Body::Transaction(_, Step::Bulk { change, .. }) => {

@@ -48,6 +48,7 @@ mod plan_reuse;
 mod privacy;
 mod protocol;
 mod random_roles;
+mod reloads;
 mod replacing;
 mod resizing;
 mod revocations;

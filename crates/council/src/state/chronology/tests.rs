@@ -8,7 +8,7 @@ use understudy_placement::Layout;
 use understudy_rows::TableId;
 
 use super::*;
-use crate::state::past_tables::MAX_BACKDATED;
+use crate::state::past_tables::LEAST_BACKDATED;
 use crate::state::{Command, State};
 
 const SECOND: i64 = 1_000_000;
@@ -185,7 +185,7 @@ fn a_table_with_too_many_backdated_commits_loses_only_its_own_history() {
         log.0.catalog.commit(at, at, vec![change], None);
     }
     let first = log.0.timestamps.floor + 1;
-    for nth in 0..=MAX_BACKDATED as u64 {
+    for nth in 0..=LEAST_BACKDATED as u64 {
         let undecided = Timestamp(first + 2 * nth)..Timestamp(first + 2 * nth + 1);
         let table = if nth == 0 { quiet } else { busy };
         log.0.history.note_backdated([crate::state::Backdated {
@@ -195,7 +195,7 @@ fn a_table_with_too_many_backdated_commits_loses_only_its_own_history() {
         }]);
     }
     let last = log.commit(3 * SECOND, 3 * SECOND);
-    assert!(log.0.history.backdated.len() < MAX_BACKDATED);
+    assert!(log.0.history.backdated.len() < LEAST_BACKDATED);
     let read = |key, at| log.0.table_entry_at(key, Timestamp(at), last).map(|it| it.at.0).ok();
     assert_eq!(read("quiet", first), Some(first - 1));
     assert_eq!(read("busy", first + 2), None);

@@ -54,3 +54,17 @@ fn the_scrub_reaches_the_last_file_of_a_worker_that_restarts_too_often_for_a_pas
         assert!(system.has_intact(A, &files));
     });
 }
+
+#[test]
+fn the_scrub_reads_every_file_within_its_period_however_low_its_least_speed() {
+    let settings = Settings { scrub_bytes_per_second: 1, scrub_period: seconds(30), ..scrubbing() };
+    let bytes = contents_of("slice-0/0123456789abcde").len();
+    assert!(bytes > 2 * 30, "at its least speed it would not get past the first file");
+    idle_with(2, settings, async |system| {
+        let files = system.files(A);
+        assert!(files.len() > 1);
+        files.iter().for_each(|file| system.world.disk(A).flip_bit(file, 100));
+        sleep(seconds(31)).await;
+        assert!(system.has_intact(A, &files));
+    });
+}
