@@ -45,8 +45,23 @@ restore a backup, or read each table `AS OF` one earlier time.
 ## Damage that nobody has read yet
 
 A device reports no silent damage, so it is found no sooner than it is read. Some window remains at
-any pace, and a second failure within it leaves no intact copy of two. At 4 MiB/s it is three days
-for each terabyte. `check` closes it at the speed of the disks, whenever an operator can spare that.
+any pace, and a second failure within it leaves no intact copy of two. At a constant 4 MiB/s it was
+three days for each terabyte, and 25 hours for a worker of 375 GB. `check` closes it at the speed of
+the disks, whenever an operator can spare that.
+
+A pass is now paced by a deadline of six hours, which is 18 MB/s for that worker. Each file gets its
+share of the time that is left, so slow reads are made up for. A higher constant was rejected, since
+small workers would read all their files every few minutes and large ones would still be late. The
+cost to queries on a worker of that size was not measured. Parity in each segment would let a lone
+copy mend a bad sector. It takes a new format of files, and was not built.
+
+## Two workers, and one is down
+
+A commit can be acknowledged from two disks only if two are up. So a system of two workers must
+either refuse every write while one is down, or commit to one disk. The first breaks the promise
+that one worker down goes unnoticed, every time. The second loses a commit only if that disk fails
+too before its peer has caught up. It does the second, and warns the client. A third worker ends the
+choice.
 
 ## A last copy that lacks only an open transaction's writes
 

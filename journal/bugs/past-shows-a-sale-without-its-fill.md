@@ -24,7 +24,7 @@ two transactions can still put the two answers together, as can a restore to tha
 
 ## Two transactions
 
-This part is open, and `tests/open_bugs/test_two_reads_of_a_time_within_a_fill.py` shows it. The
+This part is [a limit of the promise](../../docs/promises.md#2-transactions-are-serializable). The
 source must show the sale, which was acknowledged before that time. The target must not show the
 fill, which was committed after it. So a fix must refuse one of the two reads, or the fill.
 
