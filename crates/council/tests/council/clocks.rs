@@ -127,14 +127,14 @@ fn the_present_lacks_no_commit_when_the_clock_has_gone_back_a_little() {
     }
 }
 
-/// A leader is preparing an entry, long after its last, when the council passes to another member
-/// and back. Gives whether the times just after that show their commits.
+/// A leader is preparing an entry, a while after its last, when the council passes to another
+/// member and back. Gives whether each time just after that stands for one moment.
 fn are_times_right_after_leading_again(seed: u64, bug: Option<Bug>) -> bool {
     simulate(seed, 3, async |system| {
         bug.into_iter().for_each(|bug| system.world.plant(bug));
         let past = Past::begin(&system).await;
         system.world.kill(GatewayId(0));
-        sleep(seconds(50)).await;
+        sleep(seconds(10) + Duration::from_millis(50 * seed)).await;
         let [leader, second, third] = system.ranks().await;
         let client = system.operator.clone();
         client.timestamp().await.unwrap();
@@ -150,12 +150,14 @@ fn are_times_right_after_leading_again(seed: u64, bug: Option<Bug>) -> bool {
             system.operator.hand_over(second, leader).await.unwrap();
         }
         system.world.resume(third);
-        sleep(seconds(2)).await;
-        assert_eq!(system.leader().await, leader);
-
-        for (time, committed) in past.commit(3).await {
-            let found = system.operator.timestamp_at(time).await.unwrap();
-            if !found.is_ok_and(|found| found >= committed) {
+        let mut times = Vec::new();
+        for _ in 0..100 {
+            sleep(Duration::from_millis(20)).await;
+            times.push(past.right_clock.time_of_day());
+        }
+        past.verify().await;
+        for time in times {
+            if system.operator.timestamp_at(time).await.unwrap().is_err() {
                 return false;
             }
         }
