@@ -65,4 +65,14 @@ only from the cheaper entries, and are bounded by `missed_change_budget` as befo
 
 ## Figures
 
-FIGURES
+Four workers with 4,000 tables of 100 rows, in the debug profile, on a busy machine. Each figure is
+one worker's processor time, from one run. The two programs ran side by side.
+
+| | before | after |
+| --- | --- | --- |
+| idle | 6.9% of a core | 0.4% |
+| while one row after another is updated | 15.7%, for 14 updates a second | 2.9%, for 20 |
+| a restart, before and after a minute of that | 2.31 s and 3.59 s | 1.63 s and 1.72 s |
+
+All of that gain is from visiting fewer tablets, since the run is too short for a checkpoint to come
+due by work. That rule is shown only by a test with a lower limit, and its million was not tuned.
