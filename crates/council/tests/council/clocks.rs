@@ -170,7 +170,5 @@ fn a_leader_that_is_elected_again_logs_nothing_for_its_ended_tenure() {
     let right =
         |bug| (0..10).filter(|&seed| are_times_right_after_leading_again(seed, bug)).count();
     assert_eq!(right(None), 10);
-    let missed = right(Some(Bug::LogForEndedTenure));
-    println!("the planted bug was missed in {missed} seeds");
-    assert!(missed < 10);
+    assert_eq!(right(Some(Bug::LogForEndedTenure)), 0);
 }
