@@ -38,9 +38,9 @@ completed, since the bytes do not exist. So to show no half is to undo its write
 every later transaction that read them. Reads are not recorded, so that means all later commits, on
 every slice. Those were acknowledged, and their disks are whole.
 
-A salvage must therefore break one promise, or never serve. It breaks the one that destroys
-nothing, after the operator has agreed, and names the tables. An operator who prefers the other can
-restore a backup, or read each table `AS OF` one earlier time.
+A salvage must therefore break one promise, or never serve. By default it breaks the one that
+destroys nothing, after the operator has agreed, and names the tables. An operator who prefers the
+other [rewinds](rewind.md).
 
 ## Damage that nobody has read yet
 

@@ -14,6 +14,6 @@ together with the one before it, so that one lasts as long as it would have with
 
 **Test.** `nothing_from_before_a_salvage_is_built_on`.
 
-**Cost.** The times from the last backup to the salvage are refused, even those before the first
-lost commit, since the council does not know when that was. `AS OF` still reads them. One more chain
-is kept for a while.
+**Cost.** One more chain is kept for a while. At first all the times from the last backup to the
+salvage were refused. The council now [knows up to when the copy was exact](../rewind.md), and only
+the times after that are.

@@ -80,6 +80,6 @@ are not put back. Nor are they after a rewrite by an earlier release. If the rew
 deleted rows, a row that is absent was either deleted or lost, and only the lost disks knew which.
 Putting back all that belong in the salvaged slices would be no worse than a salvage without a
 rewrite, but only for a copy that is known to lack the commit. A copy that has it, and whose part of
-the table was emptied by it, looks the same, and would get deleted rows back. That case is in
-`tests/open_bugs/test_old_disks.py`, with those of the sequence and of rows that were written while
-the table had no key.
+the table was emptied by it, looks the same, and would get deleted rows back. So no more
+cases are added. [`salvage --rewind`](../rewind.md) gives back the rows in that case, in that of the
+sequence, and if rows were written while the table had no key.

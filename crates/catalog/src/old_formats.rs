@@ -11,7 +11,7 @@ use understudy_syntax::{KeyOrder, Privileges};
 
 use crate::access::{Grant, Link, Rights, Role, RoleSettings, RowSecurity};
 use crate::definitions::{
-    AddedWith, Conversion, Copying, DatedEntry, FunctionReads, Oid, Relation, TimeOfRows,
+    AddedWith, Conversion, Copying, DatedEntry, FunctionReads, Oid, Relation, Rewind, TimeOfRows,
     ViewOptions, oid_in_key,
 };
 use crate::sequences::Origin;
@@ -30,6 +30,7 @@ understudy_formats::stored_types! {
     "time-of-rows" => TimeOfRows,
     "row-security" => RowSecurity,
     "dated-copyings" => DatedEntry<Copying>,
+    "dated-rewinds" => DatedEntry<Rewind>,
 }
 
 /// For a field whose default means what its absence did.

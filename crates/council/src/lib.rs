@@ -63,7 +63,7 @@ pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use roster::{Roster, RosterEntry, Standing};
 pub use seats::{FormerSeat, Move, Seat, Seats};
 pub use state::{
-    Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,
-    Past, PastTable, PastTimes, Positions, Proposal, Refusal, Resource, SerialPlace, Settled,
-    Stamp, Superseded, Unreadable, When,
+    Change, ChangeResult, Claim, CommitDecision, CopyEnd, Counter, Decision, GatewayProcess, Mark,
+    Outcomes, Past, PastTable, PastTimes, Positions, Proposal, Refusal, Resource, SalvagedSlice,
+    SerialPlace, Settled, Stamp, Superseded, Unreadable, When,
 };

@@ -75,3 +75,10 @@ pub fn replaced<'de, D: Deserializer<'de>>(
 pub fn answered_after<'de, D: Deserializer<'de>>(from: D) -> Result<Option<(i64, i64)>, D::Error> {
     changed_in(Format(9), from, |()| None)
 }
+
+/// For the accounts of salvages.
+pub fn absent_before_rewinds<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    changed_in(Format(12), from, |()| T::default())
+}

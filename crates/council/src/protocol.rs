@@ -120,6 +120,10 @@ pub(crate) enum Question {
     TimeOfDay { ago: i64 },
     /// Gives the id of each commit that a salvage must undo, if the copy's log ends here.
     CommitsToGiveUp(SliceId, Position),
+    /// Gives the timestamp up to which this copy of the slice is exact.
+    WholeUntil(SliceId, crate::CopyEnd),
+    /// Gives whether a salvage has given up the entry at this position.
+    IsGivenUp(SliceId, Position),
     /// Gives a `BTreeMap<TransactionId, Positions>`, of those commits that are unsettled.
     WritesOf(Vec<TransactionId>),
     /// Gives [`Instructions`](crate::Instructions).

@@ -47,6 +47,9 @@ pub enum FileError {
         /// What went wrong, in words for the log.
         reason: String,
     },
+    /// The council could not say whether the files must be set aside.
+    #[error(transparent)]
+    Council(#[from] CouncilError),
 }
 
 /// Why a worker cannot start. Damaged data is not a reason, since the other copy makes it good.

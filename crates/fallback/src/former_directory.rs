@@ -7,6 +7,7 @@
 //! 1. Its files are that worker's, and that system's.
 //! 2. Each slice of which it has a copy or a third worker's record has two current copies.
 //! 3. Both of those have read back every file that the slice names, and found it intact.
+//! 4. It has no commit that a salvage has given up.
 //!
 //! A copy that lacks a file which is intact here is given it.
 
@@ -15,8 +16,9 @@ use std::io;
 use std::sync::Arc;
 
 use understudy_council::Client;
+use understudy_formats::unseal;
 use understudy_host::{Bug, Disk, Host, SystemId, probe};
-use understudy_placement::{Layout, Member, SliceId, WorkerId};
+use understudy_placement::{Layout, Member, Position, SliceId, WorkerId};
 
 use crate::bad_sectors::read_around_bad_sectors;
 use crate::files::seed::{FileCheck, ask};
@@ -24,6 +26,7 @@ use crate::files::transfer::{CHUNK_BYTES, chunk_of};
 use crate::log::{self, FileName, Record};
 use crate::machine::{FilePath, slice_of_file};
 use crate::messages::{BadSectors, Request};
+use crate::recovery::checkpoint::{self, CheckpointFile};
 use crate::third_copy::{self, file_stored_as, stored_path};
 
 /// Why a former directory must stay.
@@ -41,6 +44,9 @@ pub enum Need {
     /// The directory may be needed to bring the slice back.
     #[error("it has rows of {0}, which does not have two current copies")]
     FewCopies(SliceId),
+    /// It may be the only place where those commits are left.
+    #[error("it has commits to {0} that a salvage gave up. Convert, move or delete its files")]
+    GivenUp(SliceId),
     /// A file that is intact elsewhere, or may be so here, has yet to reach a copy.
     #[error("{file} has yet to be repaired on {worker}")]
     Unrepaired {
@@ -81,11 +87,15 @@ pub struct Examination {
     is_intact: FileCheck,
     own: BTreeSet<SliceId>,
     records: BTreeSet<SliceId>,
+    ends: Ends,
     /// A process is asked about each file only until it has found that file intact.
     verified: BTreeSet<(Member, FilePath)>,
     /// In the latest pass, the files that are not intact here, and the workers that lack them.
     lacking: BTreeMap<FilePath, Vec<WorkerId>>,
 }
+
+/// The last position that a directory has of each slice.
+type Ends = BTreeMap<SliceId, Position>;
 
 impl FormerDirectory {
     /// Finds out whose the directory is, and what it holds.
@@ -93,10 +103,10 @@ impl FormerDirectory {
         let (disk, layout) = (self.disk.clone(), self.council.map().layout.clone());
         let (system, worker) = (self.system, self.worker);
         let own = layout.slices_on(worker).map(|slice| slice.id).collect();
-        let records =
+        let (records, ends) =
             self.host.compute(move || records_in(&*disk, &layout, system, worker)).await?;
         let (verified, lacking) = Default::default();
-        Ok(Examination { directory: self, is_intact, own, records, verified, lacking })
+        Ok(Examination { directory: self, is_intact, own, records, ends, verified, lacking })
     }
 }
 
@@ -128,6 +138,12 @@ impl Examination {
             }
             for copy in copies {
                 self.require_intact(slice, copy).await?;
+            }
+        }
+        for (&slice, &end) in &self.ends {
+            let is_given_up = self.directory.council.is_given_up(slice, end).await;
+            if is_given_up.map_err(|_| Need::NoCouncil)? {
+                return Err(Need::GivenUp(slice));
             }
         }
         let lacking = std::mem::take(&mut self.lacking).into_iter();
@@ -221,13 +237,20 @@ fn records_in(
     layout: &Layout,
     system: Option<SystemId>,
     worker: WorkerId,
-) -> Result<BTreeSet<SliceId>, Need> {
+) -> Result<(BTreeSet<SliceId>, Ends), Need> {
     let list = |directory| disk.list(directory).map_err(unreadable);
-    let mut records = BTreeSet::new();
+    let (mut records, mut ends) = (BTreeSet::new(), Ends::new());
+    let mut reach = |slice, position: Position| {
+        let end = ends.entry(slice).or_default();
+        *end = position.max(*end);
+    };
     for name in list(log::DIRECTORY)?.iter().filter_map(|name| FileName::parse(name)) {
         let bytes = read_around_bad_sectors(disk, &name.path()).map_err(unreadable)?;
         for batch in log::batches(&bytes.unwrap_or_default(), name) {
             for (_, record) in batch.records().map_err(unreadable)? {
+                if let Some((slice, [.., last])) = record.entries() {
+                    reach(slice, last.position);
+                }
                 match record {
                     Record::Summary(summary) if summary.system != system => {
                         return Err(Need::Foreign("another system".to_owned()));
@@ -247,6 +270,14 @@ fn records_in(
             }
         }
     }
+    for slice in layout.slices_on(worker) {
+        // One that is damaged has nothing to offer.
+        if let Ok(Some(sealed)) = disk.read(&checkpoint::path_of(slice.id))
+            && let Ok(CheckpointFile { checkpoint, .. }) = unseal(&sealed)
+        {
+            reach(slice.id, checkpoint.last());
+        }
+    }
     // The log may have been lost without the files.
     let mut folders = list("")?.into_iter().filter_map(|name| slice_of_file(&format!("{name}/")));
     if folders.any(|folder| layout.slices_on(worker).all(|slice| slice.id != folder)) {
@@ -258,6 +289,6 @@ fn records_in(
         Some(last) if last.0 as usize >= layout.slices().len() => {
             Err(Need::Foreign("another system".to_owned()))
         }
-        _ => Ok(records),
+        _ => Ok((records, ends)),
     }
 }

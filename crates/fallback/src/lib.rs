@@ -90,6 +90,7 @@ pub use files::transfer::{room_for, ship};
 pub use former_directory::{Examination, FormerDirectory, Need};
 pub use last_copy::salvage::{Assessment, Loss, assess, salvage};
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
+pub use recovery::checkpoint::snapshot_set_aside;
 pub use service::Fallback;
 pub use service::status::{Progress, Status};
 pub use settings::Settings;

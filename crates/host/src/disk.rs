@@ -57,6 +57,9 @@ pub trait Disk: Send + Sync {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Gives a file a second name, which must be free, and makes that name's directory.
+    fn link(&self, from: &str, to: &str) -> io::Result<()>;
+
     async fn sync_directory(&self, directory: &str) -> io::Result<()>;
 
     fn free_bytes(&self) -> io::Result<u64>;

@@ -89,6 +89,7 @@ mod part_id;
 mod parts;
 mod read;
 mod recent;
+mod recent_export;
 mod retired;
 mod segment;
 mod settings;
@@ -114,6 +115,7 @@ pub use read::{
     Allowance, Chosen, Coded, Codes, Concatenator, Few, Lifetime, Narrow, PartIdentity, PartView,
     Scan, Seen, Selection, Selector, TableView, Versions, Zone, passing, sums_of_runs,
 };
+pub use recent_export::write_recent_as_parquet;
 pub use segment::{fuzzing, write_as_parquet};
 pub use settings::Settings;
 pub use slice::{SliceRows, TableSize, UndoSpace};

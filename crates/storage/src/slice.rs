@@ -383,6 +383,12 @@ impl SliceRows {
         self.state.horizon
     }
 
+    /// The latest timestamp that any change has named, of a commit or of the horizon.
+    pub fn latest_timestamp(&self) -> Timestamp {
+        let commits = self.state.tablets.values().map(|tablet| tablet.latest_commit);
+        commits.fold(self.state.horizon, Timestamp::max)
+    }
+
     /// The oldest timestamp that can be read `AS OF`.
     pub fn history_horizon(&self) -> Timestamp {
         self.state.history_horizon

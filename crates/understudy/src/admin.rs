@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_council::Seats;
-use understudy_fallback::{Assessment, Comparison};
+use understudy_fallback::Comparison;
 use understudy_host::{Host, Service};
 use understudy_jobs::backup::{JobId, Progress};
 use understudy_placement::{Layout, NodeId, SliceId, Timestamp};
@@ -51,8 +51,8 @@ pub enum Request {
     CurrentCopies,
     /// Only for a slice that has no current copy.
     Assess(SliceId),
-    Reach(SliceId),
-    Salvage(Assessment),
+    TablesHeld(SliceId),
+    Salvage(SalvageOffer),
     TableSizes,
 
     Run(JobId, Job),
@@ -79,6 +79,10 @@ pub enum Request {
     EditsSince(u64),
     /// Has a gateway put back the rows that rewritten tables have lost.
     Refill(understudy_sql::Salvage),
+    /// Asks a gateway what a rewind would do, perhaps after a salvage of copies that are exact up
+    /// to this.
+    OfferRewind(Option<Timestamp>),
+    Rewind(Timestamp),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,7 +115,7 @@ pub enum Reply {
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
     CurrentCopies(Vec<SliceId>),
     Assessed(Result<SalvageOffer, String>),
-    Reach(Option<(Timestamp, Vec<TableId>)>),
+    TablesHeld(Vec<TableId>),
     TableSizes(BTreeMap<TableId, TableSize>),
 
     Gateway {
@@ -121,6 +125,8 @@ pub enum Reply {
     Progress(Progress),
     /// For the operator.
     Sentences(Result<Vec<String>, SqlError>),
+    Refilled(Result<Vec<(String, bool)>, SqlError>),
+    RewindOffer(Result<understudy_sql::RewindOffer, SqlError>),
     Report(Box<Report>),
     Plan(Result<Vec<String>, SqlError>),
     History(Vec<understudy_sql::PastStatement>),
@@ -289,8 +295,12 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
                     Reply::Sentences(database.review_upgrade(from).await)
                 }
                 Request::Refill(salvage) => {
-                    Reply::Sentences(database.refill_rewritten(&salvage).await)
+                    Reply::Refilled(database.refill_rewritten(&salvage).await)
                 }
+                Request::OfferRewind(coming) => {
+                    Reply::RewindOffer(database.offer_rewind(coming).await)
+                }
+                Request::Rewind(to) => Reply::Sentences(database.rewind(to).await),
                 Request::History(viewer, most) => Reply::History(database.history(&viewer, most)),
                 Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),
                 Request::Signal(signal) => Reply::Signalled(database.apply_signal(signal)),
@@ -314,7 +324,7 @@ pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
                 Request::Assess(slice) => {
                     Reply::Assessed(worker.assess(slice).await.map_err(words))
                 }
-                Request::Reach(slice) => Reply::Reach(worker.reach_of(slice)),
+                Request::TablesHeld(slice) => Reply::TablesHeld(worker.tables_held(slice)),
                 Request::Salvage(agreed) => {
                     Reply::Done(worker.salvage(agreed).await.map_err(words))
                 }

@@ -156,10 +156,14 @@ enum Command {
         /// Serve this worker's copies, even where the other copy is newer; repeat it for each
         #[arg(long, value_name = "WORKER")]
         prefer: Vec<NodeId>,
+        /// Then put every table back to the latest time at which all copies are exact, so that no
+        /// half of a transaction is left; this undoes every later commit
+        #[arg(long)]
+        rewind: bool,
     },
-    /// Write segments that a salvage has set aside as Parquet files
+    /// Write the rows that a salvage has set aside as Parquet files
     Convert {
-        /// The files, whose names end in .segment
+        /// The files, whose names end in .segment or .checkpoint
         #[arg(required = true)]
         files: Vec<PathBuf>,
         /// The folder for the Parquet files
@@ -252,8 +256,8 @@ impl Cli {
                 call_nodes(&directory, async |it| backup::run(it, job).await)
             }
             Command::Vouch { directory } => call_nodes(&directory, async |it| vouch::run(it).await),
-            Command::Salvage { directory, yes, prefer } => {
-                call_nodes(&directory, async |it| salvage::run(it, yes, &prefer).await)
+            Command::Salvage { directory, yes, prefer, rewind } => {
+                call_nodes(&directory, async |it| salvage::run(it, yes, &prefer, rewind).await)
             }
             Command::Convert { files, to } => convert::run(&files, &to),
             Command::Plan(options) => plan::run(&options),

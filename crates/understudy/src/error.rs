@@ -183,6 +183,11 @@ pub enum Error {
     NotConfirmed,
     #[error("{0} of the slices still have no current copy")]
     NotSalvaged(usize),
+    #[error("nothing was changed, because the tables cannot be rewound: {0}")]
+    CannotRewind(String),
+    /// The command has done its work, and has left data that may be incomplete.
+    #[error("{0}")]
+    Incomplete(String),
     #[error("{0} of the files could not be converted")]
     NotConverted(usize),
     #[error(transparent)]
@@ -226,7 +231,7 @@ impl Error {
     /// It is 3 if the command has done its work, and has left rows that are wrong or missing.
     pub fn exit_status(&self) -> u8 {
         match self {
-            Error::BrokenKeys(_) => 3,
+            Error::BrokenKeys(_) | Error::Incomplete(_) => 3,
             _ => 1,
         }
     }

@@ -131,9 +131,10 @@ impl Tidying {
                 return true;
             }
             None | Some(Verdict { redundant_at: Ok(_), .. }) => self.keep_for_now(node),
-            Some(Verdict { redundant_at: Err(need @ Need::Foreign(_)), .. }) => {
-                self.keep_for_operator(node, need.to_string())
-            }
+            Some(Verdict {
+                redundant_at: Err(need @ (Need::Foreign(_) | Need::GivenUp(_))),
+                ..
+            }) => self.keep_for_operator(node, need.to_string()),
             Some(Verdict { redundant_at: Err(need), records }) => {
                 let may_pass = matches!(need, Need::FewCopies(_) | Need::NoCouncil);
                 let is_quiet = may_pass && examiner.began.elapsed() < QUIET_WAIT;

@@ -27,3 +27,11 @@ pub fn is_regclass_cast(tokens: &[TokenWithSpan]) -> bool {
     matches!(tokens, [colons, name, ..]
         if colons.token == Token::DoubleColon && is_word(name, &["regclass"]))
 }
+
+/// The relations that a default names, if it calls a function of sequences.
+pub fn sequences_called(default: &SqlText) -> impl Iterator<Item = Oid> {
+    let is_call = |token| is_word(token, &["nextval", "currval", "setval"]);
+    let tokens = default.tokens().unwrap_or_default();
+    let named = tokens.iter().any(is_call).then(|| oid_literals(default).ok());
+    named.flatten().unwrap_or_default().into_iter().map(|(_, oid)| oid)
+}

@@ -17,6 +17,7 @@
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //! | `dated/relation/OID` | a table's recent [`Conversion`]s, as a [`Dated`] list |
 //! | `dated/rewrites/OID` | a table's recent [`Copying`]s, likewise |
+//! | `dated/rewinds` | the recent [`Rewind`]s, likewise |
 //! | `restored` | a number that each full restore changes: see [`RESTORED`] |
 //! | `restoring/SOURCE` | as text, how far an unfinished restore has got with one table |
 //! | `restored_by/COMMAND` | as text, when a recent restore committed |
@@ -41,6 +42,7 @@ mod links;
 mod literals;
 mod objects;
 mod packing;
+mod rewinds;
 mod rewrites;
 mod table;
 mod view_options;
@@ -60,12 +62,13 @@ pub use dated::{Dated, DatedEntry, UNCOMMITTED, forget_dates};
 pub use editing::MAX_COLUMNS;
 pub use function_reads::FunctionReads;
 pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};
-pub use literals::{is_regclass_cast, is_word, oid_literals};
+pub use literals::{is_regclass_cast, is_word, oid_literals, sequences_called};
 pub use objects::{
     AddedWith, Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition,
     ViewDefinition, rename_columns,
 };
 pub use packing::stored_value;
+pub use rewinds::Rewind;
 pub use rewrites::Copying;
 pub use table::{Table, as_known};
 pub use view_options::ViewOptions;

@@ -103,6 +103,17 @@ impl Table {
         key.map(|&at| self.definition.columns[at].id)
     }
 
+    /// Whether its key was unique in `former`, whose rows have since been through `conversions`:
+    /// it was the key then, and nothing has merged values.
+    pub fn had_same_key(&self, former: &Table, conversions: &[super::Conversion]) -> bool {
+        let key_of = |table: &Table| {
+            let columns = table.shape.key.iter().map(|&at| &table.definition.columns[at]);
+            Vec::from_iter(columns.map(|it| (it.id, it.sql_type, it.precision)))
+        };
+        let mut converted = conversions.iter().flat_map(|it| &it.outputs).map(|(it, _)| it.id);
+        key_of(former) == key_of(self) && !converted.any(|it| self.definition.key.contains(&it))
+    }
+
     /// The clause that gives this distribution. One that follows a hidden key names no columns.
     pub fn distribution(&self) -> Distribution {
         let TableShape { distribution, spread, .. } = &*self.shape;

@@ -136,6 +136,28 @@ pub enum SelectedArm {
 }
 
 impl Lowered {
+    /// Deletes these whole rows of the table, and takes no action of any foreign key.
+    pub fn deleting(table: Arc<Table>, rows: LogicalPlan) -> Result<Lowered> {
+        let values = columns_of(&rows);
+        let key = Vec::from_iter(table.shape.key.iter().map(|&at| values[at].clone()));
+        let columns = (0..key.len()).collect();
+        Ok(Lowered {
+            table,
+            plan: project(rows, key)?,
+            outputs: vec![Output { action: BulkAction::Delete, columns, when: None }],
+            repeated_key: RepeatedKey::ChangeOnce,
+            moves_keys: false,
+            deletes: true,
+            kept_arbiters: Vec::new(),
+            returning: None,
+            ordinal: None,
+            transition: None,
+            updated_keys: Vec::new(),
+            references: Vec::new(),
+            place: None,
+        })
+    }
+
     /// `rows` is from [`whole_rows`]. If they `are_ordered`, they are returned in that order.
     pub fn inserting(
         compiler: &mut Compiler,

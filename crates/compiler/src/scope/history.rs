@@ -21,8 +21,8 @@ use understudy_catalog::{self as catalog, Conversion, Relation, Table};
 use understudy_council::{
     ClockReading, CouncilError, MAX_SKEW, PastTable, SerialPlace, Unreadable,
 };
-use understudy_placement::Timestamp;
-use understudy_rows::Value;
+use understudy_placement::{SliceId, Timestamp};
+use understudy_rows::{Filter, Value};
 use understudy_values::{Result, SqlError, SqlState, SqlType, clock, display_value};
 
 use super::past_columns::PastRows;
@@ -162,31 +162,41 @@ impl Scope {
         };
         let past = entry.transpose().map_err(unreadable)?.unwrap_or(PastTable::absent(timestamp));
         self.moments.as_of.lock().note_table(timestamp, &table.name, past.place)?;
-        let PastTable { entry, at: timestamp, without, .. } = past;
+        let PastTable { entry, at: timestamp, without, salvaged, .. } = past;
         let mut primary_key = table.row_id().map_or(table.shape.key.clone(), |_| Vec::new());
-        let former = match entry.filter(|entry| entry.table != Some(table.shape.id)) {
-            Some(entry) => Some(Table::new(catalog::decode::<Relation>(&entry.value)?)?),
-            None if without.is_empty() => {
-                let source = table.as_of(timestamp).source();
-                return Ok(binder::Relation::Table { source, columns, primary_key });
-            }
-            None => None,
-        };
+        let former = entry.filter(|entry| entry.table != Some(table.shape.id));
+        let former = former.map(|it| Table::new(catalog::decode::<Relation>(&it.value)?));
+        let former = former.transpose()?;
+        self.refuse_if_salvaged(former.as_deref().unwrap_or(table), &salvaged)?;
+        if former.is_none() && without.is_empty() {
+            let source = table.as_of(timestamp).source();
+            return Ok(binder::Relation::Table { source, columns, primary_key });
+        }
         let former = former.as_deref().unwrap_or(table);
         let plan = self.past_rows(table, former, timestamp, &without)?;
         let conversions = Conversion::after(self, table.oid, timestamp)?;
-        // Today's key was unique then only if it was the key then, and nothing has merged values.
-        let key_of = |table: &Table| {
-            let columns = table.shape.key.iter().map(|&at| &table.definition.columns[at]);
-            Vec::from_iter(columns.map(|it| (it.id, it.sql_type, it.precision)))
-        };
-        let mut converted = conversions.iter().flat_map(|it| &it.outputs).map(|(it, _)| it.id);
-        if key_of(former) != key_of(table) || converted.any(|it| table.definition.key.contains(&it))
-        {
+        if !table.had_same_key(former, &conversions) {
             primary_key.clear();
         }
         let source = provider_as_source(Arc::new(ViewTable::new(plan, None)));
         Ok(binder::Relation::Table { source, columns, primary_key })
+    }
+
+    /// One time always gives the same rows, or none.
+    fn refuse_if_salvaged(&self, stored: &Table, salvaged: &[SliceId]) -> Result<()> {
+        if salvaged.is_empty() {
+            return Ok(());
+        }
+        let map = self.services.council().map();
+        let own = map.layout.slices_for_filter(&stored.shape, &Filter::default());
+        let Some(slice) = salvaged.iter().find(|it| own.contains(it)) else { return Ok(()) };
+        let message = format!(
+            "cannot read \"{}\" as of this time: a salvage of {slice} may have lost commits to it",
+            stored.name
+        );
+        Err(SqlState::SNAPSHOT_TOO_OLD
+            .error(message)
+            .with_hint("Use a time up to the one that the salvage named, or after the salvage."))
     }
 
     /// The rows of `former`, which is `table` as it was at `timestamp`, with today's columns.

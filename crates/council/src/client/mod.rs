@@ -322,6 +322,21 @@ impl Client {
         self.ask(Question::CommitsToGiveUp(slice, last)).await
     }
 
+    /// The latest timestamp up to which a stale copy is known to be exact: once salvaged, it will
+    /// show every commit up to then. `AS OF` the [time of](Self::time_of) it shows no other.
+    pub async fn whole_until(
+        &self,
+        slice: SliceId,
+        copy: crate::CopyEnd,
+    ) -> Result<Timestamp, CouncilError> {
+        self.ask(Question::WholeUntil(slice, copy)).await
+    }
+
+    /// Whether a log that ends at `last` has entries that a salvage has given up.
+    pub async fn is_given_up(&self, slice: SliceId, last: Position) -> Result<bool, CouncilError> {
+        self.ask(Question::IsGivenUp(slice, last)).await
+    }
+
     /// Where the writes of these commits are. One that has been settled is left out.
     pub async fn writes_of(
         &self,

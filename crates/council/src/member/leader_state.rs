@@ -273,6 +273,14 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().commits_to_give_up(slice, last)))
             }
+            Question::WholeUntil(slice, ref copy) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().whole_until(slice, copy)))
+            }
+            Question::IsGivenUp(slice, position) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().slices.positions.is_given_up(slice, position)))
+            }
             Question::WritesOf(ref commits) => {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().unsettled_writes.of(commits)))

@@ -7,7 +7,7 @@
 //! The answer is an upper bound, which can only cause a needless cache miss. Tables share slots,
 //! and a transaction that aborts after its early stamp is included.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
@@ -25,7 +25,7 @@ pub(crate) struct Changes {
 impl Changes {
     /// `at` never falls.
     pub fn note(&mut self, tables: &[TableId], at: Timestamp) {
-        self.slots.extend(tables.iter().map(|table| (table.0 % SLOTS, at)));
+        self.slots.extend(tables.iter().map(|table| (slot_of(*table), at)));
     }
 
     pub fn note_salvage(&mut self, at: Timestamp) {
@@ -33,6 +33,19 @@ impl Changes {
     }
 
     pub fn latest(&self, table: TableId) -> Timestamp {
-        self.slots.get(&(table.0 % SLOTS)).copied().unwrap_or_default().max(self.salvaged)
+        self.last_commit(table).max(self.salvaged)
     }
+
+    pub fn last_commit(&self, table: TableId) -> Timestamp {
+        self.slots.get(&slot_of(table)).copied().unwrap_or_default()
+    }
+
+    /// The slots of the tables that have been written after a timestamp.
+    pub fn slots_after(&self, after: Timestamp) -> BTreeSet<u64> {
+        self.slots.iter().filter(|(_, at)| **at > after).map(|(slot, _)| *slot).collect()
+    }
+}
+
+pub(super) fn slot_of(table: TableId) -> u64 {
+    table.0 % SLOTS
 }

@@ -165,6 +165,29 @@ impl Chronology {
         Some(period.time_of(timestamp.min(period.last())))
     }
 
+    /// The last timestamp of the microsecond that this one is in. If it was issued, no commit up to
+    /// that was decided in a later entry of the log.
+    pub fn round_up(&self, timestamp: Timestamp) -> Timestamp {
+        self.microsecond_of(timestamp).map_or(timestamp, |(_, last)| last)
+    }
+
+    /// The latest timestamp up to this one that shows just the commits of its own time.
+    pub fn round_down(&self, timestamp: Timestamp) -> Timestamp {
+        let within = self.microsecond_of(timestamp).filter(|(_, last)| timestamp < *last);
+        within.map_or(timestamp, |(first, _)| Timestamp(first.0.saturating_sub(1)))
+    }
+
+    /// Its first and last timestamps, as far as the log has got.
+    fn microsecond_of(&self, timestamp: Timestamp) -> Option<(Timestamp, Timestamp)> {
+        self.periods.iter().find_map(|period| match period.scale {
+            Scale::Even { first, last, .. } if (first..=last).contains(&timestamp) => {
+                let first = advanced(first, microseconds_between(first, timestamp));
+                Some((first, Timestamp(advanced(first, 1).0 - 1).min(last)))
+            }
+            _ => None,
+        })
+    }
+
     /// The first time that stands for `timestamp` or for a later one.
     pub fn first_from(&self, timestamp: Timestamp) -> Option<i64> {
         let period = self.periods.iter().find(|period| period.last() >= timestamp)?;

@@ -17,6 +17,7 @@ mod nodes;
 mod past_tables;
 mod positions;
 mod proposals;
+mod salvages;
 mod saved_past;
 mod seating;
 mod slices;
@@ -63,6 +64,8 @@ pub use self::positions::{Claim, Positions};
 pub use self::proposals::{
     Change, ChangeResult, CommitDecision, Decision, Proposal, Refusal, Settled, When,
 };
+use self::salvages::Salvages;
+pub use self::salvages::{CopyEnd, SalvagedSlice};
 pub use self::saved_past::{Past, PastTimes};
 use self::slices::Slices;
 use self::timestamps::{TIMED_RANGE_SIZE, TIMESTAMP_RANGE_SIZE, TimestampRange};
@@ -217,6 +220,8 @@ pub(crate) struct State {
     counters: Counters,
     dropped: Dropped,
     pub lineage: Lineage,
+    #[serde(deserialize_with = "crate::old_formats::absent_before_rewinds")]
+    salvages: Salvages,
     /// See [`State::to_snapshot`].
     #[serde(skip)]
     pub seats: Arc<Seats>,
@@ -241,6 +246,7 @@ impl State {
             counters: Counters::default(),
             dropped: Dropped::default(),
             lineage: Lineage::default(),
+            salvages: Salvages::default(),
             seats: Arc::default(),
         }
     }
@@ -252,6 +258,8 @@ impl State {
             if let Some(&Command::DateEntry(time)) = commands.last() { Some(time) } else { None };
         if let Some(first) = time.and_then(|time| self.history.chronology.first_timestamp(time)) {
             self.timestamps.skip_to(first);
+        } else if time.is_some() {
+            self.salvages.limit_readings(Timestamp(before.ceiling));
         }
         let answers = commands.into_iter().map(|command| self.apply(command)).collect();
         if let Some(time) = time {
@@ -294,15 +302,12 @@ impl State {
                 return encode(&self.counters.lease(&self.catalog, key, count));
             }
             Command::Reconfigure { from, changes } => {
-                if changes.iter().filter_map(|change| change.claim).any(|claim| claim.is_salvage) {
-                    self.changes.note_salvage(self.timestamps.stamp());
-                }
-                let results = self.slices.reconfigure(&self.nodes, from, &changes);
+                let results = self.reconfigure(from, &changes);
                 changes.iter().for_each(|change| self.note_rebuilt(change.slice));
                 return encode(&results);
             }
             Command::Record(positions) => {
-                let recorded = self.slices.positions.record(&positions);
+                let recorded = self.record(&positions);
                 return encode(&recorded.map_err(CouncilError::WritesLost));
             }
             Command::Abort(transaction) => {
@@ -515,7 +520,7 @@ impl State {
         &mut self,
         Settled { by, transactions, positions, watermark }: &Settled,
     ) -> bool {
-        if self.slices.positions.record(positions).is_err() {
+        if self.record(positions).is_err() {
             return false;
         }
         self.decisions.forget(*by, transactions, watermark);
@@ -577,7 +582,7 @@ impl State {
             return CommitDecision::Refused(error);
         }
         let Proposal { participants, mut positions, recorded, used, replaced, when, .. } = proposal;
-        self.slices.positions.record(&positions).expect("they have just been checked");
+        self.record(&positions).expect("they have just been checked");
         let slices = SliceMask::of(participants);
         let listed =
             |timestamp, is_decided| Listed { stamp: Stamp { timestamp, is_decided }, slices };

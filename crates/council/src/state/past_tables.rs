@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::Timestamp;
+use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::TableId;
 
 use super::{Backdated, Resource, State};
@@ -29,12 +29,15 @@ pub struct PastTable {
     pub without: Vec<Timestamp>,
     /// Which commits those rows show.
     pub place: SerialPlace,
+    /// The slices on which a salvage may since have changed them.
+    pub salvaged: Vec<SliceId>,
 }
 
 impl PastTable {
     /// For a table that had no rows.
     pub fn absent(at: Timestamp) -> PastTable {
-        PastTable { entry: None, at, without: Vec::new(), place: SerialPlace::default() }
+        let (without, place, salvaged) = Default::default();
+        PastTable { entry: None, at, without, place, salvaged }
     }
 }
 
@@ -127,7 +130,10 @@ impl State {
                 .filter(|&replaced| replaced <= snapshot)
                 .chain(table.map(|table| self.changes.latest(table).min(snapshot)));
             let place = SerialPlace { hidden, latest: changes.max().unwrap_or_default() };
-            return Ok(PastTable { entry, at: snapshot, without, place });
+            let salvages = self.salvages.done.iter().filter(|it| it.has_changed(snapshot));
+            let salvages = salvages.filter(|it| table.is_some_and(|table| it.may_affect(table)));
+            let salvaged = salvages.map(|it| it.slice).collect();
+            return Ok(PastTable { entry, at: snapshot, without, place, salvaged });
         }
         Err(CouncilError::SnapshotTooOld { snapshot, horizon })
     }

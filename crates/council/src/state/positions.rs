@@ -22,7 +22,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Epoch, Position, SliceId, TransactionId};
+use understudy_placement::{Epoch, Position, SliceId, Timestamp, TransactionId};
 
 /// Older gaps are merged, which can only refuse a transaction that has outlived this many claims.
 const MAX_GAPS: usize = 8;
@@ -55,7 +55,7 @@ impl Positions {
         writes.next_back().map(|(&(_, epoch), _)| epoch)
     }
 
-    fn iter(&self) -> impl Iterator<Item = (SliceId, Position)> {
+    pub(super) fn iter(&self) -> impl Iterator<Item = (SliceId, Position)> {
         self.0.iter().map(|(&(slice, epoch), &index)| (slice, Position { epoch, index }))
     }
 }
@@ -67,6 +67,16 @@ pub struct Claim {
     pub last: Position,
     /// An operator accepts the loss of the recorded entries that it lacks.
     pub is_salvage: bool,
+    /// With such a loss, up to when the copy is [exact](crate::Client::whole_until).
+    #[serde(deserialize_with = "crate::old_formats::absent_before_rewinds")]
+    pub whole_until: Option<Timestamp>,
+}
+
+impl Claim {
+    /// One that accepts no loss.
+    pub fn lossless(last: Position) -> Claim {
+        Claim { last, is_salvage: false, whole_until: None }
+    }
 }
 
 /// The entries that one claim lost, if any were written: those after `kept` and before `resumed`.
@@ -101,6 +111,11 @@ impl UnsettledWrites {
         commits.iter().filter_map(|commit| Some((*commit, self.0.get(commit)?.clone()))).collect()
     }
 
+    /// False if it is a commit that has written only to other slices.
+    pub fn may_be_on(&self, transaction: TransactionId, slice: SliceId) -> bool {
+        self.0.get(&transaction).is_none_or(|writes| writes.last_epoch(slice).is_some())
+    }
+
     /// The commits of which a log that ends at `last` lacks some write.
     pub fn beyond(&self, slice: SliceId, last: Position) -> Vec<TransactionId> {
         let lacks = |writes: &Positions| writes.iter().any(|it| it.0 == slice && it.1 > last);
@@ -124,6 +139,13 @@ impl RecordedPositions {
     /// The same for positions that have been recorded, which only a salvage can lose.
     pub fn first_given_up(&self, recorded: &Positions) -> Option<SliceId> {
         self.first_in_gap(recorded, |gap| gap.is_salvage)
+    }
+
+    /// Whether a salvage has given up the entry at this position.
+    pub fn is_given_up(&self, slice: SliceId, position: Position) -> bool {
+        let mut positions = Positions::default();
+        positions.note(slice, position);
+        self.first_given_up(&positions).is_some()
     }
 
     fn first_in_gap(&self, positions: &Positions, counts: fn(&Gap) -> bool) -> Option<SliceId> {
@@ -182,7 +204,7 @@ mod tests {
     }
 
     fn claim(last: Position) -> Claim {
-        Claim { last, is_salvage: false }
+        Claim::lossless(last)
     }
 
     #[test]

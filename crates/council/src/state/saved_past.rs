@@ -11,7 +11,8 @@ use super::catalog_history::CatalogHistory;
 use super::changes::Changes;
 use super::chronology::Chronology;
 use super::dropped::Dropped;
-use super::{Backdated, State, Superseded};
+use super::{Backdated, SalvagedSlice, State, Superseded};
+use crate::CatalogEntry;
 
 /// All that the council knows of the past.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,10 @@ pub struct Past {
     pub superseded: Vec<Superseded>,
     /// Those changes, until they are [unpacked](Past::unpack).
     packed: Option<CatalogHistory>,
+    /// The salvages that lost commits, in order. Those from before the history may be left out.
+    pub salvages: Vec<SalvagedSlice>,
+    /// The last salvage of which it is not known what it lost.
+    pub unmeasured_salvage: Timestamp,
     cuts: BTreeMap<TableId, Timestamp>,
     changes: Changes,
     dropped: Dropped,
@@ -53,6 +58,11 @@ impl State {
             known_from,
             superseded: counters.collect(),
             packed: history.catalog.as_ref().map(|it| it.since(known_from)),
+            salvages: self.salvages.done.clone(),
+            unmeasured_salvage: match self.salvages.done.is_empty() {
+                true => self.changes.salvaged,
+                false => self.salvages.unmeasured,
+            },
             cuts: history.cuts_since(0).into_iter().collect(),
             changes: self.changes.clone(),
             dropped: self.dropped.clone(),
@@ -81,6 +91,18 @@ impl Past {
     /// The table's rows have not changed after this.
     pub fn last_change(&self, table: TableId) -> Timestamp {
         self.changes.latest(table)
+    }
+
+    /// What each key that has changed since `known_from` held then. The counters are left out.
+    pub fn former_entries(&self) -> BTreeMap<String, Option<CatalogEntry>> {
+        let changes = self.superseded.iter().filter(|it| it.until < Timestamp(u64::MAX));
+        // Each key's first change is inserted last.
+        changes.rev().map(|it| (it.key.clone(), it.entry.clone())).collect()
+    }
+
+    /// No commit has written the table after this. A salvage may still have changed its rows.
+    pub fn last_commit(&self, table: TableId) -> Timestamp {
+        self.changes.last_commit(table)
     }
 
     /// When the last salvage was, which may have given up any earlier commit.

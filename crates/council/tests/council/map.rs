@@ -11,7 +11,7 @@ use crate::{System, simulate};
 const SLICE: SliceId = SliceId(0);
 
 fn change(from_epoch: u64, acting: Member, standby: Option<Member>, last: Position) -> Vec<Change> {
-    let claim = Some(Claim { last, is_salvage: false });
+    let claim = Some(Claim::lossless(last));
     let roles = Roles { epoch: Epoch::default(), acting, standby, third_worker: None };
     vec![Change { slice: SLICE, from_epoch: Epoch(from_epoch), roles, claim }]
 }

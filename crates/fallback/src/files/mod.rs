@@ -13,6 +13,7 @@
 //! its own checksums.
 
 pub mod compare;
+pub mod given_up;
 pub mod repair;
 pub mod seed;
 pub mod sweep;

@@ -102,7 +102,7 @@ pub(crate) async fn recover_last_copy<M: Machine>(
     if !own.has_all_files {
         sweep::spare_unnamed_files(copy).await.map_err(|_| "it cannot set files aside")?;
     }
-    claim::submit(copy, proposed, Claim { last: own.last, is_salvage: false }, suspect).await
+    claim::submit(copy, proposed, Claim::lossless(own.last), suspect).await
 }
 
 /// Succeeds if the copy then has every file, or if nobody has a better copy. `named_peer` is the

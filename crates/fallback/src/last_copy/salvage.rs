@@ -64,15 +64,19 @@ pub async fn assess<M: Machine>(copy: &SliceCopy<M>) -> Result<Assessment, Salva
 /// Makes this copy the only current one, whatever it lacks, provided that it is still as
 /// `agreed`. Once this has been polled it runs to its end, even if the future is dropped.
 ///
-/// If that loses entries, `after_loss` is called. Its entry, which must name no file, is applied
-/// before anything is served.
+/// If that loses entries, the council notes that the copy is exact up to `whole_until`, and
+/// `after_loss` is called. Its entry, which must name no file, is applied before anything is
+/// served.
 pub async fn salvage<M: Machine>(
     copy: &Arc<SliceCopy<M>>,
     agreed: Assessment,
+    whole_until: Timestamp,
     after_loss: fn(&M, Loss) -> Option<M::Entry>,
 ) -> Result<(), SalvageError> {
     let ((sender, receiver), own) = (oneshot::channel(), copy.clone());
-    let salvage = async move { _ = sender.send(salvage_in_place(&own, agreed, after_loss).await) };
+    let salvage = async move {
+        _ = sender.send(salvage_in_place(&own, agreed, whole_until, after_loss).await)
+    };
     copy.node.host.spawn(salvage);
     receiver.await.unwrap_or(Err(SalvageError::Changed))
 }
@@ -80,6 +84,7 @@ pub async fn salvage<M: Machine>(
 async fn salvage_in_place<M: Machine>(
     copy: &SliceCopy<M>,
     agreed: Assessment,
+    whole_until: Timestamp,
     after_loss: fn(&M, Loss) -> Option<M::Entry>,
 ) -> Result<(), SalvageError> {
     let _recovering = copy.recovering.lock().await;
@@ -93,7 +98,9 @@ async fn salvage_in_place<M: Machine>(
     }
     // A survivor that was taken for lost may still be committing. So unless a loss was agreed to,
     // the council tests this claim like any other.
-    let claim = Claim { last: found.last, is_salvage: found.missing_entries() > 0 };
+    let is_salvage = found.missing_entries() > 0;
+    let whole_until = is_salvage.then_some(whole_until);
+    let claim = Claim { last: found.last, is_salvage, whole_until };
     copy.state.lock().salvaging_in = claim.is_salvage.then_some(roles.epoch);
     claim::serve_alone(copy, roles, claim, found.last, None).await;
     if claim.is_salvage {

@@ -40,7 +40,7 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
     node.takeovers.begin_attempt(copy.slice.id, roles.third_worker.map(|third| third.worker));
     let own = prepare_claim(copy, roles, fault, recorded).await;
     node.takeovers.end_attempt(copy.slice.id, &node.health.borrow());
-    let claim = Claim { last: own?.last, is_salvage: false };
+    let claim = Claim::lossless(own?.last);
     if !node.may_become_current(&copy.slice) {
         return None;
     }

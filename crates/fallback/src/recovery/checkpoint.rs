@@ -12,6 +12,7 @@
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use understudy_formats::{Encoded, seal, unseal};
@@ -22,7 +23,8 @@ use crate::copy::SliceCopy;
 use crate::durable::Durably;
 use crate::entry::Entry;
 use crate::error::FileError;
-use crate::files::transfer;
+use crate::files::sweep::SET_ASIDE;
+use crate::files::{given_up, transfer};
 use crate::log::{self, FileName, Lsn, Record};
 use crate::machine::{Machine, MachineError, Role};
 use crate::missed_changes::MissedChanges;
@@ -115,6 +117,12 @@ impl Checkpoint {
     }
 }
 
+/// The machine's snapshot, from the contents of a checkpoint's file that has been set aside.
+pub fn snapshot_set_aside(contents: &Bytes) -> Result<Encoded, MachineError> {
+    let Checkpoint { snapshot, tail, .. } = unseal::<CheckpointFile>(contents)?.checkpoint;
+    if tail.is_empty() { Ok(snapshot) } else { Err("it was not set aside by a worker".into()) }
+}
+
 pub fn path_of(slice: SliceId) -> String {
     format!("{DIRECTORY}/{slice}")
 }
@@ -202,7 +210,7 @@ async fn becomes_permanent<M: Machine>(copy: &SliceCopy<M>, position: Position) 
 }
 
 /// Replaces a stale copy's state, first on disk and then in memory. The caller must ensure that
-/// nothing is logged for the slice meanwhile.
+/// nothing is logged for the slice meanwhile. A state that a salvage has given up is set aside.
 pub(crate) async fn install<M: Machine>(
     copy: &SliceCopy<M>,
     machine: M,
@@ -211,6 +219,9 @@ pub(crate) async fn install<M: Machine>(
 ) -> Result<(), FileError> {
     let mut checkpointed = copy.checkpointed.lock().await;
     let (slice, replay_from) = (copy.slice.id, copy.node.log.next_lsn());
+    if given_up::is_given_up(copy, position).await? {
+        set_aside(copy).await?;
+    }
     let missed = {
         // A survivor on an old disk has the state from its third worker, and not from its peer.
         let state = copy.state.lock();
@@ -237,13 +248,36 @@ pub(crate) async fn install<M: Machine>(
     Ok(())
 }
 
+/// Keeps the copy's state for the operator, as a checkpoint and the files that it names.
+async fn set_aside<M: Machine>(copy: &SliceCopy<M>) -> Result<(), FileError> {
+    let (snapshot, last) = {
+        let state = copy.state.lock();
+        (state.machine.snapshot(), state.last)
+    };
+    given_up::link_files(copy, M::files_of_snapshot(&snapshot)).await?;
+    let slice = copy.slice.id;
+    let path = format!("{SET_ASIDE}/{slice}.{}-{}.checkpoint", last.epoch.0, last.index);
+    let make = move || Checkpoint::of_snapshot(slice, last, Lsn::default(), M::encode(snapshot));
+    write_in(copy, SET_ASIDE, path.clone(), make).await?;
+    tracing::warn!(%slice, "this copy has commits that a salvage gave up, and is kept as {path}");
+    Ok(())
+}
+
 async fn write_checkpoint<M: Machine>(
     copy: &SliceCopy<M>,
     make: impl FnOnce() -> Checkpoint + Send + 'static,
 ) -> Result<(), FileError> {
-    let (host, slice, system) = (&copy.node.host, copy.slice.id, copy.node.council.system());
+    write_in(copy, DIRECTORY, path_of(copy.slice.id), make).await
+}
+
+async fn write_in<M: Machine>(
+    copy: &SliceCopy<M>,
+    directory: &str,
+    path: String,
+    make: impl FnOnce() -> Checkpoint + Send + 'static,
+) -> Result<(), FileError> {
+    let (host, system) = (&copy.node.host, copy.node.council.system());
     let sealed = host.compute(move || seal(&CheckpointFile { checkpoint: make(), system })).await;
-    let path = path_of(slice);
     let partial = format!("{path}.partial");
     let written = async {
         let file = host.disk.create(&partial)?;
@@ -258,7 +292,7 @@ async fn write_checkpoint<M: Machine>(
         transfer::disk_error(&copy.node, &path, error)
     })?;
     // The old checkpoint is gone, so any failure here halts the worker, even a full disk.
-    match host.disk.sync_directory(DIRECTORY).await {
+    match host.disk.sync_directory(directory).await {
         Ok(()) => Ok(()),
         Err(error) => host.halt(format!("cannot sync {path}: {error}")).await,
     }

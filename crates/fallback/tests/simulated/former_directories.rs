@@ -56,6 +56,32 @@ fn the_only_intact_copy_of_a_file_is_given_to_both_workers_first() {
 }
 
 #[test]
+fn a_directory_stays_if_it_has_commits_that_a_salvage_gave_up() {
+    run_with(1, Layout::even(2, 2).unwrap(), Settings::default(), async |system| {
+        system.world.kill(A);
+        sleep(seconds(2)).await;
+        system.world.kill(B);
+        let left = system.world.leave_behind(B.into());
+        system.boot(A);
+        sleep(seconds(3)).await;
+        for slice in [0, 1].map(SliceId) {
+            let copy = system.worker(A).unwrap().copy(slice).unwrap().clone();
+            let agreed = understudy_fallback::assess(&copy).await.unwrap();
+            system.forget_what_counted(slice);
+            understudy_fallback::salvage(&copy, agreed, Default::default(), |_, _| None)
+                .await
+                .unwrap();
+        }
+        system.boot(B);
+        system.until_serving().await;
+        system.stop_writing();
+        sleep(seconds(2)).await;
+        let need = examine(&system, &left, B, None).await.unwrap().require_redundant().await;
+        assert!(matches!(need, Err(Need::GivenUp(_))), "{need:?}");
+    })
+}
+
+#[test]
 fn the_inputs_of_a_file_that_is_lost_stay_while_it_is_named() {
     idle(async |system| {
         let left = system.world.leave_behind(B.into());

@@ -145,6 +145,15 @@ impl Disk for Directory {
         })
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.mark.raise()?;
+        let to = self.root.join(to);
+        self.calls.timed(|| {
+            create_durably(to.parent().unwrap_or(&self.root))?;
+            fs::hard_link(self.root.join(from), &to)
+        })
+    }
+
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
         let (path, root) = (self.root.join(directory), self.lock.clone());
         waiting(&self.calls, move || match (fs::File::open(path), root) {

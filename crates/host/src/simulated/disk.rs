@@ -326,6 +326,16 @@ impl Disk for Mount {
         Ok(())
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut device = self.device()?;
+        let inode = device.names.get(from).ok_or(io::ErrorKind::NotFound)?.clone();
+        if device.names.contains_key(to) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        device.names.insert(to.to_owned(), inode);
+        Ok(())
+    }
+
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
         self.wait_for_device().await?;
         let Device { names, durable_names, .. } = &mut *self.device()?;

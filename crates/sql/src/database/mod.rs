@@ -7,6 +7,7 @@ mod one_table;
 mod point_in_time;
 mod refilling;
 mod review;
+mod rewinding;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use understudy_values::{Result, SqlState};
 
 pub use one_table::TableChoice;
 pub use point_in_time::table_in_entry;
+pub use rewinding::RewindOffer;
 
 use crate::activity::{CancelKey, Report, SessionRegistry, process_id};
 use crate::interrupt::Interrupt;

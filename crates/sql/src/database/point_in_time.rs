@@ -6,12 +6,9 @@ use std::time::UNIX_EPOCH;
 use understudy_catalog::access::{Object, Rights, RowSecurity};
 use understudy_catalog::error::failed;
 use understudy_catalog::sequences;
-use understudy_catalog::{
-    self as catalog, Body, Entries, LAST_BACKUP, Oid, Relation, TableDefinition,
-};
+use understudy_catalog::{self as catalog, Body, Entries, LAST_BACKUP, Relation, TableDefinition};
 use understudy_formats::{Encoded, Format};
 use understudy_jobs::backup::{Image, NamedTable, RestorePlan, Tables};
-use understudy_parser::SqlText;
 use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, CatalogEntry, Coordinator, Transaction};
@@ -203,21 +200,13 @@ fn drop_defaults_of_temporary_sequences(
         let is_missing = |oid| transaction.catalog().peek(&catalog::relation_key(oid)).is_none();
         let columns = table.columns.iter_mut().filter(|_| !is_reverted);
         let dropped = columns.filter_map(|column| {
-            column.default.take_if(|default| sequences_called(default).any(is_missing))
+            column.default.take_if(|default| catalog::sequences_called(default).any(is_missing))
         });
         if dropped.count() > 0 {
             catalog::store(transaction, &relation);
         }
     }
     Ok(())
-}
-
-/// The relations that a default names, if it calls a function of sequences.
-fn sequences_called(default: &SqlText) -> impl Iterator<Item = Oid> {
-    let is_call = |token| catalog::is_word(token, &["nextval", "currval", "setval"]);
-    let tokens = default.tokens().unwrap_or_default();
-    let named = tokens.iter().any(is_call).then(|| catalog::oid_literals(default).ok());
-    named.flatten().unwrap_or_default().into_iter().map(|(_, oid)| oid)
 }
 
 fn restored_by(command: u64) -> String {

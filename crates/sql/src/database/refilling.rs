@@ -12,17 +12,17 @@ use crate::statements::{Refilled, Salvage, refill};
 const MAX_ATTEMPTS: u32 = 5;
 
 impl Database {
-    /// Gives a sentence for each table that has got rows back, or may lack more than lost changes.
-    pub async fn refill_rewritten(&self, salvage: &Salvage) -> Result<Vec<String>> {
+    /// Gives a sentence for each table that has got rows back, or may lack more than lost changes,
+    /// and says whether it may.
+    pub async fn refill_rewritten(&self, salvage: &Salvage) -> Result<Vec<(String, bool)>> {
         let (catalog, mut report) = (self.begin_reading().await?.catalog().clone(), Vec::new());
-        let now = self.council().timestamp().await.map_err(failed)?.timestamp;
         let relations = catalog::relations(&catalog)?.into_iter();
         for relation in relations.filter(|it| it.table().is_some() && !it.is_temporary()) {
             let table = Table::new(relation)?;
             let copyings = salvage.relevant(&table, Copying::all_of(&catalog, table.oid)?.items);
             let mut outcome = match copyings.is_empty() {
                 true => {
-                    let may_lack_others = !salvage.held.contains(&table.shape.id);
+                    let may_lack_others = !salvage.holds(table.shape.id);
                     Ok(Refilled { rows: 0, may_lack_others })
                 }
                 false => self.refill_table(table.oid, salvage).await,
@@ -33,15 +33,10 @@ impl Database {
                 }
             }
             let name = format!("{}.{}", table.schema, table.name).escape_debug().to_string();
-            let is_unchanged = async || {
-                let changed = self.council().last_changed(table.shape.id, now).await;
-                changed.is_ok_and(|it| it <= salvage.whole_until)
-            };
-            report.push(match outcome {
-                Ok(Refilled { rows: 0, may_lack_others }) => {
-                    if !may_lack_others || is_unchanged().await {
-                        continue;
-                    }
+            let may_lack_rows = !outcome.as_ref().is_ok_and(|it| !it.may_lack_others);
+            let sentence = match outcome {
+                Ok(Refilled { rows: 0, may_lack_others: false }) => continue,
+                Ok(Refilled { rows: 0, .. }) => {
                     format!("{name} may lack rows, of which none could be put back.")
                 }
                 Ok(Refilled { rows, may_lack_others }) => format!(
@@ -52,7 +47,8 @@ impl Database {
                     "{name} may lack rows from before its rewrite: {}.",
                     error.message.escape_debug()
                 ),
-            });
+            };
+            report.push((sentence, may_lack_rows));
         }
         Ok(report)
     }

@@ -28,8 +28,8 @@ pub use before_commit::before_commit;
 pub use bound_query::{BindPoint, plan_as_bound};
 pub use copy::{CopyIn, CopyOut, export, load, serve_loads};
 pub use ddl::{
-    Refilled, Salvage, define, drop_relations, drop_temporary_relations, invented_name, refill,
-    remove_within, sweep_schemas,
+    Refilled, RewindPlan, Salvage, define, drop_relations, drop_temporary_relations, invented_name,
+    lock_all_tables, refill, remove_within, sweep_schemas,
 };
 pub use execute::{Candidate, execute, run_candidate};
 pub use explain::{explain, explain_columns};

@@ -3,6 +3,7 @@
 //! This is for a file that no state refers to any longer, such as one that a salvage has set aside.
 //! The file ends with a [`Footer`] and that footer's length, which nothing else reads.
 
+use std::error::Error;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -38,7 +39,7 @@ pub fn write_as_parquet(
     file: &Bytes,
     to: impl Write + Send,
     present: fn(RecordBatch) -> Result<RecordBatch, ArrowError>,
-) -> Result<u32, Box<dyn std::error::Error>> {
+) -> Result<u32, Box<dyn Error>> {
     if file.starts_with(b"PAR1") && file.ends_with(b"PAR1") {
         return Err("it is a Parquet file already".into());
     }
@@ -49,8 +50,7 @@ pub fn write_as_parquet(
     };
     let directory: Directory = format.decode(&checked(&directory)?)?;
 
-    let field = |it: &Column| field_of(it, true).with_data_type(it.column_type.arrow());
-    let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(field))));
+    let schema = schema_of(&columns);
     let (mut left, mut blocks) = (rows, Vec::new());
     for block in &directory.blocks {
         let (count, mut arrays) = (left.min(block_rows) as usize, Vec::new());
@@ -62,10 +62,19 @@ pub fn write_as_parquet(
         blocks.push(RecordBatch::try_new(schema.clone(), arrays)?);
         left -= count as u32;
     }
-    let all = present(concat_batches(&schema, &blocks)?)?;
+    write(present(concat_batches(&schema, &blocks)?)?, to)?;
+    Ok(rows - left)
+}
+
+pub(crate) fn schema_of(columns: &[Column]) -> Arc<Schema> {
+    let field = |it: &Column| field_of(it, true).with_data_type(it.column_type.arrow());
+    Arc::new(Schema::new(Vec::from_iter(columns.iter().map(field))))
+}
+
+pub(crate) fn write(all: RecordBatch, to: impl Write + Send) -> Result<(), Box<dyn Error>> {
     let properties = WriterProperties::builder().set_compression(COMPRESSION).build();
     let mut writer = ArrowWriter::try_new(to, all.schema(), Some(properties))?;
     writer.write(&all)?;
     writer.close()?;
-    Ok(rows - left)
+    Ok(())
 }

@@ -24,7 +24,7 @@
 //! - The key index has exactly one entry for each stored version.
 
 mod build;
-mod export;
+pub(crate) mod export;
 mod filter;
 pub mod fuzzing;
 mod index;

@@ -126,6 +126,11 @@ impl SliceState {
         &self.rows
     }
 
+    /// The storage's part of an encoded snapshot.
+    pub fn rows_in(snapshot: &Encoded) -> Result<Encoded, MachineError> {
+        Ok(snapshot.decode_first::<BesideRows>()?.1)
+    }
+
     /// The transactions that have locked or written here, and have not been resolved.
     pub fn open_transactions(&self) -> impl Iterator<Item = TransactionId> {
         self.transactions.open.keys().copied()

@@ -1,12 +1,15 @@
-//! `understudy convert`: a segment that a salvage has set aside, as a Parquet file.
+//! `understudy convert`: the rows that a salvage has set aside, as Parquet files.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use understudy_fallback::snapshot_set_aside;
 use understudy_jobs::backup::for_other_programs;
-use understudy_storage::write_as_parquet;
+use understudy_rows::TableId;
+use understudy_storage::{write_as_parquet, write_recent_as_parquet};
+use understudy_transaction::SliceState;
 
 use crate::error::{Context, Error, Result};
 
@@ -16,9 +19,12 @@ pub fn run(files: &[PathBuf], folder: &Path) -> Result<()> {
     let mut failures = 0;
     for file in files {
         let to = folder.join(file.with_extension("parquet").file_name().unwrap_or_default());
-        match convert(file, &to) {
-            Ok(rows) => println!("{}: {rows} rows", to.display()),
+        let mut made = Vec::new();
+        match convert(file, &to, &mut made) {
+            Ok(counts) => (made.iter().zip(counts))
+                .for_each(|(path, rows)| println!("{}: {rows} rows", path.display())),
             Err(error) => {
+                made.iter().for_each(|path| _ = fs::remove_file(path));
                 eprintln!("cannot convert {} to {}: {error}", file.display(), to.display());
                 failures += 1;
             }
@@ -27,12 +33,23 @@ pub fn run(files: &[PathBuf], folder: &Path) -> Result<()> {
     if failures == 0 { Ok(()) } else { Err(Error::NotConverted(failures)) }
 }
 
-fn convert(from: &Path, to: &Path) -> io::Result<u32> {
-    let segment = fs::read(from)?.into();
-    // Privileges would mean little if any user of the machine could read the rows.
-    let parquet = File::options().write(true).create_new(true).mode(0o600).open(to)?;
-    write_as_parquet(&segment, &parquet, for_other_programs)
-        .map_err(|error| io::Error::other(error.to_string()))
-        .and_then(|rows| parquet.sync_all().map(|()| rows))
-        .inspect_err(|_| _ = fs::remove_file(to))
+/// Gives the rows of each file that it has `made`. A checkpoint becomes one for each table.
+fn convert(from: &Path, to: &Path, made: &mut Vec<PathBuf>) -> io::Result<Vec<usize>> {
+    let contents = fs::read(from)?.into();
+    let mut create = |path: PathBuf| {
+        // Privileges would mean little if any user of the machine could read the rows.
+        let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        made.push(path);
+        Ok(file)
+    };
+    let counts = if from.extension().is_some_and(|it| it == "checkpoint") {
+        let state = snapshot_set_aside(&contents).and_then(|it| SliceState::rows_in(&it));
+        let create = |table: TableId| create(to.with_extension(format!("{}.parquet", table.0)));
+        write_recent_as_parquet(&state.map_err(io::Error::other)?, create, for_other_programs)
+    } else {
+        write_as_parquet(&contents, create(to.to_owned())?, for_other_programs)
+            .map(|rows| vec![rows as usize])
+    };
+    let counts = counts.map_err(|error| io::Error::other(error.to_string()))?;
+    made.iter().try_for_each(|path| File::open(path)?.sync_all()).map(|()| counts)
 }

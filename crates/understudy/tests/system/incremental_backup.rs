@@ -319,6 +319,7 @@ async fn nothing_from_before_a_salvage_is_built_on() {
     let (client, [whole, unfinished]) =
         (system.connect().await, [(); 2].map(|()| TempDir::new().unwrap()));
     rows(&client, "CREATE TABLE t AS SELECT k, 0 AS n FROM generate_series(1, 100) k").await;
+    let exact = now(&client).await;
     leave_a_copy_behind(&system);
     rows(&client, "UPDATE t SET n = 1").await;
     let saved = now(&client).await;
@@ -339,6 +340,10 @@ async fn nothing_from_before_a_salvage_is_built_on() {
     for (series, time) in [(&whole, &unsaved), (&unfinished, &saved)] {
         assert!(fail(&mut restore_at(series, time)).contains(" cover 20"));
     }
+    // This series has no backup from before the salvage, and the salvaged copy was exact then.
+    succeed(&mut restore_at(&unfinished, &exact));
+    assert_eq!(rows(&client, "SELECT count(*), sum(n) FROM earlier").await, ["100 0"]);
+    rows(&client, "DROP TABLE earlier").await;
     let prune = || succeed(without_system("--prune", whole.path()).args(["--keep", "1"]));
     assert!(prune().contains("Removed 0 backups"));
     succeed(&mut restore_at(&whole, &saved));

@@ -1,5 +1,8 @@
 //! A salvage from copies that are older than a table's rewrite.
 
+mod rewinding;
+mod traces;
+
 use nix::sys::signal::{SIGCONT, SIGSTOP, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
@@ -20,13 +23,19 @@ struct Aged {
 impl Aged {
     /// Each table begins with two columns that take the [`NUMBERS`].
     async fn with(tables: &[(&str, &str)]) -> (Aged, Client) {
-        let system = System::start(&["--workers", "4", "--cluster-size", "2"]);
+        Aged::after(tables, "", &[]).await
+    }
+
+    /// The same, with more statements before the directories are copied, and more options.
+    async fn after(tables: &[(&str, &str)], statements: &str, options: &[&str]) -> (Aged, Client) {
+        let system = System::start(&[&["--workers", "4", "--cluster-size", "2"], options].concat());
         let (client, old, nodes) =
             (system.connect().await, TempDir::new().unwrap(), system.nodes());
         for (name, columns) in tables {
             rows(&client, &format!("CREATE TABLE {name} ({columns})")).await;
             rows(&client, &format!("INSERT INTO {name} {NUMBERS}")).await;
         }
+        rows(&client, statements).await;
         system.check();
         let clusters = [0, 1].map(|cluster| {
             let peers = nodes.iter().filter(|node| node["cluster"] == cluster);
@@ -50,18 +59,34 @@ impl Aged {
         processes.iter().for_each(|&it| kill(it, SIGCONT).unwrap());
     }
 
-    /// Puts a cluster's old directories back, and gives what the salvage said.
-    fn salvage(&self, cluster: usize) -> String {
+    /// Puts a cluster's old directories back, and gives what a salvage would do.
+    fn strand(&self, cluster: usize) -> String {
         let system = &self.system;
         let peers = Vec::from_iter(self.clusters[cluster].iter().map(String::as_str));
         peers.iter().for_each(|worker| system.kill(worker));
         copy(&peers, self.old.path(), system.directory.path());
         peers.iter().for_each(|worker| system.launch(worker));
+        let mut said = String::new();
         eventually("both slices are described", || {
-            fail(&mut system.command("salvage")).matches("other copy").count() == 2
+            said = fail(&mut system.command("salvage"));
+            said.matches("other copy").count() == 2
         });
-        let said = succeed(system.command("salvage").arg("--yes"));
-        system.wait_until_serving();
+        said
+    }
+
+    /// Gives the status of a `salvage` that is confirmed, and all that it said.
+    fn confirm(&self, options: &[&str]) -> (i32, String) {
+        let output = self.system.command("salvage").arg("--yes").args(options).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        (output.status.code().unwrap(), said)
+    }
+
+    /// Strands a cluster, and gives what its salvage said.
+    fn salvage(&self, cluster: usize) -> String {
+        self.strand(cluster);
+        let (status, said) = self.confirm(&[]);
+        assert_eq!(status, if said.contains("may lack rows") { 3 } else { 0 }, "{said}");
+        self.system.wait_until_serving();
         said
     }
 }

@@ -59,7 +59,7 @@ async fn salvage(system: &System, slice: Slice, evicted: WorkerId) {
     let worker = system.workers().remove(evicted.0 as usize);
     let salvage = on(&worker.host().clone(), async move {
         let offer = worker.assess(slice.id).await.unwrap();
-        worker.salvage(offer.assessment).await.unwrap();
+        worker.salvage(offer).await.unwrap();
     });
     salvage.join().await;
 }

@@ -53,12 +53,47 @@ fn a_snapshot_that_has_shown_a_commit_does_not_outlive_its_loss_in_a_salvage() {
         let host = worker.host().clone();
         let salvage = async move {
             let offer = worker.assess(slice.id).await.unwrap();
-            worker.salvage(offer.assessment).await.unwrap();
+            worker.salvage(offer).await.unwrap();
         };
         on(&host, salvage).join().await;
         assert_eq!(system.balances(&[0]).await, [100]);
         assert_eq!(sqlstate(reader.total(&in_branch(0)).await), "72000");
     });
+}
+
+/// The image is taken among commits that come at an uneven pace, of which each adds another bit.
+#[test]
+fn a_salvaged_copy_has_every_commit_up_to_the_time_that_it_names() {
+    for (imaged_after, pause) in [(0, 900), (3, 0), (7, 5), (11, 40), (12, 900), (17, 0)] {
+        transcript(async |system| {
+            let (mut image, slice) = (image(&system).await, system.slice_of(0));
+            let mut commits = Vec::new();
+            for bit in 0..20 {
+                let mut writer = system.begin(bit as u32 % 2).await;
+                writer.add(&[(0, 1 << bit)]).await.unwrap();
+                commits.push(writer.commit().await.unwrap().unwrap());
+                let is_imaged = bit == imaged_after;
+                let milliseconds = if is_imaged { pause } else { [0, 3, 300][bit % 3] };
+                sleep(Duration::from_millis(milliseconds)).await;
+                if is_imaged {
+                    image = system.world.disk(slice.primary).image();
+                }
+            }
+            sleep(Duration::from_secs(2)).await;
+            come_back_on(&system, image).await;
+            let worker = system.workers()[slice.primary.0 as usize].clone();
+            let host = worker.host().clone();
+            let salvage = async move {
+                let offer = worker.assess(slice.id).await.unwrap();
+                worker.salvage(offer).await.map(|()| offer.whole_until).unwrap()
+            };
+            let whole_until = on(&host, salvage).join().await;
+            let kept = (system.balances(&[0]).await[0] - 100).trailing_ones() as usize;
+            let promised = commits.iter().filter(|&&it| it <= whole_until).count();
+            assert!(promised <= kept && kept <= imaged_after + 1, "{promised} {kept}");
+            assert!(pause < 900 || promised == imaged_after + 1, "{promised}");
+        });
+    }
 }
 
 /// The copy may hear of its promotion before the salvage does. Here the salvage never hears.
@@ -75,7 +110,7 @@ fn a_salvaged_copy_refuses_earlier_snapshots_from_the_moment_that_it_serves() {
         let salvage = async move {
             for waits in 1.. {
                 let Ok(offer) = worker.assess(slice.id).await else { break };
-                let (mut salvage, mut left) = (Box::pin(worker.salvage(offer.assessment)), waits);
+                let (mut salvage, mut left) = (Box::pin(worker.salvage(offer)), waits);
                 let begun = poll_fn(|context| {
                     left -= 1;
                     let is_over = salvage.as_mut().poll(context).is_ready() || left == 0;
@@ -110,7 +145,7 @@ fn a_snapshot_that_is_taken_during_a_salvage_never_sees_rows_go_back() {
         let mut salvage = on(&host, async move {
             let offer = worker.assess(slice.id).await.unwrap();
             assert!(offer.assessment.missing_entries() > 0, "{offer:?}");
-            worker.salvage(offer.assessment).await.unwrap();
+            worker.salvage(offer).await.unwrap();
         });
         let mut readers = Vec::new();
         while !salvage.is_over() {
@@ -140,7 +175,7 @@ fn earlier_snapshots_do_not_outlive_a_crash_in_the_middle_of_a_salvage() {
                 let worker = system.workers()[slice.primary.0 as usize].clone();
                 on(&worker.host().clone(), async move {
                     if let Ok(offer) = worker.assess(slice.id).await {
-                        worker.salvage(offer.assessment).await.unwrap();
+                        worker.salvage(offer).await.unwrap();
                     }
                 })
             };
@@ -173,8 +208,8 @@ fn a_salvage_that_was_to_lose_no_commit_loses_none() {
             let worker = system.workers()[slice.primary.0 as usize].clone();
             let (host, assessor) = (worker.host().clone(), worker.clone());
             let offer = on(&host, async move { assessor.assess(slice.id).await.unwrap() });
-            let agreed = offer.join().await.assessment;
-            assert_eq!(agreed.missing_entries(), 0);
+            let agreed = offer.join().await;
+            assert_eq!(agreed.assessment.missing_entries(), 0);
             let salvage = on(&host, async move { worker.salvage(agreed).await });
             sleep(Duration::from_millis(milliseconds)).await;
             system.world.pause(slice.primary);

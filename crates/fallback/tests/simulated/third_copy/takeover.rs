@@ -286,11 +286,14 @@ fn salvage_acts_only_on_what_was_agreed_and_overrules_a_newer_disk_that_returns(
                 assert!(assessment.missing_entries() > 0, "{assessment:?}");
                 let hopeful = Assessment { known: assessment.last, ..assessment };
                 assert!(matches!(
-                    understudy_fallback::salvage(&copy, hopeful, |_, _| None).await,
+                    understudy_fallback::salvage(&copy, hopeful, Default::default(), |_, _| None)
+                        .await,
                     Err(SalvageError::Changed)
                 ));
                 system.forget_what_counted(slice);
-                understudy_fallback::salvage(&copy, assessment, |_, _| None).await.unwrap();
+                understudy_fallback::salvage(&copy, assessment, Default::default(), |_, _| None)
+                    .await
+                    .unwrap();
             }
             system.assert_takes_over(EVICTED).await;
             system.recover().await;

@@ -66,15 +66,17 @@ pub async fn add_to_series(
     // The transaction holds the snapshot until the backup ends.
     let (image, Tables { transaction, tables, .. }, view) = snapshot.await?;
     let snapshot = view.snapshot;
-    let salvaged = past_of_rows(workers).await?.salvaged();
+    let of_rows = past_of_rows(workers).await?;
+    let salvaged = of_rows.salvaged();
     let parent = previous.as_ref().filter(|_| !begins_chain);
     let objection = parent.and_then(|it| it.objection_to_following(snapshot, salvaged));
     let mut warnings =
         Vec::from_iter(objection.map(|it| format!("a new chain begins, since {it}")));
     let parent = parent.filter(|_| objection.is_none());
     let after = parent.map_or(Ok(Timestamp(0)), |parent| parent.reached(to))?;
-    // The history from before a salvage may lack rows that had been committed by then.
-    let mut past = council.past(after.max(salvaged)).await.map_err(council_failure)?;
+    // All the history from before such a salvage may lack rows that had been committed by then.
+    let mut past =
+        council.past(after.max(of_rows.unmeasured_salvage)).await.map_err(council_failure)?;
     // A key's first change after the snapshot may be one that the snapshot sees early.
     let mut changed_later = BTreeSet::new();
     past.superseded.retain(|it| it.until <= snapshot || changed_later.insert(it.key.clone()));
@@ -99,6 +101,9 @@ pub async fn add_to_series(
         leased,
         until,
     };
+    let gaps = past.salvages.iter().filter(|it| it.at > past.known_from);
+    let mut gaps = Vec::from_iter(gaps.map(|it| Timestamp(it.whole_until.0 + 1)..it.at));
+    gaps.sort_by_key(|gap| gap.start);
     let mut backup = Backup {
         number,
         id: workers.host.random(),
@@ -111,11 +116,12 @@ pub async fn add_to_series(
         times: SavedValue::of(&Encoded::of(&past.times)),
         image: SavedImage::of(image),
         known_from: past.known_from,
+        salvaged: gaps,
         superseded: past.superseded.into_iter().map(saved).collect(),
         tables,
         of_format_9: None,
     };
-    backup.covers = backup.coverage(&past.times, None).unwrap_or(backup.covers);
+    backup.covers = backup.coverage(&past.times, None).pop().unwrap_or(backup.covers);
     if let Some(previous) = &previous {
         warnings.extend(backup.gap_after(previous.reached(to)?, previous.covers.1, &past.times));
     }
@@ -156,16 +162,22 @@ impl Backup {
         let mut subjects = Vec::from_iter(names.iter().take(MAX_NAMES).map(String::as_str));
         subjects.extend((names.len() > MAX_NAMES).then_some("other tables"));
         subjects.extend((self.known_from > reached).then_some("the definitions"));
-        if times.earliest_from(Timestamp(0)).is_none() || subjects.is_empty() {
+        let lost = self.salvaged.iter().find(|gap| gap.end > reached);
+        if times.earliest_from(Timestamp(0)).is_none() || subjects.is_empty() && lost.is_none() {
             return None;
         }
+        let lost_from = lost.filter(|_| subjects.is_empty()).map(|gap| gap.start);
+        let time = lost_from.and_then(|it| times.earliest_from(it)).map_or(time, |it| it.max(time));
         let mut reason = match self.follows_loss {
             true => "their commits may have been lost".to_owned(),
             false => {
                 format!("the history of {} does not reach the last backup", subjects.join(", "))
             }
         };
-        if self.known_from <= reached && lacking.into_iter().all(|table| table.is_scratch) {
+        if self.known_from <= reached
+            && lost.is_none()
+            && lacking.into_iter().all(|table| table.is_scratch)
+        {
             reason += "; everything else can still be restored to them";
         }
         let (from, to) = (show_time(time), show_time(self.covers.0));

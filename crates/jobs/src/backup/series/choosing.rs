@@ -20,7 +20,7 @@ struct Account {
     snapshot: Timestamp,
     taken_at: i64,
     times: PastTimes,
-    coverage: Option<(i64, i64)>,
+    coverage: Vec<(i64, i64)>,
     has_rows: bool,
     /// How many scratch tables it would leave out.
     left_out: usize,
@@ -66,7 +66,7 @@ impl Series {
             show_time(time),
             subject.unwrap_or_default(),
             self.root,
-            show_coverage(&Vec::from_iter(accounts.iter().filter_map(|it| it.coverage)))
+            show_coverage(&Vec::from_iter(accounts.iter().flat_map(|it| it.coverage.clone())))
         ));
         Err(hint.into_iter().fold(refusal, SqlError::with_hint))
     }
@@ -142,7 +142,7 @@ mod tests {
                 // An idle system's timestamps stand still.
                 snapshot: Timestamp(last_of(nth) - (1 << 49)),
                 taken_at: periods[nth].1 * SECOND,
-                coverage: None,
+                coverage: Vec::new(),
                 has_rows: time <= periods[nth].1 && times.timestamp_at(time * SECOND).is_some(),
                 left_out: 0,
                 is_in_doubt: false,

@@ -102,6 +102,7 @@ pub fn convert(old: Backup9, path: &Location) -> Result<Backup> {
         times,
         image,
         known_from: Timestamp(0),
+        salvaged: Vec::new(),
         superseded: Vec::new(),
         tables,
         of_format_9: Some(Definitions { former, dropped }),

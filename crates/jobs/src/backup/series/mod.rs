@@ -19,7 +19,7 @@
 //! 2. Only one manifest can be made for each number, and it appears whole.
 //! 3. A backup needs nothing outside its chain. Only whole chains are pruned, and never the last.
 //! 4. A chain does not go on across a salvage, which may have given up commits that it has. The
-//!    next covers no time before the salvage, and the two are pruned as one.
+//!    next does not cover the times of those commits, and the two are pruned as one.
 
 mod adding;
 mod choosing;
@@ -30,6 +30,7 @@ mod staging;
 mod tables;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -68,13 +69,16 @@ pub struct Backup {
     follows_loss: bool,
     system: SystemId,
     snapshot: Timestamp,
-    /// The first time at which it can give every table, and the last.
+    /// The first time from which it can give every table without a gap, and the last.
     pub covers: (i64, i64),
     /// The council's [`PastTimes`].
     times: SavedValue,
     image: SavedImage,
     /// The first timestamp whose catalog it can give.
     known_from: Timestamp,
+    /// The timestamps since then for which a salvage may have changed the rows, in order.
+    #[serde(default)]
+    salvaged: Vec<Range<Timestamp>>,
     /// What leads back from the image to that catalog, oldest first.
     superseded: Vec<SavedChange>,
     /// Each that some catalog from then on has.
@@ -235,10 +239,19 @@ impl Backup {
         tables.map(|table| table.lacks_until(times)).chain([self.known_from, made]).max()
     }
 
-    /// The same as a time, and its last time.
-    fn coverage(&self, times: &PastTimes, only: Option<&Name>) -> Option<(i64, i64)> {
-        let (first, last) = (times.earliest_from(self.whole_from(times, only)?), self.covers.1);
-        Some((first.map_or(last, |first| first.min(last)), last))
+    /// The first and last times of each span in which it has them. The last ends at its own time.
+    fn coverage(&self, times: &PastTimes, only: Option<&Name>) -> Vec<(i64, i64)> {
+        let Some(mut from) = self.whole_from(times, only) else { return Vec::new() };
+        let mut spans = Vec::new();
+        for gap in &self.salvaged {
+            let last = Some(Timestamp(gap.start.0 - 1)).filter(|&last| from <= last);
+            spans
+                .extend(last.and_then(|it| times.earliest_from(from).zip(times.earliest_from(it))));
+            from = from.max(gap.end);
+        }
+        let (first, last) = (times.earliest_from(from), self.covers.1);
+        spans.push((first.map_or(last, |first| first.min(last)), last));
+        spans
     }
 }
 

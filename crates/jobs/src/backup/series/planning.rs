@@ -108,7 +108,7 @@ impl Backup {
         asked: Timestamp,
         only: Option<&Name>,
     ) -> Option<Moment<'_>> {
-        if asked < self.known_from {
+        if asked < self.known_from || self.salvaged.iter().any(|gap| gap.contains(&asked)) {
             return None;
         }
         let existing = || self.tables.iter().filter(|table| table.lifetime.contains(&asked));

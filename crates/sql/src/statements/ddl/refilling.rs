@@ -28,6 +28,7 @@ use understudy_catalog::{self as catalog, AddedWith, Conversion, Copying, Oid, T
 use understudy_compiler::bulk::project;
 use understudy_compiler::expression::Compiler;
 use understudy_compiler::scope::Scope;
+use understudy_council::SalvagedSlice;
 use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::LockMode;
@@ -44,8 +45,10 @@ pub struct Salvage {
     pub whole_until: Timestamp,
     /// When the one before it was, if any.
     pub previous: Timestamp,
-    /// The stored tables that are in all its copies.
+    /// The stored tables that all its copies have, but for the lost commits' changes.
     pub held: BTreeSet<TableId>,
+    /// The council's account of it.
+    pub slices: Vec<SalvagedSlice>,
 }
 
 /// What a refill has done.
@@ -57,6 +60,12 @@ pub struct Refilled {
 }
 
 impl Salvage {
+    /// False if the copies may lack a stored table's rows altogether. One that is absent, but has
+    /// not been written since they were whole, just has no rows there.
+    pub fn holds(&self, table: TableId) -> bool {
+        self.held.contains(&table) || !self.slices.iter().any(|it| it.may_affect(table))
+    }
+
     /// Those of a table's copyings that its refill goes by.
     pub fn relevant(
         &self,
@@ -130,7 +139,7 @@ pub async fn refill(
         }
     }
     let sources = steps.iter().flat_map(|step| &step.before).map(|before| before.0.shape.id);
-    let is_held = sources.chain([table.shape.id]).any(|id| salvage.held.contains(&id));
+    let is_held = sources.chain([table.shape.id]).any(|id| salvage.holds(id));
     let refilled = put_back(context, &table, steps).await?;
     for index in table.definition.indexes.iter().filter(|it| refilled.rows > 0 && it.is_unique()) {
         validate_unique_index(context, &table, index).await?;

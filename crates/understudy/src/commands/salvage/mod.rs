@@ -4,21 +4,25 @@
 //! This is the only command that can lose acknowledged commits. So it first says what would be
 //! lost, and acts only once that is confirmed. Each worker checks again that its copy is still as
 //! it was described. The copy of a worker that is running is never given up undescribed.
+//!
+//! A lost transaction keeps its writes to other slices, unless the operator chooses a rewind. That
+//! goes by what the council has noted of the salvage, so it can also be chosen later, or run again.
+
+mod repairs;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IsTerminal, Write, stdin, stdout};
-use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use indicatif::HumanCount;
 use understudy_council::Client;
-use understudy_fallback::Assessment;
+use understudy_fallback::{Assessment, SET_ASIDE};
 use understudy_host::Host;
 use understudy_placement::{Map, NodeId, Slice, SliceId, Timestamp, WorkerId};
 use understudy_rows::TableId;
-use understudy_sql::{Salvage, table_in_entry};
+use understudy_sql::{RewindOffer, Salvage, table_in_entry};
 use understudy_worker::SalvageOffer;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
@@ -30,7 +34,6 @@ use crate::topology::racks::first_few;
 
 /// How long a worker that is running is given to describe its copy, or to bring its slice back.
 const DESCRIPTION_LIMIT: Duration = Duration::from_secs(10);
-const QUIET_REFILL: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// A slice that seems to have no current copy, and what its workers have said of it.
@@ -41,107 +44,166 @@ struct Stranded {
     undescribed: Option<(WorkerId, String)>,
 }
 
-pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Result<()> {
+/// The copy that is to serve a slice.
+struct Chosen {
+    worker: WorkerId,
+    offer: SalvageOffer,
+    /// Its peer, if that has not answered.
+    silent: Option<WorkerId>,
+}
+
+/// What the copies that lack commits do have.
+struct Reach {
+    /// They all have every commit up to this.
+    whole_until: Timestamp,
+    /// The stored tables that they all have as they were then, with rows or without.
+    held: BTreeSet<TableId>,
+}
+
+pub async fn run(
+    system: &System,
+    confirmed: bool,
+    preferred: &[NodeId],
+    rewinds: bool,
+) -> Result<()> {
     let host = system.operator()?;
     let council = Client::new(&host, system.council_config()?);
     let stranded = survey(&host, &council).await?;
     if stranded.is_empty() {
         println!("Every slice has a current copy. There is nothing to salvage.");
-        return Ok(());
+        return if rewinds { rewind_later(system, &host, confirmed).await } else { Ok(()) };
     }
-
-    let mut plan = Vec::new();
-    for Stranded { slice, offers, undescribed } in &stranded {
-        if let Some((worker, reason)) = undescribed {
-            println!(
-                "{} is left alone, since {worker} is running and has not described its copy:\n  \
-                 {reason}.\n  Run this again later, or stop {worker} to give its copy up.\n",
-                slice.id
-            );
-            continue;
-        }
-        let chosen = choose(offers, preferred);
-        println!("{}", describe(slice, offers, chosen));
-        plan.extend(chosen.map(|worker| {
-            let silent = Some(slice.peer_of(worker)).filter(|peer| !offers.contains_key(peer));
-            (worker, offers[&worker].assessment, silent)
-        }));
-    }
+    let plan = Vec::from_iter(stranded.iter().filter_map(|it| announce(it, preferred)));
     other_sources(system, &host, &council).await?.iter().for_each(|line| println!("{line}\n"));
     if plan.is_empty() {
         return Err(Error::NotSalvaged(stranded.len()));
-    }
-    let lossy = plan.iter().filter(|(_, assessment, _)| assessment.missing_entries() > 0);
-    let lossy = Vec::from_iter(lossy.map(|(worker, assessment, _)| (*worker, assessment.slice)));
-    let reaches =
-        join_all(lossy.iter().map(|&(worker, slice)| reach_of(&host, worker, slice))).await;
-    tables_at_risk(&council, &reaches).await?.iter().for_each(|line| println!("{line}"));
-    println!(
-        "What is lost stays lost, even if a newer disk comes back: that disk is then overwritten.\n\
-         A lost transaction keeps its changes to other slices, so totals, indexes and foreign \
-         keys may disagree."
-    );
-    if !confirmed && !asks_to_go_on()? {
-        return Err(Error::NotConfirmed);
+    } else if rewinds && plan.len() < stranded.len() {
+        return Err(Error::CannotRewind("that needs every slice".to_owned()));
     }
 
-    // The operator may have taken minutes to answer.
-    let returned = answering(&host, plan.iter().filter_map(|(.., silent)| *silent).collect()).await;
+    let reach = reach_of(&host, &council, &plan).await?;
+    let (mut rewind, mut has_absent_tables) = (None, false);
+    if let Some(reach) = &reach {
+        match repairs::offer_rewind(system, &host, Some(reach.whole_until)).await {
+            Ok(RewindOffer::Possible { to, time, effects }) if rewinds => {
+                repairs::describe_rewind(&time, &effects);
+                rewind = Some((to, time));
+            }
+            Err(reason) if rewinds => return Err(Error::CannotRewind(reason)),
+            offer => name_the_choice(offer),
+        }
+        let (changed, absent) = tables_at_risk(&council, reach).await?;
+        has_absent_tables = !absent.is_empty();
+        if !rewinds {
+            name_tables_at_risk(&changed, &absent);
+        }
+    } else if rewinds {
+        println!("Since no commit would be lost, nothing would be rewound.");
+    }
+    println!(
+        "What is lost stays lost. A newer disk that comes back keeps its rows in {SET_ASIDE}/, and \
+         serves none of them."
+    );
+    confirm(confirmed)?;
+
     let previous = council.past(Timestamp(u64::MAX)).await?.salvaged();
-    let mut left = stranded.len();
+    let left = stranded.len() - salvage_all(&host, &plan).await;
+    let mut flaw = None;
+    if let Some((to, time)) = rewind.filter(|_| left == 0) {
+        match repairs::rewind(system, &host, to, &time).await {
+            Ok(()) => return Ok(()),
+            Err(reason) => flaw = Some(not_rewound(&reason)),
+        }
+    }
+    let mut slices = council.past(Timestamp(u64::MAX)).await?.salvages;
+    slices.retain(|it| it.at > previous);
+    if let Some(Reach { whole_until, held }) = reach.filter(|_| !slices.is_empty()) {
+        let salvage = Salvage { whole_until, previous, held, slices };
+        if !repairs::refill(system, &host, salvage).await.unwrap_or(!has_absent_tables) {
+            let lack = "some tables may lack more rows than those of the lost commits";
+            flaw.get_or_insert(Error::Incomplete(lack.to_owned()));
+        }
+    }
+    if left > 0 { Err(Error::NotSalvaged(left)) } else { flaw.map_or(Ok(()), Err) }
+}
+
+/// The rewind of a salvage that has been done without one, or whose own did not commit.
+async fn rewind_later(system: &System, host: &Host, confirmed: bool) -> Result<()> {
+    match repairs::offer_rewind(system, host, None).await.map_err(Error::CannotRewind)? {
+        RewindOffer::Needless => println!("No salvage has lost a commit, so nothing is rewound."),
+        RewindOffer::Done => println!("The tables have been rewound since the last salvage."),
+        RewindOffer::Possible { to, time, effects } => {
+            repairs::describe_rewind(&time, &effects);
+            confirm(confirmed)?;
+            repairs::rewind(system, host, to, &time).await.map_err(|it| not_rewound(&it))?;
+        }
+    }
+    Ok(())
+}
+
+fn not_rewound(reason: &str) -> Error {
+    Error::Incomplete(format!(
+        "the tables may still have halves of transactions, since the rewind has failed: {reason}. \
+         Remove the cause, and run `salvage --rewind` again"
+    ))
+}
+
+/// Says what would become of a slice, and gives the copy that would serve it.
+fn announce(stranded: &Stranded, preferred: &[NodeId]) -> Option<Chosen> {
+    let Stranded { slice, offers, undescribed } = stranded;
+    if let Some((worker, reason)) = undescribed {
+        println!(
+            "{} is left alone, since {worker} is running and has not described its copy:\n  \
+             {reason}.\n  Run this again later, or stop {worker} to give its copy up.\n",
+            slice.id
+        );
+        return None;
+    }
+    let chosen = choose(offers, preferred);
+    println!("{}", describe(slice, offers, chosen));
+    chosen.map(|worker| {
+        let silent = Some(slice.peer_of(worker)).filter(|peer| !offers.contains_key(peer));
+        Chosen { worker, offer: offers[&worker], silent }
+    })
+}
+
+fn name_the_choice(offer: std::result::Result<RewindOffer, String>) {
+    println!(
+        "A lost transaction keeps its changes to other slices, so totals, indexes and foreign \
+         keys may disagree."
+    );
+    match offer {
+        Ok(RewindOffer::Possible { time, .. }) => println!(
+            "  With --rewind, now or later, every table is instead put back to {time},\n  the \
+             latest time at which all copies are exact."
+        ),
+        Ok(_) => {}
+        Err(reason) => println!("  --rewind cannot undo that: {reason}."),
+    }
+}
+
+/// Gives how many of the slices are now served.
+async fn salvage_all(host: &Host, plan: &[Chosen]) -> usize {
+    // The operator may have taken minutes to answer.
+    let returned = answering(host, plan.iter().filter_map(|it| it.silent).collect()).await;
     // All at once, so that a query which starts again for one slice is not ended by the next.
-    let salvages = plan.into_iter().map(async |(worker, assessment, silent)| {
-        let reply = match silent.filter(|peer| returned.contains(peer)) {
+    let replies = join_all(plan.iter().map(async |Chosen { worker, offer, silent }| {
+        let request = Request::Salvage(*offer);
+        match silent.filter(|peer| returned.contains(peer)) {
             Some(peer) => Some(Reply::Done(Err(format!("{peer} has come back")))),
-            None => {
-                admin::ask_while_alive(&host, worker.into(), Request::Salvage(assessment)).await
-            }
-        };
-        (worker, assessment.slice, reply)
-    });
-    for (worker, slice, reply) in join_all(salvages).await {
+            None => admin::ask_while_alive(host, (*worker).into(), request).await,
+        }
+    }))
+    .await;
+    for (Chosen { worker, offer, .. }, reply) in plan.iter().zip(&replies) {
+        let slice = offer.assessment.slice;
         match reply {
-            Some(Reply::Done(Ok(()))) => {
-                println!("{slice} is served by {worker}.");
-                left -= 1;
-            }
+            Some(Reply::Done(Ok(()))) => println!("{slice} is served by {worker}."),
             Some(Reply::Done(Err(reason))) => println!("{slice} was not salvaged: {reason}."),
             _ => println!("{slice} may not have been salvaged: {worker} does not answer."),
         }
     }
-    if let Some(whole_until) = reaches.iter().map(|it| it.0).min().filter(|_| left < stranded.len())
-    {
-        let held = reaches[0].1.iter().copied().filter(|&id| is_in_all(&reaches, id)).collect();
-        let report = refill(system, &host, Salvage { whole_until, previous, held }).await;
-        report.iter().for_each(|line| println!("{line}"));
-    }
-    if left == 0 { Ok(()) } else { Err(Error::NotSalvaged(left)) }
-}
-
-/// Has a gateway put back the rows of the tables that were rewritten since the copies were whole.
-async fn refill(system: &System, host: &Host, salvage: Salvage) -> Vec<String> {
-    let reply = match admin::a_gateway(system, host, false).await {
-        Some(gateway) => {
-            let mut asking = pin!(admin::ask_while_alive(host, gateway, Request::Refill(salvage)));
-            match tokio::time::timeout(QUIET_REFILL, &mut asking).await {
-                Ok(reply) => reply,
-                Err(_) => {
-                    println!(
-                        "Putting back the rows of rewritten tables. This waits for transactions \
-                         that have locks on them: see understudy.lock_waits."
-                    );
-                    asking.await
-                }
-            }
-        }
-        None => None,
-    };
-    let reason = match reply {
-        Some(Reply::Sentences(Ok(report))) => return report,
-        Some(Reply::Sentences(Err(error))) => error.message,
-        _ => "no gateway answers".to_owned(),
-    };
-    vec![format!("Any rewritten table may have its earlier rows only in its history: {reason}.")]
+    replies.iter().filter(|it| matches!(it, Some(Reply::Done(Ok(()))))).count()
 }
 
 async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
@@ -157,45 +219,65 @@ async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
     }
 }
 
-/// A timestamp up to which a copy has every commit, and the tables that are in it.
-type Reach = (Timestamp, Vec<TableId>);
+/// `None` if no commit would be lost.
+async fn reach_of(host: &Host, council: &Client, plan: &[Chosen]) -> Result<Option<Reach>> {
+    let lossy = plan.iter().filter(|it| it.offer.assessment.missing_entries() > 0);
+    let Some(whole_until) = lossy.clone().map(|it| it.offer.whole_until).min() else {
+        return Ok(None);
+    };
+    let with_rows = lossy.clone().map(async |Chosen { worker, offer, .. }| {
+        let request = Request::TablesHeld(offer.assessment.slice);
+        match admin::ask(host, (*worker).into(), request, SILENCE_LIMIT).await {
+            Some(Reply::TablesHeld(tables)) => BTreeSet::from_iter(tables),
+            _ => BTreeSet::new(),
+        }
+    });
+    let with_rows = join_all(with_rows).await.into_iter();
+    let mut held = with_rows.reduce(|all, own| &all & &own).unwrap_or_default();
 
-fn is_in_all(reaches: &[Reach], table: TableId) -> bool {
-    reaches.iter().all(|(_, tables)| tables.binary_search(&table).is_ok())
-}
-
-async fn reach_of(host: &Host, worker: WorkerId, slice: SliceId) -> Reach {
-    match admin::ask(host, worker.into(), Request::Reach(slice), SILENCE_LIMIT).await {
-        Some(Reply::Reach(Some(reach))) => reach,
-        _ => Default::default(),
+    // This brings the catalog up to date.
+    council.timestamp().await?;
+    let (catalog, past) = (council.latest_catalog(), council.past(whole_until).await?);
+    // A table that existed then can lose only its changes since. An empty disk has lost them all.
+    if past.known_from <= whole_until && lossy.clone().all(|it| it.offer.assessment.last.index > 0)
+    {
+        let former = past.former_entries();
+        let unchanged = catalog.scan("").filter(|(key, _)| !former.contains_key(*key));
+        let then = unchanged.map(|(_, entry)| entry).chain(former.values().flatten());
+        held.extend(then.filter_map(|entry| entry.table));
     }
+    Ok(Some(Reach { whole_until, held }))
 }
 
-/// Names the tables that have been written since one of these copies was whole.
-async fn tables_at_risk(council: &Client, reaches: &[Reach]) -> Result<Vec<String>> {
-    let Some(whole_until) = reaches.iter().map(|it| it.0).min() else { return Ok(Vec::new()) };
-    let (now, catalog) = (council.timestamp().await?.timestamp, council.latest_catalog());
+/// The tables that have been written since the copies were whole: those that they hold, and the
+/// others.
+async fn tables_at_risk(council: &Client, reach: &Reach) -> Result<(Vec<String>, Vec<String>)> {
+    let (past, catalog) = (council.past(Timestamp(u64::MAX)).await?, council.latest_catalog());
     let (mut changed, mut absent) = (Vec::new(), Vec::new());
     for (_, entry) in catalog.scan("") {
         if let Some(id) = entry.table
             && let Ok(table) = table_in_entry(&entry.value)
-            && council.last_changed(id, now).await? > whole_until
+            && past.last_commit(id) > reach.whole_until
         {
-            let list = if is_in_all(reaches, id) { &mut changed } else { &mut absent };
+            let list = if reach.held.contains(&id) { &mut changed } else { &mut absent };
             list.push(format!("{}.{}", table.schema, table.name).escape_debug().to_string());
         }
     }
-    let changed = (!changed.is_empty())
-        .then(|| format!("These tables may lose changes: {}.", changed.join(", ")));
-    let absent = (!absent.is_empty()).then(|| {
-        format!(
-            "These tables may lose ALL their rows in such a slice: {}.\n  They have been filled \
+    Ok((changed, absent))
+}
+
+fn name_tables_at_risk(changed: &[String], absent: &[String]) {
+    if !changed.is_empty() {
+        println!("These tables may lose changes: {}.", changed.join(", "));
+    }
+    if !absent.is_empty() {
+        println!(
+            "These tables may lose ALL their rows in such a slice: {}.\n  They have been made \
              or rewritten since, as by ALTER TABLE. Those that were only\n  rewritten get their \
              earlier rows back, if a gateway is running and their history lasts.",
             absent.join(", ")
-        )
-    });
-    Ok(changed.into_iter().chain(absent).collect())
+        );
+    }
 }
 
 /// A sentence for each place, besides the slices' own workers, that may have what would be lost.
@@ -260,7 +342,7 @@ fn newest_first(offers: &BTreeMap<WorkerId, SalvageOffer>) -> Vec<(WorkerId, Sal
     ranked
 }
 
-/// The copy to serve from. The other is then overwritten, so if each may have rows that the other
+/// The copy to serve from. The other is then replaced, so if each may have rows that the other
 /// lacks, only the operator can choose.
 fn choose(offers: &BTreeMap<WorkerId, SalvageOffer>, preferred: &[NodeId]) -> Option<WorkerId> {
     let ranked = newest_first(offers);
@@ -286,14 +368,14 @@ fn describe(
     let mut lines =
         vec![format!("{id}, the rows on {primary} and {fallback}, has no current copy.")];
     for (which, (worker, offer)) in ["newest", "other"].into_iter().zip(newest_first(offers)) {
-        let SalvageOffer { assessment, rows } = offer;
+        let SalvageOffer { assessment, rows, .. } = offer;
         lines.push(format!(
             "The {which} copy is on {worker}. It has {} rows, and its log ends at entry {}.",
             HumanCount(rows),
             assessment.last.index
         ));
         if chosen.is_some_and(|chosen| chosen != worker) {
-            lines.push("It would be overwritten.".to_owned());
+            lines.push("It would be replaced.".to_owned());
         } else {
             lines.extend(losses(assessment));
         }
@@ -336,14 +418,13 @@ fn losses(assessment: Assessment) -> Vec<String> {
 }
 
 /// Only a person is asked. A script must pass `--yes`.
-fn asks_to_go_on() -> Result<bool> {
-    if !stdin().is_terminal() {
-        return Ok(false);
-    }
-    print!("Type \"salvage\" to go on: ");
+fn confirm(is_confirmed: bool) -> Result<()> {
     let mut answer = String::new();
-    stdout().flush().and_then(|()| stdin().read_line(&mut answer)).doing("read the answer")?;
-    Ok(answer.trim() == "salvage")
+    if !is_confirmed && stdin().is_terminal() {
+        print!("Type \"salvage\" to go on: ");
+        stdout().flush().and_then(|()| stdin().read_line(&mut answer)).doing("read the answer")?;
+    }
+    if is_confirmed || answer.trim() == "salvage" { Ok(()) } else { Err(Error::NotConfirmed) }
 }
 
 #[cfg(test)]
@@ -361,6 +442,7 @@ mod tests {
             SalvageOffer {
                 assessment: Assessment { slice, epoch, last, known, missing_files },
                 rows,
+                whole_until: Timestamp(0),
             }
         };
         let offers = (0..).map(WorkerId).zip(copies.map(offer)).collect();
