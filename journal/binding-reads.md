@@ -19,8 +19,8 @@ source that is read through a view, and is renamed or altered, now gives `40001`
 Mending each place by itself would have been shorter. But four of the six came from two features
 meeting, and each new pair would have needed the same care again.
 
-A view is *acted on* if it is read and the transaction changes rows, [in either
-order](bugs/write-before-a-refresh-is-not-validated.md).
+A view is *acted on* if it is read and the transaction goes on to write. A write that came before
+the refresh [has a narrower rule](bugs/write-before-a-refresh-is-not-validated.md).
 
 One rule has a check of its own, since it ends before the commit: a copy [must not lack a commit
 whose rows its transaction overwrites](bugs/purge-after-a-refresh-loses-a-row.md).
@@ -48,7 +48,7 @@ sale. That is what a materialized view is: its query's rows at `rows_as_of`.
 ## Checks
 
 The model in `isolation/past` has backdating, refreshes, sources and exported snapshots, and fails
-without any one of its ten rules. Two transactions of four and three statements have 3.4 million
+without any one of its rules. Two transactions of four and three statements have 3.4 million
 states. Three of two, two and one have 26.5 million, which passed once and took 49 s, so the test
 has fewer. The model's first run showed a rule that had been overlooked in writing it: a writer that
 has read the old view must not be backdated after the refresh has committed. The product keeps that,

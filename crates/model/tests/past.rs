@@ -29,6 +29,8 @@ fn every_rule_is_needed() {
         (CountWritesToNewStorage, Serializable),
         (ValidateRefreshesBesideWriters, NoCycleThroughAView),
         (NeverBackdatePastARefresh, NoCycleThroughAView),
+        (ValidateRefreshesAfterWrites, NoCycleThroughAView),
+        (CountDecisiveSourcesAsUsed, NoCycleThroughAView),
         (FixExportedSnapshots, OneSharedSnapshot),
         (NeverBackdateExporters, OneSharedSnapshot),
     ] {

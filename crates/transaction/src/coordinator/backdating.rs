@@ -244,6 +244,7 @@ impl Transaction {
         }
         let mut changed = self.writes.tables();
         changed.retain(|&table| !self.only_inserts_into(table));
+        changed.extend(self.decisive_sources());
         self.note_use(&changed);
         let listing = self.catalog.was_listed().then_some(Resource::LISTING);
         let spared = self.listings.spared.iter().copied().map(Resource::sparing);

@@ -18,6 +18,7 @@
 //! 4. The check of a constraint has no sources, and its locks leave a source a source.
 //! 5. A copy replaces another unvalidated only if no writer has used the old one meanwhile. Such a
 //!    writer comes before the new copy in the serial order, which must then not lack its changes.
+//!    So does one that has used the rows which the transaction changed before it read its copy.
 //! 6. Nor may a copy lack a commit that is older than rows which its transaction overwrites.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,7 +94,10 @@ struct CopiedRows {
     /// The earlier copies that its query read.
     origins: BTreeSet<TableId>,
     is_read: bool,
-    /// The transaction has since changed the catalog, other than by making copies.
+    /// It was made while sources were read as of the start.
+    is_as_of_start: bool,
+    /// What the transaction has changed since it began this copy, other than by making copies.
+    written_since: BTreeSet<TableId>,
     is_followed_by_definition: bool,
 }
 
@@ -123,6 +127,7 @@ impl Sources {
     pub fn note_write(&mut self, table: TableId) {
         if !self.are_copied() {
             self.written.insert(table);
+            self.copies.iter_mut().for_each(|copy| _ = copy.written_since.insert(table));
         }
     }
 
@@ -214,6 +219,8 @@ impl Transaction {
             table,
             origins: BTreeSet::new(),
             is_read: false,
+            is_as_of_start: self.sources.are_as_of_start,
+            written_since: BTreeSet::new(),
             is_followed_by_definition: false,
         });
         self.sources.reads_for = ReadsFor::Copy(table);
@@ -292,7 +299,8 @@ impl Transaction {
     pub(super) async fn adopt_binding_reads(&mut self) -> Result<()> {
         if self.sources.reads.is_empty() {
             // A query that has read no shared rows has still read definitions.
-            if self.sources.copies.iter().any(|copy| self.is_acted_on(copy)) {
+            let matters = |copy| self.is_acted_on(copy) || self.may_decide_commit(copy);
+            if self.sources.copies.iter().any(matters) {
                 self.catalog.tighten();
             }
             return Ok(());
@@ -312,7 +320,10 @@ impl Transaction {
         let sources = &self.sources;
         let seen = sources.copies_behind(|copy| copy.is_read);
         let current = sources.copies_behind(|copy| {
-            self.is_acted_on(copy) || sources.old_copy_was_used && self.is_kept(copy)
+            // For invariant 3. Such a copy has read only the transaction's targets at the snapshot.
+            copy.is_as_of_start && copy.is_read
+                || self.is_acted_on(copy)
+                || sources.old_copy_was_used && self.is_kept(copy)
         });
         let is_binding = |&(occasion, table): &(Occasion, TableId)| match occasion {
             Occasion { is_as_of_start: true, copy, .. } => {
@@ -325,23 +336,28 @@ impl Transaction {
         self.unadopted_reads().filter(is_binding).collect()
     }
 
-    /// A change of rows counts even if it came before the copy, since the client may have decided
-    /// to commit it because of what the copy showed.
+    /// An earlier change of rows is left to invariant 5, if the copy is kept.
     fn is_acted_on(&self, copy: &CopiedRows) -> bool {
-        copy.is_read
-            && (copy.is_followed_by_definition || self.changes_rows())
+        let is_followed = copy.is_followed_by_definition
+            || copy.written_since.iter().any(|&it| self.definitions.is_shown(it));
+        (copy.is_read && is_followed || self.may_decide_commit(copy) && !self.is_kept(copy))
             && !self.planted(Bug::ActOnUnvalidatedCopy)
     }
 
-    /// Whether it writes or discards rows that others can see, apart from those of copies.
-    fn changes_rows(&self) -> bool {
+    /// Whether the client may commit a change of rows because of what the copy has shown.
+    fn may_decide_commit(&self, copy: &CopiedRows) -> bool {
+        copy.is_read && self.changed_tables().next().is_some()
+    }
+
+    /// The tables that others can see and that it writes or discards, apart from copies.
+    fn changed_tables(&self) -> impl Iterator<Item = TableId> {
         let Sources { written, old_copies, .. } = &self.sources;
         let discarded = self.catalog.changed_keys().filter_map(|key| {
             let old = self.catalog.committed.get(key)?.table?;
             (self.catalog.peek(key).and_then(|it| it.table) != Some(old)).then_some(old)
         });
-        let mut changed = discarded.filter(|it| !old_copies.contains(it)).chain(written.clone());
-        changed.any(|table| self.definitions.is_shown(table))
+        let changed = discarded.filter(|it| !old_copies.contains(it)).chain(written.clone());
+        changed.filter(|&table| self.definitions.is_shown(table))
     }
 
     fn unadopted_reads(&self) -> impl Iterator<Item = (Occasion, TableId)> {
@@ -404,14 +420,24 @@ impl Transaction {
         entries.any(|entry| entry.table == Some(table))
     }
 
-    /// For invariant 5: each old copy, with the timestamp after which no writer may have used it.
+    /// For invariant 5: what it replaces, with the time after which no writer may have used it.
     pub(super) fn replaced_copies(&self) -> Vec<(Resource, Timestamp)> {
         let reads = self.copied_reads().filter(|(it, _)| !it.is_as_of_start);
         let Some(read_at) = reads.map(|(it, _)| it.at).min() else { return Vec::new() };
         let replaced = self.sources.old_copies.iter().filter(|&&old| self.redefines(old));
         let keys = self.catalog.changed_keys().filter(|&it| self.sources.redirections.contains(it));
-        let all = replaced.copied().map(Resource::table).chain(keys.map(Resource::catalog_key));
+        let is_any_read = self.sources.copies.iter().any(|copy| copy.is_read);
+        let tables = replaced.copied().chain(self.changed_tables().filter(|_| is_any_read));
+        let all = tables.map(Resource::table).chain(keys.map(Resource::catalog_key));
         all.map(|old| (old, read_at)).collect()
+    }
+
+    /// The sources that its commit counts as used, so that a writer which has missed the
+    /// transaction's changes cannot be backdated to before them, and so escape invariant 5.
+    pub(super) fn decisive_sources(&self) -> impl Iterator<Item = TableId> {
+        let is_decisive = self.sources.copies.iter().any(|copy| self.may_decide_commit(copy));
+        let reads = is_decisive.then(|| self.copied_reads()).into_iter().flatten();
+        reads.filter(|(it, _)| !it.is_as_of_start).map(|(_, table)| table)
     }
 
     /// For invariant 6. The sources may go on changing after those rows, as beside any copy.

@@ -504,6 +504,45 @@ async fn a_view_that_is_read_after_the_writes_is_validated_too() {
 }
 
 #[tokio::test]
+async fn a_job_that_writes_and_then_looks_at_its_view_commits_beside_a_feed_and_readers() {
+    let (_system, job, feed) = start().await;
+    for (nth, change) in (101..).zip([
+        "INSERT INTO totals VALUES (2, 0)",
+        "UPDATE totals SET amount = 1 WHERE id = 1",
+        "TRUNCATE totals",
+        "CREATE TABLE staged AS SELECT 1 AS id",
+        "INSERT INTO sales VALUES (0, 1)",
+    ]) {
+        rows(&job, &format!("BEGIN; {change}; {REFRESH}; {SUMMARY}")).await;
+        rows(&feed, &format!("INSERT INTO sales VALUES ({nth}, 1)")).await;
+        rows(&feed, &format!("{SUMMARY}; TABLE totals; {TOTAL}")).await;
+        rows(&job, "COMMIT").await;
+    }
+}
+
+#[tokio::test]
+async fn a_writer_that_has_missed_the_writes_before_a_refresh_is_not_backdated() {
+    let (_system, job, feed) = start().await;
+    // One who may not lock what it reads is backdated if that has changed.
+    let grants = "GRANT SELECT ON totals TO till; GRANT ALL ON sales TO till";
+    rows(&feed, &format!("CREATE USER till; {grants}; SET ROLE till")).await;
+    rows(&job, &format!("BEGIN; UPDATE totals SET amount = 1; {REFRESH}; {SUMMARY}")).await;
+    rows(&feed, &format!("BEGIN; TABLE totals; {SALE}")).await;
+    rows(&job, "COMMIT").await;
+    conflict(&feed, "COMMIT").await;
+}
+
+#[tokio::test]
+async fn a_source_that_is_locked_before_a_refresh_is_not_read_as_of_the_start() {
+    let (_system, job, feed) = start().await;
+    let lock = "SELECT * FROM sales WHERE id = 2 FOR UPDATE";
+    rows(&job, &format!("{AS_OF_START}; BEGIN; {lock}; {REFRESH}; {SUMMARY}")).await;
+    rows(&feed, SALE).await;
+    rows(&feed, SUMMARY).await;
+    conflict(&job, "COMMIT").await;
+}
+
+#[tokio::test]
 async fn the_definitions_behind_a_view_that_is_acted_on_are_validated() {
     let (_system, job, feed) = start().await;
     let rate = |n| format!("CREATE OR REPLACE FUNCTION rate() RETURNS int RETURN {n}");

@@ -22,7 +22,7 @@ impl Guarantee {
                 "a writer's plain reads were true at its timestamp, as was all that it acted on"
             }
             Self::NoCycleThroughAView => {
-                "a view lacks no change by a writer that read its old rows"
+                "a view lacks no change by a writer that read what it replaces"
             }
             Self::OneSharedSnapshot => "an exporter and its importers see one state",
         }
@@ -78,7 +78,7 @@ fn is_serializable(state: &State, me: usize, mine: &Transaction) -> bool {
     let mut written = TABLES.into_iter().filter(|&table| mine.writes[table as usize]);
     let acted_on = mine.copied.filter(|copied| match mine.is_as_of_start {
         true => copied.is_read && mine.writes[Table::Stock as usize],
-        false => copied.is_read && copied.has_write,
+        false => copied.is_read && copied.is_followed_by_write,
     });
     state.explains(mine.reads, at, Some(me))
         && written.all(|table| mine.sources.has_only(table, before(table)))
@@ -89,9 +89,11 @@ fn makes_no_cycle(state: &State, _: usize, mine: &Transaction) -> bool {
     let (Phase::Committed(refreshed), Some(copied)) = (mine.phase, mine.copied) else {
         return true;
     };
+    let may_have_decided = copied.is_read && mine.writes[Table::Report as usize];
     let is_missed = |writer: &Transaction| {
         matches!(writer.phase, Phase::Committed(at) if copied.at < at && at < refreshed)
-            && writer.reads.has(Table::View)
+            && (writer.reads.has(Table::View)
+                || may_have_decided && writer.reads.has(Table::Report))
             && writer.writes[Table::Stock as usize]
     };
     mine.is_as_of_start || !state.transactions.iter().any(is_missed)

@@ -27,15 +27,19 @@ pub enum Rule {
     ValidateWrittenSources,
     /// That includes what was read through a view that the transaction has refreshed.
     NoteReadsThroughViews,
-    /// A refresh is validated if its transaction reads the view, and writes before or after.
+    /// A refresh is validated if its transaction goes on to read the view and to write.
     ValidateRefreshesThatAreActedOn,
-    /// To truncate a table, or to write to its new storage, is such a write.
+    /// A write to a table that the transaction has truncated is such a write.
     CountWritesToNewStorage,
     /// A refresh is validated if a later writer has read the old view.
     ValidateRefreshesBesideWriters,
     /// Nor can such a writer be backdated once the refresh has committed. The view's catalog entry
     /// has then changed.
     NeverBackdatePastARefresh,
+    /// So is one whose view has been read, if that writer has read what its transaction changes.
+    ValidateRefreshesAfterWrites,
+    /// Nor can that writer be backdated afterwards, since the commit counts as a use of the source.
+    CountDecisiveSourcesAsUsed,
     /// An exported snapshot does not move.
     FixExportedSnapshots,
     /// No commit gets the timestamp of an exported snapshot.
@@ -96,13 +100,13 @@ impl Seen {
     }
 }
 
-/// What a refresh has read of `Stock`, and what else its transaction has done.
+/// What a refresh has read of `Stock`, and what its transaction has done since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Copied {
     version: Version,
     at: Timestamp,
     is_read: bool,
-    has_write: bool,
+    is_followed_by_write: bool,
     /// The same, as far as the protocol has noticed.
     has_noted_write: bool,
 }

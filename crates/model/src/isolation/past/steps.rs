@@ -33,6 +33,11 @@ impl Transaction {
         self.declared[table as usize] = at.max(self.declared[table as usize]);
     }
 
+    fn view_may_decide_commit(&self) -> bool {
+        let is_read = self.copied.is_some_and(|it| it.is_read);
+        is_read && self.writes[Table::Report as usize] && !self.is_as_of_start
+    }
+
     fn declare_all(&mut self, at: Timestamp) {
         for table in TABLES {
             if self.reads.has(table) || self.writes[table as usize] {
@@ -92,10 +97,14 @@ impl Past {
         mine.statements += 1;
         match step {
             Step::Read(table) => self.read(state, mine, table),
-            Step::Update(table) => self.write(state, mine, table, self.is_noted(mine, table))?,
+            Step::Update(table) => {
+                let is_private = table == Table::Report && mine.has_truncated;
+                let is_noted = !is_private || self.keeps(Rule::CountWritesToNewStorage);
+                self.write(state, mine, table, is_noted)?;
+            }
             Step::TruncateReport => {
+                self.write(state, mine, Table::Report, true)?;
                 mine.has_truncated = true;
-                self.write(state, mine, Table::Report, self.is_noted(mine, Table::Report))?;
             }
             Step::Refresh => {
                 self.write(state, mine, Table::View, true)?;
@@ -107,9 +116,8 @@ impl Past {
                         version: state.version(Table::Stock, at, None),
                         at,
                         is_read: false,
-                        has_write: mine.writes[Table::Report as usize],
-                        has_noted_write: mine.writes[Table::Report as usize]
-                            && self.is_noted(mine, Table::Report),
+                        is_followed_by_write: false,
+                        has_noted_write: false,
                     });
                 }
             }
@@ -119,11 +127,6 @@ impl Past {
             }
         }
         Ok(())
-    }
-
-    fn is_noted(&self, mine: &Transaction, written: Table) -> bool {
-        let is_private = written == Table::Report && mine.has_truncated;
-        !is_private || self.keeps(Rule::CountWritesToNewStorage)
     }
 
     fn declare_source(&self, mine: &mut Transaction, table: Table, at: Timestamp) {
@@ -162,7 +165,7 @@ impl Past {
         mine.writes[table as usize] = true;
         mine.declare_all(mine.snapshot);
         if let Some(copied) = &mut mine.copied {
-            copied.has_write = true;
+            copied.is_followed_by_write = true;
             copied.has_noted_write |= is_noted;
         }
         Ok(())
@@ -179,14 +182,18 @@ impl Past {
                     && is_written(Table::Stock)
                     && self.keeps(Rule::NoteReadsThroughViews);
             }
-            let has_used_old_view = |it: &Transaction| {
-                matches!(it.phase, Phase::Committed(at) if at > copied.at)
-                    && it.reads.has(Table::View)
+            let was_used = |table| {
+                state.transactions.iter().any(|it| {
+                    matches!(it.phase, Phase::Committed(at) if at > copied.at)
+                        && it.reads.has(table)
+                })
             };
             let is_acted_on = copied.is_read && copied.has_noted_write;
             is_acted_on && self.keeps(Rule::ValidateRefreshesThatAreActedOn)
-                || state.transactions.iter().any(has_used_old_view)
-                    && self.keeps(Rule::ValidateRefreshesBesideWriters)
+                || was_used(Table::View) && self.keeps(Rule::ValidateRefreshesBesideWriters)
+                || mine.view_may_decide_commit()
+                    && was_used(Table::Report)
+                    && self.keeps(Rule::ValidateRefreshesAfterWrites)
         };
         let copied = mine.copied.filter(is_binding).map(|it| (Table::Stock, it.at));
         direct.map(|table| (table, mine.start)).chain(copied).collect()
@@ -211,6 +218,9 @@ impl Past {
             mine.snapshot
         };
         mine.declare_all(timestamp);
+        if mine.view_may_decide_commit() && self.keeps(Rule::CountDecisiveSourcesAsUsed) {
+            mine.declare(Table::Stock, timestamp);
+        }
         (mine.phase, mine.statements) = (Phase::Committed(timestamp), 0);
         Ok(())
     }

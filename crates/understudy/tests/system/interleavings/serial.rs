@@ -89,10 +89,12 @@ impl Record {
         !self.is_as_of_start || self.answers.iter().any(is_claim)
     }
 
-    /// Whether it reads the rows of its nth statement, a refresh, and writes before or after it.
+    /// Whether it reads the rows of its nth statement, a refresh, and goes on to write. A write
+    /// before it counts only if sources are read as of the start.
     fn validates_refresh(&self, nth: usize) -> bool {
         let (earlier, later) = self.answers.split_at(nth + 1);
         let kept = earlier.iter().rev().take_while(|(it, _)| *it != Statement::RollBack);
+        let kept = kept.filter(|_| self.is_as_of_start);
         let statements = later.iter().map(|(statement, _)| statement);
         let mut with_these_rows =
             statements.take_while(|it| !matches!(it, Statement::Refresh | Statement::RollBack));
