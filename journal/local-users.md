@@ -18,7 +18,8 @@ must keep working with no password.
 
 The request is 72 bytes and three fields of the answer are read, so it is written out here and takes
 no library. Each look opens its own netlink socket. A shared one would need a lock, which a thread
-of low priority could hold while the heartbeats wait.
+of low priority could hold while the heartbeats wait. One is kept as a spare, though. At
+first a client that took the gateway's last descriptor left none for the look, and got `28000`.
 
 ## Where the kernel's answer misleads
 

@@ -10,12 +10,13 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsRawFd;
-use std::sync::LazyLock;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{LazyLock, OnceLock};
 
 use nix::sys::socket::{AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType, recv, send};
 use nix::unistd::geteuid;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use understudy_placement::NodeId;
 
@@ -166,17 +167,28 @@ fn ask_kernel(address: SocketAddr, peer: SocketAddr) -> io::Result<Entry> {
         &LOOPBACK_INTERFACE.to_ne_bytes(),
         &any_cookie,
     ];
-    let (flags, protocol) = (SockFlag::SOCK_CLOEXEC, SockProtocol::NetlinkSockDiag);
-    let kernel = nix::sys::socket::socket(AddressFamily::Netlink, SockType::Raw, flags, protocol)?;
-    send(kernel.as_raw_fd(), &request.concat(), MsgFlags::empty())?;
     // An `nlmsghdr`, and an `inet_diag_msg` or an error. Whatever follows is cut off.
     let mut answer = [0; 88];
-    let length = recv(kernel.as_raw_fd(), &mut answer, MsgFlags::MSG_DONTWAIT)?;
+    let length = with_netlink(|kernel| {
+        send(kernel.as_raw_fd(), &request.concat(), MsgFlags::empty())?;
+        recv(kernel.as_raw_fd(), &mut answer, MsgFlags::MSG_DONTWAIT)
+    })?;
     if length < answer.len() || answer[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
         return Err(io::ErrorKind::NotConnected.into());
     }
     let word = |at: usize| u32::from_ne_bytes([0, 1, 2, 3].map(|byte| answer[at + byte]));
     Ok(Entry { state: answer[17], user: word(80), is_held: word(84) != 0 })
+}
+
+/// Each look has a socket of its own, so that none waits for another. The first is kept for when
+/// the connection that is looked at has taken the process's last descriptor.
+fn with_netlink<T>(look: impl FnOnce(&OwnedFd) -> nix::Result<T>) -> nix::Result<T> {
+    static SPARE: OnceLock<Mutex<OwnedFd>> = OnceLock::new();
+    let (flags, protocol) = (SockFlag::SOCK_CLOEXEC, SockProtocol::NetlinkSockDiag);
+    match nix::sys::socket::socket(AddressFamily::Netlink, SockType::Raw, flags, protocol) {
+        Ok(own) => look(&own).inspect(|_| _ = SPARE.set(Mutex::new(own))),
+        Err(error) => look(&SPARE.get().ok_or(error)?.lock()),
+    }
 }
 
 /// The same from the tables in `/proc`, which takes time for each of the machine's sockets.

@@ -1,5 +1,5 @@
 //! What the machine's other users can do at the ports of a system without credentials. Only root
-//! can act as another user, so for anybody else these tests do nothing.
+//! can act as another user, so for anybody else most of these tests do nothing.
 
 use std::fs;
 use std::io::Read;
@@ -8,10 +8,12 @@ use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use nix::unistd::{Uid, geteuid, setfsuid};
 use tempfile::TempDir;
 
+use crate::sick_nodes::{limit_descriptors, process_of};
 use crate::support::{System, eventually, fail, free_port, rows, succeed};
 
 const OWNER: u32 = 65533;
@@ -140,4 +142,19 @@ async fn another_user_who_listens_on_a_dead_nodes_port_is_sent_nothing() {
         listening.is_finished()
     });
     assert_eq!(listening.join().unwrap(), [0; 10]);
+}
+
+#[tokio::test]
+async fn a_client_that_takes_the_gateways_last_descriptor_is_still_recognized() {
+    let system = System::start(&["--workers", "2"]);
+    let (gateway, mut clients) = (process_of(&system, "gateway-0"), Vec::new());
+    for _ in 0..5 {
+        let is_free = |number: &u64| fs::read_link(format!("/proc/{gateway}/fd/{number}")).is_err();
+        let usual = limit_descriptors(gateway, (0..).find(is_free).unwrap() + 1);
+        let connecting = tokio::time::timeout(Duration::from_secs(1), system.connect()).await;
+        limit_descriptors(gateway, usual);
+        // It waits if the gateway has taken that descriptor for something else.
+        clients.extend(connecting);
+    }
+    assert!(!clients.is_empty());
 }
