@@ -49,6 +49,14 @@ tests are `a_cancel_waits_for_the_answer_to_an_exports_last_request` and
 for minutes. Holding the cancel from the start of `finish` would include the last part's upload,
 which can safely be given up.
 
+**An attempt that went unanswered** could also land after its repeat had succeeded, and replace the
+next export. That matters only for a whole `PUT`, since an upload in parts ends once. If the attempt
+had a condition, the request is now sent once more with one that is false. A refusal shows that the
+store heeds it, and the export succeeds. Otherwise it gets `40003`. A `503` without a store's code
+counts as unanswered, since some proxies send it for a connection that broke. To upload everything
+in parts would need no such error, but costs every small export two more requests. The test is
+`an_export_succeeds_only_if_no_unanswered_attempt_can_replace_a_later_one`.
+
 **What is left.** Only the store can stop a request that it has. After a `40003` it may apply it at
-any time, unless it heeds the condition. So it may an attempt that timed out before a repeat of it
-succeeded, which holds for any client of such a store.
+any time, unless it heeds the condition. A condition that it heeds becomes true again if the object
+is put back as it was, or is deleted where there was none.

@@ -41,7 +41,7 @@ struct State {
 
 /// The step by which a statement changes something outside the system. It cannot be taken back, and
 /// may take effect after the statement has been dropped. So either it never begins, or the client
-/// is not told that the statement was cancelled while its outcome is open.
+/// is not told that the statement was cancelled although the step may have taken effect.
 #[derive(Clone, Default)]
 pub struct LastStep(Arc<Mutex<Phase>>);
 
@@ -50,10 +50,7 @@ enum Phase {
     #[default]
     Ahead,
     Forbidden,
-    Begun {
-        at: Instant,
-        has_ended: bool,
-    },
+    BegunAt(Instant),
 }
 
 impl LastStep {
@@ -61,23 +58,16 @@ impl LastStep {
     pub fn begin(&self) -> Result<()> {
         match &mut *self.0.lock() {
             Phase::Forbidden => return Err(Stopped::Abandoned.into()),
-            phase @ Phase::Ahead => *phase = Phase::Begun { at: Instant::now(), has_ended: false },
-            Phase::Begun { .. } => {}
+            phase @ Phase::Ahead => *phase = Phase::BegunAt(Instant::now()),
+            Phase::BegunAt(_) => {}
         }
         Ok(())
-    }
-
-    /// The statement still gets the rest of its time, in which to commit and say that it succeeded.
-    pub fn end(&self) {
-        if let Phase::Begun { has_ended, .. } = &mut *self.0.lock() {
-            *has_ended = true;
-        }
     }
 
     /// Until when an interruption must wait, or `None` if the step will now never begin.
     fn forbid(&self) -> Option<Instant> {
         let mut phase = self.0.lock();
-        if let Phase::Begun { at, .. } = *phase {
+        if let Phase::BegunAt(at) = *phase {
             return Some(at + LAST_STEP_GRACE);
         }
         *phase = Phase::Forbidden;
@@ -112,20 +102,14 @@ impl Interrupt {
         self.state.lock().last_step.insert(LastStep::default()).clone()
     }
 
-    /// For a session that ends. Tells whether that comes too late, as the step has begun.
+    /// Tells whether that comes too late, as the step has begun.
     pub fn forbid_last_step(&self) -> bool {
-        self.state.lock().last_step.as_ref().and_then(LastStep::forbid).is_some()
-    }
-
-    /// Whether a last step may yet take effect.
-    fn is_in_doubt(&self) -> bool {
-        let phase = self.state.lock().last_step.as_ref().map(|step| *step.0.lock());
-        matches!(phase, Some(Phase::Begun { has_ended: false, .. }))
+        self.held_until().is_some()
     }
 
     /// For a statement that is to be stopped: the time for which that must wait, if any.
     fn held_until(&self) -> Option<Instant> {
-        self.state.lock().last_step.as_ref()?.forbid().filter(|until| *until > Instant::now())
+        self.state.lock().last_step.as_ref()?.forbid()
     }
 
     pub fn cancel(&self) {
@@ -153,7 +137,7 @@ impl Interrupt {
             }
             _ => None,
         };
-        reason.filter(|_| self.held_until().is_none() && !self.is_in_doubt())
+        reason.filter(|_| !self.forbid_last_step())
     }
 
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -167,16 +151,12 @@ impl Interrupt {
 
     async fn interruption(&self) -> SqlError {
         let reason = self.request().await;
-        if let Some(until) = self.held_until() {
-            // Boxed, since it is rare and every statement's future holds this one.
-            Box::pin(sleep_until(until)).await;
-        }
-        if !self.is_in_doubt() {
-            return reason;
-        }
+        let Some(until) = self.held_until() else { return reason };
+        // Boxed, since it is rare and every statement's future holds this one.
+        Box::pin(sleep_until(until)).await;
         SqlState::STATEMENT_COMPLETION_UNKNOWN
             .error(format!("the outcome of the export is unknown: {}", reason.message))
-            .with_detail("Its files were being put in place, and may yet appear.")
+            .with_detail("Its files may be in place, or may yet appear.")
     }
 
     async fn request(&self) -> SqlError {

@@ -48,6 +48,11 @@ struct Body {
     next_continuation_token: Option<String>,
 }
 
+/// Whether the body is a store's own complaint. A proxy's has no code.
+pub fn has_code(body: &[u8]) -> bool {
+    quick_xml::de::from_reader::<_, Body>(body).is_ok_and(|it| it.code.is_some())
+}
+
 impl Expected {
     pub fn of(request: &HttpRequest) -> Expected {
         let query = request.uri().query().unwrap_or_default();

@@ -15,7 +15,7 @@ use object_store::client::{
 use tokio::time::{Instant, sleep};
 use understudy_host::{Retry, Setback};
 
-use super::answers::{Expected, Flaw, Verdict};
+use super::answers::{Expected, Flaw, Verdict, has_code};
 
 tokio::task_local! {
     /// The library has no way to pass this along with the request that ends an upload.
@@ -35,12 +35,21 @@ pub enum Precondition {
 #[derive(Clone)]
 pub struct LastRequest {
     precondition: Precondition,
-    is_in_doubt: Arc<AtomicBool>,
+    doubts: Arc<Doubts>,
+}
+
+#[derive(Default)]
+struct Doubts {
+    may_have_effect: AtomicBool,
+    /// The store has not answered an attempt without the precondition, and so may still have it.
+    has_loose_attempt: AtomicBool,
+    /// The same for one with the precondition, until the store has been seen to heed that.
+    has_conditional_attempt: AtomicBool,
 }
 
 impl LastRequest {
     pub fn new(precondition: Precondition) -> LastRequest {
-        LastRequest { precondition, is_in_doubt: Arc::default() }
+        LastRequest { precondition, doubts: Arc::default() }
     }
 
     pub fn apply_to<F: Future>(&self, write: F) -> impl Future<Output = F::Output> + use<F> {
@@ -49,7 +58,13 @@ impl LastRequest {
 
     /// Whether some attempt may have reached the store, and was not refused.
     pub fn is_in_doubt(&self) -> bool {
-        self.is_in_doubt.load(Relaxed)
+        self.doubts.may_have_effect.load(Relaxed)
+    }
+
+    /// Whether an attempt may still take effect, although a later one has succeeded.
+    pub fn may_recur(&self) -> bool {
+        self.doubts.has_loose_attempt.load(Relaxed)
+            || self.doubts.has_conditional_attempt.load(Relaxed)
     }
 
     /// `None` for any other request. The write may first have to ask for credentials.
@@ -58,7 +73,7 @@ impl LastRequest {
         LAST_REQUEST.try_with(LastRequest::clone).ok()
     }
 
-    fn note(&self, attempt: &Result<(HttpResponse, Verdict), HttpError>) {
+    fn note(&self, request: &HttpRequest, attempt: &Result<(HttpResponse, Verdict), HttpError>) {
         let is_refused = match attempt {
             Ok((_, Verdict { flaw: Some(flaw), .. })) => matches!(flaw, Flaw::Reported(_)),
             Ok((response, _)) => matches!(response.status().as_u16(), 300..=499 | 501 | 503),
@@ -66,21 +81,43 @@ impl LastRequest {
                 matches!(error.kind(), HttpErrorKind::Connect | HttpErrorKind::InvalidRequest)
             }
         };
-        self.is_in_doubt.fetch_or(!is_refused, Relaxed);
+        self.doubts.may_have_effect.fetch_or(!is_refused, Relaxed);
+        // An upload in parts can be completed only once.
+        let is_pending = request.method() == "PUT"
+            && attempt
+                .as_ref()
+                .map_or(!is_refused, |it| matches!(it.0.status().as_u16(), 502 | 504));
+        match ["if-match", "if-none-match"].iter().any(|it| request.headers().contains_key(*it)) {
+            true => self.doubts.has_conditional_attempt.fetch_or(is_pending, Relaxed),
+            false => self.doubts.has_loose_attempt.fetch_or(is_pending, Relaxed),
+        };
     }
 }
 
 impl Precondition {
-    fn added_to(request: &HttpRequest) -> Option<HttpRequest> {
-        let (name, value) = match LastRequest::of(request)?.precondition {
+    fn added_to(&self, request: &HttpRequest) -> Option<HttpRequest> {
+        let (name, value) = match self {
             Precondition::None => return None,
             Precondition::IsAbsent => ("if-none-match", "*".to_owned()),
-            Precondition::HasTag(tag) => ("if-match", tag),
+            Precondition::HasTag(tag) => ("if-match", tag.clone()),
         };
         let mut request = request.clone();
         request.headers_mut().insert(name, value.parse().ok()?);
         Some(request)
     }
+
+    /// One of the same kind that is false of any object.
+    fn falsified(&self) -> Precondition {
+        match self {
+            Precondition::HasTag(_) => Precondition::HasTag("\"0\"".to_owned()),
+            other => other.clone(),
+        }
+    }
+}
+
+/// Stores differ in how they say that a precondition is false, or is not taken.
+fn refuses_precondition(response: &HttpResponse) -> bool {
+    matches!(response.status().as_u16(), 400..=499 | 501)
 }
 
 #[derive(Debug)]
@@ -112,8 +149,12 @@ impl Patient {
         if wants_part && status == 200 {
             return Ok((response, Verdict { flaw: None, may_pass: false }));
         }
-        let (head, body) = response.into_parts();
+        let (mut head, body) = response.into_parts();
         let body = body.bytes().await?;
+        // Some proxies say this when they have lost the store, which may have the request.
+        if status == 503 && !has_code(&body) {
+            head.status = 502.try_into().expect("it is a status");
+        }
         let verdict = expected.judge(status, &body);
         Ok((HttpResponse::from_parts(head, body.into()), verdict))
     }
@@ -122,7 +163,7 @@ impl Patient {
         let mut retry = Retry::default();
         loop {
             let attempt = self.attempt(request.clone()).await;
-            LastRequest::of(&request).inspect(|last| last.note(&attempt));
+            LastRequest::of(&request).inspect(|last| last.note(&request, &attempt));
             let (may_pass, outcome) = match attempt {
                 Ok((response, Verdict { flaw: None, may_pass })) => (may_pass, Ok(response)),
                 Ok((_, Verdict { flaw: Some(flaw), may_pass })) => {
@@ -144,12 +185,22 @@ impl Patient {
 #[async_trait::async_trait]
 impl HttpService for Patient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if let Some(conditional) = Precondition::added_to(&request) {
+        if let Some(LastRequest { precondition, doubts }) = LastRequest::of(&request)
+            && let Some(conditional) = precondition.added_to(&request)
+        {
             let response = self.persist(conditional).await?;
-            // Stores differ in how they say that a precondition is false, or is not taken.
-            if !matches!(response.status().as_u16(), 400..=499 | 501) {
+            if !refuses_precondition(&response) {
+                // A success does not show that the store would refuse an attempt which is late.
+                if response.status().is_success()
+                    && doubts.has_conditional_attempt.load(Relaxed)
+                    && let Some(test) = precondition.falsified().added_to(&request)
+                    && self.persist(test).await.is_ok_and(|it| refuses_precondition(&it))
+                {
+                    doubts.has_conditional_attempt.store(false, Relaxed);
+                }
                 return Ok(response);
             }
+            doubts.has_conditional_attempt.store(false, Relaxed);
         }
         self.persist(request).await
     }

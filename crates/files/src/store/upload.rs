@@ -57,7 +57,8 @@ impl Upload {
         if self.parts.is_none() {
             let (whole, last) = (std::mem::take(&mut self.unsent).freeze(), self.last_request()?);
             let put = last.apply_to(self.object.store.put(&self.object.key, whole));
-            return self.object.wait(put).map(drop).map_err(|error| self.qualify(&last, error));
+            self.object.wait(put).map_err(|error| self.qualify(&last, error))?;
+            return self.ensure_stays_replaceable(&last);
         }
         self.send_part()?;
         self.await_part()?;
@@ -90,6 +91,19 @@ impl Upload {
             error.message = format!("the outcome of the export is unknown: {}", error.message);
         }
         error
+    }
+
+    /// A success promises that the next export to this name will stay.
+    fn ensure_stays_replaceable(&self, last: &LastRequest) -> Result<()> {
+        if self.permission.is_none() || !last.may_recur() {
+            return Ok(());
+        }
+        Err(SqlState::STATEMENT_COMPLETION_UNKNOWN
+            .error("the outcome of the export is unknown: the store may write its file again")
+            .with_detail(
+                "The file is in place, but an unanswered attempt could replace a later one.",
+            )
+            .with_hint("Send the next export to another name."))
     }
 
     /// That the object is as it is now. Credentials that may only write get none.

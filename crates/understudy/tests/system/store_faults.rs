@@ -33,6 +33,8 @@ enum Fault {
     Slow,
     /// Such a request gets this status, and has no effect.
     Answer(StatusCode),
+    /// The same, with the code of an error as a store gives it.
+    SlowDown,
     /// A request with a precondition is refused with this status.
     NoPreconditions(StatusCode),
 }
@@ -61,6 +63,7 @@ struct Store {
     readable: Option<&'static str>,
     late: Option<Request>,
     is_holding: bool,
+    ignores_preconditions: bool,
 }
 
 impl Store {
@@ -78,6 +81,9 @@ impl Store {
         if makes_object && let Some(&Fault::Answer(status)) = self.faults.last() {
             self.faults.pop();
             return Some(status.into_response());
+        } else if makes_object && self.meets(Fault::SlowDown) {
+            let complaint = "<Error><Code>SlowDown</Code></Error>";
+            return Some((StatusCode::SERVICE_UNAVAILABLE, complaint).into_response());
         } else if makes_object && self.meets(Fault::Late) {
             self.late = Some(request);
             return None;
@@ -96,7 +102,9 @@ impl Store {
         let is_precondition_false = headers.get("if-match").is_some_and(|it| *it != tag)
             || headers.contains_key("if-none-match") && !tag.is_empty();
         match (method.as_str(), source) {
-            _ if is_precondition_false => StatusCode::PRECONDITION_FAILED.into_response(),
+            _ if is_precondition_false && !self.ignores_preconditions => {
+                StatusCode::PRECONDITION_FAILED.into_response()
+            }
             _ if headers.contains_key("if-none-match")
                 && let Some(&Fault::NoPreconditions(status)) = self.faults.last() =>
             {
@@ -368,16 +376,43 @@ async fn a_cancel_waits_for_the_answer_to_an_exports_last_request() {
 async fn an_export_says_that_it_failed_only_if_the_store_refused_every_attempt() {
     let (_system, client, store) = with_store(&[]).await;
     let denied = Fault::Answer(StatusCode::FORBIDDEN);
-    for (first, state) in
-        [(StatusCode::SERVICE_UNAVAILABLE, "42501"), (StatusCode::GATEWAY_TIMEOUT, "40003")]
-    {
+    for (first, state) in [
+        (Fault::SlowDown, "42501"),
+        (Fault::Answer(StatusCode::SERVICE_UNAVAILABLE), "40003"),
+        (Fault::Answer(StatusCode::GATEWAY_TIMEOUT), "40003"),
+    ] {
         for query in ["t", LARGE] {
-            store.lock().unwrap().faults = vec![denied, denied, Fault::Answer(first)];
+            store.lock().unwrap().faults = vec![denied, denied, first];
             let export = format!("COPY {query} TO 's3://lake/report'");
             assert_eq!(refusal(&client, &export).await.0, state, "{query}");
             eventually("the upload has ended", || store.lock().unwrap().upload.is_none());
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_succeeds_only_if_no_unanswered_attempt_can_replace_a_later_one() {
+    let (_system, client, store) = with_store(&[]).await;
+    let outcome = async |query: &str, fault| {
+        store.lock().unwrap().faults = vec![fault];
+        let done = client.batch_execute(&format!("COPY {query} TO 's3://lake/report'")).await;
+        let store = store.lock().unwrap();
+        assert!(store.faults.is_empty() && store.objects.contains_key("report"));
+        done.map_err(|error| error.code().unwrap().code().to_owned())
+    };
+    let (unanswered, unknown) = (Fault::Answer(StatusCode::GATEWAY_TIMEOUT), Err("40003".into()));
+    // There is no object, then the same one, and then another.
+    for query in ["t", "t", "(SELECT 1)"] {
+        assert_eq!(outcome(query, unanswered).await, Ok(()));
+    }
+    store.lock().unwrap().ignores_preconditions = true;
+    assert_eq!(outcome("t", unanswered).await, unknown);
+    assert_eq!(outcome("t", Fault::SlowDown).await, Ok(()));
+    assert_eq!(outcome(LARGE, unanswered).await, Ok(()));
+
+    store.lock().unwrap().ignores_preconditions = false;
+    store.lock().unwrap().readable = Some("nothing");
+    assert_eq!(outcome("t", unanswered).await, unknown);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

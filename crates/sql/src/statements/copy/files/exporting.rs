@@ -72,7 +72,6 @@ pub async fn export(context: &mut StatementContext<'_>, statement: &Export) -> R
     }
     last_step.begin()?;
     output.publish(&written, &export.extension()).await?;
-    last_step.end();
     Ok(written.iter().map(|file| file.rows).sum())
 }
 
