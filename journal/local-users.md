@@ -30,6 +30,7 @@ first a client that took the gateway's last descriptor left none for the look, a
 | The connection was reset, and its addresses are used again. | It gives the new socket. | This end must still be connected after the look, and the other must not be in `SYN_SENT`. |
 | The callee has not accepted yet, as when it is paused. | That end has no inode. | The listener is looked up first, and counts if the connection is still queued afterwards. |
 | One end is IPv6, with a mapped address. | It is found only under IPv4. | Addresses are made canonical. |
+| The other end has a loopback address in another network namespace, as the machines of `tests/promises` do. | There is no such socket. At first no such system could start. | An address that cannot be bound here counts as root's, since only root can route it. |
 
 ## The other direction
 
@@ -45,7 +46,8 @@ that another user then runs a system in.
 
 ## What is left
 
-- A proxy or a tunnel is taken for its own user.
+- A proxy or a tunnel is taken for its own user, and loopback that root has routed between
+  namespaces is open to every user in them.
 - SQL clients and browsers do not look who has answered. That takes TLS.
 - In a user namespace, every unmapped user appears as 65534. Do not run a system as that uid there.
 - Another user can still fill the pools of connections that have not logged in, as a stranger can

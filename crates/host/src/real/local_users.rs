@@ -9,7 +9,7 @@
 //! accepted yet, has no inode and may be reported as root's.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{LazyLock, OnceLock};
@@ -97,6 +97,9 @@ fn owner_of_other_end(socket: &TcpStream, may_be_queued: bool) -> io::Result<u32
         return Err(io::ErrorKind::AddrNotAvailable.into());
     }
     let owner = owner_at(ask_kernel, there, here, may_be_queued).or_else(|error| {
+        if is_routed_from_elsewhere(there.ip()) {
+            return Ok(ROOT);
+        }
         // A kernel that cannot even find this end has no `sock_diag`, as in some sandboxes.
         match socket.peer_addr().is_ok() && ask_kernel(here, there).is_err() {
             true => owner_at(search_proc, there, here, may_be_queued),
@@ -105,6 +108,13 @@ fn owner_of_other_end(socket: &TcpStream, may_be_queued: bool) -> io::Result<u32
     })?;
     // Once a connection has been reset, its addresses may be those of somebody else's.
     socket.peer_addr().map(|_| owner)
+}
+
+/// Whether a loopback address belongs to another network namespace, whose sockets cannot be seen.
+/// Only root can give one away and route it here, so root vouches for whoever has it.
+fn is_routed_from_elsewhere(address: IpAddr) -> bool {
+    let is_foreign = |error: io::Error| error.kind() == io::ErrorKind::AddrNotAvailable;
+    address.is_loopback() && UdpSocket::bind((address, 0)).is_err_and(is_foreign)
 }
 
 fn owner_at(
