@@ -22,11 +22,29 @@ The council's old limits are the floors of the new ones, so a small budget loses
 The count of pieces stood in for their memory, which has since had a limit of its own. But that left
 out the tablet, so to delete the count alone would have let former tables fill a worker. A counting
 allocator gave 3,686 bytes for a former table of one unflushed row, and 3,651 for one of a small
-segment. They are charged 3,168 and 4,044.
+segment. They were at first charged 3,168 and 4,044.
 
 A former table's unflushed rows are not charged as memory. They share the limit on recent rows, and
 are flushed when that is reached. To charge them would have cut the history of a table of 12,000
 rows after some 450 reloads, by arithmetic, which is sooner than before.
+
+### A share of their own for the tablets
+
+A review found that this made a worker of under 600 MiB keep fewer former tables than the count had
+let it: about 1,100 at 256 MiB, against 2,730. The tablets had been put in the twelfth that keeps
+summaries from refusing writes, although they take nothing from that memory. The old count had let
+them take 59 MB, uncharged.
+
+A former table is a whole tablet in each of a worker's six copies, and a tablet is some twenty
+allocations, most of them nodes that are made for many entries and hold one.
+
+| option | result |
+| --- | --- |
+| Free the emptied collections of a tablet that comes to rest, and box it. | Done. One of an unflushed row takes 3,147 bytes, where it took 3,686. That alone is far too little. |
+| Give tablets a sixth of the worker, beside the twelfth for summaries. | Done. A worker of 256 MiB keeps 2,912, in less memory than the count allowed. A smaller one keeps fewer than it did, since it has no room for them. |
+| Write a former table's tablet to a file, and keep only its name. | Not tried. It would lift the limit, but needs a new log entry, and a read `AS OF`, a backup and a checkpoint would each have to fetch it. |
+
+The storage's `tests/former_tables.rs` holds the charge to what the allocator counts.
 
 ## One definition for many former tables
 

@@ -36,3 +36,9 @@ outright, in case a member is down. Having only `up --set` and `restart` lower i
 since an edit of the file between `down` and `up` must work too, and no command can tell that from
 an old file. The tests are in the council's `retention.rs`, with the planted `LowerRetentionAlone`,
 and in `tests/system/as_of.rs`.
+
+**The same for `undo_budget`**, found by a review of that fix, by a model. A worker that returned
+with an old, small budget had history cut on all workers. One that is over its own budget now asks
+the council for the members', which changes by the rule above, and cuts only past the larger. The
+test is in the worker's `limits.rs`, with the planted `CutHistoryAlone`. An old `worker_memory` still
+cuts history, since that process really has no more.

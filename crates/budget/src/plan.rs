@@ -43,6 +43,9 @@ pub mod worker {
     pub const LOCKS: Share = Share(1, 3);
     /// Borrowed: the summaries of segments.
     pub const SUMMARIES: Share = Share(1, 3);
+    /// Borrowed: the tables that have been replaced and are kept for `AS OF`, but for their
+    /// summaries.
+    pub const FORMER_TABLES: Share = Share(1, 6);
 }
 
 /// Shares of `gateway_memory`.
@@ -101,7 +104,8 @@ mod tests {
                 + sum(&[LEAST_CACHE, RECENT_ROWS, WRITES], bytes)
                 + sum(&[PARTIAL_AGGREGATES, BROADCASTS, HASH_TABLES], for_queries);
             let cache = cache_bytes_beside(bytes, 0) - LEAST_CACHE.of(bytes);
-            let others = [QUERIES, JOURNALS, LOCKS, SUMMARIES].map(|share| share.of(bytes));
+            let others =
+                [QUERIES, JOURNALS, LOCKS, SUMMARIES, FORMER_TABLES].map(|share| share.of(bytes));
             for borrowed in others.into_iter().chain([cache]) {
                 assert!(guaranteed + borrowed <= bytes, "{guaranteed} + {borrowed} of {bytes}");
             }

@@ -134,6 +134,8 @@ pub(crate) enum Question {
     Intend(Intent),
     /// If the first of these members leads, it hands over to the second. Gives `()`.
     HandOver(CouncilId, CouncilId),
+    /// Gives a `u64`, which is the one that the history's room was set for.
+    UndoBudget,
 }
 
 /// The council's clock, in microseconds since 1970.

@@ -118,6 +118,10 @@ pub enum Bug {
     LogForEndedTenure,
     /// A leader lowers the retention of history to its own, whatever the other members have.
     LowerRetentionAlone,
+    /// A worker gives up history for its own undo budget, although the council's is larger.
+    CutHistoryAlone,
+    /// A worker that cannot reach the council fails the request of a node that can.
+    RelayCouncilOutage,
     /// A read of the past allows for backdated commits before it has ended its table's
     /// reservations.
     CorrectBeforeDeclaring,
@@ -186,6 +190,8 @@ impl Bug {
         Bug::AnswerOpenTime,
         Bug::LogForEndedTenure,
         Bug::LowerRetentionAlone,
+        Bug::CutHistoryAlone,
+        Bug::RelayCouncilOutage,
         Bug::CorrectBeforeDeclaring,
         Bug::CommitDeferredSync,
         Bug::RecordDeferredSync,

@@ -7,8 +7,9 @@ use understudy_rows::TableId;
 use crate::SliceRows;
 use crate::history_usage::{HistoryPiece, HistoryWeight};
 
-/// What a tablet takes beside its rows, its columns and the summaries of its segments, as measured.
-const TABLET_BYTES: usize = 3 << 10;
+/// What a tablet takes beside its rows, its columns and the summaries of its segments.
+/// `tests/former_tables.rs` holds it to that.
+const TABLET_BYTES: u64 = 2_560;
 
 impl SliceRows {
     /// What all of its history takes, if the tables with these numbers are former ones.
@@ -42,8 +43,9 @@ impl SliceRows {
             let slack: u64 =
                 segments.map(|it| HistoryWeight::of_file(it).bytes - it.file_bytes).sum();
             let columns = tablet.column_bytes(self.store.settings.copies);
-            let memory = (TABLET_BYTES + columns + tablet.parts.summary_bytes) as u64;
-            (until, HistoryWeight { bytes: self.size(table).bytes + slack, memory })
+            let summaries = (columns + tablet.parts.summary_bytes) as u64;
+            let bytes = self.size(table).bytes + slack;
+            (until, HistoryWeight { bytes, summaries, tablets: TABLET_BYTES })
         });
         let all = archived.map(|(until, file)| (until, HistoryWeight::of_file(file))).chain(rest);
         all.map(move |(until, weight)| HistoryPiece { table, until, weight })

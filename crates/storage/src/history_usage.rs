@@ -22,14 +22,16 @@ const BLOCK_BYTES: u64 = 4 << 10;
 pub struct HistoryWeight {
     /// On disk. Rows that have not been flushed are there too, in a checkpoint or the log.
     pub bytes: u64,
-    /// In memory that no flush or eviction can free.
-    pub memory: u64,
+    /// In the memory for [summaries](crate::Settings::summary_bytes), which current rows need too.
+    pub summaries: u64,
+    /// In the memory for [former tables](crate::Settings::former_bytes).
+    pub tablets: u64,
 }
 
 impl HistoryWeight {
     pub(crate) fn of_file(file: &Segment) -> HistoryWeight {
         let bytes = file.file_bytes.next_multiple_of(BLOCK_BYTES);
-        HistoryWeight { bytes, memory: file.memory_bytes() as u64 }
+        HistoryWeight { bytes, summaries: file.memory_bytes() as u64, tablets: 0 }
     }
 }
 
@@ -37,7 +39,8 @@ impl Sum for HistoryWeight {
     fn sum<All: Iterator<Item = HistoryWeight>>(all: All) -> HistoryWeight {
         all.fold(HistoryWeight::default(), |sum, it| HistoryWeight {
             bytes: sum.bytes + it.bytes,
-            memory: sum.memory + it.memory,
+            summaries: sum.summaries + it.summaries,
+            tablets: sum.tablets + it.tablets,
         })
     }
 }
@@ -67,9 +70,10 @@ pub(crate) struct HistoryUsage {
 impl HistoryUsage {
     pub fn set(&mut self, table: TableId, weight: HistoryWeight) {
         let before = self.by_table.remove(&table).unwrap_or_default();
-        self.by_table.extend((weight.memory > 0).then_some((table, weight)));
+        self.by_table.extend((weight != HistoryWeight::default()).then_some((table, weight)));
         self.total.bytes = self.total.bytes - before.bytes + weight.bytes;
-        self.total.memory = self.total.memory - before.memory + weight.memory;
+        self.total.summaries = self.total.summaries - before.summaries + weight.summaries;
+        self.total.tablets = self.total.tablets - before.tablets + weight.tablets;
     }
 
     pub fn total(&self) -> HistoryWeight {

@@ -108,6 +108,9 @@ impl Parts {
         for id in Vec::from_iter(inactive.map(|(id, _)| id)) {
             self.active.remove(&id);
         }
+        if self.active.is_empty() {
+            self.active = OrdSet::new();
+        }
     }
 
     /// `id` must be above every earlier one.

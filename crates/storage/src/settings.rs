@@ -25,6 +25,8 @@ pub struct Settings {
     /// The memory for the summaries of all segments in one copy of a slice. They cannot be flushed
     /// or evicted, so as it runs out new rows are refused.
     pub summary_bytes: usize,
+    /// The memory for the tablets of former tables in one copy of a slice, beside their summaries.
+    pub former_bytes: usize,
     /// How many copies of slices the worker holds.
     pub copies: usize,
     /// A bulk write of at least this many rows goes straight to segments, so that its rows pass
@@ -53,6 +55,7 @@ impl Default for Settings {
             flush_rows: scaled(16 << 10),
             recent_bytes: 64 << 20,
             summary_bytes: usize::MAX,
+            former_bytes: usize::MAX,
             copies: 1,
             bulk_rows: scaled(2 << 10),
             segment_rows: scaled(256 << 10),
@@ -77,6 +80,7 @@ impl Settings {
         self.recent_bytes =
             self.recent_bytes.min(worker::RECENT_ROWS.of(worker_bytes) / self.copies);
         self.summary_bytes = worker::SUMMARIES.of(worker_bytes) / self.copies;
+        self.former_bytes = worker::FORMER_TABLES.of(worker_bytes) / self.copies;
     }
 
     /// Sizes at which a few dozen rows exercise flushes, segments, compaction and eviction.
@@ -88,6 +92,7 @@ impl Settings {
             flush_rows: 16,
             recent_bytes: 1 << 20,
             summary_bytes: usize::MAX,
+            former_bytes: usize::MAX,
             copies: 1,
             bulk_rows: 8,
             segment_rows: 64,

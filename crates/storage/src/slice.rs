@@ -32,7 +32,8 @@ const BACKLOG_SHARES: usize = 3;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
-    pub tablets: BTreeMap<TableId, Tablet>,
+    /// Boxed, since tables arrive in order, which leaves the map's nodes half empty.
+    pub tablets: BTreeMap<TableId, Box<Tablet>>,
     pub horizon: Timestamp,
     /// The oldest timestamp that can be read `AS OF`. It is not ahead of the horizon.
     pub history_horizon: Timestamp,
@@ -68,6 +69,10 @@ impl Tombstones {
 }
 
 impl State {
+    pub fn tablet(&self, table: TableId) -> Option<&Tablet> {
+        self.tablets.get(&table).map(Box::as_ref)
+    }
+
     /// The oldest timestamp at which a table can be read `AS OF`.
     pub fn history_horizon_of(&self, table: TableId) -> Timestamp {
         let cut = self.tablets.get(&table).map(|tablet| tablet.archive.horizon);
@@ -185,7 +190,7 @@ impl SliceRows {
         state
             .tablets
             .iter()
-            .for_each(|(&table, tablet)| temporary_usage.recount(table, Some(tablet)));
+            .for_each(|(&table, tablet)| temporary_usage.recount(table, Some(&**tablet)));
         let (recent_usage, summary_usage, closing_run) = Default::default();
         let mut rows = SliceRows {
             store,
@@ -310,9 +315,10 @@ impl SliceRows {
             return;
         }
         let table = written.shape.id;
-        self.state.tablets.entry(table).or_insert_with(|| Tablet::new(written.shape.clone()));
+        let new = || Box::new(Tablet::new(written.shape.clone()));
+        self.state.tablets.entry(table).or_insert_with(new);
         self.state.tablet_mut(table).expect("it has just been made").write(written);
-        self.temporary_usage.recount(table, self.state.tablets.get(&table));
+        self.temporary_usage.recount(table, self.state.tablet(table));
         self.recount(table);
         self.changed_tables.get_mut().insert(table);
         self.written.entry(written.transaction).or_default().insert(table);
@@ -339,7 +345,7 @@ impl SliceRows {
     /// Releases what this process holds for parts that have left the state.
     fn retire(&mut self, table: TableId, removed: Removed) {
         self.recount(table);
-        let tablet = self.state.tablets.get(&table);
+        let tablet = self.state.tablet(table);
         if !removed.is_empty() || tablet.is_none() {
             self.temporary_usage.recount(table, tablet);
         }
@@ -355,7 +361,7 @@ impl SliceRows {
 
     /// Updates what is derived from a tablet that has been made, changed or dropped.
     fn recount(&mut self, table: TableId) {
-        let (tablet, copies) = (self.state.tablets.get(&table), self.store.settings.copies);
+        let (tablet, copies) = (self.state.tablet(table), self.store.settings.copies);
         self.summary_usage.set(table, tablet.map_or(0, |it| it.summary_bytes(copies)));
         self.agenda.note(table, tablet, self.state.horizon);
         self.history_usage.get_mut().changed.insert(table);
@@ -501,7 +507,7 @@ impl SliceRows {
     }
 
     fn unsettled(&self) -> impl Iterator<Item = (TableId, &Tablet)> {
-        self.agenda.unsettled.iter().map(|table| (*table, &self.state.tablets[table]))
+        self.agenda.unsettled.iter().map(|table| (*table, &*self.state.tablets[table]))
     }
 
     /// Each table's share of [`undo_bytes`](Self::undo_bytes). It may leave out those of zero.
@@ -590,7 +596,7 @@ impl SliceRows {
     }
 
     pub(crate) fn tablet(&self, table: TableId) -> Option<&Tablet> {
-        self.state.tablets.get(&table)
+        self.state.tablet(table)
     }
 }
 

@@ -137,7 +137,7 @@ mod tests {
         let mut tablet = Tablet { next_part: PartId(1), ..Tablet::new(Arc::new(shape)) };
         tablet.parts.add(PartId(0), Arc::new(Part::new(Body::Recent(Default::default()))));
         spoil(&mut tablet);
-        let state = State { tablets: [(id, tablet)].into(), ..State::default() };
+        let state = State { tablets: [(id, Box::new(tablet))].into(), ..State::default() };
         postcard::from_bytes::<State>(&postcard::to_stdvec(&state).unwrap()).is_err()
     }
 

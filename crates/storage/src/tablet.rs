@@ -297,13 +297,21 @@ impl Tablet {
         let ids: Vec<PartId> = self.parts.active().map(|(id, _)| id).collect();
         for id in &ids {
             if self.parts[id].history.reaches_back_to(horizon) {
-                self.parts.change(*id).history.trim(horizon, self.archive.horizon);
+                let part = self.parts.change(*id);
+                part.history.trim(horizon, self.archive.horizon);
+                if part.hidden.is_empty() {
+                    part.hidden = Arc::default();
+                }
                 self.note_retired(*id);
             }
         }
         let late = self.escrow.trim(horizon);
         self.archive.late.extend(late.into_iter().filter(|(at, _)| *at > self.archive.horizon));
         self.parts.forget_inactive(horizon);
+        // It may now rest for good, and a collection that has been emptied keeps its memory.
+        if self.journals.is_empty() {
+            self.journals = BTreeMap::new();
+        }
         self.remove_dead_parts(ids, horizon)
     }
 

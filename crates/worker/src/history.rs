@@ -29,7 +29,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 use understudy_council::{HistoryAccount, fair_cuts};
 use understudy_fallback::{Role, SliceCopy, room_on_other_copy};
-use understudy_host::probe;
+use understudy_host::{Bug, probe};
 use understudy_placement::{Epoch, Timestamp};
 use understudy_rows::TableId;
 use understudy_storage::{Change, HistoryPiece, HistoryWeight, Store};
@@ -52,6 +52,9 @@ const IN_USE: Timestamp = Timestamp(u64::MAX);
 /// How long a disk must be short of room, while its peers' are not, before history is given up for
 /// it. If it fills meanwhile, the worker is left behind and the peers keep the history.
 const LONE_SHORTAGE_PATIENCE: Duration = Duration::from_secs(600);
+
+/// One of the things that history takes.
+type Measure = fn(HistoryWeight) -> u64;
 
 /// Timestamps that were issued while history was piling up, oldest first, and when each was noted.
 #[derive(Default)]
@@ -98,7 +101,10 @@ impl Worker {
         let (mut samples, mut horizon) = (TimestampSamples::default(), Timestamp::default());
         let (mut short_since, mut last_move, mut swept_at) = (None, None, Instant::now());
         let mut last_limited = (Instant::now(), self.council.horizon());
-        let memory_per_copy = store.settings().summary_bytes as u64 / SHARE_OF_SUMMARIES;
+        let memory_per_copy: [(Measure, u64); 2] = [
+            (|it| it.summaries, store.settings().summary_bytes as u64 / SHARE_OF_SUMMARIES),
+            (|it| it.tablets, store.settings().former_bytes as u64),
+        ];
         loop {
             self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
             horizon = horizon.max(self.council.horizon());
@@ -243,8 +249,8 @@ impl Worker {
     /// Gives up some history, if there is more than may be kept.
     async fn limit_history(
         &self,
-        undo_budget: u64,
-        memory_per_copy: u64,
+        own_budget: u64,
+        memory_per_copy: [(Measure, u64); 2],
         disk_reserve: u64,
         short_since: &mut Option<Instant>,
     ) {
@@ -256,9 +262,14 @@ impl Worker {
         }
         let on_disk = self.disk_allowance(bytes, disk_reserve, short_since).await;
         let in_use: u64 = undo.iter().map(|(_, bytes)| bytes).sum();
-        if bytes <= on_disk.min(undo_budget.saturating_sub(in_use))
-            && weights.iter().all(|it| it.memory <= memory_per_copy)
-        {
+        let mut undo_budget = own_budget;
+        // This machine may have missed the `restart` that raised it, and a cut holds on all.
+        if bytes > own_budget.saturating_sub(in_use) && !self.host.planted(Bug::CutHistoryAlone) {
+            let Ok(agreed) = self.council.undo_budget().await else { return };
+            undo_budget = undo_budget.max(agreed);
+        }
+        let fits = |&weight| memory_per_copy.iter().all(|(of, limit)| of(weight) <= *limit);
+        if bytes <= on_disk.min(undo_budget.saturating_sub(in_use)) && weights.iter().all(fits) {
             return;
         }
         let by_copy = Vec::from_iter(self.copies_in_service().map(|it| self.history_pieces(it)));
@@ -267,15 +278,17 @@ impl Worker {
             *short_since = None;
             return;
         }
-        let by = |pieces: &[HistoryPiece], measure: &dyn Fn(HistoryWeight) -> u64| {
+        let by = |pieces: &[HistoryPiece], measure: Measure| {
             Vec::from_iter(pieces.iter().map(|it| (it.table, it.until, measure(it.weight))))
         };
-        let mut charged = by(&pieces, &|it| it.bytes);
+        let mut charged = by(&pieces, |it| it.bytes);
         // What open transactions and snapshots keep is weighed as its table's newest history. It
         // cannot be given up, but nor is it made up for at the expense of those who have less.
         charged.extend(undo.into_iter().map(|(table, bytes)| (table, IN_USE, bytes)));
-        let mut limits = vec![(charged, undo_budget), (by(&pieces, &|it| it.bytes), on_disk)];
-        limits.extend(by_copy.iter().map(|own| (by(own, &|it| it.memory), memory_per_copy)));
+        let mut limits = vec![(charged, undo_budget), (by(&pieces, |it| it.bytes), on_disk)];
+        for (measure, limit) in memory_per_copy {
+            limits.extend(by_copy.iter().map(|own| (by(own, measure), limit)));
+        }
         limits.retain(|(all, limit)| all.iter().map(|(.., weight)| weight).sum::<u64>() > *limit);
         if limits.is_empty() {
             return;

@@ -30,8 +30,9 @@ use super::{Purpose, Scope};
 use crate::services::wait_for;
 
 const LIMITS_OF_HISTORY: &str = "History is kept for history_retention, while it fits in each \
-    worker's undo_budget, in half of its free disk and in a twelfth of its worker_memory. The \
-    council's record of replaced tables and of fills may take 1/512 of undo_budget.";
+    worker's undo_budget, in half of its free disk and in its shares of worker_memory: a twelfth \
+    for files, and a sixth for replaced tables. The council's record of replaced tables and of \
+    fills may take 1/512 of undo_budget.";
 
 /// Stands for a time that cannot be looked up, in a plan that is made only for its types. No worker
 /// would read a table at it.

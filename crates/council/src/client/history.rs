@@ -121,6 +121,11 @@ impl Client {
         self.ask(Question::HistoryAccounts(tables)).await
     }
 
+    /// The undo budget that the members have agreed on. A worker's own may be an old one.
+    pub async fn undo_budget(&self) -> Result<u64, CouncilError> {
+        self.ask(Question::UndoBudget).await
+    }
+
     /// Gives up, on every worker, each table's history below its timestamp.
     pub async fn cut_history(&self, cuts: Vec<(TableId, Timestamp)>) -> Result<(), CouncilError> {
         self.propose::<()>(Command::CutHistory(cuts.clone())).await?;

@@ -44,6 +44,7 @@ use super::healing::Healer;
 use super::machine::Raft;
 use super::peers::Message;
 use super::repeats::Repeats;
+use super::retention::BUDGET_PER_ROOM;
 use super::{Leader, MemberContext, RETRY_PAUSE};
 use crate::batcher::Batcher;
 use crate::indirect::{Hearsay, second_opinion};
@@ -349,6 +350,10 @@ impl LeaderState {
                 let horizon = machine.state().catalog.horizon_to_fit(sizes, room);
                 self.gateways.lock().give_up_snapshots_before(horizon);
                 Some(encode(&()))
+            }
+            Question::UndoBudget => {
+                self.confirmations.call(()).await?;
+                Some(encode(&(machine.state().history.room * BUDGET_PER_ROOM)))
             }
             Question::MakeRoom => {
                 self.gateways.lock().make_room();

@@ -16,7 +16,7 @@ use crate::state::Command;
 
 const ASK_TIMEOUT: Duration = Duration::from_millis(200);
 /// The council's room is this fraction of a worker's budget, which gives 32 MiB by default.
-const BUDGET_PER_ROOM: u64 = 512;
+pub(super) const BUDGET_PER_ROOM: u64 = 512;
 
 /// How much history a member has been told to keep.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

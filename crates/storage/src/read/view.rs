@@ -170,7 +170,7 @@ impl TableView {
         snapshot: Timestamp,
     ) -> Result<TableView> {
         check_horizon(snapshot, state.horizon)?;
-        let tablet = state.tablets.get(&shape.id);
+        let tablet = state.tablet(shape.id);
         let as_of = shape.as_of.map(Timestamp);
         // Zero stands for a time that was never looked up.
         let earliest = || state.history_horizon_of(shape.id).max(Timestamp(1));

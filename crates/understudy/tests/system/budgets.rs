@@ -19,15 +19,20 @@ pub fn two_thirds_reserved() -> String {
 
 impl System {
     pub fn segment_files(&self) -> usize {
-        fn count(path: &Path) -> usize {
+        self.segment_sizes().len()
+    }
+
+    pub fn segment_sizes(&self) -> Vec<u64> {
+        fn sizes(path: &Path) -> Vec<u64> {
             match std::fs::read_dir(path) {
-                Ok(entries) => entries.flatten().map(|entry| count(&entry.path())).sum(),
-                Err(_) => {
-                    usize::from(path.extension().is_some_and(|extension| extension == "segment"))
+                Ok(entries) => entries.flatten().flat_map(|entry| sizes(&entry.path())).collect(),
+                Err(_) if path.extension().is_some_and(|extension| extension == "segment") => {
+                    Vec::from_iter(path.metadata().map(|file| file.len()))
                 }
+                Err(_) => Vec::new(),
             }
         }
-        count(self.directory.path())
+        sizes(self.directory.path())
     }
 }
 

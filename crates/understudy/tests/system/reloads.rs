@@ -12,14 +12,16 @@ const ROWS: &str = "SELECT n, 0 FROM generate_series(1, 100) n";
 async fn await_weighing(system: &System, client: &Client) {
     let filling = "INSERT INTO marker SELECT n, md5(n::text) FROM generate_series(1, 100000) n";
     rows(client, &format!("CREATE TABLE marker (k int PRIMARY KEY, v text); {filling}")).await;
-    assert!(system.segment_files() > 0);
+    // A small worker also flushes its former tables, to files that are far smaller.
+    let has_marker = || system.segment_sizes().iter().any(|&bytes| bytes > 16 << 10);
+    assert!(has_marker());
     rows(client, "DROP TABLE marker").await;
-    eventually("the horizon has passed them", || system.segment_files() == 0);
+    eventually("the horizon has passed them", || !has_marker());
 }
 
 #[tokio::test]
 async fn hourly_reloads_of_many_small_tables_keep_their_history() {
-    let system = System::start(&["--workers", "4", "--set", "worker_memory=2GiB"]);
+    let system = System::start(&["--workers", "4", "--set", "worker_memory=256MiB"]);
     let client = system.connect().await;
     let for_all = |each: fn(u32) -> String| Vec::from_iter((0..120).map(each)).join(";");
     let create =
@@ -71,7 +73,7 @@ async fn former_tables_that_fill_their_share_of_memory_are_given_up_and_the_hint
     rows(&client, &format!("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t {ROWS}"))
         .await;
     let mut times = Vec::new();
-    for _ in 0..500 {
+    for _ in 0..900 {
         times.push(as_of_now(&client).await);
         rows(&client, &format!("TRUNCATE t; INSERT INTO t {ROWS}")).await;
     }

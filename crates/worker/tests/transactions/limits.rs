@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
+use understudy_host::Bug;
 use understudy_host::simulated::DiskFaults;
 use understudy_placement::{GatewayId, WorkerId};
 use understudy_rows::{ColumnId, ColumnType, Condition, Filter, TableId, TableShape, Test, Value};
@@ -19,6 +20,7 @@ use crate::system::*;
 const SMALL_BUDGET: Options = Options {
     is_spread: false,
     members: None,
+    cluster_size: None,
     undo_budget: Some(48 << 10),
     lock_budget: None,
     write_memory: None,
@@ -327,6 +329,29 @@ fn one_full_disk_fails_no_write_and_its_worker_returns_when_it_has_room() {
     });
 }
 
+/// An open bug: see `journal/bugs/full-disk-refuses-beside-a-second-fault.md`.
+#[test]
+#[should_panic(expected = "DiskFull(WorkerId(0))")]
+fn one_full_disk_refuses_no_write_while_other_workers_are_drained() {
+    transcript_with(Options { cluster_size: Some(2), ..Options::default() }, async |system| {
+        system.open(0..20).await;
+        // The clusters are workers 0 and 1, and workers 2 and 3.
+        let on_worker_3 = (0..20).find(|&id| system.slice_of(id).primary == WorkerId(3)).unwrap();
+        for worker in system.workers().drain(1..=2) {
+            let host = worker.host().clone();
+            on(&host, async move { worker.drain().await }).join().await.unwrap();
+        }
+        let written = add_and_commit(system.begin(0).await, vec![(on_worker_3, 1)]).await;
+        assert!(written.is_ok(), "the drains alone refuse nothing");
+
+        let disk = system.world.disk(WorkerId(0));
+        disk.set_faults(DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() });
+        sleep(Duration::from_secs(3)).await;
+        add_and_commit(system.begin(0).await, vec![(on_worker_3, 1)]).await.unwrap();
+        disk.set_faults(DiskFaults::default());
+    });
+}
+
 #[test]
 fn history_leaves_the_memory_of_summaries_to_new_rows() {
     let history_retention = Duration::from_secs(3600);
@@ -348,6 +373,28 @@ fn history_leaves_the_memory_of_summaries_to_new_rows() {
                 sleep(Duration::from_secs(2)).await;
             }
             write(BulkAction::Insert, 300..600, 1).await;
+        });
+    }
+}
+
+#[test]
+fn a_worker_that_returns_with_an_old_undo_budget_discards_no_history() {
+    for bug in [None, Some(Bug::CutHistoryAlone)] {
+        let history_retention = Duration::from_secs(3600);
+        transcript_with(Options { history_retention, bug, ..Options::default() }, async |system| {
+            load(&system, 300).await;
+            let mut batch = system.begin(0).await;
+            let grant = lock_all(&mut batch).await;
+            system.write_bulk(&grant, BulkAction::Replace, many(0..300, 1)).await.unwrap();
+            batch.commit().await.unwrap();
+            sleep(Duration::from_secs(20)).await;
+            let earliest = || system.workers()[3].council().history_horizon_of(accounts().id);
+            let (before, mut stale) = (earliest(), system.clone());
+            stale.settings.undo_budget = 8 << 10;
+            system.world.kill(WorkerId(0));
+            stale.start_worker(WorkerId(0)).await;
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(earliest() == before, bug.is_none());
         });
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use understudy_council::{Client, Config};
+use understudy_council::{Client, Config, HistoryLimits};
 use understudy_host::simulated::{self, World};
 use understudy_host::{Bug, Host, MachineId};
 use understudy_placement::{CouncilId, GatewayId, Layout, Slice, WorkerId};
@@ -44,6 +44,7 @@ pub struct Options {
     /// Worker `n` and member `n` are on machine `n`, and the gateways on the last.
     pub is_spread: bool,
     pub members: Option<u32>,
+    pub cluster_size: Option<usize>,
 }
 
 /// Runs a transcript under several seeds, and checks that each run leaves nothing behind.
@@ -118,12 +119,8 @@ impl System {
             world.place(CouncilId(n), MachineId(n.into()));
             world.place(GatewayId(n), MachineId((WORKERS - 1).into()));
         }
-        let layout = Layout::even(WORKERS as usize, 4).unwrap();
+        let layout = Layout::even(WORKERS as usize, options.cluster_size.unwrap_or(4)).unwrap();
         let council = Config { members, layout: Arc::new(layout) };
-        for member in 0..council.members {
-            let (host, retention) = (world.boot(CouncilId(member)), options.history_retention);
-            understudy_council::serve_with_history(&host, council.clone(), retention);
-        }
         let mut settings = Settings::new(council);
         settings.storage = understudy_storage::Settings::tiny();
         settings.lock_budget = options.lock_budget.unwrap_or(settings.lock_budget);
@@ -134,6 +131,14 @@ impl System {
         settings.fallback.scrub_rest = options.scrub_rest.unwrap_or(settings.fallback.scrub_rest);
         settings.undo_budget = options.undo_budget.unwrap_or(settings.undo_budget);
         settings.temporary_quota = options.temporary_quota.unwrap_or(settings.temporary_quota);
+        let limits = HistoryLimits {
+            retention: options.history_retention,
+            undo_budget: settings.undo_budget,
+        };
+        for member in 0..members {
+            let (host, council) = (world.boot(CouncilId(member)), settings.council.clone());
+            understudy_council::serve_seated(&host, council, limits, Default::default());
+        }
         let system = System { world, settings, workers: Arc::default(), gateways: Arc::default() };
         for worker in 0..WORKERS {
             system.start_worker(WorkerId(worker)).await;
