@@ -254,10 +254,10 @@ Twelve failed. None lost a commit, and one answered wrongly.
 
 | seed | what happened | state |
 | --- | --- | --- |
-| 41067811 | [`AS OF` lacked earlier commits](bugs/ended-tenure-dates-an-entry.md) | open |
+| 41067811 | [`AS OF` lacked earlier commits](bugs/ended-tenure-dates-an-entry.md) | fixed |
 | 41010543, 67041000639 | [`53100` beside a second fault](bugs/full-disk-refuses-beside-a-second-fault.md) | open |
-| 41031667 | `40001` for a fill that began in a partition, 0.3 s after that had healed | open, not traced |
-| 41029677 | no majority, for a gateway on the council's side of a partition in a slow network | open, not traced |
+| 41031667 | [`40001` for a fill](bugs/late-request-fails-a-fill.md), 0.3 s after a partition had healed | open |
+| 41029677 | [no majority](bugs/worker-passes-on-its-own-outage.md), for a gateway on the council's side of a partition | fixed |
 | 41008841 | the checker missed an outage of 40 ms | mended |
 | 65041000169, and five more of its kind | no member ever led again | mended in the simulator |
 

@@ -10,7 +10,10 @@ gets `53100`. Nothing is lost in either.
 **Cause.** In the first, by the log, a worker that is being drained is not taken as a third worker,
 although it is up and has room. The second has not been traced.
 
-**It is open, and no fix has been tried.** One would change how a third worker is chosen.
+**It is open, and no fix has been tried.** A drained worker may be stopped or moved at any moment,
+so it is no safe place for the only other copy of a commit. A slice could instead keep a drained
+peer while no third worker is fit, as it keeps one in quarantine. That would mend the seed, in which
+the disk filled first, but not the test, in which it fills after the drains have ended.
 
-**Test.** `one_full_disk_refuses_no_write_while_other_workers_are_drained`, in
-`crates/sim/tests/seeds.rs`, is expected to fail.
+**Test.** `one_full_disk_refuses_no_write_while_other_workers_are_drained`, in the worker's
+`limits.rs`, is expected to fail. The seeds reach the bug only at `f17cbbe9`.

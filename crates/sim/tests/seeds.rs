@@ -464,26 +464,3 @@ fn a_move_is_followed_although_every_process_died_before_a_supervisor_heard_of_i
 fn an_outage_that_begins_with_a_failed_sync_is_seen_however_short() {
     replay(41_008_841);
 }
-
-/// Open: see `journal/bugs/full-disk-refuses-beside-a-second-fault.md`.
-#[test]
-#[ignore = "the bug is open, but this seed reaches it only at f17cbbe9"]
-#[should_panic(expected = "DiskFull")]
-fn one_full_disk_refuses_no_write_while_other_workers_are_drained() {
-    replay(67_041_000_639);
-}
-
-/// Open, like the next: see "A sweep of every kind" in `journal/simulator.md`.
-#[test]
-#[ignore = "the bug is open, but this seed reaches it only at f17cbbe9"]
-#[should_panic(expected = "TargetUsed")]
-fn a_fill_commits_just_after_a_partition_has_healed() {
-    replay(41_031_667);
-}
-
-#[test]
-#[ignore = "the bug is open, but this seed reaches it only at f17cbbe9"]
-#[should_panic(expected = "Unavailable")]
-fn a_gateway_on_the_councils_side_of_a_slow_partition_finds_its_majority() {
-    replay(41_029_677);
-}

@@ -17,10 +17,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use understudy_council::Client;
+use understudy_council::{Client, CouncilError};
 use understudy_fallback::SyncGroups;
 use understudy_host::{
-    DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry,
+    Bug, DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry,
     TAKEOVER_TIMEOUT, WaitTimer, coarsely, codec, probe,
 };
 use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
@@ -310,7 +310,14 @@ impl Router {
         result: Option<Result<Answer>>,
         retry_state: &mut RetryState,
     ) -> Option<Result<Answer>> {
-        match result {
+        // A worker that finds no council may be the one that is cut off. Its answer is then as
+        // good as lost.
+        let is_cut_off = |result: &Result<Answer>| {
+            matches!(result, Err(TransactionError::Council(CouncilError::Unavailable { .. })))
+                && self.council.outage().is_none()
+                && !self.host.planted(Bug::RelayCouncilOutage)
+        };
+        match result.filter(|it| !is_cut_off(it)) {
             Some(Err(error @ TransactionError::Damaged { is_being_repaired, .. })) => {
                 retry_state.retry.note_damage(is_being_repaired, Instant::now());
                 retry_state.damage = Some(error);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use understudy_host::MachineId;
 use understudy_host::simulated::{Firewall, PacketLoss};
-use understudy_placement::GatewayId;
+use understudy_placement::{CouncilId, GatewayId};
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, Result};
 
@@ -111,5 +111,21 @@ fn a_fill_succeeds_although_another_gateway_loses_half_its_packets() {
             () = keep_reading(&system, 100) => panic!("the fill hangs"),
         }
         system.world.set_packet_loss(machine, PacketLoss::default());
+    });
+}
+
+/// An open bug: see `journal/bugs/late-request-fails-a-fill.md`.
+#[test]
+#[should_panic(expected = "TargetUsed")]
+fn a_fill_succeeds_although_a_member_wakes_with_the_requests_of_a_dead_gateway() {
+    transcript(async |system| {
+        let member = CouncilId(0);
+        system.world.pause(member);
+        keep_reading(&system, 5).await;
+        system.world.kill(GatewayId(1));
+        system.start_gateway(1).await;
+        keep_reading(&system, 20).await;
+        let fill = fill_after(&system, || system.world.resume(member)).await;
+        assert_eq!(fill.join().await, Ok(()));
     });
 }

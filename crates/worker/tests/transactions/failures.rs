@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use understudy_host::Bug;
 use understudy_host::simulated::{DiskFaults, DiskImage, Firewall};
 use understudy_placement::{CouncilId, GatewayId, NodeId, Slice, WorkerId};
 use understudy_rows::{ColumnType, Filter, TableShape, Value};
-use understudy_transaction::{BulkAction, TransactionError};
+use understudy_transaction::{BulkAction, Transaction, TransactionError};
 
 use crate::locking::tills;
 use crate::system::*;
@@ -381,30 +382,36 @@ fn a_copy_catches_up_although_each_piece_of_the_snapshot_takes_long() {
     });
 }
 
+/// Gateway 0's commit to account 1, which is stuck, and a reader that must wait for its decision.
+async fn read_behind_an_early_stamp(system: &System) -> (Task<bool>, Transaction) {
+    system.open(0..10).await;
+    let mut writer = system.begin(0).await;
+    writer.add(&[(1, 1)]).await.unwrap();
+    let is_apart =
+        |read: Slice| ![read.primary, read.fallback].contains(&system.slice_of(1).primary);
+    let other = (2..).find(|&id| is_apart(system.slice_of(id))).unwrap();
+    // With a plain read it takes an early stamp, and is then kept from validating the read.
+    writer.balances(&[other]).await.unwrap();
+    let (id, council) = (writer.id().unwrap(), system.gateway(1).council().clone());
+    let read = system.slice_of(other);
+    for copy in [read.primary, read.fallback] {
+        system.world.block_calls(GatewayId(0), copy, Firewall::Drops);
+    }
+    let committing = on(system.gateway(0).host(), async { writer.commit().await.is_ok() });
+    let reader = loop {
+        let reader = system.begin(1).await;
+        if let Some(stamp) = council.outcomes(None, reader.snapshot()).of(id) {
+            assert!(!stamp.is_decided);
+            break reader;
+        }
+    };
+    (committing, reader)
+}
+
 #[test]
 fn without_a_council_no_reader_waits_for_ever_for_a_decision() {
     transcript(async |system| {
-        system.open(0..10).await;
-        let mut writer = system.begin(0).await;
-        writer.add(&[(1, 1)]).await.unwrap();
-        let is_apart =
-            |read: Slice| ![read.primary, read.fallback].contains(&system.slice_of(1).primary);
-        let other = (2..).find(|&id| is_apart(system.slice_of(id))).unwrap();
-        // With a plain read it takes an early stamp, and is then kept from validating the read.
-        writer.balances(&[other]).await.unwrap();
-        let (id, council) = (writer.id().unwrap(), system.gateway(1).council().clone());
-        let read = system.slice_of(other);
-        for copy in [read.primary, read.fallback] {
-            system.world.block_calls(GatewayId(0), copy, Firewall::Drops);
-        }
-        let committing = on(system.gateway(0).host(), writer.commit());
-        let mut reader = loop {
-            let reader = system.begin(1).await;
-            if let Some(stamp) = council.outcomes(None, reader.snapshot()).of(id) {
-                assert!(!stamp.is_decided);
-                break reader;
-            }
-        };
+        let (committing, mut reader) = read_behind_an_early_stamp(&system).await;
         system.world.pause(GatewayId(0));
         let members = [0, 1].map(CouncilId);
         members.into_iter().for_each(|member| system.world.pause(member));
@@ -414,6 +421,25 @@ fn without_a_council_no_reader_waits_for_ever_for_a_decision() {
         members.into_iter().for_each(|member| system.world.resume(member));
         system.world.resume(GatewayId(0));
         _ = committing.join().await;
+    });
+}
+
+#[test]
+fn workers_that_are_cut_off_from_the_council_fail_no_reader_that_is_not() {
+    catches(Bug::RelayCouncilOutage, ("00000", "58000"), async |system| {
+        let (committing, mut reader) = read_behind_an_early_stamp(&system).await;
+        let copies = [system.slice_of(1).primary, system.slice_of(1).fallback].map(NodeId::from);
+        let beside = [copies[0], copies[1], GatewayId(1).into()];
+        for other in system.world.running().into_iter().filter(|it| !beside.contains(it)) {
+            copies.into_iter().for_each(|copy| system.world.cut(copy, other));
+        }
+        let healing = async {
+            sleep(Duration::from_secs(15)).await;
+            system.world.heal();
+        };
+        let (read, ()) = tokio::join!(reader.balances(&[1]), healing);
+        assert!(!committing.join().await);
+        sqlstate(read.map(|balances| assert_eq!(balances, [100])))
     });
 }
 
