@@ -7,6 +7,7 @@
 mod coarse_time;
 pub mod codec;
 mod disk;
+mod health_budget;
 mod inquiries;
 mod latency;
 mod links;
@@ -34,6 +35,7 @@ use understudy_placement::NodeId;
 
 pub use coarse_time::coarsely;
 pub use disk::{Disk, File, is_exhaustion, outlast_exhaustion};
+pub use health_budget::Backoff;
 pub use latency::{SLOW_ROUND_TRIP, allowance_for, sleep_out};
 pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};

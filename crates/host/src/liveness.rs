@@ -3,32 +3,28 @@
 //! A slow answer says nothing, since either end may be short of the processor. So whoever has been
 //! kept waiting asks here, and the node is *watched*: pinged from the heartbeats' thread to the
 //! heartbeats' thread, where no work queues. Nothing is watched until somebody asks, and all who
-//! ask about one node share one watch.
+//! ask about one node share one watch. It keeps to the [budget](crate::health_budget).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, ready};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId, WorkerId};
 
-use crate::{DOWN_AFTER, HUNG_AFTER, Host, LOST_AFTER, STALL, Service, TAKEOVER_TIMEOUT, codec};
+use crate::{
+    DOUBTFUL_AFTER, DOWN_AFTER, HUNG_AFTER, Host, LOST_AFTER, MachineId, NetworkError, REFUSAL_DUE,
+    STALL, Service, TAKEOVER_TIMEOUT, codec,
+};
 
 /// A worker that has been silent for this long is avoided where there is a choice.
 const AVOIDED_AFTER: Duration = Duration::from_secs(1);
 
 const WAIT: Duration = Duration::from_millis(100);
-/// A ping may be lost, so another is sent after this many waits.
-const WAITS_PER_PING: usize = 10;
-/// The earlier one's answer still counts for this much longer. Otherwise a node whose answers are
-/// all late would be taken for down.
-const OVERDUE_WAIT: Duration = Duration::from_secs(2);
 /// Silence beyond this counts only while this node trusts [its own network](crate::self_check).
 const SELF_CHECK_AFTER: Duration = Duration::from_secs(1);
 const REST: Duration = Duration::from_millis(250);
@@ -36,6 +32,9 @@ const REST: Duration = Duration::from_millis(250);
 const REST_PER_WATCH: Duration = Duration::from_micros(200);
 /// The council is few, and every other node may be watching it.
 const COUNCIL_REST: Duration = Duration::from_secs(1);
+/// An answer vouches for the rest that follows it, and a refusal must still come in time.
+const MAX_REST: Duration = Duration::from_secs(2);
+const _: () = assert!(MAX_REST.as_secs() + TAKEOVER_TIMEOUT.as_secs() < REFUSAL_DUE.as_secs());
 /// For how long a silent node is still watched when nobody asks.
 const REMEMBERED: Duration = Duration::from_secs(2);
 
@@ -61,10 +60,18 @@ impl WaitTimer {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Watches(Arc<Mutex<BTreeMap<NodeId, Watch>>>);
+pub(crate) struct Watches(Arc<Mutex<BTreeMap<NodeId, Watch>>>, Arc<WatchesByMachine>);
 
-/// The pings that were not answered in time. Each ends with its answer, if one comes after all.
-type Overdue = FuturesUnordered<BoxFuture<'static, Option<Bytes>>>;
+/// How many nodes are being watched on each machine.
+type WatchesByMachine = Mutex<BTreeMap<MachineId, u32>>;
+
+/// What a watch's own task knows of its node's other replies.
+struct OtherReplies {
+    /// See [`Network::replies_from`](crate::Network::replies_from).
+    count: u64,
+    /// They do not count once the node has answered a ping by saying that it cannot work.
+    are_signs_of_life: bool,
+}
 
 /// A worker's answer to a ping.
 #[derive(Default, Serialize, Deserialize)]
@@ -239,71 +246,99 @@ impl Host {
     }
 
     async fn keep_watch(self, node: NodeId) {
-        let least_rest = if matches!(node, NodeId::Council(_)) { COUNCIL_REST } else { REST };
+        let machine = self.network.machine_of(node);
+        *self.watches.1.lock().entry(machine).or_default() += 1;
+        let mut retries = self.backoff(WAIT);
+        let count = self.network.replies_from(node);
+        let mut others = OtherReplies { count, are_signs_of_life: true };
         // No heartbeats measure such a link.
         let is_between_gateways =
             matches!((self.node, node), (NodeId::Gateway(_), NodeId::Gateway(_)));
-        let (mut overdue, mut began) = (Overdue::new(), Instant::now());
+        let mut began = Instant::now();
         loop {
-            let answer = self.ping(node, &mut overdue).await;
-            let rest = least_rest.max(REST_PER_WATCH * self.watches.0.lock().len() as u32);
-            // News must not be lost between one asking and the next.
-            let is_well = answer
-                .as_ref()
-                .is_some_and(|reply| reply.taking_over.is_empty() && !reply.has_stalled_disk);
-            if let Some(reply) = answer {
-                overdue.clear();
-                self.revise(node, |watch| watch.note_answer(reply, rest));
-                if is_between_gateways {
-                    self.note_round_trip(node, began.elapsed());
+            let (sent, ping) =
+                (Instant::now(), self.network.call(node, Service::Ping, Bytes::new()));
+            let mut kept_for = REMEMBERED;
+            match self.count_silence(node, &mut others, ping).await {
+                Some(Ok(answer)) => {
+                    if sent.elapsed() >= STALL {
+                        self.note_late_answer(node);
+                    }
+                    let reply: PingReply = codec::decode(&answer).unwrap_or_default();
+                    let rest = self.rest_from_pinging(node, machine);
+                    // News must not be lost between one asking and the next.
+                    if reply.taking_over.is_empty() && !reply.has_stalled_disk {
+                        kept_for = rest;
+                    }
+                    self.revise(node, |watch| watch.note_answer(reply, rest));
+                    if is_between_gateways {
+                        self.note_round_trip(node, began.elapsed());
+                    }
+                    retries.reset();
+                    sleep(rest).await;
+                    began = Instant::now();
+                    let count = self.network.replies_from(node);
+                    others = OtherReplies { count, are_signs_of_life: true };
                 }
-                sleep(rest).await;
-                began = Instant::now();
+                Some(Err(error)) => {
+                    others.are_signs_of_life &=
+                        matches!(error, NetworkError::Broken(_) | NetworkError::Congested(_));
+                    let (due, count) = (sent + retries.defer(), self.network.replies_from(node));
+                    // A node that has come back must not be left for silent.
+                    let pause = async {
+                        sleep(retries.least().saturating_sub(sent.elapsed()).max(WAIT)).await;
+                        while Instant::now() < due && self.network.replies_from(node) == count {
+                            sleep(WAIT).await;
+                        }
+                    };
+                    self.count_silence(node, &mut others, pause).await;
+                }
+                None => {}
             }
             let mut watches = self.watches.0.lock();
-            if watches[&node].asked.elapsed() >= if is_well { rest } else { REMEMBERED } {
+            if watches[&node].asked.elapsed() >= kept_for {
                 watches.remove(&node);
+                *self.watches.1.lock().entry(machine).or_default() -= 1;
                 return;
             }
         }
     }
 
+    /// The nodes of another machine are usually late together, and have one budget between them.
+    fn rest_from_pinging(&self, node: NodeId, machine: MachineId) -> Duration {
+        let least = if matches!(node, NodeId::Council(_)) { COUNCIL_REST } else { REST };
+        let sharers = if self.is_remote(node) { self.watches.1.lock()[&machine] } else { 1 };
+        let own_limit = REST_PER_WATCH * self.watches.0.lock().len() as u32;
+        least.max(own_limit).max(MAX_REST.min(self.health_share() * sharers))
+    }
+
+    /// Holds the time that `waiting` takes against `node`, or gives up once nobody asks about it.
     /// Time is counted in short waits, so that a watcher which was itself paused or starved blames
     /// nobody for it.
-    async fn ping(&self, node: NodeId, overdue: &mut Overdue) -> Option<PingReply> {
-        let (mut reply, sent) =
-            (self.network.call(node, Service::Ping, Bytes::new()), Instant::now());
-        for _ in 0..WAITS_PER_PING {
+    async fn count_silence<T>(
+        &self,
+        node: NodeId,
+        others: &mut OtherReplies,
+        waiting: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut waiting = pin!(waiting);
+        loop {
             let began = Instant::now();
-            let mut late_answers = overdue.by_ref().filter_map(ready);
-            let (outcome, is_late) = tokio::select! {
-                biased;
-                outcome = timeout(WAIT, &mut reply) => (outcome, sent.elapsed() >= STALL),
-                Some(answer) = late_answers.next() => (Ok(Ok(answer)), true),
-            };
-            let has_failed = match outcome {
-                Ok(Ok(answer)) => {
-                    if is_late {
-                        self.note_late_answer(node);
-                    }
-                    return Some(codec::decode(&answer).unwrap_or_default());
-                }
-                Ok(Err(_)) => true,
-                Err(_) => false,
-            };
-            if has_failed {
-                sleep(WAIT).await;
+            let outcome = timeout(WAIT, &mut waiting).await.ok();
+            let step = began.elapsed().min(2 * WAIT);
+            let count = self.network.replies_from(node);
+            let has_replied = std::mem::replace(&mut others.count, count) != count;
+            let Watch { clock, alive_until, asked, .. } = self.watches.0.lock()[&node];
+            if has_replied && others.are_signs_of_life && clock - alive_until >= DOUBTFUL_AFTER {
+                // It is not lost, but some calls may still fare better by another route.
+                self.revise(node, |watch| watch.alive_until = watch.clock - DOUBTFUL_AFTER);
+            } else if clock - alive_until < SELF_CHECK_AFTER || !self.doubts_own_network() {
+                self.revise(node, |watch| watch.clock += step);
             }
-            let Watch { clock, alive_until, .. } = self.watches.0.lock()[&node];
-            if clock - alive_until < SELF_CHECK_AFTER || !self.doubts_own_network() {
-                self.revise(node, |watch| watch.clock += began.elapsed().min(2 * WAIT));
-            }
-            if has_failed {
-                return None;
+            if outcome.is_some() || asked.elapsed() >= REMEMBERED {
+                return outcome;
             }
         }
-        overdue.push(timeout(OVERDUE_WAIT, reply).map(|answer| answer.ok()?.ok()).boxed());
-        None
     }
 
     fn revise(&self, node: NodeId, change: impl FnOnce(&mut Watch)) {

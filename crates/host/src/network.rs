@@ -53,8 +53,8 @@ pub enum Service {
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
-/// queues behind a commit, nor a commit behind a segment, and a gateway needs no more than five
-/// file descriptors for each worker.
+/// queues behind a commit, nor a commit behind a segment, and one node opens no more than five
+/// connections to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Channel {
     Heartbeats,
@@ -159,6 +159,13 @@ pub trait Network: Send + Sync {
     /// Whether `node` has a connection open to this one, on a channel that is read promptly. The
     /// death of its process would have closed that, but the loss of its machine would not.
     fn is_called_by(&self, node: NodeId) -> bool;
+
+    /// Rises with every reply that `node` gives to any of this node's calls.
+    fn replies_from(&self, node: NodeId) -> u64;
+
+    /// How many processes of this one's kind the system has. They all may have the same question
+    /// for one node. A command counts as one of a kind that every machine has.
+    fn askers(&self) -> usize;
 
     /// The system's council members, gateways and workers, in order.
     fn nodes(&self) -> Vec<NodeId>;

@@ -3,7 +3,8 @@
 //! A gateway on a machine that loses packets finds healthy workers silent for seconds at a time. If
 //! it believed that, it would refuse requests for rows that are there. So once some node has been
 //! silent for a while, it measures its links to a few other machines. If they answer, but none
-//! steadily, the fault is here and the silence is held against nobody.
+//! steadily, the fault is here and the silence is held against nobody. Thousands may be checking
+//! for one silence, so a check takes one link at a time, and each node has targets of its own.
 //!
 //! A node that gets no answer from any of them is either cut off altogether, or has had every
 //! connection stall at once. It counts the silence, but refuses no request before it has checked a
@@ -19,12 +20,17 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use understudy_placement::NodeId;
 
-use crate::{Host, Unanswered, probe};
+use crate::{Host, STALL, Unanswered, probe};
 
 /// How many other machines a node compares itself with.
 const MACHINES_COMPARED: usize = 4;
 /// The least time from one check to the next.
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// A link that has shown nothing for this long is joined by the next.
+const NEXT_LINK_AFTER: Duration = STALL.checked_div(2).unwrap();
+/// For this long after a link was steady, it takes a silence to start a check, and not merely a
+/// late answer.
+const STEADY_STANDS: Duration = Duration::from_secs(10);
 /// A late answer casts doubt on this node for this long, unless a steady link clears it. With half
 /// of all packets lost, ten seconds can pass in which no ping is answered in time.
 const DOUBTED_FOR: Duration = Duration::from_secs(30);
@@ -58,7 +64,7 @@ impl Host {
         let mut findings = self.self_check.0.lock();
         self.start_checking(&mut findings);
         is_within(findings.late_answer_at, DOUBTED_FOR)
-            && !is_within(findings.steady_at, 2 * CHECK_PERIOD)
+            && !is_within(findings.steady_at, 2 * self.check_period())
     }
 
     /// Whether this node is sure enough of its own network to refuse a request for another's
@@ -84,8 +90,14 @@ impl Host {
         if self.is_remote(node) {
             let mut findings = self.self_check.0.lock();
             findings.late_answer_at = Some(Instant::now());
-            self.start_checking(&mut findings);
+            if !is_within(findings.steady_at, STEADY_STANDS) {
+                self.start_checking(&mut findings);
+            }
         }
+    }
+
+    fn check_period(&self) -> Duration {
+        CHECK_PERIOD.max(self.health_share())
     }
 
     fn start_checking(&self, findings: &mut Findings) {
@@ -97,10 +109,11 @@ impl Host {
     async fn check_until_doubt_ends(self) {
         let others = self.nodes_to_compare_with();
         loop {
-            futures::join!(self.check(&others), sleep(CHECK_PERIOD));
+            futures::join!(self.check(&others), sleep(self.check_period()));
             let mut findings = self.self_check.0.lock();
-            findings.is_running =
-                is_within(findings.late_answer_at, DOUBTED_FOR) || findings.unheard_since.is_some();
+            let is_in_doubt = is_within(findings.late_answer_at, DOUBTED_FOR)
+                && !is_within(findings.steady_at, STEADY_STANDS);
+            findings.is_running = is_in_doubt || findings.unheard_since.is_some();
             if !findings.is_running {
                 return;
             }
@@ -108,8 +121,17 @@ impl Host {
     }
 
     async fn check(&self, others: &[NodeId]) {
-        let ping = |&node: &NodeId| self.round_trip(node, ANSWER_TIMEOUT);
-        let answers: FuturesUnordered<_> = others.iter().map(ping).collect();
+        let turns = || (0..).map(|nth| NEXT_LINK_AFTER * nth).zip(others.iter().copied());
+        let ping = |(delay, node)| async move {
+            sleep(delay).await;
+            self.round_trip(node, ANSWER_TIMEOUT - delay).await
+        };
+        let measure = |(delay, node)| async move {
+            sleep(delay).await;
+            self.has_steady_link(node).await
+        };
+        let answers: FuturesUnordered<_> = turns().map(ping).collect();
+        let links: FuturesUnordered<_> = turns().map(measure).collect();
         if !others.is_empty() {
             self.self_check.0.lock().unheard_since.get_or_insert_with(Instant::now);
         }
@@ -120,7 +142,7 @@ impl Host {
             }
             std::future::ready(answer.is_ok())
         });
-        let (is_steady, is_heard) = futures::join!(self.has_any_steady_link(others), is_heard);
+        let (is_steady, is_heard) = futures::join!(links.any(std::future::ready), is_heard);
         let mut findings = self.self_check.0.lock();
         findings.unheard_since.take_if(|_| is_steady || is_heard);
         if findings.unheard_since.is_some() {
@@ -134,16 +156,24 @@ impl Host {
     }
 
     /// Two nodes on each of the next few machines, in case one is down. Every machine has different
-    /// neighbours, so a large system's checks do not all fall on one.
+    /// neighbours, and each of its nodes takes different ones there. So a large system's checks
+    /// are spread evenly. Every machine has a turn before any has a second.
     pub(crate) fn nodes_to_compare_with(&self) -> Vec<NodeId> {
         let mut by_machine = BTreeMap::<_, Vec<_>>::new();
         for node in self.network.nodes() {
             by_machine.entry(self.network.machine_of(node)).or_default().push(node);
         }
         let own = self.network.machine_of(self.node);
-        by_machine.remove(&own);
-        let neighbours =
-            by_machine.range(own..).chain(by_machine.range(..own)).take(MACHINES_COMPARED);
-        neighbours.flat_map(|(_, nodes)| nodes.iter().copied().take(2)).collect()
+        let beside = by_machine.remove(&own).unwrap_or_default();
+        let place = beside.iter().position(|&it| it == self.node).unwrap_or_default();
+        let neighbours = by_machine.range(own..).chain(by_machine.range(..own));
+        let mut neighbours = Vec::from_iter(neighbours.take(MACHINES_COMPARED).map(|it| it.1));
+        let first = place % neighbours.len().max(1);
+        neighbours.rotate_left(first);
+        let nth_of_each = |nth: usize| {
+            let having = neighbours.iter().filter(move |nodes| nth < nodes.len());
+            having.map(move |nodes| nodes[(place + nth) % nodes.len()])
+        };
+        nth_of_each(0).chain(nth_of_each(1)).collect()
     }
 }

@@ -13,6 +13,8 @@ pub enum Bug {
     /// A returning copy follows the log from where it joined, without what it had missed.
     SkipBacklog,
     SkipReadCheck,
+    /// A worker asks after a late node as if no other did.
+    IgnoreHealthBudget,
     SkipOneUndo,
     AcceptOldEpoch,
     /// A snapshot moves forward, and its view of the catalog stays behind.
@@ -137,6 +139,7 @@ impl Bug {
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
         Bug::SkipReadCheck,
+        Bug::IgnoreHealthBudget,
         Bug::SkipOneUndo,
         Bug::TrustKeptGroups,
         Bug::AcceptOldEpoch,

@@ -375,6 +375,52 @@ async fn a_node_that_gets_only_small_packets_answers_no_ping() {
     assert_eq!(caller.round_trip(WORKER, Duration::from_secs(1)).await, Err(Unanswered::Silent));
 }
 
+/// Takes every connection and all its bytes, and never answers, like a paused node's kernel. Gives
+/// the counts of both.
+async fn sink(address: &str) -> Arc<[AtomicUsize; 2]> {
+    let (listener, counts) = (TcpListener::bind(address).await.unwrap(), Arc::default());
+    let counted: Arc<[AtomicUsize; 2]> = Arc::clone(&counts);
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            counted[0].fetch_add(1, Relaxed);
+            let counted = counted.clone();
+            tokio::spawn(async move {
+                while let Ok(bytes @ 1..) = socket.read(&mut [0; 1 << 12]).await {
+                    counted[1].fetch_add(bytes, Relaxed);
+                }
+            });
+        }
+    });
+    counts
+}
+
+#[tokio::test]
+async fn a_node_that_has_not_echoed_a_full_packet_gets_no_other() {
+    let address = free_address();
+    let (counts, caller) = (sink(&address).await, caller(peers(1, &address)));
+    while counts[1].load(Relaxed) < 9_000 {
+        _ = caller.round_trip(WORKER, Duration::from_millis(100)).await;
+    }
+    for _ in 0..10 {
+        _ = caller.round_trip(WORKER, Duration::from_millis(100)).await;
+    }
+    assert!(counts[1].load(Relaxed) < 18_000, "{counts:?}");
+}
+
+#[tokio::test]
+async fn the_nodes_of_a_machine_that_cannot_be_reached_share_one_search_for_a_proxy() {
+    let (proxy, nodes) = (free_address(), (0..64).map(|n| NodeId::Worker(WorkerId(n))));
+    let (counts, mut peers) = (sink(&proxy).await, with_relay("224.0.0.1:7400", &proxy));
+    let cut_off = Vec::from_iter(nodes.skip(10).zip(7401..));
+    let addresses = cut_off.iter().map(|(node, port)| (*node, format!("224.0.0.1:{port}")));
+    Arc::make_mut(&mut peers.addresses).extend(addresses);
+    let caller = caller(peers);
+    let calls = cut_off.iter().map(|(node, _)| caller.call::<_, ()>(*node, Service::Admin, &()));
+    assert!(futures::future::join_all(calls).await.iter().all(Result::is_err));
+    // A second may begin just as the first gives up.
+    assert!((1..=2).contains(&counts[0].load(Relaxed)), "{counts:?}");
+}
+
 #[test]
 #[allow(unsafe_code)]
 fn a_thread_that_cannot_rise_to_its_niceness_still_gets_its_policy() {

@@ -2,7 +2,7 @@
 //! the next call opens another.
 
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -18,16 +18,14 @@ use super::AddressBook;
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, call_number};
 use super::network::{Destination, TcpNetwork};
 use super::outbox::Outbox;
-use super::proxy::{self, Opened, Source, Stream, Way};
+use super::proxy::{self, Opened, Source, Stream};
+use super::way::{FULL_PACKET_PERIOD, Way};
 use crate::network::Channel;
-use crate::{Network, NetworkError, Service};
+use crate::{Backoff, Network, NetworkError, Service};
 
 const TEST_AFTER: Duration = Duration::from_millis(500);
 /// Longer than any heartbeat lingers.
 const TEST_HEARTBEAT_AFTER: Duration = Duration::from_millis(900);
-/// Pings are small, and would pass where work does not if only large packets were lost. So a full
-/// packet goes ahead of them this often. If it or its echo is lost, they are held up behind it.
-const FULL_PACKET_PERIOD: Duration = Duration::from_millis(250);
 const PROXY_WAIT: Duration = Duration::from_millis(200);
 /// Several short waits, so that one pause of this process is not held against the proxy.
 const PROXY_WAITS_PER_PING: usize = 3;
@@ -43,6 +41,8 @@ struct Shared {
     outbox: Outbox,
     calls: Mutex<Calls>,
     called: Notify,
+    way: Arc<Way>,
+    has_had_reply: AtomicBool,
 }
 
 #[derive(Default)]
@@ -51,8 +51,23 @@ struct Calls {
     latest_at: Option<Instant>,
     waiting: HashMap<u64, oneshot::Sender<Reply>>,
     failure: Option<NetworkError>,
-    /// For heartbeats to another machine: the size of a full packet, and when one was last sent.
-    full_packet: Option<(usize, Instant)>,
+    /// Pings are small, and would pass where work does not if only large packets were lost. So a
+    /// full packet goes ahead of some. If it or its echo is lost, they are held up behind it. A
+    /// worker sends one only with its heartbeats, since any node may be getting every worker's
+    /// pings.
+    wants_full_packets: bool,
+    /// The size of one, once a connection for heartbeats to another machine is open.
+    packet_bytes: Option<usize>,
+    awaits_echo: bool,
+}
+
+impl Calls {
+    /// The size of the full packet that is to be sent now, if any is.
+    fn take_full_packet(&mut self, way: &Way) -> Option<usize> {
+        let bytes = self.packet_bytes.filter(|_| self.wants_full_packets && !self.awaits_echo)?;
+        self.awaits_echo = way.path.take_full_packet_turn(FULL_PACKET_PERIOD);
+        self.awaits_echo.then_some(bytes)
+    }
 }
 
 /// Keeps the connection open for a call. It forgets the call if its caller gives up, so that calls
@@ -84,14 +99,12 @@ impl Connection {
         greeting: Greeting,
         way: Arc<Way>,
     ) -> (Arc<Connection>, impl Future<Output = ()> + use<>) {
-        let (to, calls, called) = (greeting.to, Mutex::default(), Notify::new());
-        let from = greeting.from;
-        let shared = Arc::new(Shared { from, to, outbox: Outbox::new(), calls, called });
+        let (to, shared) = (greeting.to, Shared::new(greeting.from, greeting.to, way));
         let connection = Connection(shared.clone(), network.book.destination(to));
         // The network owns its connections, and dropping it must close them.
         let (book, owner) = (network.book.clone(), network.itself.clone());
         let running = async move {
-            let failure = match shared.run(&owner, &book, &greeting, &way).await {
+            let failure = match shared.run(&owner, &book, &greeting).await {
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                     NetworkError::Refused(to)
                 }
@@ -133,6 +146,11 @@ impl Connection {
 }
 
 impl Shared {
+    fn new(from: NodeId, to: NodeId, way: Arc<Way>) -> Arc<Shared> {
+        let (calls, called, has_had_reply) = Default::default();
+        Arc::new(Shared { from, to, outbox: Outbox::new(), calls, called, way, has_had_reply })
+    }
+
     fn send(
         &self,
         service: Service,
@@ -150,11 +168,8 @@ impl Shared {
         calls.latest_at = Some(Instant::now());
         let call = call_number(calls.latest, service);
         calls.waiting.insert(call, caller);
-        let is_due = |(_, sent_at): &&mut (_, Instant)| sent_at.elapsed() >= FULL_PACKET_PERIOD;
-        let full_packet = calls.full_packet.as_mut().filter(is_due).map(|(bytes, sent_at)| {
-            *sent_at = Instant::now();
-            *bytes
-        });
+        calls.wants_full_packets = !body.is_empty() || !matches!(self.from, NodeId::Worker(_));
+        let full_packet = calls.take_full_packet(&self.way);
         drop(calls);
         full_packet.into_iter().for_each(|bytes| self.send_test(bytes));
         self.outbox.send(room, Frame { call, status: Status::Ok, body });
@@ -168,20 +183,23 @@ impl Shared {
         network: &Weak<TcpNetwork>,
         book: &AddressBook,
         greeting: &Greeting,
-        way: &Way,
     ) -> io::Result<()> {
-        let peers = book.peers();
+        let (peers, way) = (book.peers(), &*self.way);
         let Opened { mut stream, packet_bytes, proxy, _tuning } =
             proxy::open(&peers, greeting, way).await?;
         if greeting.channel == Channel::Heartbeats && peers.are_apart(greeting.from, self.to) {
-            frame::write_one(&mut stream, Frame::test(packet_bytes)).await?;
-            self.calls.lock().full_packet = Some((packet_bytes, Instant::now()));
+            self.calls.lock().packet_bytes = Some(packet_bytes);
+            let full_packet = self.calls.lock().take_full_packet(way);
+            if let Some(bytes) = full_packet {
+                frame::write_one(&mut stream, Frame::test(bytes)).await?;
+            }
         }
+        let share = if greeting.is_one_of_many() { way.path.share } else { Duration::ZERO };
         let testing = async {
             match greeting.channel {
                 Channel::Council => std::future::pending().await,
-                Channel::Heartbeats => self.test_after_last_call().await,
-                _ => self.test_while_waiting().await,
+                Channel::Heartbeats => self.test_after_last_call(share).await,
+                _ => self.test_while_waiting(share).await,
             }
         };
         let detour_ends = async {
@@ -193,7 +211,7 @@ impl Shared {
         };
         let is_urgent = greeting.channel.is_urgent();
         // The frames have a task of their own, so that none of the rest is polled for each reply.
-        let exchanging = tokio::spawn(self.clone().exchange_frames(stream));
+        let exchanging = tokio::spawn(self.clone().exchange_frames(stream, proxy.is_none()));
         let ended = tokio::select! {
             ended = AbortOnDropHandle::new(exchanging) => ended?,
             () = testing => Ok(()),
@@ -203,24 +221,30 @@ impl Shared {
             () = way.cut_off.notified(), if proxy.is_none() => Ok(()),
             () = way.detoured.notified(), if proxy.is_none() && is_urgent => Ok(()),
         };
-        way.proxy.lock().take_if(|known| Some(*known) == proxy);
+        way.path.proxy.send_if_modified(|known| known.take_if(|it| Some(*it) == proxy).is_some());
         let failure = ended.as_ref().err().map(io::Error::kind).filter(|_| proxy.is_none());
         // A reset is how this end learns that the other has timed out.
         if matches!(failure, Some(io::ErrorKind::TimedOut | io::ErrorKind::ConnectionReset)) {
-            way.is_in_doubt.store(true, Ordering::Relaxed);
+            way.note_lost_data();
         }
         if failure == Some(io::ErrorKind::TimedOut) {
+            if greeting.is_one_of_many() || !self.has_had_reply.load(Relaxed) {
+                way.put_off_openings();
+            }
             way.cut_off.notify_waiters();
         }
         ended
     }
 
-    /// A paused proxy's kernel goes on acknowledging, so TCP would never time out.
+    /// A paused proxy's kernel goes on acknowledging, so TCP would never time out. Its answer to
+    /// one ping serves all the connections that go through it.
     async fn until_proxy_stops(&self, network: &Weak<TcpNetwork>, proxy: Option<NodeId>) {
         let Some(proxy) = proxy else { return std::future::pending().await };
+        let replies = || network.upgrade().map(|network| network.replies_from(proxy));
         'alive: loop {
+            let before = replies();
             sleep(PROXY_WAIT).await;
-            if self.calls.lock().waiting.is_empty() {
+            if self.calls.lock().waiting.is_empty() || replies() != before {
                 continue;
             }
             let ping = |network: Arc<TcpNetwork>| network.call(proxy, Service::Ping, Bytes::new());
@@ -238,48 +262,61 @@ impl Shared {
         }
     }
 
-    async fn exchange_frames(self: Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
+    async fn exchange_frames(
+        self: Arc<Self>,
+        stream: Box<dyn Stream>,
+        is_direct: bool,
+    ) -> io::Result<()> {
         let (source, sink) = stream.into_halves();
         tokio::select! {
             biased;
             ended = self.outbox.write_to(sink) => ended,
-            ended = self.read_replies(FrameReader::new(source)) => ended,
+            ended = self.read_replies(FrameReader::new(source), is_direct) => ended,
         }
     }
 
     /// TCP notices a dead connection only by sending. Without this, a caller whose reply was lost
     /// in a partition would wait on long after it had healed, since the other end has given the
     /// connection up in silence.
-    async fn test_while_waiting(&self) {
-        let mut tested_at = Instant::now();
+    async fn test_while_waiting(&self, share: Duration) {
+        let mut tests = Backoff::new(TEST_AFTER.max(share));
+        let (mut tested_call, mut due) = (None, Instant::now());
         loop {
             let called_at = {
                 let calls = self.calls.lock();
                 calls.latest_at.filter(|_| !calls.waiting.is_empty())
             };
-            match called_at.map(|at| at.max(tested_at) + TEST_AFTER) {
-                None => self.called.notified().await,
-                Some(due) if Instant::now() < due => sleep_until(due).await,
-                Some(_) => {
-                    self.send_test(0);
-                    tested_at = Instant::now();
-                }
+            let Some(called_at) = called_at else {
+                self.called.notified().await;
+                continue;
+            };
+            if tested_call.replace(called_at) != Some(called_at) {
+                tests.reset();
+                due = called_at + tests.defer();
+            }
+            if Instant::now() < due {
+                // A new call is due its test sooner.
+                sleep_until(due.min(Instant::now() + tests.least())).await;
+            } else {
+                self.send_test(0);
+                due = Instant::now() + tests.defer();
             }
         }
     }
 
     /// The same for heartbeats, which are always waiting. Each puts the test off, so that it wakes
     /// nobody.
-    async fn test_after_last_call(&self) {
+    async fn test_after_last_call(&self, share: Duration) {
+        let mut tests = Backoff::new(TEST_HEARTBEAT_AFTER.max(share));
         loop {
-            if timeout(TEST_HEARTBEAT_AFTER, self.called.notified()).await.is_ok() {
-                continue;
-            }
-            if self.calls.lock().waiting.is_empty() {
+            if timeout(tests.defer(), self.called.notified()).await.is_err() {
+                if !self.calls.lock().waiting.is_empty() {
+                    self.send_test(0);
+                    continue;
+                }
                 self.called.notified().await;
-            } else {
-                self.send_test(0);
             }
+            tests.reset();
         }
     }
 
@@ -289,11 +326,29 @@ impl Shared {
         }
     }
 
-    async fn read_replies(&self, mut replies: FrameReader<Source>) -> io::Result<()> {
+    async fn read_replies(
+        &self,
+        mut replies: FrameReader<Source>,
+        is_direct: bool,
+    ) -> io::Result<()> {
         loop {
             let Frame { call, status, body } = replies.frame().await?;
+            if is_direct {
+                self.way.path.note_direct_frame();
+            }
+            if status != Status::Unwelcome && !self.has_had_reply.swap(true, Relaxed) {
+                self.way.note_revival();
+            }
             let reply = match status {
-                Status::Ok => Ok(body),
+                Status::Ok if call == frame::NO_CALL => {
+                    self.calls.lock().awaits_echo = false;
+                    self.way.path.note_echo(is_direct);
+                    continue;
+                }
+                Status::Ok => {
+                    self.way.note_reply();
+                    Ok(body)
+                }
                 Status::Starting => Err(NetworkError::Starting(self.to)),
                 Status::Garbled => Err(NetworkError::Garbled(self.to)),
                 Status::TooLarge => Err(NetworkError::TooLarge(self.to)),
@@ -319,26 +374,31 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::MachineId;
+    use crate::real::way::Path;
 
     #[tokio::test(start_paused = true)]
-    async fn a_connection_is_tested_soon_after_the_last_of_its_waiting_calls() {
-        let (to, calls, called) = (NodeId::Operator, Mutex::default(), Notify::new());
-        let shared = Arc::new(Shared { from: to, to, outbox: Outbox::new(), calls, called });
+    async fn a_connection_is_tested_soon_after_its_last_call_and_then_less_often() {
+        let way = Way::new(Arc::new(Path::new(MachineId(0), Duration::ZERO)));
+        let shared = Shared::new(NodeId::Operator, NodeId::Operator, Arc::new(way));
         let (sink, source) = tokio::io::duplex(1 << 10);
         let running = shared.clone();
         tokio::spawn(async move {
-            tokio::join!(running.outbox.write_to(Box::new(sink)), running.test_while_waiting())
+            let testing = running.test_while_waiting(Duration::ZERO);
+            tokio::join!(running.outbox.write_to(Box::new(sink)), testing)
         });
         let mut frames = FrameReader::new(source);
         for _ in 0..2 {
-            sleep(TEST_AFTER / 10).await;
-            shared.send(Service::Transaction, Bytes::new()).unwrap();
-            assert_ne!(frames.frame().await.unwrap().call, frame::NO_CALL);
-        }
-        for _ in 0..2 {
-            let quiet_since = Instant::now();
-            assert_eq!(frames.frame().await.unwrap().call, frame::NO_CALL);
-            assert_eq!(quiet_since.elapsed(), TEST_AFTER);
+            for _ in 0..2 {
+                sleep(TEST_AFTER / 10).await;
+                shared.send(Service::Transaction, Bytes::new()).unwrap();
+                assert_ne!(frames.frame().await.unwrap().call, frame::NO_CALL);
+            }
+            for pause in [1, 2, 4, 4].map(|times| TEST_AFTER * times) {
+                let quiet_since = Instant::now();
+                assert_eq!(frames.frame().await.unwrap().call, frame::NO_CALL);
+                assert_eq!(quiet_since.elapsed(), pause);
+            }
         }
     }
 }

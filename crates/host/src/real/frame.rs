@@ -101,6 +101,13 @@ impl Frame {
 }
 
 impl Greeting {
+    /// Whether every worker may be opening such a connection to the same node just now, and can
+    /// wait. One that cannot reach the council or a gateway asks through its peers meanwhile.
+    pub fn is_one_of_many(&self) -> bool {
+        let is_to_peer = matches!(self.to, NodeId::Worker(_)) && self.channel.is_urgent();
+        matches!(self.from, NodeId::Worker(_)) && !is_to_peer
+    }
+
     /// Entries and snapshots travel as they are stored, so the disk formats must be equal too.
     fn read(sealed: &[u8]) -> Result<Greeting, String> {
         let (messages, body) = unseal_any(sealed).map_err(|error| error.to_string())?;

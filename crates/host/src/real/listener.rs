@@ -163,6 +163,7 @@ async fn answer(
         () = slot.evicted() => return Ok(()),
     };
     drop(slot);
+    let _counted = network.incoming.clone();
     let (from, runtime) = (greeting.from, network.runtimes.of(greeting.channel).clone());
     if greeting.to != network.node {
         let caller = requests.into_source().unsplit(sink);

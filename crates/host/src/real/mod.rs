@@ -21,6 +21,7 @@ mod proxy;
 mod sockets;
 mod thread_table;
 mod threads;
+mod way;
 
 use std::io;
 use std::path::{Path, PathBuf};

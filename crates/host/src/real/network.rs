@@ -1,10 +1,11 @@
 //! The [`Network`] over TCP: one connection for each node and channel, opened on first use.
 //!
-//! A gateway of thousands of workers could use up its file descriptors, so past half of them idle
-//! connections are closed.
+//! A gateway of thousands of workers could use up its file descriptors, so idle connections are
+//! closed once it has opened half of them, or has three quarters with those that others opened.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem::discriminant;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -16,8 +17,9 @@ use understudy_placement::NodeId;
 
 use super::connection::Connection;
 use super::frame::Greeting;
-use super::proxy::Way;
 use super::threads::RuntimeHandles;
+use super::way::{Path, Way};
+use crate::health_budget::share_among;
 use crate::network::Channel;
 use crate::{Handler, MachineId, Network, NetworkError, Service, SystemId};
 
@@ -45,6 +47,15 @@ impl Peers {
 
     pub(super) fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
         self.machine_of(one) != self.machine_of(other)
+    }
+
+    /// See [`Network::askers`].
+    fn askers_like(&self, node: NodeId) -> usize {
+        let nodes = self.addresses.keys();
+        match node {
+            NodeId::Operator => nodes.map(|it| self.machine_of(*it)).collect::<HashSet<_>>().len(),
+            _ => nodes.filter(|it| discriminant(*it) == discriminant(&node)).count(),
+        }
     }
 
     /// How many nodes its machine has.
@@ -121,8 +132,12 @@ pub struct TcpNetwork {
     pub runtimes: RuntimeHandles,
     identity: OnceLock<SystemId>,
     connections: RwLock<Connections>,
-    most_connections: usize,
+    max_files: usize,
+    /// Each connection that another node has opened holds a clone.
+    pub incoming: Arc<()>,
+    askers: usize,
     ways: Mutex<HashMap<NodeId, Arc<Way>>>,
+    paths: Mutex<BTreeMap<MachineId, Arc<Path>>>,
     callers: Mutex<HashMap<NodeId, Arc<()>>>,
     pub itself: Weak<TcpNetwork>,
     handlers: RwLock<foldhash::HashMap<Service, Handler>>,
@@ -130,16 +145,19 @@ pub struct TcpNetwork {
 
 impl TcpNetwork {
     pub fn new(node: NodeId, book: AddressBook, runtimes: RuntimeHandles) -> Arc<TcpNetwork> {
-        let (connections, ways, callers, handlers) = Default::default();
+        let (connections, incoming, ways, paths, callers, handlers) = Default::default();
+        let askers = book.peers().askers_like(node);
         Arc::new_cyclic(|itself| TcpNetwork {
             node,
             book,
             runtimes,
             identity: OnceLock::new(),
             connections,
-            most_connections: getrlimit(RLIMIT_NOFILE)
-                .map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
+            max_files: getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize),
+            incoming,
+            askers,
             ways,
+            paths,
             callers,
             itself: itself.clone(),
             handlers,
@@ -156,8 +174,22 @@ impl TcpNetwork {
 
     /// The node [counts as calling](Network::is_called_by) for as long as the result is kept.
     pub fn note_caller(&self, greeting: &Greeting) -> Option<Arc<()>> {
+        if let Some(way) = self.ways.lock().get(&greeting.from) {
+            way.note_revival();
+        }
         let note = || self.callers.lock().entry(greeting.from).or_default().clone();
         greeting.channel.is_urgent().then(note)
+    }
+
+    /// A node that has moved to another machine gets a new one.
+    fn way_to(&self, node: NodeId) -> Arc<Way> {
+        let (machine, mut ways) = (self.machine_of(node), self.ways.lock());
+        if ways.get(&node).is_none_or(|way| way.path.machine != machine) {
+            let new = || Arc::new(Path::new(machine, share_among(self.askers)));
+            let path = self.paths.lock().entry(machine).or_insert_with(new).clone();
+            ways.insert(node, Arc::new(Way::new(path)));
+        }
+        ways[&node].clone()
     }
 
     /// Opens a connection, unless another thread has just done so.
@@ -167,17 +199,15 @@ impl TcpNetwork {
             return open.clone();
         }
         connections.remove(&key);
+        let most = most_outgoing(self.max_files, Arc::strong_count(&self.incoming) - 1);
         // Only now and then, in case all are busy.
-        if connections.len() >= self.most_connections
-            && connections.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS)
-        {
-            close_idlest(&mut connections, self.most_connections - self.most_connections / 8);
+        if connections.len() >= most && connections.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS) {
+            close_idlest(&mut connections, most - most / 8);
         }
         let (peers, from) = (self.book.peers(), self.node);
         let (system, identity) = (peers.system, self.identity.get().copied());
         let greeting = Greeting { system, identity, from, seat: peers.seat_of(from), to, channel };
-        let way = self.ways.lock().entry(to).or_default().clone();
-        let (opened, running) = Connection::new(self, greeting, way);
+        let (opened, running) = Connection::new(self, greeting, self.way_to(to));
         connections.insert(key, opened.clone());
         // The woken thread preempts this one, and the heartbeats would then wait for the lock.
         drop(connections);
@@ -213,6 +243,14 @@ impl Network for TcpNetwork {
         self.callers.lock().get(&node).is_some_and(|note| Arc::strong_count(note) > 1)
     }
 
+    fn replies_from(&self, node: NodeId) -> u64 {
+        self.ways.lock().get(&node).map_or(0, |way| way.replies())
+    }
+
+    fn askers(&self) -> usize {
+        self.askers
+    }
+
     fn nodes(&self) -> Vec<NodeId> {
         let mut nodes = Vec::from_iter(self.book.peers().addresses.keys().copied());
         nodes.sort_unstable();
@@ -224,6 +262,11 @@ impl Network for TcpNetwork {
             BuildHasherDefault::<DefaultHasher>::new().hash_one(self.book.peers().machine_of(node)),
         )
     }
+}
+
+/// Some are always allowed, since a node cannot close the connections of others.
+fn most_outgoing(max_files: usize, incoming: usize) -> usize {
+    (max_files / 4 * 3).saturating_sub(incoming).clamp(max_files / 8, max_files / 2)
 }
 
 fn close_idlest(connections: &mut Connections, keep: usize) {

@@ -8,28 +8,29 @@
 //! A firewall may refuse one machine's calls and take another's, so a proxy is tried after a
 //! refusal too. And a path with the wrong MTU lets a connection open and then loses its data, so
 //! after one has failed the direct way must first carry a full packet there and back.
+//!
+//! A congested path looks much like a broken one, and every test and every proxy adds to its load.
+//! So they are rationed for the whole [path](super::way).
 
 use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::try_join;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use understudy_placement::NodeId;
 
 use super::frame::{self, Frame, FrameReader, Greeting};
 use super::outbox::Sink;
 use super::sockets::{self, Tuning};
+use super::way::{DIRECT_RETRY, PROXIES_ASKED_ABOUT_A_REFUSAL, PROXIES_TRIED, Way};
 use super::{Peers, Tls, local_users};
 use crate::network::Channel;
 
@@ -40,13 +41,13 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const EXPLAINS_A_TIMEOUT: Duration = Duration::from_millis(750);
 const PROXY_AFTER: Duration = Duration::from_millis(250);
 const NEXT_PROXY_AFTER: Duration = Duration::from_millis(125);
-const PROXIES_TRIED: usize = 6;
-/// These are asked all at once, and by everybody who calls a dead node.
-const PROXIES_ASKED_ABOUT_A_REFUSAL: usize = 3;
-const DIRECT_RETRY: Duration = Duration::from_secs(5);
-/// A dead node is called again and again, so the proxies are asked about it no more often than
-/// this.
-const REFUSAL_STANDS: Duration = Duration::from_secs(1);
+/// A connection that is [one of many](Greeting::is_one_of_many) tries fewer, and more slowly.
+const PROXIES_TRIED_BY_MANY: u32 = 2;
+const NEXT_PROXY_OF_MANY_AFTER: Duration = Duration::from_millis(750);
+/// It also gives a test of the path this much longer, since all the others' tests may be ahead.
+const TEST_OF_MANY_LIMIT: Duration = Duration::from_millis(1_500);
+/// How often a connection looks whether another has tested the path for it.
+const TEST_WAIT: Duration = Duration::from_millis(20);
 /// For how long proxies that do not answer may put off the news of a death.
 const REFUSAL_CHECK_LIMIT: Duration = Duration::from_millis(200);
 
@@ -71,22 +72,6 @@ impl Stream for tokio_rustls::client::TlsStream<TcpStream> {
     }
 }
 
-/// What the connections to one node share.
-#[derive(Default)]
-pub struct Way {
-    /// When one times out all the direct ones end, so that they need not each take as long to find
-    /// out.
-    pub cut_off: Notify,
-    /// When one has had to go through a proxy, the direct ones that a small write waits for end.
-    pub detoured: Notify,
-    /// A direct connection has lost data, and no full packet has been seen to pass since.
-    pub is_in_doubt: AtomicBool,
-    refused_at: Mutex<Option<Instant>>,
-    /// The last that got through. It is tried first, so that only one channel has to search. It
-    /// is forgotten when a connection through it ends, since it may pass only greetings.
-    pub proxy: Mutex<Option<NodeId>>,
-}
-
 pub struct Opened {
     pub stream: Box<dyn Stream>,
     /// How many bytes fill a packet.
@@ -100,19 +85,13 @@ pub struct Opened {
 /// Once the node's machine has accepted the socket the way is open, and a slow handshake means only
 /// a busy process. Detours would then multiply the handshakes just when there are too many.
 pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<Opened> {
+    way.until_opening_is_due().await;
+    let is_accepted = AtomicBool::new(false);
     let direct = async {
         let connecting = async {
-            let has_detour = || elsewhere(peers, greeting).next().is_some();
-            let mut socket = connect(peers, greeting.to).await?;
-            if way.is_in_doubt.load(Ordering::Relaxed)
-                && sockets::slow_round_trip(&socket) < Some(EXPLAINS_A_TIMEOUT)
-                && has_detour()
-            {
-                let test = pass_full_packets(socket, peers, greeting);
-                ((), socket) = try_join(test, connect(peers, greeting.to)).await?;
-            }
-            way.is_in_doubt.store(false, Ordering::Relaxed);
-            Ok(socket)
+            let socket = connect(peers, greeting.to).await?;
+            is_accepted.store(true, Ordering::Relaxed);
+            test_if_in_doubt(socket, peers, greeting, way).await
         };
         match connecting.await {
             Err(error) if is_unreachable(&error) => std::future::pending().await,
@@ -120,14 +99,24 @@ pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<O
         }
     };
     let proxied = async {
-        sleep(PROXY_AFTER).await;
-        through_any(peers, greeting, way, PROXIES_TRIED, NEXT_PROXY_AFTER).await
+        until_detour_is_due(greeting, way).await;
+        if greeting.is_one_of_many() && is_accepted.load(Ordering::Relaxed) {
+            sleep(TEST_OF_MANY_LIMIT).await;
+        }
+        tokio::select! {
+            biased;
+            opened = through_known(peers, greeting, way) => opened,
+            Some(opened) = search(peers, greeting, way) => opened,
+        }
     };
     let socket = tokio::select! {
         biased;
         socket = direct => socket,
-        Some(opened) = proxied => return Ok(opened),
-        () = sleep(CONNECT_LIMIT) => return Err(io::ErrorKind::TimedOut.into()),
+        opened = proxied => return Ok(opened),
+        () = sleep(CONNECT_LIMIT) => {
+            way.has_failed_to_open.store(true, Ordering::Relaxed);
+            return Err(io::ErrorKind::TimedOut.into());
+        }
     };
     let socket = match socket {
         Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
@@ -137,18 +126,96 @@ pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<O
     };
     let limit =
         if greeting.channel == Channel::Heartbeats { CONNECT_LIMIT } else { HANDSHAKE_LIMIT };
-    timeout(limit, shake_hands(socket, peers, greeting.to, greeting)).await?
+    let opened = timeout(limit, shake_hands(socket, peers, greeting.to, greeting)).await;
+    opened.unwrap_or_else(|elapsed| Err(elapsed.into())).inspect_err(|error| {
+        if error.kind() == io::ErrorKind::TimedOut {
+            way.put_off_openings();
+        }
+    })
+}
+
+/// Gives a socket that has yet to be used, since the test uses one up.
+async fn test_if_in_doubt(
+    mut socket: TcpStream,
+    peers: &Peers,
+    greeting: &Greeting,
+    way: &Way,
+) -> io::Result<TcpStream> {
+    if way.is_in_doubt()
+        && sockets::slow_round_trip(&socket) < Some(EXPLAINS_A_TIMEOUT)
+        && elsewhere(peers, greeting).next().is_some()
+    {
+        while way.is_in_doubt() {
+            if way.path.take_full_packet_turn(Duration::ZERO) {
+                let test = pass_full_packets(socket, peers, greeting, way);
+                ((), socket) = tokio::try_join!(test, connect(peers, greeting.to))?;
+                break;
+            }
+            sleep(TEST_WAIT).await;
+        }
+    }
+    way.note_direct_connection();
+    Ok(socket)
+}
+
+/// While the path carries data it is only slow, unless it has already failed this node's calls.
+async fn until_detour_is_due(greeting: &Greeting, way: &Way) {
+    if greeting.is_one_of_many() {
+        sleep((way.path.share * PROXIES_TRIED).mul_f32(rand::random())).await;
+    }
+    loop {
+        let frames = way.path.direct_frames();
+        sleep(PROXY_AFTER).await;
+        let has_failed = way.is_in_doubt() || way.has_failed_to_open.load(Ordering::Relaxed);
+        if has_failed || way.path.direct_frames() == frames {
+            return;
+        }
+    }
+}
+
+/// Tries the path's proxy, and each that another connection finds for it meanwhile.
+async fn through_known(peers: &Peers, greeting: &Greeting, way: &Way) -> Opened {
+    let mut known = way.path.proxy.subscribe();
+    loop {
+        let proxy = *known.borrow_and_update();
+        if let Some(proxy) = proxy
+            && let Ok(opened) = through(proxy, peers, greeting, way).await
+        {
+            return opened;
+        }
+        _ = known.changed().await;
+    }
+}
+
+/// A search that is dropped counts as one that failed, since it has cost as much.
+async fn search(peers: &Peers, greeting: &Greeting, way: &Way) -> Option<Opened> {
+    let mut searches = way.path.search.lock().await;
+    let is_known = way.path.proxy.borrow().is_some();
+    let head_start = if is_known { NEXT_PROXY_AFTER } else { Duration::ZERO };
+    sleep(searches.remaining().max(head_start)).await;
+    searches.defer();
+    let (count, gap) = match greeting.is_one_of_many() {
+        true => (PROXIES_TRIED_BY_MANY, NEXT_PROXY_OF_MANY_AFTER),
+        false => (PROXIES_TRIED, NEXT_PROXY_AFTER),
+    };
+    let opened = through_any(peers, greeting, way, None, count, gap).await?;
+    searches.reset();
+    Some(opened)
 }
 
 /// No firewall stands inside a machine, so a refusal there is believed.
 async fn despite_refusal(peers: &Peers, greeting: &Greeting, way: &Way) -> Option<Opened> {
-    let stands = way.refused_at.lock().is_some_and(|at| at.elapsed() < REFUSAL_STANDS);
+    let stands = !way.refusals.lock().remaining().is_zero();
     if stands || !peers.are_apart(greeting.from, greeting.to) {
         return None;
     }
-    let asking = through_any(peers, greeting, way, PROXIES_ASKED_ABOUT_A_REFUSAL, Duration::ZERO);
+    let (known, count) = (*way.path.proxy.borrow(), PROXIES_ASKED_ABOUT_A_REFUSAL);
+    let asking = through_any(peers, greeting, way, known, count, Duration::ZERO);
     let opened = timeout(REFUSAL_CHECK_LIMIT, asking).await.ok().flatten();
-    *way.refused_at.lock() = opened.is_none().then(Instant::now);
+    match opened {
+        Some(_) => way.refusals.lock().reset(),
+        None => _ = way.refusals.lock().take_turn(),
+    }
     opened
 }
 
@@ -157,33 +224,40 @@ async fn through_any(
     peers: &Peers,
     greeting: &Greeting,
     way: &Way,
-    count: usize,
+    first: Option<NodeId>,
+    count: u32,
     gap: Duration,
 ) -> Option<Opened> {
     let attempt = async |(nth, proxy)| {
         sleep(gap * nth).await;
-        through(proxy, peers, greeting).await
+        through(proxy, peers, greeting, way).await
     };
-    let known = *way.proxy.lock();
-    let proxies = proxies(peers, greeting, known).into_iter().take(count);
-    let mut attempts = FuturesUnordered::from_iter((0..).zip(proxies).map(attempt));
+    let proxies = (0..count).zip(proxies(peers, greeting, first));
+    let mut attempts = FuturesUnordered::from_iter(proxies.map(attempt));
     loop {
         if let Ok(opened) = attempts.next().await? {
-            *way.proxy.lock() = opened.proxy;
-            way.detoured.notify_waiters();
+            way.path.proxy.send_replace(opened.proxy);
             return Some(opened);
         }
     }
 }
 
-/// Ends when a proxied connection is no longer needed.
+/// Ends when a proxied connection is no longer needed. One of a path's detours tests it for all.
 pub async fn direct_way_reopens(peers: &Peers, greeting: &Greeting, way: &Way) {
     loop {
+        let began = Instant::now();
         sleep(DIRECT_RETRY).await;
-        let test =
-            async { pass_full_packets(connect(peers, greeting.to).await?, peers, greeting).await };
+        let has_passed = way.path.has_passed_full_packet_since(began);
+        if !has_passed && !way.path.direct_retries.lock().take_turn() {
+            continue;
+        }
+        // A firewall may still keep this one node's port closed.
+        let test = async {
+            let socket = connect(peers, greeting.to).await?;
+            if has_passed { Ok(()) } else { pass_full_packets(socket, peers, greeting, way).await }
+        };
         if let Ok(Ok(())) = timeout(CONNECT_LIMIT, test).await {
-            return way.is_in_doubt.store(false, Ordering::Relaxed);
+            return way.note_direct_connection();
         }
     }
 }
@@ -194,12 +268,15 @@ async fn pass_full_packets(
     socket: TcpStream,
     peers: &Peers,
     greeting: &Greeting,
+    way: &Way,
 ) -> io::Result<()> {
     let greeting = Greeting { channel: Channel::Heartbeats, ..*greeting };
     let Opened { mut stream, packet_bytes, .. } =
         shake_hands(socket, peers, greeting.to, &greeting).await?;
     frame::write_one(&mut stream, Frame::test(packet_bytes)).await?;
-    FrameReader::new(stream).frame().await.map(drop)
+    FrameReader::new(stream).frame().await?;
+    way.path.note_echo(true);
+    Ok(())
 }
 
 /// On a proxy, for a caller whose greeting is for another node.
@@ -208,19 +285,29 @@ pub async fn forward(
     peers: &Peers,
     greeting: &Greeting,
 ) -> io::Result<()> {
-    let mut callee = timeout(CONNECT_LIMIT, greet(peers, greeting.to, greeting)).await??;
+    let mut callee = tokio::select! {
+        // The caller has found another way, or given up. The callee is spared a handshake.
+        _ = caller.read_u8() => return Ok(()),
+        opened = timeout(CONNECT_LIMIT, greet(peers, greeting.to, greeting)) => opened??,
+    };
     caller.write_u8(0).await?;
     caller.flush().await?;
     tokio::io::copy_bidirectional(&mut caller, &mut callee.stream).await.map(drop)
 }
 
 /// Nothing more is sent until the proxy says that it is through.
-async fn through(proxy: NodeId, peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
+async fn through(
+    proxy: NodeId,
+    peers: &Peers,
+    greeting: &Greeting,
+    way: &Way,
+) -> io::Result<Opened> {
     let mut opened = greet(peers, proxy, greeting).await?;
     if opened.stream.read_u8().await? != 0 {
         return Err(io::Error::other(format!("{proxy} refuses this process")));
     }
     tracing::info!(to = %greeting.to, channel = ?greeting.channel, "connected through {proxy}");
+    way.detoured.notify_waiters();
     Ok(Opened { proxy: Some(proxy), ..opened })
 }
 

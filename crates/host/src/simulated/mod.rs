@@ -93,6 +93,7 @@ struct State {
     firewalls: BTreeMap<(NodeId, NodeId), Firewall>,
     filter: Option<CallFilter>,
     scheduling: Scheduling,
+    supposed_workers: usize,
     planted: Option<Bug>,
     eavesdropper: Option<Eavesdropper>,
 }
@@ -145,6 +146,7 @@ impl World {
             firewalls: BTreeMap::new(),
             filter: None,
             scheduling: Scheduling::default(),
+            supposed_workers: 0,
             planted: None,
             eavesdropper: None,
         };
@@ -314,6 +316,11 @@ impl World {
     /// counts.
     pub fn set_distance_ms(&self, machine: MachineId, one_way: u64) {
         self.state.lock().distances.insert(machine, Duration::from_millis(one_way));
+    }
+
+    /// Has each worker keep to the share of health traffic that it would have among so many.
+    pub fn suppose_workers(&self, count: usize) {
+        self.state.lock().supposed_workers = count;
     }
 
     /// For every node booted from now on.

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
-use understudy_placement::NodeId;
+use understudy_placement::{NodeId, WorkerId};
 
 use super::process::{Process, reporting};
 use super::tcp::{self, Connection, Delivery, Direction};
@@ -27,6 +27,7 @@ pub struct SimulatedNetwork {
     node: NodeId,
     process: Arc<Process>,
     connections: Mutex<BTreeMap<(NodeId, Service), Wire>>,
+    replies: Arc<Mutex<BTreeMap<NodeId, u64>>>,
 }
 
 /// The way to one service of one node.
@@ -49,7 +50,8 @@ struct Call {
 
 impl SimulatedNetwork {
     pub fn new(world: World, node: NodeId, process: Arc<Process>) -> Arc<SimulatedNetwork> {
-        Arc::new(SimulatedNetwork { world, node, process, connections: Mutex::default() })
+        let (connections, replies) = Default::default();
+        Arc::new(SimulatedNetwork { world, node, process, connections, replies })
     }
 }
 
@@ -85,7 +87,7 @@ impl Network for SimulatedNetwork {
             request,
             caller,
         };
-        let queued = calls.try_send(call).is_ok();
+        let (queued, replies) = (calls.try_send(call).is_ok(), self.replies.clone());
         Box::pin(async move {
             if !queued {
                 return Err(NetworkError::Congested(to));
@@ -100,6 +102,7 @@ impl Network for SimulatedNetwork {
             sleep_until(delivery.unwrap_or_else(|broken_at| broken_at) + world.latency(to, from))
                 .await;
             let arrives = delivery.is_ok() && passes(&world, to, from, Instant::now()).await;
+            *replies.lock().entry(to).or_default() += u64::from(arrives && reply.is_ok());
             if arrives { reply } else { Err(NetworkError::Broken(to)) }
         })
     }
@@ -119,6 +122,22 @@ impl Network for SimulatedNetwork {
                 .world
                 .process(node)
                 .is_some_and(|caller| caller.callees.lock().contains(&self.node))
+    }
+
+    fn replies_from(&self, node: NodeId) -> u64 {
+        self.replies.lock().get(&node).copied().unwrap_or_default()
+    }
+
+    fn askers(&self) -> usize {
+        let state = self.world.state.lock();
+        let last_before = |end| state.processes.range(..end).next_back().map(|(node, _)| *node);
+        match (self.node, last_before(NodeId::Operator), last_before(WorkerId(0).into())) {
+            (NodeId::Worker(_), Some(NodeId::Worker(last)), _) => {
+                state.supposed_workers.max(last.0 as usize + 1)
+            }
+            (NodeId::Gateway(_), _, Some(NodeId::Gateway(last))) => last.0 as usize + 1,
+            _ => 1,
+        }
     }
 
     fn nodes(&self) -> Vec<NodeId> {
