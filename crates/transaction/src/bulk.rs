@@ -339,8 +339,9 @@ impl BulkWriter {
                 positions,
                 findings: Vec::new(),
             };
+            let gap = GRANT_CHECK_GAP.max(batch_sender.router.host.health_share());
             loop {
-                sleep(GRANT_CHECK_GAP).await;
+                sleep(gap).await;
                 match batch_sender.ask_gateway(&nothing_new).await {
                     Ok(true) => {}
                     Ok(false) => return TransactionError::Cancelled,
@@ -548,13 +549,14 @@ impl BatchSender {
     ) -> Result<Reply> {
         let gateway = self.grant.transaction.gateway;
         let asking = async {
+            let mut retries = self.router.host.backoff(GATEWAY_RETRY_GAP);
             loop {
                 if let Ok(reply) =
                     self.router.host.call(gateway.into(), Service::Coordinator, question).await
                 {
                     return reply;
                 }
-                sleep(GATEWAY_RETRY_GAP).await;
+                sleep(retries.defer()).await;
             }
         };
         let down = async {

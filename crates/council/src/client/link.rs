@@ -8,6 +8,9 @@
 //! from the leader alone therefore still gets its answers. A worker that is cut off from every
 //! member asks through another worker of its cluster. Otherwise its slices would stand still
 //! although neither copy is in trouble.
+//!
+//! Every worker has a routine question waiting at the council, and nobody waits for its answer. So
+//! that one goes to another member, or goes again, only as the health budget allows.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -35,6 +38,10 @@ const WATCH_AFTER: Duration = Duration::from_secs(3);
 const OVERDUE_AFTER: Duration = Duration::from_millis(600);
 /// Longer than a node counts silence before it checks whether its own network loses packets.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1_200);
+/// A caller is watched only once the members have been silent for this long.
+const WATCH_CALLER_AFTER: Duration = Duration::from_millis(100);
+/// It may be a sweep later by then.
+const CALLER_CUT_OFF_AFTER: Duration = Duration::from_millis(900);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(300);
 const ASK_PEERS_AFTER: Duration = Duration::from_millis(600);
 const PEER_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -126,7 +133,7 @@ impl Link {
     async fn ask_through_peers(&self, question: &Question) -> (Witness, Reply) {
         let is_cut_off = Instant::now() < self.route.lock().through_peers_until;
         if !is_cut_off {
-            sleep(question.delay() + ASK_PEERS_AFTER).await;
+            sleep(question.delay() + ASK_PEERS_AFTER + 2 * self.least_pause(question)).await;
         }
         loop {
             for &peer in &self.peers {
@@ -139,8 +146,19 @@ impl Link {
                     return (witness, reply);
                 }
             }
-            sleep(MAX_PAUSE).await;
+            sleep(self.max_pause()).await;
         }
+    }
+
+    fn max_pause(&self) -> Duration {
+        MAX_PAUSE.max(self.host.health_share())
+    }
+
+    fn least_pause(&self, question: &Question) -> Duration {
+        // Every machine has a supervisor, and may have a command that waits for its nodes.
+        let is_routine = matches!(question, Question::Watch { .. } | Question::Join)
+            || self.host.node == NodeId::Operator;
+        if is_routine { self.host.health_share() } else { Duration::ZERO }
     }
 
     fn time_for_peer(&self, question: &Question) -> Duration {
@@ -188,11 +206,16 @@ impl Link {
             next = CouncilId((next.0 + 1) % self.members);
             let due = if is_urgent && unheard.len() < 2 { began } else { began + delay };
             let mut next_attempt = Instant::now().max(due) + ASK_ANOTHER_AFTER;
+            let asked_at = Instant::now();
             loop {
+                let next_turn = async {
+                    sleep_until(next_attempt).await;
+                    sleep_until(asked_at + self.least_pause(question)).await;
+                };
                 let (member, witness, reply) = tokio::select! {
                     biased;
                     Some(finished) = attempts.next() => finished,
-                    () = sleep_until(next_attempt) => break,
+                    () = next_turn => break,
                 };
                 waiting_for.remove(&member);
                 match reply {
@@ -206,7 +229,7 @@ impl Link {
                 }
                 // The pause grows with the outage, so that thousands of workers do not hammer a
                 // dead council.
-                let pause = (began.elapsed() / 8).clamp(MIN_PAUSE, MAX_PAUSE);
+                let pause = (began.elapsed() / 8).clamp(MIN_PAUSE, self.max_pause());
                 next_attempt = next_attempt.min(Instant::now() + pause);
             }
         }
@@ -271,12 +294,20 @@ impl Link {
     /// See [`Client::can_call_nobody`](super::Client::can_call_nobody).
     pub fn can_call_nobody(&self, caller: NodeId) -> bool {
         // This spares a gateway that is well from pinging all who call it.
-        if self.route.lock().answered_at.elapsed() < OVERDUE_AFTER {
+        let unanswered_for = self.route.lock().answered_at.elapsed();
+        if unanswered_for < OVERDUE_AFTER {
             return false;
         }
-        let is_silent = |node| self.host.silence_of(node) >= CUT_OFF_AFTER;
-        let silent = (0..self.members).filter(|&it| is_silent(CouncilId(it).into())).count();
-        is_silent(caller) && 2 * silent > self.members as usize
+        let silences = (0..self.members).map(|it| self.host.silence_of(CouncilId(it).into()));
+        let mut silences = Vec::from_iter(silences);
+        silences.sort_unstable();
+        let of_majority = silences[(silences.len() - 1) / 2];
+        // A gateway that was only late hears the members at once, and must not ping thousands.
+        of_majority >= WATCH_CALLER_AFTER
+            && self.host.silence_of(caller) >= CALLER_CUT_OFF_AFTER
+            && of_majority >= CUT_OFF_AFTER
+            // On a slow network every ping is silent for that long, but answers keep coming.
+            && unanswered_for >= OVERDUE_AFTER + CUT_OFF_AFTER
     }
 
     /// A member answers pings only once it can vote.

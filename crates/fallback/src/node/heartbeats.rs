@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout, timeout_at};
-use understudy_host::{DISK_STALL, NetworkError, PingReply, Service, coarsely, codec};
+use understudy_host::{DISK_STALL, NetworkError, PingReply, STALL, Service, coarsely, codec};
 use understudy_placement::{Member, WorkerId};
 
 use crate::messages::{DiskSpace, Heartbeat, HeartbeatReply};
@@ -39,6 +39,11 @@ impl Node {
         if self.health.send_if_modified(add) {
             self.host.spawn_heartbeats(self.clone().send_heartbeats(worker));
         }
+    }
+
+    /// Whether the answer to a heartbeat has stalled. That is long before `worker` is suspected.
+    pub fn is_overdue(&self, worker: WorkerId) -> bool {
+        self.heartbeats_due.lock().get(&worker).is_some_and(|due| due.elapsed() >= STALL)
     }
 
     /// Records that this incarnation of a worker exists. A new incarnation starts with no faults.
@@ -101,6 +106,7 @@ impl Node {
                 false => Duration::ZERO,
             };
             let (heartbeat, sent) = (Heartbeat { from: self.me, linger }, Instant::now());
+            self.heartbeats_due.lock().entry(worker).or_insert(sent + linger);
             let mut call = Box::pin(self.host.call::<_, HeartbeatReply>(
                 worker.into(),
                 Service::Ping,
@@ -130,6 +136,7 @@ impl Node {
             match answer {
                 Ok(reply) => {
                     failures = 0;
+                    self.heartbeats_due.lock().remove(&worker);
                     let round_trip = sent.elapsed().saturating_sub(reply.lingered);
                     self.host.note_round_trip(worker.into(), round_trip);
                     self.heartbeat_answered.notify_waiters();

@@ -10,7 +10,7 @@ pub mod stall_detector;
 pub mod takeovers;
 pub mod timers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -59,6 +59,8 @@ pub struct Node {
     pub timers: AlignedTimers,
     /// A heartbeat that had lingered has been answered, by this worker or to it.
     pub heartbeat_answered: Notify,
+    /// When the first of the heartbeats that each worker has left unanswered was due its answer.
+    pub heartbeats_due: Mutex<BTreeMap<WorkerId, Instant>>,
     pub long_replies: LongReplies,
     /// The slices that have something to send.
     pub outbox: Mutex<BTreeSet<SliceId>>,

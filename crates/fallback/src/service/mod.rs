@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, Sleep};
 use understudy_council::Client;
 use understudy_host::Host;
-use understudy_placement::{Incarnation, Layout, Member, NodeId, Site, SliceId};
+use understudy_placement::{Incarnation, Layout, Member, NodeId, Site, SliceId, WorkerId};
 
 use crate::copy::SliceCopy;
 use crate::copy::candidates::Candidates;
@@ -89,6 +89,7 @@ impl<M: Machine> Fallback<M> {
             council,
             health: Default::default(),
             heartbeat_answered: Default::default(),
+            heartbeats_due: Default::default(),
             long_replies: Default::default(),
             outbox: Default::default(),
             outbox_filled: Default::default(),
@@ -134,6 +135,11 @@ impl<M: Machine> Fallback<M> {
         } else {
             period
         })
+    }
+
+    /// Whether a peer is late with its answer to a heartbeat, and so may be about to fail over.
+    pub fn is_overdue(&self, peer: WorkerId) -> bool {
+        self.local.node.is_overdue(peer)
     }
 
     /// This worker's copy of the slice, or `None` if the layout gives it none.

@@ -21,6 +21,8 @@ const SMALL_BUDGET: Options = Options {
     is_spread: false,
     members: None,
     cluster_size: None,
+    workers: None,
+    supposed_workers: 0,
     undo_budget: Some(48 << 10),
     lock_budget: None,
     write_memory: None,

@@ -20,6 +20,7 @@ mod safety_rules;
 mod sick_disks;
 mod slow_networks;
 mod stalls;
+mod storms;
 mod sync_groups;
 mod system;
 mod takeover;

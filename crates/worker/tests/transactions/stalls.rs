@@ -45,7 +45,13 @@ fn assert_stall_is_under(limit: Duration, fault: impl Fn(&World, CouncilId)) {
     assert_stall_with(Options::default(), limit, fault);
 }
 
+/// The limit must also hold for workers that have the health budget of a large system.
 fn assert_stall_with(options: Options, limit: Duration, fault: impl Fn(&World, CouncilId)) {
+    assert_stall_among(options, limit, &fault);
+    assert_stall_among(Options { supposed_workers: 3_200, ..options }, limit, &fault);
+}
+
+fn assert_stall_among(options: Options, limit: Duration, fault: impl Fn(&World, CouncilId)) {
     transcript_with(options, async |system| {
         system.open(0..ACCOUNTS as i64).await;
         let (end, longest) = (Instant::now() + Duration::from_secs(6), Arc::<Mutex<_>>::default());

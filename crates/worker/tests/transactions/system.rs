@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::StreamExt;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use understudy_council::{Client, Config, HistoryLimits};
@@ -45,6 +46,10 @@ pub struct Options {
     pub is_spread: bool,
     pub members: Option<u32>,
     pub cluster_size: Option<usize>,
+    /// Only for [`once_with`].
+    pub workers: Option<u32>,
+    /// See [`World::suppose_workers`].
+    pub supposed_workers: usize,
 }
 
 /// Runs a transcript under several seeds, and checks that each run leaves nothing behind.
@@ -65,6 +70,19 @@ pub fn transcript_with<Run: Future<Output = ()>>(options: Options, script: impl 
             timeout(Duration::from_secs(600), run).await.expect("the transcript hangs");
         });
     }
+}
+
+/// Runs a transcript that is too large to repeat, after `place` has put the nodes on machines.
+pub fn once_with<Run: Future>(
+    options: Options,
+    place: impl FnOnce(&World),
+    script: impl FnOnce(System) -> Run,
+) -> Run::Output {
+    simulated::run(0, async |world| {
+        place(&world);
+        let run = async { script(System::start(world, options).await).await };
+        timeout(Duration::from_secs(600), run).await.expect("the transcript hangs")
+    })
 }
 
 /// The script must always come to the `right` result, and with the bug planted to the `wrong` one.
@@ -113,13 +131,14 @@ impl<T> Task<T> {
 impl System {
     async fn start(world: World, options: Options) -> System {
         options.bug.into_iter().for_each(|bug| world.plant(bug));
-        let members = options.members.unwrap_or(3);
+        world.suppose_workers(options.supposed_workers);
+        let (members, workers) = (options.members.unwrap_or(3), options.workers.unwrap_or(WORKERS));
         for n in (0..WORKERS.max(members)).filter(|_| options.is_spread) {
             world.place(WorkerId(n), MachineId(n.into()));
             world.place(CouncilId(n), MachineId(n.into()));
             world.place(GatewayId(n), MachineId((WORKERS - 1).into()));
         }
-        let layout = Layout::even(WORKERS as usize, options.cluster_size.unwrap_or(4)).unwrap();
+        let layout = Layout::even(workers as usize, options.cluster_size.unwrap_or(4)).unwrap();
         let council = Config { members, layout: Arc::new(layout) };
         let mut settings = Settings::new(council);
         settings.storage = understudy_storage::Settings::tiny();
@@ -140,9 +159,10 @@ impl System {
             understudy_council::serve_seated(&host, council, limits, Default::default());
         }
         let system = System { world, settings, workers: Arc::default(), gateways: Arc::default() };
-        for worker in 0..WORKERS {
-            system.start_worker(WorkerId(worker)).await;
-        }
+        let starts = (0..workers).map(|worker| system.start_worker(WorkerId(worker)));
+        // One after another, thousands would take minutes, and the first would report the last.
+        let at_once = if workers > WORKERS { workers as usize } else { 1 };
+        futures::stream::iter(starts).for_each_concurrent(at_once, |start| start).await;
         system.start_gateway(0).await;
         system.start_gateway(1).await;
         system.await_serving().await;
