@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_council::Seats;
 use understudy_fallback::Comparison;
@@ -39,7 +40,8 @@ pub enum Request {
     Depart(Departure),
     IsDeparting,
     Adopt(Vec<Machine>),
-    Layout,
+    /// A node that does not know the layout holds this for so long, in case it learns it.
+    Layout(Duration),
     /// Gives a member the operator's word that the system is new.
     Found,
     /// Asks any node for the latest that it has heard of.
@@ -102,11 +104,11 @@ pub enum Reply {
     Nothing,
     Done(Result<(), String>),
     IsDeparting(bool),
-    /// Unless it is known, it is the one that the node's topology would give a new system.
-    Layout {
-        layout: Layout,
-        is_known: bool,
-    },
+    /// The encoding of a [`Layout`].
+    Layout(Bytes),
+    /// With the [digest](crate::layout_answers::digest) of the one that the node's topology would
+    /// give a new system.
+    NoLayoutYet(u64),
     Seats(Arc<Seats>),
     /// The settings are those that differ from the defaults.
     Topology(Vec<Machine>, Changes),
@@ -196,13 +198,7 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                 Request::Adopt(machines) => {
                     Reply::Done(blocking(move || lifecycle.adopt(machines)).await)
                 }
-                Request::Layout => {
-                    let read = move || {
-                        let is_known = lifecycle.system.known_layout()?.is_some();
-                        Ok(Reply::Layout { layout: lifecycle.system.layout()?, is_known })
-                    };
-                    blocking(read).await.unwrap_or(Reply::Nothing)
-                }
+                Request::Layout(hold) => layout(lifecycle, hold).await,
                 Request::Found => {
                     Reply::Done(blocking(move || lifecycle.system.settle_layout()).await)
                 }
@@ -241,6 +237,18 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
             }
         }
     });
+}
+
+async fn layout(lifecycle: Arc<Lifecycle>, hold: Duration) -> Reply {
+    let reader = lifecycle.clone();
+    match blocking(move || reader.layout_answers.look_up(&reader.system)).await {
+        Ok(Ok(known)) => Reply::Layout(known),
+        Ok(Err(proposed)) => {
+            let known = lifecycle.layout_answers.known_within(hold).await;
+            known.map_or(Reply::NoLayoutYet(proposed), Reply::Layout)
+        }
+        Err(_) => Reply::Nothing,
+    }
 }
 
 pub async fn whereabouts(latest: impl FnOnce() -> System + Send + 'static) -> Reply {

@@ -136,13 +136,16 @@ impl Credentials {
     }
 }
 
+/// The library would agree keys by P-384, which costs many times what the others do.
 #[expect(
     deprecated,
     reason = "`ring` has no post-quantum key exchange, but is the provider that `pgwire` is built \
               with"
 )]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 }
 
 fn server() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>> {

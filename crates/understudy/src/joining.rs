@@ -9,7 +9,11 @@
 //! An answer with a layout is final. Only a member chooses one, and so *founds* the system. It does
 //! so only if as many members have none as it takes to start a council, they all would choose the
 //! same, and [every machine is new](crate::enrolment::search::Findings::require_all_new).
+//!
+//! Founding needs the members' attention, so only one other node of each machine asks them. Its
+//! neighbours find the answer in their directory.
 
+use std::fs::{File, TryLockError};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,18 +22,24 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::{Client, Seats};
-use understudy_host::Host;
+use understudy_host::real::privacy;
+use understudy_host::{Host, codec};
 use understudy_placement::{CouncilId, Layout, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::enrolment::{Obstacles, search};
 use crate::error::{Error, Result};
+use crate::layout_answers::digest;
 use crate::settings::{Changes, Settings};
 use crate::system::{LaterEdits, System};
 use crate::topology::Machine;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// For how long a member that has no layout keeps a waiting node's question.
+const HOLD: Duration = Duration::from_secs(3);
+/// The node that asks for its machine may have been paused, so the others ask this often.
+const OWN_QUESTION_PERIOD: Duration = Duration::from_secs(20);
 /// The seats are asked of so many nodes besides the members, all of which may have moved.
 const OTHERS_ASKED: usize = 8;
 const SEATS_LIMIT: Duration = Duration::from_millis(500);
@@ -116,9 +126,18 @@ pub async fn learn_layout(system: &System, host: &Host) -> Result<()> {
     // A member starts when a majority of the others has answered it.
     let quorum = members.min((members - 1) / 2 + 2) as usize;
     let (mut pause, mut obstacles) = (FIRST_PAUSE, Obstacles::default());
+    let is_member = matches!(host.node, NodeId::Council(_));
+    let (mut turn, mut asked_at, mut hold) =
+        (AskingTurn::default(), Instant::now(), Duration::ZERO);
     while system.known_layout()?.is_none() {
-        let Some(new_members) = ask_council(system, host).await? else { break };
-        if matches!(host.node, NodeId::Council(_)) && new_members.len() >= quorum {
+        let mut new_members = Vec::new();
+        if is_member || turn.take(system) || asked_at.elapsed() >= OWN_QUESTION_PERIOD {
+            let Some(answered) = wait_for_council(system, host, hold).await? else { break };
+            (new_members, asked_at) = (answered, Instant::now());
+            // The first answers come at once, since they may show that the topology is wrong.
+            hold = if is_member || new_members.is_empty() { Duration::ZERO } else { HOLD };
+        }
+        if is_member && new_members.len() >= quorum {
             let Err(obstacle) = require_new_system(system).await else {
                 return system.settle_layout();
             };
@@ -135,6 +154,21 @@ pub async fn learn_layout(system: &System, host: &Host) -> Result<()> {
     Ok(())
 }
 
+/// The lock of the one node that asks for its machine.
+#[derive(Default)]
+struct AskingTurn(Option<File>);
+
+impl AskingTurn {
+    /// Whether this node has it now. One that cannot tell had better ask.
+    fn take(&mut self, system: &System) -> bool {
+        if self.0.is_none() {
+            let path = system.run_file("asking-for-layout");
+            self.0 = privacy::file_options().create(true).append(true).open(path).ok();
+        }
+        !matches!(self.0.as_ref().map(File::try_lock), Some(Err(TryLockError::WouldBlock)))
+    }
+}
+
 async fn require_new_system(system: &System) -> Result<()> {
     if system.seats.version > 0 {
         return Err(Error::Exists(system.machine.host.clone()));
@@ -144,8 +178,17 @@ async fn require_new_system(system: &System) -> Result<()> {
 
 /// Saves the layout and gives `None`, if a member knows it. Otherwise gives those that are new.
 pub async fn ask_council(system: &System, host: &Host) -> Result<Option<Vec<NodeId>>> {
+    wait_for_council(system, host, Duration::ZERO).await
+}
+
+/// The same, but a member that is new answers only after `hold`.
+async fn wait_for_council(
+    system: &System,
+    host: &Host,
+    hold: Duration,
+) -> Result<Option<Vec<NodeId>>> {
     let ask = async |member: NodeId| {
-        (member, admin::ask(host, member, Request::Layout, SILENCE_LIMIT).await)
+        (member, admin::ask(host, member, Request::Layout(hold), hold + SILENCE_LIMIT).await)
     };
     let members = (0..system.topology.council_size()).map(|number| CouncilId(number).into());
     let mut replies = FuturesUnordered::from_iter(members.map(ask));
@@ -153,15 +196,20 @@ pub async fn ask_council(system: &System, host: &Host) -> Result<Option<Vec<Node
     let shape = |layout: &Layout| (layout.worker_count(), layout.clusters().len());
     while let Some((member, reply)) = replies.next().await {
         match reply {
-            Some(Reply::Layout { layout, is_known: true }) if shape(&layout) == shape(&own) => {
+            Some(Reply::Layout(encoded)) => {
+                let layout = codec::decode(&encoded).ok().filter(|it| shape(it) == shape(&own));
+                let Some(layout) = layout else {
+                    dissenter = Some(member);
+                    continue;
+                };
                 // Once it has the layout, this machine takes any replacement to be news.
                 let asking = admin::ask(host, member, Request::Seats, SILENCE_LIMIT);
                 let Some(Reply::Seats(seats)) = asking.await else { return Ok(Some(Vec::new())) };
                 with_heard_seats(system, host, seats).await.save_replacements()?;
                 return system.save_layout(Some(&layout)).map(|()| None);
             }
-            Some(Reply::Layout { layout, .. }) if layout == own => agreeing.push(member),
-            Some(Reply::Layout { .. }) => dissenter = Some(member),
+            Some(Reply::NoLayoutYet(proposed)) if proposed == digest(&own) => agreeing.push(member),
+            Some(Reply::NoLayoutYet(_)) => dissenter = Some(member),
             _ => {}
         }
     }

@@ -22,6 +22,7 @@ mod error;
 mod healing;
 mod jobs;
 mod joining;
+mod layout_answers;
 mod lifecycle;
 mod logging;
 mod monitor;

@@ -14,6 +14,7 @@ use understudy_host::real::AddressBook;
 use understudy_placement::{GatewayId, NodeId, Site};
 
 use crate::error::{Context, Result};
+use crate::layout_answers::LayoutAnswers;
 use crate::reconfiguration::Unedited;
 use crate::system::{LaterEdits, System};
 use crate::topology::{Machine, NodeLocation};
@@ -36,6 +37,7 @@ pub struct Lifecycle {
     /// As it was when this process started.
     pub system: System,
     pub unedited: Unedited,
+    pub layout_answers: LayoutAnswers,
     node: NodeId,
     /// With the latest machines and seats, from which the next four follow.
     latest: Mutex<System>,
@@ -53,6 +55,7 @@ impl Lifecycle {
         Ok(Arc::new(Lifecycle {
             system: system.clone(),
             unedited: Unedited::of(system, Some(node)),
+            layout_answers: LayoutAnswers::default(),
             node,
             latest: Mutex::new(system.clone()),
             addresses,

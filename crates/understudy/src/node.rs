@@ -86,15 +86,19 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         joining::learn_layout(system, &host).await?;
         system.copy_layout_to(&location)?;
         match node {
-            NodeId::Council(_) => understudy_council::serve_seated(
-                &host,
-                system.council_config()?,
-                understudy_council::HistoryLimits {
-                    retention: system.topology.settings.history_retention(),
-                    undo_budget: system.topology.settings.undo_budget_bytes(),
-                },
-                lifecycle.seating.clone(),
-            ),
+            NodeId::Council(_) => {
+                // This answers the machines that are waiting for it.
+                _ = lifecycle.layout_answers.look_up(system)?;
+                understudy_council::serve_seated(
+                    &host,
+                    system.council_config()?,
+                    understudy_council::HistoryLimits {
+                        retention: system.topology.settings.history_retention(),
+                        undo_budget: system.topology.settings.undo_budget_bytes(),
+                    },
+                    lifecycle.seating.clone(),
+                )
+            }
             NodeId::Gateway(_) => {
                 let database = start_gateway(&lifecycle, &location, &host).await?;
                 admin::serve_gateway(&host, lifecycle, database)

@@ -25,6 +25,8 @@ pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
 /// So that a node's time to answer is not spent waiting for this process to shake hands with
 /// thousands of others.
 pub const ASKED_AT_ONCE: usize = 128;
+/// What a poll costs the council, in pings.
+const POLL_COST: u32 = 8;
 
 /// How long nodes are waited for while none of them changes state or catches up any further.
 pub const STALL_LIMIT: Duration = Duration::from_secs(180);
@@ -291,7 +293,10 @@ impl StatusPoller {
                 let logs = self.system.directory.join("logs");
                 return Err(Error::TimedOut(format!("{names}; see {}", logs.display())));
             }
-            tokio::time::sleep(Duration::from_millis(50 + locations.len() as u64)).await;
+            // Every machine may be starting, and each poll asks all the members and then the
+            // leader.
+            let pause = Duration::from_millis(50 + locations.len() as u64);
+            tokio::time::sleep(pause.max(POLL_COST * self.host.health_share())).await;
         }
     }
 
