@@ -6,10 +6,17 @@
 //! delay another, and no more than twice the capacity ever runs. When several users together fill
 //! the queue, a free slot goes to whoever runs fewest, and among those in rotation.
 //!
+//! One user's requests are granted *cheapest first*, if they have costs. But those that pass the
+//! oldest may cost only three times what it does, and then it has its turn. So none starves: a
+//! request waits for no more than four times the cost of itself and of those that it found there.
+//!
 //! A few endless queries must not shut out their user's others either, so a slot *expires*: after a
 //! while it is no longer counted, although its query runs on. But in an overload every query is
 //! slow, and admitting more would make them slower still. So each time that as many slots have
 //! expired as there are in all, the next must be held twice as long.
+
+#[cfg(test)]
+mod random;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,6 +30,9 @@ use crate::UserId;
 
 /// How often, within the time that a slot lasts, a waiting request looks for expired ones.
 const CHECKS_PER_EXPIRY: u32 = 4;
+
+/// The oldest request may be passed by this many times its own cost.
+const MAX_PASSING: u32 = 3;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -52,7 +62,11 @@ struct User {
     running: usize,
     /// One of those running must be the user's only one.
     runs_exclusively: bool,
+    /// From the oldest.
     waiting: VecDeque<Request>,
+    /// The cost of those that have passed the oldest. If that one is withdrawn, it counts for the
+    /// next, or requests that time out would never be the oldest for long enough.
+    passed: Duration,
     /// When it was last given a slot, or else when it arrived.
     last_turn: u64,
 }
@@ -60,6 +74,7 @@ struct User {
 struct Request {
     number: u64,
     claim: Claim,
+    cost: Duration,
     grant: oneshot::Sender<()>,
 }
 
@@ -85,6 +100,12 @@ pub struct Permit {
     number: u64,
 }
 
+/// A request, which may already have been granted. Dropping it withdraws it.
+pub struct Ticket {
+    permit: Permit,
+    granted: oneshot::Receiver<()>,
+}
+
 impl FairQueue {
     pub fn new(capacity: usize, expires_after: Duration) -> FairQueue {
         assert!(capacity > 0, "a queue without slots would admit nobody");
@@ -93,9 +114,14 @@ impl FairQueue {
         FairQueue(Arc::new(Shared { state, expires_after, became_idle: Notify::new() }))
     }
 
-    /// One user's requests are granted in order, each as soon as any slot is free.
+    /// One user's requests without a cost are granted in order, each as soon as any slot is free.
     pub async fn acquire(&self, user: UserId, claim: Claim) -> Permit {
-        let (grant, mut granted) = oneshot::channel();
+        self.request(user, claim, Duration::ZERO).granted().await
+    }
+
+    /// Joins the queue at once. `cost` is how much work the holder is expected to do.
+    pub fn request(&self, user: UserId, claim: Claim, cost: Duration) -> Ticket {
+        let (grant, granted) = oneshot::channel();
         let permit = {
             let mut state = self.0.state.lock();
             state.clock += 1;
@@ -104,14 +130,11 @@ impl FairQueue {
                 .users
                 .entry(user)
                 .or_insert_with(|| User { last_turn: number, ..User::default() });
-            requests.waiting.push_back(Request { number, claim, grant });
+            requests.waiting.push_back(Request { number, claim, cost, grant });
             state.grant_slots();
             Permit { queue: self.clone(), user, number }
         };
-        while timeout(self.0.expires_after / CHECKS_PER_EXPIRY, &mut granted).await.is_err() {
-            self.expire_slots();
-        }
-        permit
+        Ticket { permit, granted }
     }
 
     /// How many of the user's requests are waiting.
@@ -148,11 +171,55 @@ impl FairQueue {
     }
 }
 
+impl Ticket {
+    pub async fn granted(mut self) -> Permit {
+        let queue = &self.permit.queue;
+        while timeout(queue.0.expires_after / CHECKS_PER_EXPIRY, &mut self.granted).await.is_err() {
+            queue.expire_slots();
+        }
+        self.permit
+    }
+
+    /// The cost of the user's waiting requests that are sure to be granted before this one, being
+    /// older and no more costly.
+    pub fn cost_ahead(&self) -> Duration {
+        let Permit { queue, user, number } = &self.permit;
+        let state = queue.0.state.lock();
+        let waiting = || state.users.get(user).into_iter().flat_map(|user| &user.waiting);
+        let Some(own) = waiting().rfind(|it| it.number == *number) else { return Duration::ZERO };
+        waiting().filter(|it| it.number < own.number && it.cost <= own.cost).map(|it| it.cost).sum()
+    }
+}
+
+impl User {
+    /// An exclusive request neither passes nor is passed. So the choice is exclusive only if the
+    /// oldest is.
+    fn take_next(&mut self) -> Option<Request> {
+        let allowance = self.waiting.front()?.cost * MAX_PASSING;
+        let mut next = 0;
+        if self.passed < allowance {
+            let rivals = self.waiting.iter().take_while(|it| it.claim != Claim::Exclusive);
+            // Even those that are said to cost nothing must not pass for ever.
+            let costs = rivals.map(|it| it.cost.max(Duration::from_nanos(1))).zip(0..);
+            if let Some((cost, cheapest)) = costs.min()
+                && cheapest > 0
+                && self.passed + cost <= allowance
+            {
+                (next, self.passed) = (cheapest, self.passed + cost);
+            }
+        }
+        if next == 0 {
+            self.passed = self.passed.saturating_sub(allowance);
+        }
+        self.waiting.remove(next)
+    }
+}
+
 impl State {
     fn grant_slots(&mut self) {
         while let Some(id) = self.next_user() {
             let user = self.users.get_mut(&id).expect("it was just chosen");
-            let request = user.waiting.pop_front().expect("it has a request");
+            let request = user.take_next().expect("it has a request");
             self.clock += 1;
             let slots = if let Claim::Slots(slots) = request.claim { slots } else { 1 };
             (user.runs_exclusively, user.last_turn) =
@@ -270,6 +337,26 @@ mod tests {
         let (exclusive, behind) = (enqueue(&queue, 1, true), enqueue(&queue, 1, false));
         drop(exclusive);
         assert!(behind.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn the_cheapest_go_first_until_they_have_cost_three_times_the_oldest() {
+        let queue = FairQueue::new(1, EXPIRY);
+        let mut running = try_acquire(&queue, 1);
+        let request = |cost| {
+            let ticket = queue.request(UserId(1), Claim::Slots(1), Duration::from_secs(cost));
+            (cost, ticket.granted().boxed())
+        };
+        let (mut waiting, mut order) = (Vec::from([6, 9, 5, 4, 2, 5, 3, 1].map(request)), vec![]);
+        while running.take().is_some() {
+            waiting.retain_mut(|(cost, request)| {
+                let Some(permit) = request.now_or_never() else { return true };
+                running = Some(permit);
+                order.push(*cost);
+                false
+            });
+        }
+        assert_eq!(order, [1, 2, 3, 4, 5, 6, 5, 9]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -50,7 +50,7 @@ use allocator::Account;
 pub use allocator::{Counting, heap_bytes};
 use crowd::Times;
 pub use crowd::{Crowd, was_crowded_lately};
-pub use fair_queue::{Claim, FairQueue, Permit};
+pub use fair_queue::{Claim, FairQueue, Permit, Ticket};
 pub use memory::{
     Charge, KeptBytes, MemoryLimit, OutOfMemory, cache_bytes_now, free_memory_bytes,
     is_nearly_full, limit_bytes, set_memory_limit,

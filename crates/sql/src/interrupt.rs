@@ -92,6 +92,11 @@ impl Interrupt {
         *state = State { timeout, running, last_step: None };
     }
 
+    /// When the running statement will time out.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.state.lock().running?.deadline
+    }
+
     pub fn go_idle(&self) {
         let mut state = self.state.lock();
         (state.running, state.last_step) = (None, None);

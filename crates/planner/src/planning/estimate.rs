@@ -244,11 +244,37 @@ impl Estimator {
 
     /// About how many of the table's rows pass the filter.
     pub(super) fn rows_passing(&self, table: &TableShape, filter: &Filter) -> f64 {
+        self.rows_passing_on(table, filter, |_| true)
+    }
+
+    /// About how many rows a scan must look at. Only those conditions spare it any that choose its
+    /// slices, or that test the first of the columns by which segments are sorted.
+    pub fn rows_to_examine(&self, table: &TableShape, filter: &Filter) -> f64 {
+        let id = |&position: &usize| table.columns[position].id;
+        let tests = |id| filter.conditions.iter().filter(move |it| it.column == id);
+        let is_listed = |id| tests(id).any(|it| matches!(it.test, Test::OneOf(_)));
+        let sorted = table.order.iter().chain(&table.key).map(id);
+        let sorted = sorted.take_while(|&id| tests(id).next().is_some());
+        let placing = table.distribution.iter().map(id);
+        let chooses_slices = placing.clone().all(is_listed);
+        let mut sparing = Vec::from_iter(sorted);
+        sparing.extend(placing.filter(|_| chooses_slices));
+        self.rows_passing_on(table, filter, |id| sparing.contains(&id))
+    }
+
+    /// About how many rows pass the conditions on the columns that are `counted`.
+    fn rows_passing_on(
+        &self,
+        table: &TableShape,
+        filter: &Filter,
+        counted: impl Fn(ColumnId) -> bool,
+    ) -> f64 {
         let size = self.tables.get(&table.id);
         let table_rows = self.table_rows(table.id).max(1.0);
         let unknown = ColumnSize { distinct: table_rows, ..ColumnSize::default() };
         let column = |id| size.and_then(|size| size.columns.get(&id)).unwrap_or(&unknown);
-        let shares = filter.conditions.iter().map(|it| share_of_rows(&it.test, column(it.column)));
+        let conditions = filter.conditions.iter().filter(|it| counted(it.column));
+        let shares = conditions.map(|it| share_of_rows(&it.test, column(it.column)));
         table_rows * shares.product::<f64>()
     }
 

@@ -12,6 +12,11 @@
 //! line too, and leaves a quarter of the slots to the others. A slow dashboard then waits only for
 //! its own kind.
 //!
+//! Large queries go cheapest first, by their expected [costs](super::costs), and those that could
+//! not finish in time are [refused](super::timed_queue). The *long* ones among them may hold only a
+//! quarter of the slots. A few of those already keep every core busy, and more would only make each
+//! other late and leave no slot for a cheap report.
+//!
 //! Short queries come first. A large one that has its slot must also wait its turn behind them, and
 //! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
 //! and yet none starves.
@@ -20,8 +25,8 @@
 //! hold locks have separate slots, or everybody who wants their rows would be waiting for the
 //! readers too. Each class of slot is [shared fairly](FairQueue) between users.
 //!
-//! A large query is refused if thousands of its user's are waiting already. Each of those holds a
-//! connection, which its client could otherwise use for a short one.
+//! A large query is also refused if thousands of its user's are waiting already. Each of those
+//! holds a connection, which its client could otherwise use for a short one.
 //!
 //! A query that runs out of memory is not refused at once. It runs again with its joins spilling,
 //! and then with no other large query beside it: see [`MemoryMode`]. If it is still crowded out, it
@@ -34,11 +39,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use tokio::time::Instant;
 use understudy_budget::{Claim, FairQueue, Permit};
 use understudy_dispatch::{MemoryMode, Round};
 use understudy_values::{SqlError, SqlState};
 
 use super::Usage;
+use super::costs::{Cost, Costs};
+use super::timed_queue::{TimedQueue, TimedSlot};
 use crate::UserId;
 
 /// A commit's every message waits behind the short tasks that share its worker's core.
@@ -52,6 +60,15 @@ const SHAPE_LINES: usize = 256;
 /// A query that reads this many rows for each of the workers' cores would hold up the short ones.
 /// A scan of that size uses no more than two cores of a worker.
 const SCANNING_ROWS_PER_CORE: f64 = 50_000.0;
+/// So would one that uses this much processor time on each of those cores, beyond what it takes to
+/// start a task on each worker.
+const LARGE_TIME_PER_CORE: Duration = Duration::from_micros(2500);
+const TIME_PER_TASK: Duration = Duration::from_micros(500);
+/// A large query is long if it would keep all the workers' cores busy for this time.
+const LONG_TIME_PER_CORE: Duration = Duration::from_millis(100);
+/// Long queries may have one slot in so many, or else [`MIN_LONG_QUERIES`].
+const SLOTS_PER_LONG_QUERY: u64 = 4;
+const MIN_LONG_QUERIES: u64 = 3;
 
 /// How many large scans may run at once, and as many large joins. Workers that share a core get
 /// fewer in proportion.
@@ -88,6 +105,8 @@ pub(crate) struct Admission {
     /// It has room for all, so only an exclusive claim makes any wait.
     grown: FairQueue,
     scanning_rows: f64,
+    long_time: Duration,
+    pub costs: Costs,
 }
 
 struct Queues {
@@ -100,17 +119,47 @@ struct Queues {
     /// Lets one large query at a time wait its turn in `short`.
     turnstile: FairQueue,
     /// For each of the other demands that has to wait.
-    large: BTreeMap<Demand, FairQueue>,
+    large: BTreeMap<Demand, LargeQueues>,
+}
+
+struct LargeQueues {
+    /// Long queries pass it first.
+    long: TimedQueue,
+    all: TimedQueue,
+}
+
+/// What a query tells admission about itself.
+#[derive(Clone, Copy)]
+pub(crate) struct Application {
+    /// A hash of what it searches, which chooses its line if it is short.
+    pub line: usize,
+    pub demand: Demand,
+    pub cost: Cost,
+    pub memory_mode: MemoryMode,
+    /// One that has already waited its turn is not refused for having to try again.
+    pub is_retry: bool,
 }
 
 /// Given up when dropped.
-pub(crate) struct AdmissionSlot(#[expect(dead_code)] Vec<Permit>);
+#[derive(Default)]
+pub(crate) struct AdmissionSlot {
+    permits: Vec<Permit>,
+    large: Vec<TimedSlot>,
+}
+
+impl AdmissionSlot {
+    /// Notes that the query has run to its end in this slot.
+    pub fn note_finished(&self) {
+        self.large.iter().for_each(TimedSlot::note_finished);
+    }
+}
 
 /// Tells whoever started a query whether it is waiting here. Clones share the answer.
 #[derive(Clone, Default)]
 pub struct Queueing {
     waiting: Arc<AtomicUsize>,
     holds_locks: bool,
+    deadline: Option<Arc<dyn Fn() -> Option<Instant> + Send + Sync>>,
     pub(crate) user: UserId,
     pub(crate) usage: Option<Arc<Usage>>,
 }
@@ -130,6 +179,11 @@ impl Queueing {
     /// The same, for queries whose processor time and plan are to be noted in `usage`.
     pub fn noting(self, usage: Option<Arc<Usage>>) -> Queueing {
         Queueing { usage, ..self }
+    }
+
+    /// The same, for queries that will be cancelled at the time that `deadline` gives, if any.
+    pub fn until(self, deadline: impl Fn() -> Option<Instant> + Send + Sync + 'static) -> Queueing {
+        Queueing { deadline: Some(Arc::new(deadline)), ..self }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -166,7 +220,11 @@ impl Admission {
             (Demand::Steady, one_for_each(32).clamp(2, most)),
             (Demand::Heavy, one_for_each(128).clamp(1, 3)),
         ];
-        let queue = |(demand, slots)| (demand, FairQueue::new(slots as usize, SLOT_TIMEOUT));
+        let queue = |(demand, slots): (Demand, u64)| {
+            let long = (slots / SLOTS_PER_LONG_QUERY).max(MIN_LONG_QUERIES).min(slots);
+            let [long, all] = [long, slots].map(|slots| TimedQueue::new(slots, SLOT_TIMEOUT));
+            (demand, LargeQueues { long, all })
+        };
         let for_one_shape = ((short - short / 4) * workers) as usize;
         let shape = |_| FairQueue::new(for_one_shape, SHORT_SLOT_TIMEOUT);
         let short = || FairQueue::new((short * workers) as usize, SHORT_SLOT_TIMEOUT);
@@ -179,7 +237,15 @@ impl Admission {
         };
         let scanning_rows = SCANNING_ROWS_PER_CORE * cores.min(2.0) * workers as f64;
         let grown = FairQueue::new(usize::MAX, SLOT_TIMEOUT);
-        Admission { for_readers: queues(), for_lock_holders: queues(), grown, scanning_rows }
+        let large_time = TIME_PER_TASK + LARGE_TIME_PER_CORE.mul_f64(cores.min(2.0));
+        Admission {
+            for_readers: queues(),
+            for_lock_holders: queues(),
+            grown,
+            scanning_rows,
+            long_time: LONG_TIME_PER_CORE.mul_f64(cores * workers as f64),
+            costs: Costs::new(large_time * workers as u32),
+        }
     }
 
     /// The demand of a fragment that reads so many rows on so many workers, and keeps few.
@@ -187,14 +253,80 @@ impl Admission {
         if rows >= self.scanning_rows { Demand::Scanning } else { Demand::Short(workers) }
     }
 
-    /// Refuses a large query that would join too long a queue. One that holds locks may be the last
-    /// step of much work, and is never refused.
-    pub fn check_backlog(&self, demand: Demand, queueing: &Queueing) -> Result<(), SqlError> {
-        let backlogs = self.for_readers.large.values().map(|queue| queue.backlog_of(queueing.user));
-        if demand < Demand::Scanning
-            || queueing.holds_locks
-            || backlogs.sum::<usize>() < MAX_BACKLOG
-        {
+    /// For a query that has no large slot, and has begun to take much of the gateway's memory.
+    pub async fn enter_as_grown(&self, queueing: &Queueing) -> AdmissionSlot {
+        let _in_queue = queueing.join();
+        let permits = vec![self.grown.acquire(queueing.user, Claim::Slots(1)).await];
+        AdmissionSlot { permits, ..AdmissionSlot::default() }
+    }
+
+    /// Waits for a slot, if this class needs one. Only a large query is ever refused.
+    pub async fn enter(
+        &self,
+        application: Application,
+        queueing: &Queueing,
+    ) -> Result<AdmissionSlot, SqlError> {
+        let Application { line, demand, cost, memory_mode, is_retry } = application;
+        let queues = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
+        let (user, mut slot) = (queueing.user, AdmissionSlot::default());
+        if demand == Demand::Negligible && !matches!(memory_mode, MemoryMode::Exclusive(_)) {
+            return Ok(slot);
+        }
+        let _in_queue = queueing.join();
+        match (memory_mode, demand) {
+            (MemoryMode::Exclusive(round), _) => slot.permits = self.enter_alone(round, user).await,
+            (_, Demand::Short(workers)) => {
+                let width = (workers.ilog2() as usize).min(queues.widths.len() - 1);
+                let line = &queues.shapes[line % SHAPE_LINES];
+                for queue in [line, &queues.widths[width], &queues.short] {
+                    slot.permits.push(queue.acquire(user, Claim::Slots(workers)).await);
+                }
+            }
+            _ => {
+                let is_spilling = memory_mode == MemoryMode::Spilling && demand == Demand::Steady;
+                let LargeQueues { long, all } =
+                    &queues.large[if is_spilling { &Demand::Heavy } else { &demand }];
+                // One that holds locks may be the last step of much work.
+                let may_refuse = !is_retry && !queueing.holds_locks;
+                if may_refuse {
+                    queues.check_backlog(user)?;
+                }
+                let deadline = || queueing.deadline.as_ref().filter(|_| may_refuse)?();
+                if cost.time >= self.long_time {
+                    slot.large.push(long.enter(user, cost, deadline).await?);
+                }
+                slot.large.push(all.enter(user, cost, deadline).await?);
+            }
+        }
+        if demand >= Demand::Scanning {
+            queues.let_short_ones_pass(user).await;
+        }
+        Ok(slot)
+    }
+
+    /// For a query that has run out of memory. It takes every queue of large ones.
+    async fn enter_alone(&self, Round { setbacks, .. }: Round, user: UserId) -> Vec<Permit> {
+        let both = [&self.for_readers, &self.for_lock_holders];
+        let large = both.iter().flat_map(|it| it.large.values().rev()).map(|it| &it.all.queue);
+        let grown = (setbacks.0 >= SETBACKS_BESIDE_GROWN).then_some(&self.grown);
+        let (wanted, mut permits) = (Vec::from_iter(large.chain(grown)), Vec::new());
+        let others_are_idle = join_all(wanted.iter().map(|queue| queue.others_are_idle(user)));
+        _ = tokio::time::timeout(SLOT_TIMEOUT, others_are_idle).await;
+        for queue in wanted {
+            permits.push(queue.acquire(user, Claim::Exclusive).await);
+        }
+        // Its slots may have expired under it last time, and let in those that crowded it out.
+        let more = SLOT_TIMEOUT * (2u32.pow(setbacks.0) - 1);
+        permits.iter().for_each(|permit| permit.renew(more));
+        permits
+    }
+}
+
+impl Queues {
+    /// Refuses a large query that would join too long a queue.
+    fn check_backlog(&self, user: UserId) -> Result<(), SqlError> {
+        let queues = self.large.values().flat_map(|it| [&it.long, &it.all]);
+        if queues.map(|it| it.queue.backlog_of(user)).sum::<usize>() < MAX_BACKLOG {
             return Ok(());
         }
         let message =
@@ -203,60 +335,15 @@ impl Admission {
         Err(SqlState::INSUFFICIENT_RESOURCES.error(message).with_hint(hint))
     }
 
-    /// For a query that has no large slot, and has begun to take much of the gateway's memory.
-    pub async fn enter_as_grown(&self, queueing: &Queueing) -> AdmissionSlot {
-        let _in_queue = queueing.join();
-        AdmissionSlot(vec![self.grown.acquire(queueing.user, Claim::Slots(1)).await])
-    }
-
-    /// Waits for a slot, if this class needs one. `shape` is a hash of the plan's shape.
-    pub async fn enter_as(
-        &self,
-        shape: usize,
-        demand: Demand,
-        memory_mode: MemoryMode,
-        queueing: &Queueing,
-    ) -> AdmissionSlot {
-        let queues = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
+    /// Ends when the user's short queries that are now waiting have started.
+    async fn let_short_ones_pass(&self, user: UserId) {
         let one = Claim::Slots(1);
-        let (wanted, claim) = match (memory_mode, demand) {
-            (MemoryMode::Exclusive(round), _) => {
-                let both = [&self.for_readers, &self.for_lock_holders];
-                let large = both.iter().flat_map(|all| all.large.values().rev());
-                let grown = (round.setbacks.0 >= SETBACKS_BESIDE_GROWN).then_some(&self.grown);
-                (large.chain(grown).collect(), Claim::Exclusive)
-            }
-            (_, Demand::Negligible) => return AdmissionSlot(Vec::new()),
-            (_, Demand::Short(workers)) => {
-                let width = (workers.ilog2() as usize).min(queues.widths.len() - 1);
-                let line = &queues.shapes[shape % SHAPE_LINES];
-                (vec![line, &queues.widths[width], &queues.short], Claim::Slots(workers))
-            }
-            (MemoryMode::Spilling, Demand::Steady) => (vec![&queues.large[&Demand::Heavy]], one),
-            _ => (vec![&queues.large[&demand]], one),
-        };
-        let (_in_queue, user, mut permits) = (queueing.join(), queueing.user, Vec::new());
-        if claim == Claim::Exclusive {
-            let others_are_idle = join_all(wanted.iter().map(|queue| queue.others_are_idle(user)));
-            _ = tokio::time::timeout(SLOT_TIMEOUT, others_are_idle).await;
+        let _turn = self.turnstile.acquire(user, one).await;
+        let lines = self.shapes.iter().filter(|line| line.backlog_of(user) > 0);
+        join_all(Vec::from_iter(lines.map(|line| line.acquire(user, one).map(drop)))).await;
+        for queue in self.widths.iter().chain([&self.short]) {
+            drop(queue.acquire(user, one).await);
         }
-        for queue in wanted {
-            permits.push(queue.acquire(user, claim).await);
-        }
-        if let MemoryMode::Exclusive(Round { setbacks, .. }) = memory_mode {
-            // Its slots may have expired under it last time, and let in those that crowded it out.
-            let more = SLOT_TIMEOUT * (2u32.pow(setbacks.0) - 1);
-            permits.iter().for_each(|permit| permit.renew(more));
-        }
-        if demand >= Demand::Scanning {
-            let _turn = queues.turnstile.acquire(user, one).await;
-            let lines = queues.shapes.iter().filter(|line| line.backlog_of(user) > 0);
-            join_all(Vec::from_iter(lines.map(|line| line.acquire(user, one).map(drop)))).await;
-            for queue in queues.widths.iter().chain([&queues.short]) {
-                drop(queue.acquire(user, one).await);
-            }
-        }
-        AdmissionSlot(permits)
     }
 }
 
@@ -264,7 +351,9 @@ impl Admission {
 impl super::Engine {
     /// Holds every slot for large readers, until the result is dropped.
     pub(crate) fn take_large_slots(&self) -> Vec<Permit> {
-        Self::take_all(self.gateway.admission.for_readers.large.values().collect())
+        Self::take_all(
+            self.gateway.admission.for_readers.large.values().map(|it| &it.all.queue).collect(),
+        )
     }
 
     /// Likewise for short ones.
@@ -282,144 +371,4 @@ impl super::Engine {
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::task::unconstrained;
-
-    use super::*;
-    use understudy_dispatch::Setbacks;
-
-    impl Admission {
-        /// As a query of the next shape in rotation.
-        async fn enter(&self, demand: Demand, mode: MemoryMode, by: &Queueing) -> AdmissionSlot {
-            thread_local!(static NEXT: std::cell::Cell<usize> = Default::default());
-            self.enter_as(NEXT.replace(NEXT.get() + 1), demand, mode, by).await
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_backlog_of_one_shape_holds_up_large_queries_but_no_other_short_one() {
-        let (admission, queueing) = (Admission::for_workers(4, 1 << 30, 2.0), Queueing::default());
-        let enter = |shape, demand| {
-            unconstrained(admission.enter_as(shape, demand, MemoryMode::InMemory, &queueing))
-        };
-        let mut slow = Vec::from_iter((0..100).map(|_| enter(1, Demand::Short(4)).boxed()));
-        let running = Vec::from_iter(slow.iter_mut().filter_map(|it| it.now_or_never()));
-        assert_eq!(running.len(), 48);
-        assert!(enter(2, Demand::Short(4)).now_or_never().is_some());
-        assert!(enter(3, Demand::Scanning).now_or_never().is_none());
-    }
-
-    #[tokio::test]
-    async fn long_readers_hold_up_neither_short_ones_nor_a_holder_of_locks() {
-        let admission = Admission::for_workers(1, 64 << 20, 1.0);
-        let try_to_enter = |demand, memory_mode, holds_locks| {
-            admission
-                .enter(demand, memory_mode, &Queueing::default().holding_locks(holds_locks))
-                .now_or_never()
-        };
-        let scans = Vec::from_iter(std::iter::from_fn(|| {
-            try_to_enter(Demand::Scanning, MemoryMode::InMemory, false)
-        }));
-        assert_eq!(scans.len(), 4);
-        assert!(try_to_enter(Demand::Short(1), MemoryMode::InMemory, false).is_some());
-        assert!(try_to_enter(Demand::Scanning, MemoryMode::InMemory, true).is_some());
-        let alone = MemoryMode::Exclusive(Round::default());
-        assert!(try_to_enter(Demand::Heavy, alone, false).is_none());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_query_that_is_crowded_out_again_is_left_alone_twice_as_long() {
-        let (admission, queueing) = (Admission::default(), Queueing::default());
-        for (setbacks, slots) in [(0, 1), (1, 2), (3, 8)] {
-            let _alone = admission
-                .enter(
-                    Demand::Steady,
-                    MemoryMode::Exclusive(Round {
-                        setbacks: Setbacks(setbacks),
-                        ..Round::default()
-                    }),
-                    &queueing,
-                )
-                .await;
-            let began = tokio::time::Instant::now();
-            admission.enter(Demand::Steady, MemoryMode::InMemory, &queueing).await;
-            assert_eq!(began.elapsed().as_secs() / SLOT_TIMEOUT.as_secs(), slots);
-        }
-    }
-
-    #[tokio::test]
-    async fn a_query_that_is_crowded_out_has_its_turn_among_those_that_have_grown() {
-        let (admission, queueing) = (Admission::default(), Queueing::default());
-        let grow = |user| admission.enter_as_grown(&queueing.clone().of_user(user)).now_or_never();
-        let round = Round { setbacks: Setbacks(SETBACKS_BESIDE_GROWN), ..Round::default() };
-        let alone = admission.enter(Demand::Negligible, MemoryMode::Exclusive(round), &queueing);
-        let (earlier, mut alone) = (grow(queueing.user), unconstrained(alone).boxed());
-        assert!(earlier.is_some() && (&mut alone).now_or_never().is_none());
-        assert!(grow(queueing.user).is_none() && grow(UserId(7)).is_some());
-        drop(earlier);
-        assert!(alone.now_or_never().is_some() && grow(queueing.user).is_some());
-    }
-
-    #[tokio::test]
-    async fn short_queries_share_slots_by_the_workers_that_they_visit() {
-        for (visited, admitted) in [(400, 8), (4, 800)] {
-            let (admission, queueing) =
-                (Admission::for_workers(400, 1 << 30, 0.25), Queueing::default());
-            let enter = || admission.enter(Demand::Short(visited), MemoryMode::InMemory, &queueing);
-            let running = std::iter::from_fn(|| unconstrained(enter()).now_or_never());
-            assert_eq!(Vec::from_iter(running).len(), admitted);
-        }
-    }
-
-    #[tokio::test]
-    async fn a_query_of_a_few_workers_does_not_wait_for_a_backlog_of_wide_ones() {
-        let (admission, queueing) =
-            (Admission::for_workers(400, 1 << 30, 0.25), Queueing::default());
-        let enter = |visited| {
-            unconstrained(admission.enter(Demand::Short(visited), MemoryMode::InMemory, &queueing))
-        };
-        let mut running = Vec::from_iter(std::iter::from_fn(|| enter(400).now_or_never()));
-        let mut waiting =
-            Vec::from_iter([400; 50].into_iter().chain([4]).map(|it| enter(it).boxed()));
-        assert!(waiting.iter_mut().all(|entering| entering.now_or_never().is_none()));
-        running.pop();
-        assert!(waiting.pop().and_then(FutureExt::now_or_never).is_some());
-    }
-
-    #[tokio::test]
-    async fn one_large_query_starts_for_each_backlog_of_short_ones() {
-        let (admission, queueing) = (Admission::default(), Queueing::default());
-        let enter =
-            |demand| unconstrained(admission.enter(demand, MemoryMode::InMemory, &queueing));
-        let everywhere = Demand::Short(2 * SHORT_TASKS_PER_CORE as usize);
-        let running = enter(everywhere).await;
-        let mut waiting =
-            [Demand::Scanning, Demand::Scanning, everywhere].map(|it| enter(it).boxed());
-        assert!(waiting.iter_mut().all(|entering| entering.now_or_never().is_none()));
-        drop(running);
-        let [first, mut second, short] = waiting;
-        let (_first, short) = (first.await, short.await);
-        assert!((&mut second).now_or_never().is_none());
-        drop(short);
-        second.await;
-    }
-
-    #[tokio::test]
-    async fn only_a_large_reader_behind_thousands_of_its_own_users_is_refused() {
-        let (admission, crowd) = (Admission::default(), Queueing::default());
-        let (mut running, mut waiting) = (Vec::new(), Vec::new());
-        while admission.check_backlog(Demand::Heavy, &crowd).is_ok() {
-            let mut entering = admission.enter(Demand::Heavy, MemoryMode::InMemory, &crowd).boxed();
-            match (&mut entering).now_or_never() {
-                Some(slot) => running.push(slot),
-                None => waiting.push(entering),
-            }
-        }
-        assert_eq!((running.len(), waiting.len()), (3, MAX_BACKLOG));
-        let refusal = admission.check_backlog(Demand::Scanning, &crowd).unwrap_err();
-        assert_eq!(refusal.state.code(), "53000");
-        assert!(admission.check_backlog(Demand::Short(1), &crowd).is_ok());
-        assert!(admission.check_backlog(Demand::Heavy, &crowd.holding_locks(true)).is_ok());
-        assert!(admission.check_backlog(Demand::Heavy, &crowd.clone().of_user(UserId(7))).is_ok());
-    }
-}
+mod tests;

@@ -24,8 +24,9 @@ use understudy_rows::TableId;
 use understudy_transaction::ReadView;
 
 use super::admission::{AdmissionSlot, Demand, Queueing};
+use super::costs::{Cost, Shape, Spent};
 use super::subplans::Frame;
-use super::{Gateway, Reuse, direct, explain, stages};
+use super::{Gateway, Query, Reuse, direct, explain, stages};
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
 pub(super) const STEADY_WORK: f64 = 30_000.0;
@@ -43,6 +44,9 @@ pub(crate) struct Attempt {
     /// The tables that it may read whole from the table cache.
     pub(super) small_tables: Vec<TableId>,
     pub(super) queueing: Queueing,
+    pub(super) shape: Shape,
+    /// Of the whole query, and not only of the part that is about to run.
+    pub(super) cost: Cost,
     pub(super) context: PlanContext,
     /// Kept only for `EXPLAIN`.
     pub(super) estimator: OnceLock<Estimator>,
@@ -69,19 +73,19 @@ struct Progress {
     /// The rows that some fragments are known to take in.
     counted: Vec<(FragmentId, f64)>,
     admitted: Option<(Demand, AdmissionSlot)>,
+    is_finished: bool,
 }
 
 impl Attempt {
     pub(super) fn new(
-        gateway: Arc<Gateway>,
-        view: ReadView,
-        queueing: Queueing,
-        reuse: Reuse,
+        query: &Query,
+        shape: Shape,
         retry_state: RetryState,
         small_tables: Vec<TableId>,
         running: Running,
     ) -> Arc<Attempt> {
-        let node = gateway.node.clone();
+        let (gateway, view) = (query.gateway.clone(), query.view.clone());
+        let (node, queueing, reuse) = (gateway.node.clone(), query.queueing.clone(), query.reuse);
         let (executes, is_analyzed) = (running != Running::Not, running == Running::Measured);
         let Savings { is_cautious, is_frugal } = retry_state.memory_mode.savings();
         let query = QueryId {
@@ -118,6 +122,8 @@ impl Attempt {
         };
         let caller = Caller { node, query, row_counts };
         Arc::new(Attempt {
+            cost: gateway.admission.costs.of(&shape),
+            shape,
             gateway,
             caller,
             retry_state,
@@ -215,13 +221,8 @@ impl Attempt {
         }
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < demand) {
             self.leave_admission();
-            let (admission, memory_mode) = (&self.gateway.admission, self.retry_state.memory_mode);
-            // A query that has already waited its turn is not refused for having to try again.
-            if memory_mode == MemoryMode::InMemory && !self.retry_state.has_failures() {
-                admission.check_backlog(demand, &self.queueing)?;
-            }
-            let admitted = self.admit(plan, demand).await;
-            if let Some(pause) = memory_mode.pause(|| self.node().host.random()) {
+            let admitted = self.admit(plan, demand).await?;
+            if let Some(pause) = self.retry_state.memory_mode.pause(|| self.node().host.random()) {
                 tokio::time::sleep(pause).await;
             }
             self.progress.lock().admitted = Some(admitted);
@@ -276,6 +277,13 @@ impl Attempt {
         {
             usage.note_plan(&explain::outline(self, plan));
         }
+    }
+
+    /// Notes that the query has given its last row, so that admission may learn from it.
+    pub(super) fn note_finished(&self) {
+        let progress = &mut *self.progress.lock();
+        progress.admitted.iter().for_each(|(_, slot)| slot.note_finished());
+        progress.is_finished = true;
     }
 
     pub(super) fn leave_admission(&self) {
@@ -349,10 +357,15 @@ impl RunFragment for Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         self.gateway.live.lock().remove(&self.caller.query);
+        let spent = Spent {
+            on_workers: self.caller.row_counts.take_processor_time(),
+            at_gateway: self.budget.as_ref().map(take_processor_time).unwrap_or_default(),
+            is_finished: self.progress.get_mut().is_finished,
+        };
         if let Some(usage) = &self.queueing.usage {
-            let own = self.budget.as_ref().map(take_processor_time).unwrap_or_default();
-            usage.add_processor_time(own + self.caller.row_counts.take_processor_time());
+            usage.add_processor_time(spent.on_workers + spent.at_gateway);
         }
+        self.gateway.admission.costs.note(&self.shape, spent);
         let counts = self.caller.row_counts.take();
         for (fragment, is_reported) in &self.progress.get_mut().gathered {
             if is_reported.load(Relaxed) {

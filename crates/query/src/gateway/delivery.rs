@@ -159,6 +159,7 @@ impl Delivery {
                 }
             }
         }
+        attempt.note_finished();
         drop((attempt, batches));
         if sent_before.outstanding > 0 {
             return Err(Failure::internal(

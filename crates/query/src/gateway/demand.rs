@@ -1,10 +1,14 @@
 //! Which class of [admission slot](super::admission) a plan needs.
 //!
-//! The planner's estimate comes first. It takes every value to be its column's most common one, so
-//! a dashboard of a thousand rows may be estimated at a hundred thousand. A query that would have
-//! to wait among the large ones therefore has its rows *counted*. It keeps its place in their
-//! queue, takes a short slot, and asks each worker how many rows its scans give. If they prove to
-//! be few, it runs in that slot.
+//! A shape that has proved [brief](super::costs) is a dashboard's, and is short whatever the
+//! planner expects, unless that is a heavy use of memory. One that has proved costly is large,
+//! however few rows it gives, and so is a new one that must examine many.
+//!
+//! Otherwise the planner's estimate decides. It takes every value to be its column's most common
+//! one, so a dashboard of a thousand rows may be estimated at a hundred thousand. A query that
+//! would have to wait among the large ones therefore has its rows *counted*. It keeps its place in
+//! their queue, takes a short slot, and asks each worker how many rows its scans give. If they
+//! prove to be few, it runs in that slot.
 //!
 //! A count is a [bounded read](understudy_storage::Allowance) of no columns at the query's own
 //! snapshot. So it costs a large query little, and a query that it lets in reads no more rows than
@@ -12,16 +16,19 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use futures::TryStreamExt;
+use futures::future::FusedFuture;
+use futures::{FutureExt, TryStreamExt};
 use understudy_dispatch::{MemoryMode, PriorityPool, Read, Scanned, Scatter};
 use understudy_host::codec;
 use understudy_operators::{
     Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, Scan, is_light, nodes_of,
 };
+use understudy_values::SqlError;
 
 use super::Attempt;
-use super::admission::{AdmissionSlot, Demand};
+use super::admission::{AdmissionSlot, Application, Demand};
 use super::attempt::STEADY_WORK;
+use super::costs::Basis;
 use super::groups::in_groups;
 use super::pushback::{MAX_SCAN_BYTES, suits_gateway};
 use super::small_tables::are_at_hand;
@@ -32,13 +39,15 @@ const LOOKUP_ROWS: f64 = 1024.0;
 impl Attempt {
     pub(super) fn demand_of(&self, plan: &Plan) -> Demand {
         let layout = &self.context.layout;
+        let is_brief = self.cost.is_brief && self.retry_state.memory_mode == MemoryMode::InMemory;
         let of_reading = |fragment: &Fragment| {
             let mut slices = fragment.slices(layout).len();
             if slices > 1 && are_at_hand(self, fragment, slices.min(layout.worker_count())) {
                 slices = 1;
             }
             let workers = slices.clamp(1, layout.worker_count());
-            match self.gateway.admission.demand_of_reading(self.rows_of(fragment), workers) {
+            let rows = if is_brief { 0.0 } else { self.rows_of(fragment) };
+            match self.gateway.admission.demand_of_reading(rows, workers) {
                 Demand::Short(_) if slices == 1 => Demand::Negligible,
                 demand => demand,
             }
@@ -48,46 +57,90 @@ impl Attempt {
             // The work that has been noted is then that of the plan for which this is fetched.
             PriorityPool::Steady | PriorityPool::Heavy if is_lookup(plan) => {}
             PriorityPool::Quick => {}
+            PriorityPool::Steady if is_brief => {}
             PriorityPool::Steady => return Demand::Steady,
             PriorityPool::Heavy | PriorityPool::Locking | PriorityPool::Bulk => {
                 return Demand::Heavy;
             }
         }
+        if self.examines_much(plan) {
+            return Demand::Scanning;
+        }
         fragments_of(plan).map(of_reading).max().unwrap_or(Demand::Negligible)
+    }
+
+    /// Whether the plan, which may be only a part of the query, is large for what it must examine.
+    /// A holder of locks is not made to wait for that, since commits may be waiting for it.
+    fn examines_much(&self, plan: &Plan) -> bool {
+        let admission = &self.gateway.admission;
+        if self.cost.is_brief || self.view.holds_locks {
+            return false;
+        }
+        let rows_in = |counts: fn(&Scan) -> bool| {
+            let scans = all_nodes(plan).filter_map(Scan::of).filter(|scan| counts(scan));
+            let tables = Vec::from_iter(scans.map(|scan| scan.table.id));
+            self.shape.rows_in(|table| tables.contains(&table))
+        };
+        match (self.cost.basis, self.counted_share(plan)) {
+            // A count that has succeeded has examined few rows.
+            (Basis::Rows, Some(_)) => false,
+            (Basis::Rows, None) => {
+                admission.demand_of_reading(rows_in(has_no_shortcut), 1) == Demand::Scanning
+            }
+            (_, counted) => {
+                let share = counted.unwrap_or(1.0) * rows_in(|_| true) / self.shape.rows();
+                admission.costs.is_large(self.cost.time.mul_f64(share.min(1.0)))
+            }
+        }
     }
 
     /// How much of the planner's estimate is left by what is cached, or by what has been counted.
     fn share_of_work(&self, plan: &Plan) -> f64 {
         let uncached = self.gateway.feedback.uncached_share(fragments_of(plan));
+        self.counted_share(plan).map_or(uncached, |counted| counted.min(uncached))
+    }
+
+    fn counted_share(&self, plan: &Plan) -> Option<f64> {
         let estimated: f64 = fragments_of(plan).map(|fragment| fragment.rows).sum();
-        match fragments_of(plan).map(|it| self.counted_rows_of(it)).sum::<Option<f64>>() {
-            Some(counted) if estimated > 0.0 => uncached.min(counted / estimated),
-            _ => uncached,
-        }
+        let counted = fragments_of(plan).map(|it| self.counted_rows_of(it)).sum::<Option<f64>>()?;
+        (estimated > 0.0).then(|| counted / estimated)
     }
 
     /// Waits for a slot for `demand`, or for a lesser one if the plan proves to need no more.
-    pub(super) async fn admit(&self, plan: &Plan, demand: Demand) -> (Demand, AdmissionSlot) {
+    pub(super) async fn admit(
+        &self,
+        plan: &Plan,
+        demand: Demand,
+    ) -> Result<(Demand, AdmissionSlot), SqlError> {
         if demand < Demand::Scanning || self.retry_state.memory_mode != MemoryMode::InMemory {
-            return (demand, self.enter(plan, demand).await);
+            return Ok((demand, self.enter(plan, demand).await?));
         }
-        tokio::select! {
+        let mut as_short = Box::pin(self.admit_if_short(plan)).fuse();
+        let entered = tokio::select! {
             biased;
-            slot = self.enter(plan, demand) => (demand, slot),
-            Some(admitted) = Box::pin(self.admit_if_short(plan)) => admitted,
+            entered = self.enter(plan, demand) => entered,
+            Some(admitted) = &mut as_short => return Ok(admitted),
+        };
+        match entered {
+            Err(refusal) if !as_short.is_terminated() => as_short.await.ok_or(refusal),
+            entered => Ok((demand, entered?)),
         }
     }
 
-    async fn enter(&self, plan: &Plan, demand: Demand) -> AdmissionSlot {
-        let (shape, memory_mode) = (shape_of(plan), self.retry_state.memory_mode);
-        self.gateway.admission.enter_as(shape, demand, memory_mode, &self.queueing).await
+    async fn enter(&self, plan: &Plan, demand: Demand) -> Result<AdmissionSlot, SqlError> {
+        let memory_mode = self.retry_state.memory_mode;
+        let is_retry = memory_mode != MemoryMode::InMemory || self.retry_state.has_failures();
+        let application =
+            Application { line: line_of(plan), demand, cost: self.cost, memory_mode, is_retry };
+        self.gateway.admission.enter(application, &self.queueing).await
     }
 
     async fn admit_if_short(&self, plan: &Plan) -> Option<(Demand, AdmissionSlot)> {
         let layout = &self.context.layout;
         let fragments = Some(all_fragments(plan)).filter(|_| reads_only_tables(plan))?;
         let slices = fragments.iter().map(|fragment| fragment.slices(layout).len()).max()?;
-        let slot = self.enter(plan, Demand::Short(slices.clamp(1, layout.worker_count()))).await;
+        let short = Demand::Short(slices.clamp(1, layout.worker_count()));
+        let slot = self.enter(plan, short).await.ok()?;
         let mut counts = Vec::with_capacity(fragments.len());
         for fragment in &fragments {
             counts.push(self.count(fragment).await?);
@@ -131,13 +184,19 @@ impl Attempt {
 
 /// A hash of the tables that the plan scans and of the columns by which it searches them, since
 /// those decide how much it must examine for each row that it finds.
-fn shape_of(plan: &Plan) -> usize {
+fn line_of(plan: &Plan) -> usize {
     let mut hasher = DefaultHasher::new();
     for Scan { table, filter, .. } in all_nodes(plan).filter_map(Scan::of) {
         table.id.hash(&mut hasher);
         filter.conditions.iter().for_each(|condition| condition.column.hash(&mut hasher));
     }
     hasher.finish() as usize
+}
+
+/// Whether neither a view nor an index spares the scan any rows.
+fn has_no_shortcut(scan: &Scan) -> bool {
+    let is_indexed = scan.filter.conditions.iter().any(|it| scan.indexed.contains(&it.column));
+    scan.groups.is_none() && !is_indexed
 }
 
 fn fragments_of(plan: &Plan) -> impl Iterator<Item = &Fragment> {

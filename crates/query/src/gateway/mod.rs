@@ -24,6 +24,7 @@
 
 mod admission;
 mod attempt;
+mod costs;
 mod delivery;
 mod demand;
 mod direct;
@@ -40,6 +41,7 @@ mod sizes;
 mod small_tables;
 mod stages;
 mod subplans;
+mod timed_queue;
 mod usage;
 
 use admission::Admission;

@@ -23,6 +23,7 @@ use understudy_transaction::ReadView;
 use understudy_values::SqlState;
 
 use super::attempt::{Fetcher, Running};
+use super::costs::Shape;
 use super::delivery::{Delivery, Progress};
 use super::subplans::Frame;
 use super::{Attempt, Explanation, Gateway, Queueing, Reuse, explain, small_tables};
@@ -137,6 +138,7 @@ impl Query {
     pub async fn write(self, sink: Sink, retry_state: RetryState) -> Result<u64, Failure> {
         let (attempt, plan) = self.attempt(&retry_state, Some(sink), true).await?;
         let counts: Vec<_> = attempt.execute(&plan).await?.try_collect().await?;
+        attempt.note_finished();
         Ok(counts
             .iter()
             .flat_map(|counts| counts.column(0).as_primitive::<UInt64Type>().values())
@@ -238,13 +240,14 @@ impl Query {
             retry_state.spools_exchanges = deposits || (repeat && can_copy);
         }
         let workers = node.council.map().layout.worker_count();
+        let small_tables = small_tables::among(&tables, workers, &self.gateway.tuning);
+        let estimator = Estimator::new(tables, workers);
+        let variant = (sink.is_some(), self.reuse == Reuse::Allowed);
         let attempt = Attempt::new(
-            self.gateway.clone(),
-            self.view.clone(),
-            self.queueing.clone(),
-            self.reuse,
+            self,
+            Shape::of(&self.plan, &estimator, variant),
             retry_state,
-            small_tables::among(&tables, workers, &self.gateway.tuning),
+            small_tables,
             match (executes, self.explains) {
                 (false, _) => Running::Not,
                 (true, false) => Running::Plainly,
@@ -254,7 +257,6 @@ impl Query {
         if let Some(frame) = &self.frame {
             attempt.frame.get_or_init(|| frame.clone());
         }
-        let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
         // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is
         // not worth keeping.
         let (context, fetcher) = (&attempt.context, Fetcher(&attempt));

@@ -160,6 +160,7 @@ impl Attempt {
         let attempt = self.clone();
         let rows = rows.inspect(move |_| attempt.leave_admission());
         let ended = stream::poll_fn(move |_| {
+            self.note_finished();
             self.retry_state.forget_attempt(self.caller.query.number);
             Poll::Ready(None)
         });

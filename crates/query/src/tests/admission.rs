@@ -84,3 +84,21 @@ async fn a_report_that_was_cancelled_still_waits_among_the_large() {
     }
     answer.await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn a_search_waits_among_the_large_for_the_rows_that_it_must_examine() {
+    let mut system = System::patient(2, 2).await;
+    shop::stock(&mut system, 1_500_000).await;
+    let (queueing, slots) = (Queueing::default(), system.engine.take_large_slots());
+    let engine = &system.engine.watched(&queueing);
+    // Both give a few rows, but only the first is found by the table's order.
+    system.check(engine, "SELECT amount FROM line WHERE store = 1 AND receipt < 10").await;
+    let search = "SELECT amount FROM line WHERE note = 'a note that is not inline 7'";
+    let (rows, _transaction) = system.open(engine, search).await;
+    let mut answer = tokio::spawn(rows.try_collect::<Vec<_>>());
+    tokio::select! {
+        () = eventually("it waits", async || queueing.is_waiting()) => drop(slots),
+        _ = &mut answer => panic!("it was taken for a short query"),
+    }
+    answer.await.unwrap().unwrap();
+}

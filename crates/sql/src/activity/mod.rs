@@ -87,7 +87,8 @@ impl Activity {
         interrupt: Arc<Interrupt>,
         variables: Variables,
     ) -> Activity {
-        let (connected, (termination, queueing)) = (now(), Default::default());
+        let (connected, termination, timer) = (now(), Default::default(), interrupt.clone());
+        let queueing = Queueing::default().until(move || timer.deadline());
         let state = Mutex::new(State {
             idle_status: Some(TransactionStatus::Idle),
             changed: connected,
