@@ -8,8 +8,7 @@ use datafusion_common::Result;
 use datafusion_common::scalar::copy_array_data;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
-use understudy_functions::compact_column;
-use understudy_values::{checkpoint, held_bytes, reserve};
+use understudy_values::{checkpoint, compact_column, held_bytes, reserve};
 
 use crate::memory::is_frugal;
 

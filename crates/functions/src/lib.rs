@@ -96,7 +96,6 @@ pub use any_array::ANY_ARRAY;
 pub use array_parts::sorted_array;
 pub use casts::ROW_TAG;
 use columns::{Input, Output};
-pub use copies::compact_column;
 pub use distinct_values::COUNT_TEXTS;
 pub use effects::{Declared, Effects, Failure, Sequences, can_fail, has_effect, is_volatile_call};
 pub use encoding::{Encoding, Transcoder};

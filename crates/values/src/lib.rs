@@ -3,6 +3,7 @@
 //! Nothing here knows of plans. [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from
 //! the client.
 
+mod compaction;
 pub mod decimal;
 pub mod error;
 pub mod foreign;
@@ -29,6 +30,7 @@ mod unknown_name;
 pub mod uuid;
 mod wire;
 
+pub use compaction::compact_column;
 pub use error::{Result, SqlError, SqlState, blame, checkpoint, reserve};
 pub use foreign::admit_column;
 pub use names::{MAX_NAME_BYTES, clip_name, identifier};

@@ -1,4 +1,3 @@
-
 use tokio::task::unconstrained;
 
 use super::*;
