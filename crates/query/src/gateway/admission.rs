@@ -13,9 +13,9 @@
 //! its own kind.
 //!
 //! Large queries go cheapest first, by their expected [costs](super::costs), and those that could
-//! not finish in time are [refused](super::timed_queue). The *long* ones among them may hold only a
-//! quarter of the slots. A few of those already keep every core busy, and more would only make each
-//! other late and leave no slot for a cheap report.
+//! not finish in time are [refused](super::timed_queue). The costlier they are, the fewer
+//! of the slots they may hold. A few already keep every core busy, and more would only make each
+//! other late, slow the dashboards and leave no slot for a cheap report.
 //!
 //! Short queries come first. A large one that has its slot must also wait its turn behind them, and
 //! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
@@ -64,11 +64,12 @@ const SCANNING_ROWS_PER_CORE: f64 = 50_000.0;
 /// start a task on each worker.
 const LARGE_TIME_PER_CORE: Duration = Duration::from_micros(2500);
 const TIME_PER_TASK: Duration = Duration::from_micros(500);
-/// A large query is long if it would keep all the workers' cores busy for this time.
-const LONG_TIME_PER_CORE: Duration = Duration::from_millis(100);
-/// Long queries may have one slot in so many, or else [`MIN_LONG_QUERIES`].
-const SLOTS_PER_LONG_QUERY: u64 = 4;
-const MIN_LONG_QUERIES: u64 = 3;
+
+/// At most so many queries of a class may run that would each keep all the workers' cores busy for
+/// this time. It is multiplied by the logarithm of the workers, since among many of those a slot is
+/// held longer for messages. See `journal/admission-by-cost.md`.
+const COSTLY_QUERIES: [(u64, Duration); 2] =
+    [(3, Duration::from_millis(50)), (6, Duration::from_micros(2500))];
 
 /// How many large scans may run at once, and as many large joins. Workers that share a core get
 /// fewer in proportion.
@@ -105,7 +106,6 @@ pub(crate) struct Admission {
     /// It has room for all, so only an exclusive claim makes any wait.
     grown: FairQueue,
     scanning_rows: f64,
-    long_time: Duration,
     pub costs: Costs,
 }
 
@@ -123,8 +123,8 @@ struct Queues {
 }
 
 struct LargeQueues {
-    /// Long queries pass it first.
-    long: TimedQueue,
+    /// From the smallest. Each is passed first by the queries that cost at least so much.
+    costly: [(Duration, TimedQueue); COSTLY_QUERIES.len()],
     all: TimedQueue,
 }
 
@@ -220,10 +220,11 @@ impl Admission {
             (Demand::Steady, one_for_each(32).clamp(2, most)),
             (Demand::Heavy, one_for_each(128).clamp(1, 3)),
         ];
+        let scale = cores * workers as f64 * f64::from(workers.ilog2().max(1));
         let queue = |(demand, slots): (Demand, u64)| {
-            let long = (slots / SLOTS_PER_LONG_QUERY).max(MIN_LONG_QUERIES).min(slots);
-            let [long, all] = [long, slots].map(|slots| TimedQueue::new(slots, SLOT_TIMEOUT));
-            (demand, LargeQueues { long, all })
+            let with = |most: u64| TimedQueue::new(slots.min(most), SLOT_TIMEOUT);
+            let costly = COSTLY_QUERIES.map(|(most, time)| (time.mul_f64(scale), with(most)));
+            (demand, LargeQueues { costly, all: with(slots) })
         };
         let for_one_shape = ((short - short / 4) * workers) as usize;
         let shape = |_| FairQueue::new(for_one_shape, SHORT_SLOT_TIMEOUT);
@@ -243,7 +244,6 @@ impl Admission {
             for_lock_holders: queues(),
             grown,
             scanning_rows,
-            long_time: LONG_TIME_PER_CORE.mul_f64(cores * workers as f64),
             costs: Costs::new(large_time * workers as u32),
         }
     }
@@ -284,18 +284,16 @@ impl Admission {
             }
             _ => {
                 let is_spilling = memory_mode == MemoryMode::Spilling && demand == Demand::Steady;
-                let LargeQueues { long, all } =
-                    &queues.large[if is_spilling { &Demand::Heavy } else { &demand }];
+                let large = &queues.large[if is_spilling { &Demand::Heavy } else { &demand }];
                 // One that holds locks may be the last step of much work.
                 let may_refuse = !is_retry && !queueing.holds_locks;
                 if may_refuse {
                     queues.check_backlog(user)?;
                 }
                 let deadline = || queueing.deadline.as_ref().filter(|_| may_refuse)?();
-                if cost.time >= self.long_time {
-                    slot.large.push(long.enter(user, cost, deadline).await?);
+                for queue in large.for_cost(cost.time) {
+                    slot.large.push(queue.enter(user, cost, deadline).await?);
                 }
-                slot.large.push(all.enter(user, cost, deadline).await?);
             }
         }
         if demand >= Demand::Scanning {
@@ -322,10 +320,18 @@ impl Admission {
     }
 }
 
+impl LargeQueues {
+    /// Those that a query must pass, in order.
+    fn for_cost(&self, cost: Duration) -> Vec<&TimedQueue> {
+        let costly = self.costly.iter().filter(|(least, _)| cost >= *least);
+        costly.map(|(_, queue)| queue).chain([&self.all]).collect()
+    }
+}
+
 impl Queues {
     /// Refuses a large query that would join too long a queue.
     fn check_backlog(&self, user: UserId) -> Result<(), SqlError> {
-        let queues = self.large.values().flat_map(|it| [&it.long, &it.all]);
+        let queues = self.large.values().flat_map(|it| it.for_cost(Duration::MAX));
         if queues.map(|it| it.queue.backlog_of(user)).sum::<usize>() < MAX_BACKLOG {
             return Ok(());
         }

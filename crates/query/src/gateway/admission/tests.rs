@@ -152,7 +152,7 @@ async fn only_a_large_reader_behind_thousands_of_its_own_users_is_refused() {
 }
 
 #[tokio::test]
-async fn long_queries_leave_most_slots_to_the_cheaper_ones() {
+async fn costly_queries_leave_most_slots_to_the_cheaper_ones() {
     let (admission, queueing) = (Admission::default(), Queueing::default());
     let admit_all = |time| {
         let cost = Cost { time, ..Cost::default() };
@@ -160,6 +160,6 @@ async fn long_queries_leave_most_slots_to_the_cheaper_ones() {
             || admission.enter(Application { cost, ..application(Demand::Scanning) }, &queueing);
         Vec::from_iter(std::iter::from_fn(|| unconstrained(enter()).now_or_never()))
     };
-    let running = [admission.long_time, admission.long_time / 2].map(admit_all);
-    assert_eq!(running.map(|slots| slots.len()), [6, 18]);
+    let running = [1000, 20, 1].map(Duration::from_millis).map(admit_all);
+    assert_eq!(running.map(|slots| slots.len()), [3, 3, 18]);
 }
