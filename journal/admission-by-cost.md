@@ -1,0 +1,75 @@
+# Admitting queries by what they cost
+
+**Problem.** On the deep day the reports need three times the cores that are free. Nearly all of
+them timed out after using some of those cores, and dashboards waited behind them. There were four
+causes.
+
+1. A [cancelled report](bugs/cancelled-report-is-taken-for-short.md) taught admission that its shape
+   was short.
+2. A query was judged by the rows that its scans give, and not by those that they examine. A cached
+   aggregate was judged by the geometric mean of its shape, so a report on one store counted as
+   short although the busy stores took most of the time.
+3. The queues were in order of arrival and knew no deadline, so every query started too late.
+4. Up to 24 scans ran at once, each so slowly that many timed out after starting.
+
+## What we measured
+
+Four workers of 512 MiB, the gateway and the bench shared 8 cores, with 200 million sale lines on a
+tmpfs, 300 queries and 12,500 changes a second. Clients hung up after 5 s.
+
+```
+understudy bench day --dir DIR --profile box --sale-lines 200000000 --carried 5000 --seed 91 \
+    --changes-per-second 12500 --feeders 32 --patience 5s --warm-up 10s --duration 15s --reuse
+```
+
+These are builds of the `timing` profile. The rest of the machine was compiling, at a load of 50 to
+125, and like runs differ widely. Each line is one run. Those marked \* lasted 35 s and the control
+15 s. The others lasted 25 s, in which about 570 reports and ad hoc queries are sent. Failures are
+of the whole run. Every run held the feed, and none gave a wrong answer.
+
+| | dashboard p50; p99, ms | report p50, ms | basket p99, ms | failed |
+| --- | --- | --- | --- | --- |
+| control: no reports or ad hoc queries | 1.9; 6.3 | | 12 | 0 |
+| before \* | 10; 465 | timed out | 217 | 461 |
+| learning only from finished work | 4.7; 164 | 4,267 | 139 | 279 |
+| and costs, cheapest first, and 6 at once of those over 800 ms \* | 4.4; 130 | 1,359 | 466 | 257 |
+| the same | 5.8; 237 | 1,516 | 160 | 166 |
+| 6 at once of those over 80 ms | 5.5; 183 | 533 | 206 | 110 |
+| the same | 4.7; 40 | 475 | 171 | 86 |
+| **6 at once in all, and 3 of those over 800 ms** | **3.0; 17** | **317** | **66** | **53** |
+| the same, with `statement_timeout` at 5 s | 3.6; 25 | 302 | 104 | 36 refused, 38 timed out |
+
+So the order mostly helps the reports, and running fewer at once helps everybody. We had guessed
+that the priority pools would make the number of running scans harmless to dashboards. It seems that
+they do not. But in the slow runs keyed reads were slow too, and a dashboard's own processor time
+rose by half, so some of the difference may be the machine's other work.
+
+**What was built is close to the last two lines, and was not itself timed.** Six slots in all would
+be too few among thousands of workers, where a cheap report holds its slot mostly for messages. So
+the six are for queries over 40 ms here, and the three for those over 800 ms. The cheapest report
+in these runs cost 40 to 65 ms. Both thresholds grow with the cores and with the logarithm of the
+workers. The standard day and the stampede were not run.
+
+Refusing early finished no more queries than hanging up did. What it gains is that a client hears
+sooner. The most costly shapes, distinct counts and aisles, still time out after they have started.
+Their class has free slots, but the workers' heavy pool gets only a small share of the cores.
+
+## The choices
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| What is a cost? | Processor time on the workers, which pages already report. Before the first run, 20 ns for each row to examine. | Rows alone: these shapes took from 3 to 300 ns a row. A count by the workers before each query: a round trip for every dashboard. |
+| Of what? | The logical plan without its constants, and the power of two of its rows. | A fragment: a heavy query would take its slot at the price of fetching its small table. |
+| Which average? | The mean of about 32 runs, with one outlier capped. | The geometric mean, which hides the busy stores. |
+| What about a shape that never finishes? | An unfinished run counts if it has already cost more than was expected, and more than a dashboard may. | Ignoring it, which would leave the costliest shapes at their first guess for ever. |
+| How does none starve? | Those that pass the oldest may cost three times what it does. | Adding the time of arrival to the cost, which is the order of arrival again once the backlog is long. Fair queueing, in which the wait grows with the number of cheap queries. |
+| When to refuse? | Only a query that must wait, by the measured pace of its own queue. | By cost alone: an idle system would then refuse a query that might finish, and could never learn better. |
+
+Only the chosen ones were built.
+
+## What is left
+
+- A dashboard's first run at a gateway is judged by its rows. If it covers very many, in an overload
+  it waits among the large queries once.
+- A gateway knows nothing of the queries of other gateways.
+- A client that hangs up, and sets no `statement_timeout`, is never refused for time.
