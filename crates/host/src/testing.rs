@@ -23,6 +23,10 @@ pub enum Bug {
     SkipEscrowTest,
     /// An addition does not wait for a lock on its row.
     AddPastLocks,
+    /// Of the operations that come together, only those on the first table heed key locks.
+    CheckLocksOfFirstTable,
+    /// Operations that are sent again are answered as if all had changed a row.
+    ForgetSkippedOperations,
     /// A lock on a row does not wait for the additions to it.
     LockPastAdditions,
     /// A range lock does not keep out new rows and additions that are sent as operations.
@@ -146,6 +150,8 @@ impl Bug {
         Bug::KeepOldCatalog,
         Bug::SkipEscrowTest,
         Bug::AddPastLocks,
+        Bug::CheckLocksOfFirstTable,
+        Bug::ForgetSkippedOperations,
         Bug::LockPastAdditions,
         Bug::OperatePastRanges,
         Bug::SkipPendingAmounts,

@@ -4,11 +4,11 @@
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use understudy_placement::{NodeId, Timestamp, TransactionId};
-use understudy_rows::TableId;
-use understudy_transaction::TransactionError;
+use understudy_rows::{TableId, Value};
+use understudy_transaction::{AddedColumn, Operation, Operations, TransactionError};
 
 use crate::observer;
-use crate::tables::{BANDS, Item, Selection};
+use crate::tables::{BANDS, Item, Selection, shape};
 
 /// Orders the beginnings and ends of transactions, also within one millisecond.
 pub type Moment = u64;
@@ -21,7 +21,7 @@ pub enum Step {
         items: Vec<Item>,
     },
     /// It succeeded without showing its rows, and said how many of its keys had one.
-    Operated(Operated, usize),
+    Operated(Operated, Count),
     /// The whole catalog, as `pg_class` would show it.
     Listed(Vec<Item>),
     /// A bulk insert failed because this key had a row.
@@ -62,6 +62,13 @@ pub struct Operated {
     pub minimum: i64,
 }
 
+/// What the client is told of such a statement's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Count {
+    Existing(u64),
+    Changed(u64),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WhenTaken {
     Fail,
@@ -70,6 +77,32 @@ pub enum WhenTaken {
 }
 
 impl Operated {
+    /// What the keyed path of SQL would make of it.
+    pub fn operations(&self) -> Operations {
+        let Operated { table, inserts, when_taken, band_step, minimum, .. } = *self;
+        let column = |position, least: i64, greatest: i64| AddedColumn {
+            position,
+            bounds: least.into()..=greatest.into(),
+        };
+        let columns = band_step.map(|_| column(1, 0, BANDS - 1));
+        let columns = columns.into_iter().chain([column(2, minimum, i64::MAX)]);
+        let columns = columns.filter(|_| when_taken == WhenTaken::Add).collect();
+        let operation = |item: &Item| {
+            let amounts = band_step.into_iter().chain([item.amount]).map(i128::from).collect();
+            match when_taken {
+                WhenTaken::Fail => Operation::Insert(item.to_row()),
+                WhenTaken::Skip => Operation::InsertOrAdd(item.to_row(), Vec::new()),
+                WhenTaken::Add if inserts => Operation::InsertOrAdd(item.to_row(), amounts),
+                WhenTaken::Add => Operation::Add(vec![Value::Integer(item.key)], amounts),
+            }
+        };
+        Operations {
+            table: shape(table),
+            columns,
+            rows: self.items.iter().map(operation).collect(),
+        }
+    }
+
     /// The items that it writes, given those that its keys hold. `None` if it fails.
     pub fn apply(&self, found: &[Option<Item>]) -> Option<Vec<Item>> {
         let mut written = Vec::new();

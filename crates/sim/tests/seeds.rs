@@ -153,6 +153,16 @@ fn catches_adding_to_a_locked_row() {
 }
 
 #[test]
+fn catches_adding_to_a_locked_row_of_a_later_table() {
+    catches(Bug::CheckLocksOfFirstTable);
+}
+
+#[test]
+fn catches_miscounting_statements_that_are_sent_again_together() {
+    catches(Bug::ForgetSkippedOperations);
+}
+
+#[test]
 fn catches_locking_a_row_with_pending_additions() {
     catches(Bug::LockPastAdditions);
 }

@@ -29,6 +29,7 @@
 //! - moving a snapshot, in `coordinator/snapshot.rs`;
 //! - two-phase locking, in `coordinator/locking.rs`;
 //! - inserts and additions in one visit, in `coordinator/writing/operations.rs`;
+//! - several statements in one call, in `coordinator/writing/together.rs`;
 //! - starting a write before its snapshot has come, in `coordinator/provisional.rs`;
 //! - deadlock detection, in `coordinator/deadlock.rs`;
 //! - backdating, in `coordinator/backdating.rs`;
@@ -50,8 +51,9 @@ mod sizes;
 
 pub use bulk::{BulkGrant, BulkWriter, MAX_LISTED_VALUES};
 pub use coordinator::{
-    Audience, BegunSearch, Catalog, Coordinator, Listing, LockPolicy, OpenTransaction,
-    PreparedTransaction, ReadPoint, ReadsFor, Savepoint, Search, StatementHistory, Transaction,
+    Audience, BegunSearch, Catalog, Coordinator, Joining, Listing, LockPolicy, OpenTransaction,
+    PreparedTransaction, ReadPoint, ReadsFor, Savepoint, Search, StatementHistory, Together,
+    Transaction,
 };
 pub use error::{Result, TransactionError};
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};

@@ -233,12 +233,13 @@ pub struct WriteRequest {
     pub read_set: Option<ReadSet>,
 }
 
-/// One slice's share of a statement's operations. It is also a prepare.
+/// One slice's share of the operations of one or more statements. It is also a prepare.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct OperationsRequest {
     pub caller: Caller,
     pub snapshot: Timestamp,
-    pub operations: Operations,
+    /// No table occurs twice. They are admitted all together or not at all.
+    pub operations: Vec<Operations>,
     pub prepare: Prepared,
     /// The lock call with which it has waited for its turn, and which it now gives back.
     pub queued_as: Option<RequestNumber>,
@@ -326,7 +327,13 @@ pub enum Answer {
     /// The keys lie under a range lock or an uncommitted row, which may last long. For operations,
     /// any lock is an obstruction.
     Obstructed,
-    Applied(Applied, Position),
+    /// `skipped` has the indexes of the operations that changed nothing, counted through all the
+    /// request's tables.
+    Applied {
+        applied: Applied,
+        skipped: Vec<u32>,
+        position: Position,
+    },
     /// The operations might fail, or cannot be applied without seeing the rows.
     /// For a read, the rows are larger than it allows.
     Refused,

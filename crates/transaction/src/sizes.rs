@@ -6,7 +6,7 @@
 use std::ops::Bound;
 
 use understudy_rows::{Condition, Filter, Key, TableShape, Test, Value};
-use understudy_storage::{Edit, Operation};
+use understudy_storage::{Edit, Operation, Operations};
 
 use crate::{Result, TransactionError};
 
@@ -54,7 +54,11 @@ pub fn of_edit(edit: &Edit) -> usize {
     of_values(values)
 }
 
-pub fn of_operation(operation: &Operation) -> usize {
+pub fn of_operations(operations: &Operations) -> usize {
+    operations.rows.iter().map(of_operation).sum()
+}
+
+fn of_operation(operation: &Operation) -> usize {
     use Operation::{Add, Insert, InsertOrAdd};
     let (Insert(values) | InsertOrAdd(values, _) | Add(values, _)) = operation;
     of_values(values)

@@ -15,7 +15,7 @@ use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::Violation;
-use crate::history::{Moment, PastRead, Record, Step};
+use crate::history::{Count, Moment, PastRead, Record, Step};
 use crate::tables::{CATALOG, Item, Selection};
 
 type State = OrdMap<(TableId, i64), Item>;
@@ -97,11 +97,15 @@ fn replay(record: &Record, before: &State) -> (State, Option<String>) {
             Step::Read { table, selection, items } => {
                 misread = misread.or_else(|| difference(&state, nth, *table, selection, items));
             }
-            Step::Operated(statement, existing) => {
+            Step::Operated(statement, count) => {
                 let stored = |item: &Item| state.get(&(statement.table, item.key)).cloned();
                 let found = Vec::from_iter(statement.items.iter().map(stored));
                 let written = statement.apply(&found);
-                if written.is_none() || found.iter().flatten().count() != *existing {
+                let has_count = |written: &Vec<Item>| match *count {
+                    Count::Existing(rows) => found.iter().flatten().count() as u64 == rows,
+                    Count::Changed(rows) => written.len() as u64 == rows,
+                };
+                if !written.as_ref().is_some_and(has_count) {
                     misread.get_or_insert_with(|| format!("step {nth} should have met {found:?}"));
                 }
                 for item in written.into_iter().flatten() {

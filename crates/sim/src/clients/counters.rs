@@ -11,7 +11,7 @@ use understudy_transaction::{BulkAction, LockMode, Result};
 use super::session::Session;
 use super::workloads::write_canaries;
 use crate::history::{Kind, Operated, WhenTaken};
-use crate::tables::{BANDS, COUNTERS, Item, Selection};
+use crate::tables::{BANDS, CANARIES, COUNTERS, Item, Selection};
 
 const COUNTER_COUNT: i64 = 5;
 
@@ -21,8 +21,12 @@ fn some_counters(session: &Session) -> Vec<i64> {
     keys
 }
 
-/// An insert, an upsert or an update of these keys, which must leave some least amount.
 pub async fn operate(session: &mut Session, table: TableId, keys: &[i64]) -> Result<()> {
+    session.operate(some_statement(session, table, keys)).await
+}
+
+/// An insert, an upsert or an update of these keys, which must leave some least amount.
+fn some_statement(session: &Session, table: TableId, keys: &[i64]) -> Operated {
     let dice = &session.dice;
     let (inserts, when_taken) = dice.pick(&[
         (true, WhenTaken::Fail),
@@ -38,7 +42,30 @@ pub async fn operate(session: &mut Session, table: TableId, keys: &[i64]) -> Res
     let items = keys.iter().map(|&key| Item::new(key, dice.below(BANDS), amount())).collect();
     let band_step = dice.pick(&[None, None, Some(-1), Some(1)]);
     let minimum = dice.pick(&[0, 0, 0, 15]);
-    session.operate(Operated { table, items, inserts, when_taken, band_step, minimum }).await
+    Operated { table, items, inserts, when_taken, band_step, minimum }
+}
+
+/// Sends several statements at once, as a basket does: inserts, and then batches of one statement
+/// for the counters. Some keys have no row, or have one already.
+pub async fn pipeline(session: &mut Session) -> Result<()> {
+    let dice = session.dice.clone();
+    if dice.percent(15) {
+        session.savepoint().await?;
+    }
+    let insert = |key| {
+        let (table, items, when_taken) = (CANARIES, vec![Item::new(key, 0, 0)], WhenTaken::Fail);
+        Operated { table, items, inserts: true, when_taken, band_step: None, minimum: 0 }
+    };
+    let mut statements =
+        Vec::from_iter((0..dice.below(5)).map(|_| insert(session.system.unique())));
+    for _ in 0..dice.pick(&[1, 1, 1, 2]) {
+        let mut keys = some_counters(session);
+        keys.extend(dice.percent(50).then(|| COUNTER_COUNT + dice.below(COUNTER_COUNT)));
+        let whole = some_statement(session, COUNTERS, &keys);
+        let parts = whole.items.chunks(dice.pick(&[1, 1, 2]));
+        statements.extend(parts.map(|items| Operated { items: items.to_vec(), ..whole.clone() }));
+    }
+    session.operate_together(statements).await
 }
 
 /// Sends operations, and may come back to their rows.

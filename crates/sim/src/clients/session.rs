@@ -8,13 +8,13 @@ use understudy_host::{Bug, Host};
 use understudy_placement::{Timestamp, WorkerId};
 use understudy_rows::{Key, Row, TableId, TableShape, Value};
 use understudy_transaction::{
-    AddedColumn, BulkAction, BulkWriter, Catalog, CatalogEntry, Coordinator, LockMode, LockPolicy,
-    MAX_RESTARTS, Operation, Operations, ReadsFor, Result, Savepoint, StatementHistory,
-    Transaction, TransactionError,
+    BulkAction, BulkWriter, Catalog, CatalogEntry, Coordinator, Joining, LockMode, LockPolicy,
+    MAX_RESTARTS, ReadsFor, Result, Savepoint, StatementHistory, Together, Transaction,
+    TransactionError,
 };
 
 use crate::dice::Dice;
-use crate::history::{Ending, Kind, Operated, PastRead, Step, WhenTaken};
+use crate::history::{Count, Ending, Kind, Operated, PastRead, Step, WhenTaken};
 use crate::observer;
 use crate::query::{self, Batch, Copies, Scan};
 use crate::system::System;
@@ -214,29 +214,8 @@ impl Session {
     /// Runs the statement as SQL does: as operations if it can, and otherwise under locks. One that
     /// fails writes nothing, and the transaction goes on.
     pub async fn operate(&mut self, statement: Operated) -> Result<()> {
-        let Operated { table, inserts, when_taken, band_step, minimum, .. } = statement;
-        let column = |position, least: i64, greatest: i64| AddedColumn {
-            position,
-            bounds: least.into()..=greatest.into(),
-        };
-        let columns = band_step.map(|_| column(1, 0, BANDS - 1));
-        let columns = columns.into_iter().chain([column(2, minimum, i64::MAX)]);
-        let columns = columns.filter(|_| when_taken == WhenTaken::Add).collect();
-        let operation = |item: &Item| {
-            let amounts = band_step.into_iter().chain([item.amount]).map(i128::from).collect();
-            match when_taken {
-                WhenTaken::Fail => Operation::Insert(item.to_row()),
-                WhenTaken::Skip => Operation::InsertOrAdd(item.to_row(), Vec::new()),
-                WhenTaken::Add if inserts => Operation::InsertOrAdd(item.to_row(), amounts),
-                WhenTaken::Add => Operation::Add(vec![Value::Integer(item.key)], amounts),
-            }
-        };
-        let rows = statement.items.iter().map(operation).collect();
-        let operations = Arc::new(Operations { table: shape(table), columns, rows });
-        let history = match self.dice.percent(50) {
-            true => StatementHistory::always_followed(),
-            false => StatementHistory::default(),
-        };
+        let (table, history) = (statement.table, self.some_history());
+        let operations = Arc::new(statement.operations());
         self.transaction.start_provisionally();
         let applied = loop {
             self.transaction.next_statement().await?;
@@ -246,7 +225,9 @@ impl Session {
             }
         };
         match applied {
-            Some(applied) => self.note(Step::Operated(statement, applied.existing as usize)),
+            Some(applied) => {
+                self.note(Step::Operated(statement, Count::Existing(applied.existing)))
+            }
             None => {
                 let keys = Vec::from_iter(statement.items.iter().map(|item| item.key));
                 let found = self.lock(table, &keys).await?;
@@ -255,6 +236,44 @@ impl Session {
                     .into_iter()
                     .flatten()
                     .for_each(|item| self.put(table, item));
+            }
+        }
+        Ok(())
+    }
+
+    fn some_history(&self) -> StatementHistory {
+        match self.dice.percent(50) {
+            true => StatementHistory::always_followed(),
+            false => StatementHistory::default(),
+        }
+    }
+
+    /// Runs statements that have arrived together as SQL does: in as few calls as it can, and in
+    /// turn wherever a call has no effect.
+    pub async fn operate_together(&mut self, mut statements: Vec<Operated>) -> Result<()> {
+        while !statements.is_empty() {
+            self.transaction.start_provisionally();
+            self.transaction.next_statement().await?;
+            let mut together = Together::default();
+            let joins = |it: &&Operated| {
+                self.transaction.join(&mut together, it.operations(), &self.some_history())
+                    == Joining::Joined
+            };
+            let joined = statements.iter().take_while(joins).count();
+            let mut counts = None;
+            if joined > 0 {
+                let tried = self.transaction.try_together(together).await;
+                if !self.must_restart().await {
+                    counts = tried?;
+                }
+            }
+            for (nth, statement) in statements.drain(..joined.max(1)).enumerate() {
+                match &counts {
+                    Some(counts) => {
+                        self.note(Step::Operated(statement, Count::Changed(counts[nth])))
+                    }
+                    None => self.operate(statement).await?,
+                }
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use tokio::time::timeout;
 use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
-use super::counters::{act_on_band, count, cut_short, overdraw, reset};
+use super::counters::{act_on_band, count, cut_short, overdraw, pipeline, reset};
 use super::fills::{
     act_on_totals, compare, fill_totals, fill_unshared, read_during_fill, refill, share_target,
 };
@@ -53,6 +53,7 @@ pub enum Program {
     Refresh,
     ActOnCopy,
     Count,
+    Pipeline,
     CutShort,
     Overdraw,
     Reset,
@@ -72,9 +73,19 @@ impl Workload {
             Self::Catalog => &[Create, UseTable, UseTable],
             Self::Medley => &[Medley, Medley, Medley, MedleyAsOfStart, Rota],
             Self::Migrations => &[Migrate, Migrate, Migrate, ReplaceHotTable, CrossCommits],
-            Self::Counters => {
-                &[Count, Count, Count, Count, CutShort, Overdraw, Reset, ActOnBand, ReadCounters]
-            }
+            Self::Counters => &[
+                Count,
+                Count,
+                Count,
+                Count,
+                Pipeline,
+                Pipeline,
+                CutShort,
+                Overdraw,
+                Reset,
+                ActOnBand,
+                ReadCounters,
+            ],
             Self::Fills => &[
                 FillTotals,
                 FillTotals,
@@ -142,6 +153,7 @@ impl Program {
             Self::Refresh => copy(session, false).await,
             Self::ActOnCopy => copy(session, true).await,
             Self::Count => count(session).await,
+            Self::Pipeline => pipeline(session).await,
             Self::CutShort => cut_short(session).await,
             Self::Overdraw => overdraw(session).await,
             Self::Reset => reset(session).await,

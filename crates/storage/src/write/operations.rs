@@ -38,7 +38,7 @@ pub struct Operations {
 
 /// An integer or numeric column that is not part of the key. A numeric's bounds and amounts are in
 /// units of its last digit.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddedColumn {
     /// Its position in the table.
     pub position: usize,
@@ -114,6 +114,9 @@ pub enum Admission {
         applied: Applied,
         /// The keys of the additions that found no row. The caller must keep them vacant.
         absent: Vec<Key>,
+        /// The indexes of the operations that change nothing: those additions, and the inserts that
+        /// give way to a row.
+        skipped: Vec<u32>,
     },
     /// Another transaction is changing or has locked one of the rows.
     Obstructed,
@@ -215,7 +218,8 @@ impl SliceRows {
         let changes = findings.changed.iter().map(|(_, at)| *at);
         let changed_by = changes.max().or((since > snapshot).then_some(since));
         let (mut applied, mut absent) = (Applied { changed_by, ..Applied::default() }, vec![]);
-        for (operation, &index) in operations.rows.iter().zip(&lookup.asked) {
+        let mut skipped = Vec::new();
+        for ((operation, &index), nth) in operations.rows.iter().zip(&lookup.asked).zip(0..) {
             let (Some((address, values)), Some(tablet)) = (rows[index as usize].take(), tablet)
             else {
                 let is_in_a_range = if let Some(row) = operation.new_row() {
@@ -224,6 +228,7 @@ impl SliceRows {
                     ranges.iter().any(|range| range.passes(shape, row))
                 } else {
                     absent.push(operation.key(shape));
+                    skipped.push(nth);
                     ranges.iter().any(|range| range.may_pass_key(shape, &absent[absent.len() - 1]))
                 };
                 if is_in_a_range {
@@ -252,6 +257,7 @@ impl SliceRows {
             let Some(amounts) = amounts.and_then(|amounts| operations.admit(row, amounts)) else {
                 return Ok(Attempt::Ready(Admission::Refused));
             };
+            skipped.extend(operations.columns.is_empty().then_some(nth));
             let addition = Addition { key, statement, amounts, is_undone: false };
             builder.additions.push((addition, held.is_none().then_some((address, new.values))));
             applied.existing += 1;
@@ -259,7 +265,7 @@ impl SliceRows {
         let bounds = |it: &AddedColumn| Some((operations.column_id(it)?, it.bounds.clone()));
         builder.bounds = operations.columns.iter().filter_map(bounds).collect();
         let change = builder.into_change(shape.clone(), transaction);
-        Ok(Attempt::Ready(Admission::Admitted { change, applied, absent }))
+        Ok(Attempt::Ready(Admission::Admitted { change, applied, absent, skipped }))
     }
 
     /// Whether the transaction has a pending addition to the row with this key.

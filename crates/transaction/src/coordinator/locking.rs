@@ -293,6 +293,26 @@ impl Transaction {
         Ok(())
     }
 
+    /// Gives back the locks that the calls after `earlier` have taken, which were all for these
+    /// keys. Nothing may have been made of their rows. A table that has been locked instead stays
+    /// so.
+    pub(super) async fn release_keys_since(
+        &mut self,
+        earlier: RequestNumber,
+        table: &TableShape,
+        keys: &[Key],
+    ) -> Result<()> {
+        if self.locks.is_escalated(table.id) {
+            return Ok(());
+        }
+        let keys_by_slice = KeysBySlice::new(&self.council().map().layout, table, keys);
+        let slices = Vec::from_iter(keys_by_slice.parts().map(|(slice, _)| slice));
+        for call in (earlier.0 + 1..=self.participants.last_request().0).map(RequestNumber) {
+            self.tell_each(&slices, |caller| Request::Release { caller, call }).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn release_open_call(&mut self) -> Result<()> {
         let Some((call, slices)) = self.locks.open_call.clone() else { return Ok(()) };
         self.tell_each(&slices, |caller| Request::Release { caller, call }).await?;

@@ -46,7 +46,7 @@ pub use registry::OpenTransaction;
 pub use searches::{BegunSearch, Search};
 pub use sources::ReadsFor;
 pub use transaction::Transaction;
-pub use writing::{ReadPoint, Savepoint, StatementHistory};
+pub use writing::{Joining, ReadPoint, Savepoint, StatementHistory, Together};
 
 use crate::Result;
 use crate::protocol::{GatewayRequest, LockOrder};

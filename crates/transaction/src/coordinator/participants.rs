@@ -184,7 +184,8 @@ impl Transaction {
                 match answer? {
                     Answer::Waiting(more) => blockers.extend(more),
                     answer => {
-                        if let Answer::Durable(position) | Answer::Applied(_, position) = answer {
+                        if let Answer::Durable(position) | Answer::Applied { position, .. } = answer
+                        {
                             self.participants.unrecorded.note(slice, position);
                         }
                         gives_way = answer.gives_way();

@@ -36,7 +36,7 @@ pub fn bytes_if_large(request: &Request) -> Option<usize> {
             let reads = it.read_set.iter().flat_map(|it| &it.tables).flat_map(|(_, reads)| reads);
             edits.map(|(_, edit)| sizes::of_edit(edit)).chain(reads.map(sizes::of_filter)).sum()
         }
-        Request::Operate(it) => it.operations.rows.iter().map(sizes::of_operation).sum(),
+        Request::Operate(it) => it.operations.iter().map(sizes::of_operations).sum(),
         Request::LockKeys(it) | Request::AwaitKeys(it) => sizes::of_keys(&it.keys),
         Request::LockRange(it) => sizes::of_filter(&it.range.filter),
         _ => 0,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserializer;
 use understudy_formats::{Format, changed_in};
+use understudy_storage::Change;
 
 use super::state::{BesideRows, Entry};
 use crate::protocol::{BatchId, BatchOutcome};
@@ -22,4 +23,14 @@ pub fn batches<'de, D: Deserializer<'de>>(from: D) -> Result<Batches, D::Error> 
         let by_writer = BTreeMap::from_iter(all.into_iter().map(|it| (it.0.writer, it)));
         by_writer.into_values().collect()
     })
+}
+
+/// Until format 12, an entry had the operations of one statement, and so of one table.
+pub fn changes<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Change>, D::Error> {
+    changed_in(Format(12), from, |change: Change| vec![change])
+}
+
+/// Only a coordinator that has sent several statements together needs these.
+pub fn skipped<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u32>, D::Error> {
+    changed_in(Format(12), from, |()| Vec::new())
 }

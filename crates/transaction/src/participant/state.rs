@@ -76,12 +76,16 @@ pub(super) enum Step {
     Operate {
         number: RequestNumber,
         prepare: Prepared,
-        change: Change,
+        /// One for each table.
+        #[serde(deserialize_with = "super::old_formats::changes")]
+        change: Vec<Change>,
         applied: Applied,
         table: TableId,
-        /// The keys that had no row to add to, and are locked instead.
+        /// The keys of `table` that had no row to add to, and are locked instead.
         absent: Vec<Key>,
         queued_as: Option<RequestNumber>,
+        #[serde(deserialize_with = "super::old_formats::skipped")]
+        skipped: Vec<u32>,
     },
     Bulk {
         batch: BatchId,
@@ -188,10 +192,19 @@ impl SliceState {
                 self.transactions.record(transaction).note_write(number, prepare);
                 changes.iter().for_each(|change| self.rows.apply(change));
             }
-            Step::Operate { number, prepare, change, applied, table, absent, queued_as } => {
+            Step::Operate {
+                number,
+                prepare,
+                change,
+                applied,
+                table,
+                absent,
+                queued_as,
+                skipped,
+            } => {
                 let record = self.transactions.record(transaction);
                 record.note_write(number, Some(prepare));
-                record.applied = Some(applied);
+                (record.applied, record.skipped) = (Some(applied), skipped);
                 queued_as.inspect(|&call| self.locks.release(transaction, Some(call)));
                 let lock_order = LockOrder::default();
                 self.enqueue(
@@ -200,7 +213,7 @@ impl SliceState {
                     table,
                     absent,
                 );
-                self.rows.apply(&change);
+                change.iter().for_each(|change| self.rows.apply(change));
             }
             Step::Bulk { batch, table, change, outcome } => {
                 let record = self.transactions.record(transaction);

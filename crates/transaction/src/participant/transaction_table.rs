@@ -42,6 +42,9 @@ pub struct TransactionRecord {
     /// one before has been answered, so the record need not grow with the rows.
     #[serde(deserialize_with = "super::old_formats::batches")]
     batches: BTreeMap<BatchId, BatchOutcome>,
+    /// Which of its latest operations changed nothing.
+    #[serde(deserialize_with = "super::old_formats::skipped")]
+    pub skipped: Vec<u32>,
 }
 
 impl TransactionRecord {
@@ -201,6 +204,8 @@ mod tests {
             saved.batches.insert(BatchId { writer, sequence }, outcome);
             replayed.note_batch(BatchId { writer, sequence }, outcome);
         }
+        let TransactionRecord { last_request, prepared, applied, batches, .. } = saved;
+        let saved = (last_request, prepared, applied, saved.first_live_statement, batches);
         let restored: TransactionRecord = Format(8).decode(&encode(&saved)).unwrap();
         assert_eq!(encode(&restored), encode(&replayed));
     }

@@ -10,6 +10,7 @@ mod findings;
 mod history;
 mod operations;
 mod read_points;
+mod together;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub use self::history::StatementHistory;
 use self::operations::Sent;
 use self::read_points::LastChanges;
 pub use self::read_points::ReadPoint;
+pub use self::together::{Joining, Together};
 use super::Transaction;
 use super::catalog::OwnChanges;
 use super::registry::{ActiveTransaction, BulkStatement};

@@ -35,7 +35,7 @@ use std::sync::Arc;
 use understudy_host::{Bug, probe};
 use understudy_placement::SliceId;
 use understudy_rows::{Filter, Key, TableId, TableShape};
-use understudy_storage::{Applied, Operation, Operations};
+use understudy_storage::{Applied, Operations};
 
 use super::StatementHistory;
 use crate::coordinator::Transaction;
@@ -54,15 +54,36 @@ const MAX_STATEMENTS_BEFORE_ADDITION: usize = 64;
 /// small.
 const MAX_ROWS: usize = 20_000;
 
+/// A statement that can be sent as operations.
+#[derive(Clone)]
+pub(super) struct Operating {
+    pub operations: Arc<Operations>,
+    pub history: StatementHistory,
+}
+
+/// What the slices have made of the statements of one call.
+pub(super) struct Admitted {
+    applied: Applied,
+    /// How many rows each statement has changed.
+    pub counts: Vec<u64>,
+}
+
+/// One slice's operations on one table, and for each the index of its statement.
+struct Share {
+    operations: Operations,
+    origins: Vec<usize>,
+}
+
 /// The operations that a transaction's slices have admitted.
 #[derive(Default)]
 pub(crate) struct Sent {
+    /// Those that were sent together count as one.
     statements: usize,
     rows: usize,
     /// That of the latest statement, until it is known whether another follows.
     latest: Option<StatementHistory>,
     /// Few transactions come back to these rows, so they are indexed only when one may.
-    unindexed: Vec<(Arc<Operations>, StatementHistory)>,
+    unindexed: Vec<Operating>,
     by_key: BTreeMap<TableId, BTreeMap<Key, SentRow>>,
     /// The keys among them that it has asked to lock, in calls that were cut short.
     pub unfinished_locks: Vec<(Arc<TableShape>, Vec<Key>)>,
@@ -89,7 +110,8 @@ impl Sent {
     }
 
     fn rows_of(&mut self, table: TableId) -> Option<&mut BTreeMap<Key, SentRow>> {
-        for (sent, history) in self.unindexed.extract_if(.., |(it, _)| it.table.id == table) {
+        let of_table = self.unindexed.extract_if(.., |it| it.operations.table.id == table);
+        for Operating { operations: sent, history } in of_table {
             let rows = self.by_key.entry(table).or_default();
             for operation in &sent.rows {
                 let row = rows.entry(operation.key(&sent.table)).or_default();
@@ -118,36 +140,55 @@ impl Transaction {
         history: &StatementHistory,
     ) -> Result<Option<Applied>> {
         self.require_snapshot()?;
-        if !self.may_send(operations) || history.expects_read_back() {
+        let statement = [Operating { operations: operations.clone(), history: history.clone() }];
+        if !self.should_operate(&statement) {
             return Ok(None);
         }
-        let table = &operations.table;
-        self.claim(table.id).await?;
-        match operations.columns.is_empty() {
-            true => self.declare_inserts(table.id).await?,
-            false => self.declare_reads(&[table.id]).await?,
+        Ok(self.operate(&statement).await?.map(|admitted| admitted.applied))
+    }
+
+    pub(super) fn should_operate(&self, statements: &[Operating]) -> bool {
+        self.may_send(statements.iter().map(|it| &*it.operations))
+            && !statements.iter().any(|it| it.history.expects_read_back())
+    }
+
+    /// Sends statements that can go [together](super::Together). `None` if they are withdrawn.
+    pub(super) async fn operate(&mut self, statements: &[Operating]) -> Result<Option<Admitted>> {
+        let last = statements.last().expect("there is a statement");
+        for of_table in statements.chunk_by(|a, b| a.operations.table.id == b.operations.table.id) {
+            let Operations { table, columns, .. } = &*of_table[0].operations;
+            self.claim(table.id).await?;
+            match columns.is_empty() {
+                true => self.declare_inserts(table.id).await?,
+                false => self.declare_reads(&[table.id]).await?,
+            }
         }
-        let defers_sync = history.was_followed(self.writes.sent.statements)
+        let defers_sync = last.history.was_followed(self.writes.sent.statements)
             && self.writes.buffer.first_statement().is_none();
-        let mut answer = self.send_operations(operations, defers_sync).await?;
-        if matches!(answer, Err(Answer::Obstructed)) && !operations.columns.is_empty() {
-            answer = Box::pin(self.send_in_turn(operations, defers_sync)).await?;
+        let mut answer = self.send_operations(statements, defers_sync).await?;
+        if let ([only], Err(Answer::Obstructed)) = (statements, &answer)
+            && !only.operations.columns.is_empty()
+        {
+            answer = Box::pin(self.send_in_turn(only, defers_sync)).await?;
         }
-        let Ok(applied) = answer else { return Ok(None) };
-        self.writes.sent.conclude_latest(true);
-        self.writes.sent.latest = Some(history.clone());
-        self.writes.sent.statements += 1;
-        self.writes.sent.rows += operations.rows.len();
-        self.writes.sent.unindexed.push((operations.clone(), history.clone()));
-        if let Some(newest) = applied.changed_by
+        let Ok(admitted) = answer else { return Ok(None) };
+        let sent = &mut self.writes.sent;
+        sent.conclude_latest(true);
+        sent.latest = Some(last.history.clone());
+        sent.statements += 1;
+        sent.rows += statements.iter().map(|it| it.operations.rows.len()).sum::<usize>();
+        sent.unindexed.extend_from_slice(statements);
+        if let Some(newest) = admitted.applied.changed_by
             && !self.planted(Bug::KeepSnapshotOnAdding)
             && let Err(error) = Box::pin(self.move_snapshot_past(newest)).await
         {
-            let keys = Vec::from_iter(operations.rows.iter().map(|row| row.key(table)));
-            let newer = Reads::of_keys(table, &keys);
+            let mut newer = Reads::default();
+            for Operations { table, rows, .. } in statements.iter().map(|it| &*it.operations) {
+                rows.iter().for_each(|it| newer.add(table, Filter::for_key(table, &it.key(table))));
+            }
             return Err(Box::pin(self.explain_failed_move(error, newer)).await);
         }
-        Ok(Some(applied))
+        Ok(Some(admitted))
     }
 
     /// Locks the rows that the transaction has added to and that a scan may find. Otherwise any
@@ -193,41 +234,58 @@ impl Transaction {
         Prepared { takes_early_stamp: false, statement: self.writes.statement }
     }
 
-    fn may_send(&self, Operations { table, columns, rows }: &Operations) -> bool {
-        let is_worthwhile = if columns.is_empty() {
+    pub(super) fn may_send<'o>(&self, all: impl Iterator<Item = &'o Operations> + Clone) -> bool {
+        let is_worthwhile = if all.clone().all(|it| it.columns.is_empty()) {
             // With reads to validate it will be prepared again, which an insert may as well join.
             self.writes.sent.statements < MAX_STATEMENTS_BEFORE_INSERT && self.reads.is_empty()
         } else {
             self.writes.sent.statements < MAX_STATEMENTS_BEFORE_ADDITION
         };
+        let rows = all.clone().flat_map(|it| &it.rows);
         // Once a new row is rolled back to a savepoint, only a lock keeps its key vacant.
         let needs_locks =
-            self.writes.has_savepoint && rows.iter().any(|row| row.new_row().is_some());
+            self.writes.has_savepoint && rows.clone().any(|row| row.new_row().is_some());
+        let is_apart = |table| self.definitions.is_private(table) || self.locks.is_escalated(table);
         is_worthwhile
             && !needs_locks
-            && (1..=MAX_ROWS - self.writes.sent.rows).contains(&rows.len())
-            && rows.iter().map(sizes::of_operation).sum::<usize>() <= sizes::MAX_WRITE_BYTES
+            && (1..=MAX_ROWS - self.writes.sent.rows).contains(&rows.count())
+            && all.clone().map(sizes::of_operations).sum::<usize>() <= sizes::MAX_WRITE_BYTES
             && self.catalog.own.is_empty()
-            && !self.definitions.is_private(table.id)
-            && !self.locks.is_escalated(table.id)
+            && !all.clone().any(|it| is_apart(it.table.id))
             && !self.writes.had_grant
             && self.writes.doubtful_from.is_none()
     }
 
-    /// Gives what was applied on all the slices together, or else withdraws the statement and
-    /// gives the answer of a slice that did not admit it.
+    fn shares_of(&self, statements: &[Operating]) -> BTreeMap<SliceId, Vec<Share>> {
+        let (layout, mut shares) = (&self.council().map().layout, BTreeMap::<_, Vec<_>>::new());
+        for (origin, statement) in statements.iter().enumerate() {
+            let Operations { table, columns, rows } = &*statement.operations;
+            for operation in rows {
+                let slice = layout.slice_for_key(table, &operation.key(table));
+                let of_slice = shares.entry(slice).or_default();
+                let is_of_table = |share: &Share| share.operations.table.id == table.id;
+                let nth = of_slice.iter().position(is_of_table).unwrap_or_else(|| {
+                    let (table, columns) = (table.clone(), columns.clone());
+                    let operations = Operations { table, columns, rows: Vec::new() };
+                    of_slice.push(Share { operations, origins: Vec::new() });
+                    of_slice.len() - 1
+                });
+                of_slice[nth].operations.rows.push(operation.clone());
+                of_slice[nth].origins.push(origin);
+            }
+        }
+        shares
+    }
+
+    /// Gives what was applied on all the slices together, or else withdraws the statements and
+    /// gives the answer of a slice that did not admit them.
     async fn send_operations(
         &mut self,
-        operations: &Operations,
+        statements: &[Operating],
         defers_sync: bool,
-    ) -> Result<Result<Applied, Answer>> {
-        let (table, layout) = (&operations.table, &self.council().map().layout);
-        let mut shares = BTreeMap::<SliceId, Vec<Operation>>::new();
-        for operation in &operations.rows {
-            let slice = layout.slice_for_key(table, &operation.key(table));
-            shares.entry(slice).or_default().push(operation.clone());
-        }
-        self.note_write(table.id);
+    ) -> Result<Result<Admitted, Answer>> {
+        let mut shares = self.shares_of(statements);
+        statements.iter().for_each(|it| self.note_write(it.operations.table.id));
         // The rest of the transaction is prepared meanwhile, so that the commit has nothing to do.
         let mut edits = self.buffered_edits()?;
         for (table, key) in self.writes.buffer.keys() {
@@ -254,9 +312,12 @@ impl Transaction {
         let mut requests = self.make_requests(edits, |caller, edits| {
             Request::Write(WriteRequest { caller, edits, prepare: Some(prepare), read_set: None })
         });
-        requests.append(&mut self.make_requests(shares, |caller, rows| {
-            let (table, columns) = (table.clone(), operations.columns.clone());
-            let operations = Operations { table, columns, rows };
+        let take_origins = |(&slice, of_slice): (_, &mut Vec<Share>)| {
+            (slice, Vec::from_iter(of_slice.iter_mut().flat_map(|it| it.origins.drain(..))))
+        };
+        let origins = BTreeMap::<SliceId, _>::from_iter(shares.iter_mut().map(take_origins));
+        requests.append(&mut self.make_requests(shares, |caller, of_slice| {
+            let operations = of_slice.into_iter().map(|share| share.operations).collect();
             Request::Operate(OperationsRequest {
                 caller,
                 snapshot,
@@ -271,10 +332,15 @@ impl Transaction {
             Err(TransactionError::FetchTooLarge) => vec![(SliceId(0), Answer::Refused)],
             answers => answers?,
         };
-        for (_, answer) in answers {
+        let mut counts =
+            Vec::from_iter(statements.iter().map(|it| it.operations.rows.len() as u64));
+        for (slice, answer) in answers {
             match answer {
                 Answer::Durable(_) => {}
-                Answer::Applied(applied, _) => total += applied,
+                Answer::Applied { applied, skipped, .. } => {
+                    total += applied;
+                    skipped.into_iter().for_each(|it| counts[origins[&slice][it as usize]] -= 1);
+                }
                 Answer::Obstructed | Answer::Refused => {
                     probe!("transaction: a statement's operations are withdrawn");
                     Box::pin(self.undo(statement, Some(call))).await?;
@@ -285,20 +351,21 @@ impl Transaction {
         }
         (self.writes.buffer, self.writes.doubtful_from, self.locks.open_call) = Default::default();
         self.writes.advance_statement();
-        Ok(Ok(total))
+        Ok(Ok(Admitted { applied: total, counts }))
     }
 
     /// Waits in the keys' queues, and then sends the operations again.
     async fn send_in_turn(
         &mut self,
-        operations: &Operations,
+        statement: &Operating,
         defers_sync: bool,
-    ) -> Result<Result<Applied, Answer>> {
+    ) -> Result<Result<Admitted, Answer>> {
         probe!("transaction: additions wait for their turn");
+        let operations = &statement.operations;
         let (table, layout) = (&operations.table, &self.council().map().layout);
         let keys = Vec::from_iter(operations.rows.iter().map(|operation| operation.key(table)));
         match self.queue_for(table, &KeysBySlice::new(layout, table, &keys), true, None).await {
-            Ok(_) => self.send_operations(operations, defers_sync).await,
+            Ok(_) => self.send_operations(std::slice::from_ref(statement), defers_sync).await,
             Err(TransactionError::LockBudget(_)) => {
                 self.release_open_call().await.map(|()| Err(Answer::Refused))
             }
