@@ -1,6 +1,7 @@
 """with_messages.py URL: sequences of the protocol's messages, as drivers and pools send them."""
 
 import sys
+import time
 
 from wire import (
     COPY_DONE,
@@ -128,6 +129,39 @@ def a_cancel_that_finds_nothing_running_is_forgotten(wire):
     wire.ask(parse("SELECT generate_series(1, 2)"), bind(), execute(rows=1), FLUSH, until="s")
     wire.cancel()
     assert only("DE", wire.ask(execute(), SYNC)) == [[b"2"]]
+
+
+@check
+def changes_run_although_their_answers_are_not_asked_for(wire):
+    other = Wire(URL, 120)
+    answer(wire, "CREATE TABLE unasked (k int PRIMARY KEY)")
+    wire.send(run("INSERT INTO unasked VALUES (1)"), run("INSERT INTO unasked VALUES (2)"))
+    answer(other, "SET lock_timeout = 50")
+    while answer(other, "BEGIN; LOCK unasked") != ["55P03"]:
+        answer(other, "ROLLBACK")
+        time.sleep(0.05)
+    assert only("CE", wire.ask(SYNC)) == ["INSERT 0 1"] * 2
+
+
+@check
+def a_pipeline_is_run_under_the_table_as_it_now_is(wire):
+    other = Wire(URL, 120)
+    answer(wire, "CREATE TABLE altered (k int PRIMARY KEY, v int DEFAULT 0)")
+    wire.ask(parse("INSERT INTO altered (k) VALUES ($1)", "s"), SYNC)
+    for nth in range(1, 20):
+        answer(other, f"ALTER TABLE altered ALTER v SET DEFAULT {nth}")
+        inserts = [bind([str(10 * nth + it)], "s") + execute() for it in range(3)]
+        assert only("CE", wire.ask(*inserts, SYNC)) == ["INSERT 0 1"] * 3
+    assert answer(wire, "SELECT count(*) FROM altered WHERE v = k / 10") == [[b"57"]]
+
+
+@check
+def a_long_pipeline_fails_at_its_own_statement(wire):
+    answer(wire, "CREATE TABLE long (id serial, k int PRIMARY KEY)")
+    inserts = [bind([str(k % 2_500)]) + execute() for k in range(3_000)]
+    answers = wire.ask(parse("INSERT INTO long (k) VALUES ($1)"), *inserts, SYNC)
+    assert only("CE", answers) == ["INSERT 0 1"] * 2_500 + ["23505"]
+    assert answer(wire, "SELECT count(*), nextval('long_id_seq') FROM long") == [[b"0", b"2502"]]
 
 
 @check

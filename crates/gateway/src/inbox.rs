@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::RawFd;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use pgwire::messages::{DecodeContext, PgWireFrontendMessage as Message, ProtocolVersion};
@@ -56,6 +57,26 @@ impl Inbox {
     /// Waits for a client that has logged in to begin its next message.
     pub async fn next_request_length(&mut self) -> Result<usize> {
         self.next_length(Stage::LoggedIn).await
+    }
+
+    /// Whether all of a message that is shorter than `max_bytes` comes within `patience`.
+    pub async fn has_request_within(&mut self, patience: Duration, max_bytes: usize) -> bool {
+        let arriving = async {
+            let length = self.next_request_length().await.ok().filter(|&it| it < max_bytes)?;
+            self.fill(length).await.ok()
+        };
+        tokio::time::timeout(patience, arriving).await.is_ok_and(|arrived| arrived.is_some())
+    }
+
+    /// The bytes of the next message, which has arrived and has this length.
+    pub fn peek(&self, length: usize) -> &[u8] {
+        &self.buffer[..length]
+    }
+
+    /// Has these messages read again, before any other.
+    pub fn put_back(&mut self, mut messages: BytesMut) {
+        messages.extend_from_slice(&self.buffer);
+        self.buffer = messages;
     }
 
     /// The message that has that length. It is read and thrown away if there is a `refusal`, or no

@@ -23,13 +23,21 @@ pub struct Outbox {
     buffer: BytesMut,
     /// Where the latest tag lies in the buffer, until it is sent.
     tag: Option<Range<usize>>,
+    /// The places in the buffer at which the tags of held statements belong.
+    gaps: Vec<usize>,
     /// The session's, as it was when the latest statement ended.
     pub encoding: Encoding,
 }
 
 impl Outbox {
     pub fn new(sink: WriteHalf<Box<dyn Socket>>) -> Outbox {
-        Outbox { sink, buffer: BytesMut::new(), tag: None, encoding: Encoding::Utf8 }
+        Outbox {
+            sink,
+            buffer: BytesMut::new(),
+            tag: None,
+            gaps: Vec::new(),
+            encoding: Encoding::Utf8,
+        }
     }
 
     pub fn put(&mut self, message: impl Message) -> Result {
@@ -50,7 +58,34 @@ impl Outbox {
         }
     }
 
+    /// Leaves room for a tag that is not known yet. Nothing may be sent until it is.
+    pub fn leave_gap(&mut self) {
+        self.gaps.push(self.buffer.len());
+    }
+
+    /// Takes a tag for each gap.
+    pub fn fill_gaps(&mut self, tags: Vec<String>) -> Result {
+        let gaps = std::mem::take(&mut self.gaps);
+        assert_eq!(gaps.len(), tags.len(), "each held statement has left a gap");
+        let (first, end) = (gaps[0], self.buffer.len());
+        let after = self.buffer[first..].to_vec();
+        self.buffer.truncate(first);
+        for ((tag, from), to) in tags.into_iter().zip(&gaps).zip(gaps[1..].iter().chain([&end])) {
+            self.put_tag(tag)?;
+            self.buffer.put_slice(&after[from - first..to - first]);
+        }
+        Ok(())
+    }
+
+    /// Takes back all that follows the first gap, if there is one.
+    pub fn withdraw_from_first_gap(&mut self) {
+        if let Some(&first) = std::mem::take(&mut self.gaps).first() {
+            self.buffer.truncate(first);
+        }
+    }
+
     pub fn put_error(&mut self, severity: &str, error: SqlError) -> Result {
+        self.withdraw_from_first_gap();
         self.put_texts(ErrorResponse::new(fields(severity, error)))
     }
 
@@ -127,6 +162,7 @@ impl Outbox {
 
     /// If this is given up, what has not been sent stays for the next call.
     pub async fn flush(&mut self) -> Result {
+        assert!(self.gaps.is_empty(), "nothing is sent while a statement is held");
         self.tag = None;
         let is_oversized = self.buffer.capacity() > MAX_KEPT_BYTES;
         self.sink.write_all_buf(&mut self.buffer).await?;

@@ -44,3 +44,4 @@ pub use understudy_functions::Encoding;
 pub use understudy_query::MessageTurn;
 pub use understudy_syntax::Parsed;
 pub use understudy_syntax::variables::parse_milliseconds;
+pub use understudy_transaction::Joining;

@@ -102,6 +102,15 @@ impl Change {
         }
     }
 
+    /// Its command tag, once it has changed so many rows.
+    pub fn tag(&self, count: u64) -> String {
+        match self.verb() {
+            // The zero is where PostgreSQL once gave the new row's oid.
+            "INSERT" => format!("INSERT 0 {count}"),
+            verb => format!("{verb} {count}"),
+        }
+    }
+
     pub fn verb(&self) -> &'static str {
         match self.action {
             Action::Insert { .. } => "INSERT",

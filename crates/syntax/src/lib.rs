@@ -111,6 +111,17 @@ impl Parsed {
         }
     }
 
+    /// Whether it is an insert or an update that gives no rows, and so might be sent to its slices
+    /// together with others.
+    pub fn may_be_held(&self) -> bool {
+        let Command::Change(change) = &*self.command else { return false };
+        let may_be_operations = matches!(
+            change.action,
+            Action::Insert { .. } | Action::Search { effect: Effect::Update(_), .. }
+        );
+        may_be_operations && change.with.is_none() && change.returning.is_empty()
+    }
+
     /// The statement as it is prepared, with a plan that has these parameters. That is when a
     /// template's literals get their values.
     pub fn keeping(&self, types: &Arc<[SqlType]>, values: Vec<ScalarValue>) -> Parsed {

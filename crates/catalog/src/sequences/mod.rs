@@ -81,6 +81,15 @@ struct Lease {
     successor: Option<Oid>,
 }
 
+/// Where a value came from, so that it can be [given back](Counters::give_back).
+#[derive(Clone, Copy)]
+pub struct Drawn {
+    counter: Oid,
+    settings: u64,
+    /// How many values come between the origin and it.
+    index: u64,
+}
+
 #[derive(Debug)]
 pub struct Sequence {
     pub oid: Oid,
@@ -221,17 +230,30 @@ impl Counters {
         asked: Instant,
         draws: &Mutex<Draws>,
         drawer: Option<&Drawer>,
-    ) -> Result<i64> {
+    ) -> Result<(i64, Drawn)> {
         let (counter, mut lease) = self.current(sequence, asked).await?;
         if lease.left.is_empty() {
             Box::pin(self.renew(&mut lease, counter, sequence)).await?;
         }
         let value = lease.origin.after(&sequence.definition, lease.left.start).first;
         let value = sequence.within_bounds(value)?;
+        let drawn = Drawn { counter, settings: lease.origin.settings, index: lease.left.start };
         lease.left.start += 1;
         let setting = (!lease.is_private).then_some((counter, lease.origin.settings));
         draws.lock().note(sequence, setting, value, drawer);
-        Ok(value)
+        Ok((value, drawn))
+    }
+
+    /// Takes back values that nobody has seen, and that no row will keep. They come in the order in
+    /// which they were drawn. One that another session has drawn after stays a gap.
+    pub fn give_back(&self, drawn: impl DoubleEndedIterator<Item = Drawn>) {
+        for Drawn { counter, settings, index } in drawn.rev() {
+            if let Ok(mut lease) = self.lease(counter).try_lock()
+                && (lease.origin.settings, lease.left.start) == (settings, index + 1)
+            {
+                lease.left.start = index;
+            }
+        }
     }
 
     async fn renew(

@@ -24,7 +24,7 @@ use crate::targets;
 #[derive(Debug, Default)]
 pub struct Additions {
     columns: Vec<Added>,
-    history: StatementHistory,
+    pub history: StatementHistory,
 }
 
 #[derive(Debug)]

@@ -10,10 +10,11 @@ use foldhash::HashSet;
 use understudy_binder::RowTable;
 use understudy_catalog::Table;
 use understudy_catalog::error::{UPSERT, affected_twice, failed, unless_too_large};
+use understudy_catalog::sequences::Drawn;
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, TableShape, Value, value_at};
 use understudy_syntax::{Action, Change, Effect, build};
-use understudy_transaction::{Operation, Operations, Transaction};
+use understudy_transaction::{Operation, Operations, StatementHistory, Transaction};
 use understudy_values::{Context, Result, SqlState};
 
 use super::KeyedResult;
@@ -152,7 +153,7 @@ impl Insert {
         arguments: Arguments<'_>,
         serials: SerialSource<'_>,
     ) -> Result<Option<KeyedResult>> {
-        let proposed = self.proposed(arguments, serials).await?;
+        let proposed = self.proposed(arguments, serials, &mut Vec::new()).await?;
         let Some(proposed) = proposed else { return Ok(None) };
         self.write(transaction, proposed, arguments).await
     }
@@ -282,24 +283,55 @@ impl Insert {
         let Some(additions) = self.additions.as_ref().filter(|_| !arguments.lists_changes) else {
             return Ok(None);
         };
-        let Some((columns, amounts)) = additions.evaluate(proposed, arguments) else {
+        let Some(operations) = self.operations_on(additions, proposed, arguments) else {
             return Ok(None);
         };
+        let applied = additions.send(transaction, operations).await?;
+        let updates = matches!(self.on_conflict, OnConflict::Update { .. });
+        Ok(applied.map(|applied| applied.inserted + if updates { applied.existing } else { 0 }))
+    }
+
+    /// See [`Keyed::operations`](super::Keyed::operations).
+    pub async fn operations(
+        &self,
+        transaction: &Transaction,
+        arguments: Arguments<'_>,
+        (serials, drawn): (SerialSource<'_>, &mut Vec<Drawn>),
+    ) -> Result<Option<(Operations, &StatementHistory)>> {
+        let Some(additions) = self.additions.as_ref().filter(|_| !self.may_wait) else {
+            return Ok(None);
+        };
+        let Some(proposed) = self.proposed(arguments, serials, drawn).await? else {
+            return Ok(None);
+        };
+        transaction.require_storable(&self.constraints.table.shape, &proposed).map_err(failed)?;
+        Ok(self.operations_on(additions, &proposed, arguments).zip(Some(&additions.history)))
+    }
+
+    fn operations_on(
+        &self,
+        additions: &Additions,
+        proposed: &[Row],
+        arguments: Arguments,
+    ) -> Option<Operations> {
+        let (columns, amounts) = additions.evaluate(proposed, arguments)?;
         let operation = |(row, amounts): (&Row, _)| match self.on_conflict {
             OnConflict::Fail => Operation::Insert(row.clone()),
             _ => Operation::InsertOrAdd(row.clone(), amounts),
         };
         let rows = proposed.iter().zip(amounts).map(operation).collect();
-        let table = self.constraints.table.shape.clone();
-        let applied = additions.send(transaction, Operations { table, columns, rows }).await?;
-        let updates = matches!(self.on_conflict, OnConflict::Update { .. });
-        Ok(applied.map(|applied| applied.inserted + if updates { applied.existing } else { 0 }))
+        Some(Operations { table: self.constraints.table.shape.clone(), columns, rows })
+    }
+
+    pub fn has_serials(&self) -> bool {
+        !self.serials.is_empty()
     }
 
     async fn proposed(
         &self,
         arguments: Arguments<'_>,
         serials: SerialSource<'_>,
+        drawn: &mut Vec<Drawn>,
     ) -> Result<Option<Vec<Row>>> {
         let mut rows = if let Some(selected) = &self.selected {
             let Some(inputs) = selected.rows(arguments)? else { return Ok(None) };
@@ -319,7 +351,7 @@ impl Insert {
         } else {
             rows_of(&self.rows, arguments)?
         };
-        serials.fill(&mut rows, &self.serials, arguments.context).await?;
+        serials.fill(&mut rows, &self.serials, arguments.context, drawn).await?;
         rows.iter_mut().for_each(|row| self.constraints.table.round(row));
         if let Some(position) = self.constraints.table.row_id() {
             let ids = row_ids(rows.len());

@@ -32,10 +32,11 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use understudy_catalog::Table;
+use understudy_catalog::sequences::Drawn;
 use understudy_query::{Explanation, Step};
 use understudy_rows::{Key, Row};
 use understudy_syntax::{Action, Command};
-use understudy_transaction::Transaction;
+use understudy_transaction::{Operations, StatementHistory, Transaction};
 use understudy_values::Result;
 
 pub use insert::Insert;
@@ -98,6 +99,26 @@ impl Keyed {
             Keyed::Update(update) => update.run(transaction, arguments).await,
             Keyed::Merge(merge) => merge.run(transaction, arguments).await,
         }
+    }
+
+    /// All that the statement does, if it is a change that need not see its rows. This sends
+    /// nothing to a slice. The serials that it takes are noted in `drawn`, even if it fails.
+    pub async fn operations(
+        &self,
+        transaction: &Transaction,
+        arguments: Arguments<'_>,
+        serials: SerialSource<'_>,
+        drawn: &mut Vec<Drawn>,
+    ) -> Result<Option<(Operations, &StatementHistory)>> {
+        match self {
+            Keyed::Insert(it) => it.operations(transaction, arguments, (serials, drawn)).await,
+            Keyed::Update(update) => update.operations(arguments),
+            Keyed::Select(_) | Keyed::Merge(_) => Ok(None),
+        }
+    }
+
+    pub fn has_serials(&self) -> bool {
+        matches!(self, Keyed::Insert(insert) if insert.has_serials())
     }
 
     pub fn table(&self) -> &Arc<Table> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use understudy_binder::assign_value;
 use understudy_catalog::Table;
 use understudy_catalog::oid_literals;
-use understudy_catalog::sequences::{Counters, Sequence};
+use understudy_catalog::sequences::{Counters, Drawn, Sequence};
 use understudy_syntax::Privileges;
 use understudy_values::{Context, Result, SqlType, checkpoint};
 
@@ -67,13 +67,21 @@ impl Serial {
 }
 
 impl SerialSource<'_> {
-    pub async fn fill(self, rows: &mut [Row], serials: &[Serial], context: Context) -> Result<()> {
+    /// Each value is also noted in `drawn`.
+    pub async fn fill(
+        self,
+        rows: &mut [Row],
+        serials: &[Serial],
+        context: Context,
+        drawn: &mut Vec<Drawn>,
+    ) -> Result<()> {
         for (nth, row) in rows.iter_mut().enumerate() {
             for serial in serials.iter().filter(|serial| serial.is_drawn_in(nth)) {
                 checkpoint()?;
                 let asked = *self.moments.last_request.lock();
-                let value =
+                let (value, place) =
                     self.counters.next(&serial.sequence, asked, &self.moments.draws, None).await?;
+                drawn.push(place);
                 self.identity.last_values.lock().note(serial.sequence.oid, value);
                 row[serial.position] =
                     assign_value(Value::Integer(value), SqlType::Int8, serial.sql_type, context)?;

@@ -10,7 +10,7 @@ use understudy_catalog::Table;
 use understudy_catalog::error::failed;
 use understudy_rows::{Key, Row, TableShape};
 use understudy_syntax::{Action, Assignment, Change, Effect};
-use understudy_transaction::{LockMode, Operation, Operations, Transaction};
+use understudy_transaction::{LockMode, Operation, Operations, StatementHistory, Transaction};
 use understudy_values::Result;
 
 use super::additions::Additions;
@@ -92,7 +92,7 @@ impl Update {
         let found =
             if let Some(additions) = self.additions.as_ref().filter(|_| !arguments.lists_changes) {
                 let Some(wanted) = self.lookup.wanted(arguments)? else { return Ok(None) };
-                if let Some(operations) = self.operations(additions, &wanted, arguments)
+                if let Some(operations) = self.operations_on(additions, &wanted, arguments)
                     && let Some(applied) = additions.send(transaction, operations).await?
                 {
                     return Ok(Some(KeyedResult {
@@ -127,9 +127,19 @@ impl Update {
         Ok(Some(KeyedResult { count: rows.len() as u64, rows: shown.transpose()?, changed_rows }))
     }
 
+    /// See [`Keyed::operations`](super::Keyed::operations).
+    pub fn operations(
+        &self,
+        arguments: Arguments,
+    ) -> Result<Option<(Operations, &StatementHistory)>> {
+        let Some(additions) = &self.additions else { return Ok(None) };
+        let Some(wanted) = self.lookup.wanted(arguments)? else { return Ok(None) };
+        Ok(self.operations_on(additions, &wanted, arguments).zip(Some(&additions.history)))
+    }
+
     /// `None` if that needs a value which cannot be computed. Locking the rows then shows whether
     /// the error matters.
-    fn operations(
+    fn operations_on(
         &self,
         additions: &Additions,
         wanted: &Wanted,

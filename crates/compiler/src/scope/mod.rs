@@ -60,7 +60,7 @@ pub use history::PastTimes;
 pub use identity::Identity;
 pub use incremental::ViewUse;
 pub use policies::RowTest;
-pub use sequence_functions::{LastDraw, SequenceUses};
+pub use sequence_functions::{LastDraw, LastSequenceValues, SequenceUses};
 pub use snapshots::ExportedSnapshots;
 pub use stored_sql::next_value_of;
 pub use target::{GUARDED_TARGET, Guard};

@@ -23,7 +23,7 @@ use understudy_values::{Result, SqlError, SqlState};
 use super::Scope;
 
 /// What `nextval` last gave a session.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct LastSequenceValues {
     by_sequence: HashMap<Oid, i64>,
     /// The sequence that `lastval` reads. A `setval` can change its number, but not choose it.
@@ -33,7 +33,7 @@ pub struct LastSequenceValues {
 
 /// What one step of a statement has done with sequences. Some statements finish each step for all
 /// rows before the next, where PostgreSQL takes each row through all the steps.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct SequenceUses {
     /// How often `nextval` or `setval` changed the last number of each.
     drawn: HashMap<Oid, usize>,
@@ -276,7 +276,7 @@ impl Caller {
         let sequence = self.find(text, Privileges::INSERT)?;
         let (asked, draws) = (*self.scope.moments.last_request.lock(), &self.scope.moments.draws);
         let (counters, drawer) = (self.scope.services.counters(), self.drawer.as_ref());
-        let value = wait_for(counters.next(&sequence, asked, draws, drawer))?;
+        let (value, _) = wait_for(counters.next(&sequence, asked, draws, drawer))?;
         self.scope.identity.last_values.lock().note(sequence.oid, value);
         Ok(value)
     }

@@ -10,7 +10,8 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use understudy_sql::{
-    BindPoint, Parsed, Prepared, Response, SavepointNumber, TransactionStatus, changed_result,
+    BindPoint, Joining, Parsed, Prepared, Response, SavepointNumber, TransactionStatus,
+    changed_result,
 };
 use understudy_values::{Format, ResultColumn, SqlError, SqlState, SqlType};
 
@@ -29,7 +30,7 @@ const UNKNOWN_OID: u32 = 705;
 
 pub struct Portal {
     statement: Prepared,
-    excerpt: Excerpt,
+    pub excerpt: Excerpt,
     formats: Vec<Format>,
     /// Whether it has other columns than its statement had, and the client has not asked for them.
     needs_description: bool,
@@ -43,6 +44,19 @@ enum Progress {
     Bound(Vec<ScalarValue>, Option<BindPoint>),
     Suspended(Unsent),
     Ended,
+}
+
+impl Portal {
+    pub fn may_be_held(&self) -> bool {
+        matches!(self.progress, Progress::Bound(..)) && self.statement.parsed().may_be_held()
+    }
+
+    /// What is left of one that may be held, once it has run after this savepoint.
+    pub fn ended(&self, savepoint: SavepointNumber) -> Portal {
+        let (statement, excerpt) = (self.statement.clone(), self.excerpt.clone());
+        let (formats, progress) = (Vec::new(), Progress::Ended);
+        Portal { statement, excerpt, formats, needs_description: false, progress, savepoint }
+    }
 }
 
 impl Connection<'_> {
@@ -167,8 +181,20 @@ impl Connection<'_> {
 
     pub async fn execute(&mut self, execute: Execute) -> Result {
         let name = execute.name.unwrap_or_default();
+        if name.is_empty() && self.hold_portal().await? {
+            return Ok(());
+        }
         let limit = u64::try_from(execute.max_rows).ok().and_then(NonZeroU64::new);
         self.run_portal(name, limit.map_or(Wanted::All, Wanted::Sent)).await
+    }
+
+    /// Has the session hold the statement of a portal that [may be held](Portal::may_be_held).
+    pub(super) async fn hold(&mut self, portal: &Portal) -> Result<Joining> {
+        let Progress::Bound(values, _) = &portal.progress else { return Ok(Joining::Alone) };
+        self.current = portal.excerpt.clone();
+        // No query is bound while statements are held, so only the first finds any to start.
+        Box::pin(self.start_queries_before(portal.statement.parsed())).await?;
+        Ok(Box::pin(self.session.hold_prepared(&portal.statement, values)).await?)
     }
 
     /// Runs `statement` if it is a `MOVE` of a portal, which is how asyncpg skips a cursor's rows.

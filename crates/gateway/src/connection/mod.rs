@@ -1,6 +1,7 @@
 //! One client's conversation: which messages are expected now, and what an error does.
 
 mod extended;
+mod pipeline;
 mod preparation;
 mod results;
 mod simple;
@@ -10,6 +11,7 @@ use std::os::fd::RawFd;
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus as WireStatus};
@@ -19,6 +21,7 @@ use understudy_sql::{MessageTurn, Parsed, Session, TransactionStatus};
 use understudy_values::{SqlError, SqlState};
 
 use self::extended::Portal;
+use self::pipeline::Rewind;
 use self::preparation::Preparation;
 use crate::failures::{self, Excerpt};
 use crate::inbox::{Inbox, Unreadable, has_hung_up, violation};
@@ -51,6 +54,20 @@ pub struct Connection<'o> {
     is_sync_next: bool,
     /// Likewise for `Describe`.
     is_describe_next: bool,
+    /// Present while the session holds statements of a [pipeline].
+    rewind: Option<Box<Rewind>>,
+    /// Messages that are to be read again.
+    unread: Option<BytesMut>,
+    /// How many of the next statements are not to be held, since that has been tried.
+    in_turn: usize,
+}
+
+/// What the connection has to deal with next.
+enum Input {
+    Message(Message),
+    Unreadable(Unreadable),
+    /// The statements that are held are not to wait for another message.
+    Pause,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,6 +109,9 @@ pub async fn converse(
             turn: None,
             is_sync_next: false,
             is_describe_next: false,
+            rewind: None,
+            unread: None,
+            in_turn: 0,
         };
         let running = Box::pin(connection.run(&mut inbox, descriptor));
         let mut ended = tokio::select! {
@@ -136,39 +156,16 @@ async fn unless_idle<T>(
 impl Connection<'_> {
     async fn run(mut self, inbox: &mut Inbox, descriptor: Option<RawFd>) -> Result {
         self.ready().await?;
-        let budget = self.session.budget();
         loop {
-            // A large statement's text and rows were still there when the session was last counted.
-            // If the count stayed, other sessions would be refused for memory that is free.
-            if self.session.counted_bytes() >= MIN_RECOUNTED_BYTES {
-                if let Ok(Err(interruption)) =
-                    timeout(RECOUNT_AFTER, inbox.next_request_length()).await
-                {
-                    return Err(interruption);
-                }
-                self.session.recount_memory();
-            }
-            let length = budget
-                .awaiting_client(unless_idle(self.idle_limit(), inbox.next_request_length()))
-                .await?;
-            let mut refusal = None;
-            if length >= MessageTurn::MIN_BYTES {
-                self.turn = None;
-                match self.session.turn_for_message(length).await {
-                    Ok(turn) => self.turn = turn,
-                    Err(error) => refusal = Some(error),
-                }
-            }
-            let request = inbox.request(length, self.session.encoding(), refusal);
-            let message = budget.awaiting_client(unless_idle(self.idle_limit(), request)).await?;
-            if matches!(message, Ok(Message::Terminate(_))) {
+            let input = self.next_input(inbox).await?;
+            if matches!(input, Input::Message(Message::Terminate(_))) {
                 return Ok(());
             }
             self.is_sync_next = inbox.has_sync_next();
             self.is_describe_next = inbox.has_describe_next();
             {
                 // The future takes tens of kilobytes, and each wrapper would copy them.
-                let handling = std::pin::pin!(self.handle(message));
+                let handling = std::pin::pin!(self.handle(input));
                 tokio::select! {
                     biased;
                     handled = AssertUnwindSafe(handling).catch_unwind() => {
@@ -184,29 +181,85 @@ impl Connection<'_> {
         }
     }
 
+    async fn next_input(&mut self, inbox: &mut Inbox) -> Result<Input> {
+        let budget = self.session.budget();
+        if let Some(messages) = self.unread.take() {
+            inbox.put_back(messages);
+        }
+        if let Some(rewind) = &mut self.rewind
+            && !rewind.keep_next(inbox).await?
+        {
+            return Ok(Input::Pause);
+        }
+        // A large statement's text and rows were still there when the session was last counted.
+        // If the count stayed, other sessions would be refused for memory that is free.
+        if self.session.counted_bytes() >= MIN_RECOUNTED_BYTES {
+            if let Ok(Err(interruption)) = timeout(RECOUNT_AFTER, inbox.next_request_length()).await
+            {
+                return Err(interruption);
+            }
+            self.session.recount_memory();
+        }
+        let length = budget
+            .awaiting_client(unless_idle(self.idle_limit(), inbox.next_request_length()))
+            .await?;
+        let mut refusal = None;
+        if length >= MessageTurn::MIN_BYTES {
+            self.turn = None;
+            match self.session.turn_for_message(length).await {
+                Ok(turn) => self.turn = turn,
+                Err(error) => refusal = Some(error),
+            }
+        }
+        let request = inbox.request(length, self.session.encoding(), refusal);
+        let message = budget.awaiting_client(unless_idle(self.idle_limit(), request)).await?;
+        Ok(message.map_or_else(Input::Unreadable, Input::Message))
+    }
+
     /// How long the transaction may wait for its client.
     fn idle_limit(&self) -> Option<Duration> {
         self.session.idle_timeout().filter(|_| self.expecting != Expecting::CopyData)
     }
 
-    async fn handle(&mut self, message: std::result::Result<Message, Unreadable>) -> Result {
-        let (ends_with_ready, outcome) = match message {
-            Ok(message) => (
+    async fn handle(&mut self, input: Input) -> Result {
+        if self.rewind.is_some() && !matches!(&input, Input::Message(it) if self.may_overtake(it)) {
+            match Box::pin(self.release()).await {
+                Ok(true) => {}
+                rewound => return self.conclude(rewound.map(drop), false).await,
+            }
+        }
+        let (ends_with_ready, mut outcome) = match input {
+            Input::Message(message) => (
                 matches!(message, Message::Query(_) | Message::Sync(_)),
                 self.dispatch(message).await,
             ),
-            Err(_) if self.expecting == Expecting::Sync => return Ok(()),
+            Input::Pause => return Ok(()),
+            Input::Unreadable(_) if self.expecting == Expecting::Sync => return Ok(()),
             // The rest of a copy that has already failed.
-            Err(Unreadable { kind: b'd' | b'f', .. }) if self.expecting != Expecting::CopyData => {
+            Input::Unreadable(Unreadable { kind: b'd' | b'f', .. })
+                if self.expecting != Expecting::CopyData =>
+            {
                 return Ok(());
             }
-            Err(Unreadable { kind, error }) => {
+            Input::Unreadable(Unreadable { kind, error }) => {
                 if matches!(kind, b'P' | b'Q') {
                     self.session.close_statement("");
                 }
                 (kind == b'Q', Err(error.into()))
             }
         };
+        let has_failed = matches!(outcome, Err(Interruption::Statement(_)));
+        if (has_failed && self.rewind.is_some()) || (outcome.is_ok() && self.holds_enough()) {
+            match Box::pin(self.release()).await {
+                Ok(true) => {}
+                rewound => outcome = rewound.map(drop),
+            }
+        }
+        self.conclude(outcome, ends_with_ready).await
+    }
+
+    /// Reports an error, or else sends what has been gathered if that is much.
+    async fn conclude(&mut self, outcome: Result, ends_with_ready: bool) -> Result {
         match outcome {
             Err(Interruption::Statement(error)) => {
                 // Some statements, such as `CREATE TABLE .. AS`, are bound only when executed.
@@ -300,7 +353,7 @@ impl Connection<'_> {
 
     pub async fn ready(&mut self) -> Result {
         (self.expecting, self.preparation) = (Expecting::Anything, Preparation::Named);
-        (self.current, self.turn) = (Excerpt::default(), None);
+        (self.current, self.turn, self.in_turn) = (Excerpt::default(), None, 0);
         self.put_notices()?;
         for (name, value) in self.session.take_parameter_changes() {
             self.outbox.put_texts(ParameterStatus::new(name.to_owned(), value))?;

@@ -65,7 +65,7 @@ impl Preparation {
     }
 }
 
-fn is_named(name: &Option<String>) -> bool {
+pub(super) fn is_named(name: &Option<String>) -> bool {
     name.as_ref().is_some_and(|name| !name.is_empty())
 }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use understudy_values::Format;
 
-use understudy_sql::Response;
+use understudy_sql::{Joining, Parsed, Response};
 
 use super::results::Wanted;
 use super::{Connection, Expecting};
@@ -26,7 +26,7 @@ impl Connection<'_> {
 
     /// Runs statements until there are no more, or one waits for the client's `COPY` data.
     pub async fn continue_script(&mut self) -> Result {
-        while let Some(statement) = self.script.as_mut().and_then(VecDeque::pop_front) {
+        while let Some(statement) = self.next_to_run_alone().await? {
             if !self.portals.is_empty() && Box::pin(self.move_portal(&statement)).await? {
                 continue;
             }
@@ -49,5 +49,44 @@ impl Connection<'_> {
         self.script = None;
         self.session.sync().await?;
         self.ready().await
+    }
+
+    /// Takes the script's next statement, once any that can go together have been run.
+    async fn next_to_run_alone(&mut self) -> Result<Option<Parsed>> {
+        let begins_with_two = |script: &VecDeque<Parsed>| {
+            script.len() > 1 && script.iter().take(2).all(Parsed::may_be_held)
+        };
+        while self.in_turn == 0 && self.script.as_ref().is_some_and(begins_with_two) {
+            Box::pin(self.run_together()).await?;
+        }
+        self.in_turn = self.in_turn.saturating_sub(1);
+        Ok(self.script.as_mut().and_then(VecDeque::pop_front))
+    }
+
+    /// Runs as many statements as can go together, or else notes how many must be run in turn.
+    async fn run_together(&mut self) -> Result {
+        let (mut held, mut joining) = (0, Ok(Joining::Joined));
+        if let Some(first) = self.script.as_ref().and_then(VecDeque::front).cloned() {
+            self.start_queries_before(&first).await?;
+        }
+        for statement in self.script.iter().flatten() {
+            joining = self.session.hold(statement).await;
+            held += usize::from(matches!(joining, Ok(Joining::Joined)));
+            if !matches!(joining, Ok(Joining::Joined)) || self.session.holds_enough() {
+                break;
+            }
+        }
+        if held > 0 {
+            let Some(tags) = self.session.release().await? else {
+                self.in_turn = held;
+                return Ok(());
+            };
+            for tag in tags {
+                self.script.as_mut().and_then(VecDeque::pop_front);
+                self.complete(tag).await?;
+            }
+        }
+        self.in_turn = usize::from(joining? == Joining::Alone);
+        Ok(())
     }
 }

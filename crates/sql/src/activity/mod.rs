@@ -218,6 +218,11 @@ impl Activity {
         true
     }
 
+    /// For a statement that has had no effect, and will begin again.
+    pub fn forget_statement(&self) {
+        self.state.lock().running = None;
+    }
+
     /// Enters in the history a statement that failed before it could run.
     pub fn note_refusal(&self, registry: &SessionRegistry, text: &str, failure: (SqlState, &str)) {
         registry.history.add(Ending {

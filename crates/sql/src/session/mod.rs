@@ -7,6 +7,7 @@
 
 mod binding;
 mod cursors;
+mod holding;
 mod prepared;
 mod run;
 mod transactions;
@@ -54,6 +55,7 @@ pub struct Session {
     open: Option<SessionTransaction>,
     /// The `WITH HOLD` cursors that have outlived their transactions.
     held_cursors: Vec<cursors::Cursor>,
+    holding: Option<Box<holding::Holding>>,
     marks: SavepointMarks,
     request: Request,
 }
@@ -92,6 +94,7 @@ impl Session {
             statements: HashMap::default(),
             open: None,
             held_cursors: Vec::new(),
+            holding: None,
             marks: SavepointMarks::default(),
             request: Request::default(),
         })

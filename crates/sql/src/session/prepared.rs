@@ -284,6 +284,17 @@ impl Session {
         })
     }
 
+    /// Whether there is such a statement, and it [may be held](Parsed::may_be_held).
+    pub fn may_hold_statement(&self, name: &str) -> bool {
+        self.statements.get(name).is_some_and(|prepared| prepared.statement.may_be_held())
+    }
+
+    /// Brings back what [`named_statement`](Self::named_statement) once gave for the empty name.
+    pub fn restore_unnamed_statement(&mut self, earlier: Option<Prepared>) {
+        self.statements.remove("");
+        self.statements.extend(earlier.map(|prepared| (String::new(), prepared)));
+    }
+
     pub fn close_statement(&mut self, name: &str) {
         self.statements.remove(name);
     }

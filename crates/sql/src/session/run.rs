@@ -22,11 +22,12 @@ use std::time::Duration;
 use datafusion::common::ScalarValue;
 use understudy_catalog::error::failed;
 use understudy_catalog::sequences::DrawnFor;
-use understudy_syntax::{Command, Discard, Parsed};
+use understudy_syntax::{Command, Discard, Parsed, Shortcut};
 use understudy_transaction::MAX_RESTARTS;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Prepared, Session};
+use crate::context::StatementContext;
 use crate::statements::{
     BindPoint, Response, current_plan, execute, make_generic, plan_as_bound, run_candidate,
     shared_candidate,
@@ -128,10 +129,10 @@ impl Session {
         mut retries: Retries,
     ) -> Result<Response> {
         let Execution { statement, prepared, .. } = execution;
+        assert!(self.holding.is_none(), "statements run in their order");
         let interrupt = self.start_statement(statement)?;
         prepared.into_iter().for_each(|prepared| self.resume(prepared));
-        let transaction_began = self.open.as_ref().map(|open| open.started);
-        self.activity().begin_statement(statement, transaction_began, &self.registry);
+        self.show_running(statement);
         if let Command::Control(control) = &*statement.command {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
         }
@@ -147,6 +148,11 @@ impl Session {
                 outcome => return self.end_statement(outcome),
             }
         }
+    }
+
+    pub(super) fn show_running(&self, statement: &Parsed) {
+        let transaction_began = self.open.as_ref().map(|open| open.started);
+        self.activity().begin_statement(statement, transaction_began, &self.registry);
     }
 
     async fn attempt(
@@ -223,10 +229,7 @@ impl Session {
         let own_plan = prepared.and_then(Prepared::plan);
         let parameters = (prepared.map_or(&[][..], Prepared::parameter_types), values);
 
-        // A prepared statement needs its shape only if its own plan is not ready to run.
-        let lifted = own_plan.filter(|plan| !plan.is_ready()).and_then(|_| {
-            context.plans.lift(&statement.text, context.client.variables.plan_cache_mode())
-        });
+        let lifted = lifted_shortcut(context, execution);
         if let Some(shortcut) = statement.shortcut.as_ref().or(lifted.as_ref())
             && bound_at.is_none()
             && let Some(mut candidate) = shared_candidate(context, shortcut, parameters).await?
@@ -282,6 +285,7 @@ impl Session {
         retries: &mut Retries,
     ) -> bool {
         retries.failures += 1;
+        self.holding.iter_mut().for_each(|holding| holding.is_outdated = true);
         match error.state {
             _ if retries.failures > MAX_RESTARTS => false,
             SqlState::SNAPSHOT_TOO_OLD => {
@@ -298,4 +302,13 @@ impl Session {
             _ => false,
         }
     }
+}
+
+/// A prepared statement needs its shape only if its own plan is not ready to run.
+pub(super) fn lifted_shortcut(
+    context: &StatementContext,
+    execution: &Execution,
+) -> Option<Shortcut> {
+    execution.prepared?.plan().filter(|plan| !plan.is_ready())?;
+    context.plans.lift(&execution.statement.text, context.client.variables.plan_cache_mode())
 }

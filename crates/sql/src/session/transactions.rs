@@ -426,6 +426,7 @@ impl Session {
     /// Runs the deferred checks and then commits. It can be cancelled or time out until it is
     /// proposed, and not afterwards, since that would leave its outcome unknown.
     async fn commit(&mut self) -> Result<()> {
+        assert!(self.holding.is_none(), "every statement has run before the commit");
         let interrupt = self.client.interrupt.clone();
         if self.open.is_some() && !self.client.at_commit.is_empty() {
             let checks = async { before_commit(&mut self.statement_context().await?).await };

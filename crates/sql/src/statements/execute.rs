@@ -62,6 +62,22 @@ pub async fn execute(
     Ok(response.expect("a custom plan suits its own values"))
 }
 
+/// Fails unless the transaction may run the candidate.
+pub(super) fn admit(context: &mut StatementContext<'_>, candidate: &Candidate<'_>) -> Result<()> {
+    let &Candidate { command, ref plan, ref values, repetitions } = candidate;
+    assert!(repetitions == 1 || plan.is_keyed(), "only the keyed path can repeat a row");
+    context.client.memory.use_plan(plan.bytes);
+    if plan.parameter_types.len() > values.len() {
+        return Err(no_parameter(plan.parameter_types.len()));
+    }
+    plan.dependencies.declare_private(context.transaction);
+    match command.change().zip(plan.table()) {
+        Some((change, table)) => context.may_write(change.verb(), Some(table)),
+        None if lock_of(command).is_some() => context.may_write("SELECT FOR UPDATE", None),
+        None => Ok(()),
+    }
+}
+
 /// Gives the statement's rows or its command tag. Gives `None`, having changed nothing, if it needs
 /// another plan for these values.
 pub async fn run_candidate(
@@ -69,19 +85,8 @@ pub async fn run_candidate(
     candidate: &Candidate<'_>,
 ) -> Result<Option<Response>> {
     let &Candidate { command, ref plan, ref values, repetitions } = candidate;
-    assert!(repetitions == 1 || plan.is_keyed(), "only the keyed path can repeat a row");
     context.client.activity.set_plan(plan);
-    context.client.memory.use_plan(plan.bytes);
-    if plan.parameter_types.len() > values.len() {
-        return Err(no_parameter(plan.parameter_types.len()));
-    }
-    plan.dependencies.declare_private(context.transaction);
-    let verb = command.change().map(Change::verb);
-    if let Some(table) = plan.table().filter(|_| verb.is_some()) {
-        context.may_write(verb.unwrap_or_default(), Some(table))?;
-    } else if lock_of(command).is_some() {
-        context.may_write("SELECT FOR UPDATE", None)?;
-    }
+    admit(context, candidate)?;
     let Some(path) = &plan.path else { return Ok(None) };
     if !plan.pause.is_zero() {
         Box::pin(tokio::time::sleep(plan.pause)).await;
@@ -162,15 +167,14 @@ pub async fn run_candidate(
         }
         (ExecutionPath::Keyed(_), _) | (_, None) => rows,
     });
-    // The zero is where PostgreSQL once gave the new row's oid.
-    let tag =
-        verb.map(|verb| format!("{verb} {}{count}", if verb == "INSERT" { "0 " } else { "" }));
+    let tag = command.change().map(|change| change.tag(count));
     Ok(Some(match batches.zip(plan.columns.clone()) {
         Some((batches, columns)) => {
             let tag = tag.map_or(Tag::Counting("SELECT"), Tag::Fixed);
             let (mut rows, locks) =
                 (context.client.rows(columns, batches, tag), lock_of(command).is_some());
-            if locks || (verb.is_none() && !plan.dependencies.volatile_reads.is_empty()) {
+            if locks || (command.change().is_none() && !plan.dependencies.volatile_reads.is_empty())
+            {
                 rows.to_watch = Some((plan.clone(), locks));
             }
             Response::Rows(Rows { draws, ..rows })

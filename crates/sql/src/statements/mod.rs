@@ -16,6 +16,7 @@ mod ddl;
 mod execute;
 mod explain;
 mod generic;
+mod held;
 mod integrity;
 mod listing;
 mod maintenance;
@@ -34,6 +35,7 @@ pub use ddl::{
 pub use execute::{Candidate, execute, run_candidate};
 pub use explain::{explain, explain_columns};
 pub use generic::{make_generic, shared_candidate};
+pub use held::Held;
 pub use integrity::{validate_foreign_key, validate_unique_index};
 pub use maintenance::{lock_tables, maintain};
 pub use planning::{current_plan, find_plan};

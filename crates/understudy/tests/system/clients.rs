@@ -49,6 +49,36 @@ fn sequences_of_messages() {
 }
 
 #[test]
+fn transactions_that_arrive_whole_get_postgresqls_answers() {
+    let probes = [("UNDERSTUDY_LOG", "info,understudy_host::testing=debug".to_owned())];
+    let (postgres, system) = (Postgres::start(), System::start_in(&probes, &["--workers", "4"]));
+    let [theirs, ours] = [postgres.database("understudy"), system.url()].map(|url| {
+        let mut python = Command::new(repository().join("target/clients/bin/python"));
+        succeed(python.arg(script("with_pipelines.py")).args([&url, "25"]))
+    });
+    for (theirs, ours) in theirs.lines().zip(ours.lines()) {
+        assert_eq!(ours, theirs);
+    }
+    assert_eq!(ours.lines().count(), theirs.lines().count());
+    let errors = ["23505", "23514", "23502", "23503", "22003", "22P02", "42501", "55P03"];
+    for answer in errors.into_iter().chain(["UPDATE 0", "INSERT 0 0"]) {
+        assert!(ours.contains(&format!("'{answer}'")), "no statement gave {answer}");
+    }
+    let logs = std::fs::read_dir(system.directory.path().join("logs")).unwrap();
+    let logs =
+        String::from_iter(logs.map(|it| std::fs::read_to_string(it.unwrap().path()).unwrap()));
+    for path in [
+        "the statements of a text go together",
+        "the statements of a pipeline go together",
+        "held statements are run in turn",
+        "one entry has the operations of several tables",
+        "inserts share a lock call",
+    ] {
+        assert!(logs.contains(path), "it never happened that {path}");
+    }
+}
+
+#[test]
 fn every_byte_of_every_encoding() {
     let [theirs, ours] = python("with_encodings.py");
     assert_eq!(ours.lines().count(), 26 * 128);

@@ -1,0 +1,99 @@
+//! Changes that have been evaluated, and are held back so that they can be sent together.
+//!
+//! A held statement has had no effect, except to draw serials, and those can be given back. So it
+//! can always be forgotten, and run again in the ordinary way.
+
+use std::sync::Arc;
+
+use understudy_catalog::error::failed;
+use understudy_catalog::sequences::{Counters, Drawn};
+use understudy_compiler::expression::Arguments;
+use understudy_compiler::keyed::SerialSource;
+use understudy_compiler::plan::{ExecutionPath, Plan};
+use understudy_compiler::scope::LastSequenceValues;
+use understudy_syntax::Parsed;
+use understudy_transaction::{Joining, Together};
+use understudy_values::Result;
+
+use super::execute::{Candidate, admit};
+use crate::context::{ClientState, StatementContext};
+
+#[derive(Default)]
+pub struct Held {
+    together: Together,
+    pub statements: Vec<(Parsed, Arc<Plan>)>,
+    drawn: Vec<Drawn>,
+    /// What `currval` and `lastval` gave before anything was drawn.
+    last_values: Option<LastSequenceValues>,
+}
+
+impl Held {
+    pub fn is_full(&self) -> bool {
+        self.together.is_full()
+    }
+
+    /// Evaluates one more statement. Unless it has joined, it has had no effect.
+    pub async fn add(
+        &mut self,
+        context: &mut StatementContext<'_>,
+        statement: &Parsed,
+        candidate: Candidate<'_>,
+    ) -> Result<Joining> {
+        let Candidate { plan, values, repetitions, .. } = &candidate;
+        // Only a plan that serves once can call a function that acts, other than `set_config`.
+        let (Some(ExecutionPath::Keyed(keyed)), false) =
+            (&plan.path, plan.dependencies.is_single_use)
+        else {
+            return Ok(Joining::Alone);
+        };
+        admit(context, &candidate)?;
+        let (counters, client) = (context.services.counters(), &*context.client);
+        if keyed.has_serials() {
+            self.last_values.get_or_insert_with(|| client.identity.last_values.lock().clone());
+        }
+        let serials =
+            SerialSource { counters, identity: &client.identity, moments: &client.moments };
+        let (repetitions, drawn_before) = (*repetitions, self.drawn.len());
+        let arguments =
+            Arguments { values, repetitions, context: context.evaluation, lists_changes: false };
+        let evaluated =
+            keyed.operations(context.transaction, arguments, serials, &mut self.drawn).await;
+        let sets_variables = !client.pending_settings.take().is_empty();
+        let joining = evaluated.map(|operations| match operations.filter(|_| !sets_variables) {
+            Some((operations, history)) => {
+                context.transaction.join(&mut self.together, operations, history)
+            }
+            None => Joining::Alone,
+        });
+        match joining {
+            Ok(Joining::Joined) => self.statements.push((statement.clone(), plan.clone())),
+            _ => counters.give_back(self.drawn.drain(drawn_before..)),
+        }
+        joining
+    }
+
+    /// Runs them, and gives their tags. `None` if they have had no effect.
+    pub async fn send(
+        &mut self,
+        context: &mut StatementContext<'_>,
+    ) -> Result<Option<Vec<String>>> {
+        let together = std::mem::take(&mut self.together);
+        let counts = context.transaction.try_together(together).await.map_err(failed)?;
+        let tag = |((statement, plan), count): (&(Parsed, Arc<Plan>), u64)| {
+            let change = statement.command.change().expect("only changes are held");
+            if let Some(table) = plan.table().filter(|_| count > 0 && change.may_overwrite()) {
+                context.transaction.note_overwrite(table.shape.id);
+            }
+            change.tag(count)
+        };
+        Ok(counts.map(|counts| self.statements.iter().zip(counts).map(tag).collect()))
+    }
+
+    /// Leaves the sequences as if the statements had never been evaluated.
+    pub fn forget(self, counters: &Counters, client: &ClientState) {
+        counters.give_back(self.drawn.into_iter());
+        if let Some(before) = self.last_values {
+            *client.identity.last_values.lock() = before;
+        }
+    }
+}
