@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::engine::Engine;
 use crate::error::{BenchError, Failure};
+use crate::pipeline::Pipeline;
 use crate::sql::{Parameter, Prepared};
 use crate::tls::Tls;
 
@@ -111,7 +112,13 @@ impl Server {
 
     /// A connection that opens at its first request.
     pub fn connect_later(self: &Arc<Self>) -> Connection {
-        Connection { server: self.clone(), reads_only: false, gateway: 0, link: None }
+        Connection {
+            server: self.clone(),
+            reads_only: false,
+            gateway: 0,
+            link: None,
+            pipeline: None,
+        }
     }
 }
 
@@ -122,6 +129,8 @@ pub struct Connection {
     /// Which of the server's addresses was tried last.
     pub gateway: usize,
     link: Option<Link>,
+    /// Pipelines need a socket of their own, and only one of the two is open at a time.
+    pipeline: Option<Pipeline>,
 }
 
 struct Link {
@@ -151,8 +160,8 @@ impl Connection {
         let link = match self.link.take() {
             Some(link) => link,
             None => {
-                let Server { addresses, next_address, engine, isolation, tls, .. } = &*self.server;
-                self.gateway = next_address.fetch_add(1, Ordering::Relaxed) % addresses.len();
+                self.turn_to_next_gateway();
+                let Server { addresses, engine, isolation, tls, .. } = &*self.server;
                 let link = Link::open(&addresses[self.gateway], tls).await?;
                 if *engine == Engine::Postgres {
                     link.client
@@ -165,13 +174,39 @@ impl Connection {
         Ok(self.link.insert(link))
     }
 
+    fn turn_to_next_gateway(&mut self) {
+        self.close();
+        let Server { addresses, next_address, .. } = &*self.server;
+        self.gateway = next_address.fetch_add(1, Ordering::Relaxed) % addresses.len();
+    }
+
+    /// The session in which statements are sent together.
+    pub async fn pipeline(&mut self) -> Result<&mut Pipeline, Failure> {
+        let pipeline = match self.pipeline.take() {
+            Some(pipeline) => pipeline,
+            None => {
+                self.turn_to_next_gateway();
+                let Server { addresses, engine, isolation, tls, .. } = &*self.server;
+                let opening = Pipeline::open(&addresses[self.gateway], tls);
+                let opened = tokio::time::timeout(CONNECT_TIMEOUT, opening).await;
+                let mut pipeline = opened.map_err(|_| Failure::Timeout(CONNECT_TIMEOUT))??;
+                if *engine == Engine::Postgres {
+                    let setting = postgres_session(*isolation, self.reads_only);
+                    pipeline.run(&[&Prepared::new(setting, [])]).await?;
+                }
+                pipeline
+            }
+        };
+        Ok(self.pipeline.insert(pipeline))
+    }
+
     pub async fn client(&mut self) -> Result<&Client, Failure> {
         Ok(&self.link().await?.client)
     }
 
     /// Closes the socket. The next request opens another.
     pub fn close(&mut self) {
-        self.link = None;
+        (self.link, self.pipeline) = (None, None);
     }
 
     /// Tells PostgreSQL whether the session only reads, which spares its serializable readers much

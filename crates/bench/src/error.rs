@@ -47,6 +47,12 @@ impl BenchError {
 pub enum Failure {
     #[error("{}", describe(.0))]
     Client(#[from] tokio_postgres::Error),
+    /// An error in answer to a pipeline.
+    #[error("{message} ({code})")]
+    Server { code: String, message: String },
+    /// That of a pipeline has broken.
+    #[error("the connection failed: {0}")]
+    Socket(#[from] std::io::Error),
     #[error("no reply within {}", humantime::format_duration(*.0))]
     Timeout(Duration),
     /// The server replied, and the reply cannot be right whatever else was going on.
@@ -59,6 +65,8 @@ impl Failure {
     pub fn code(&self) -> &str {
         match self {
             Self::Client(error) => error.code().map_or("connection", SqlState::code),
+            Self::Server { code, .. } => code,
+            Self::Socket(_) => "connection",
             Self::Timeout(_) => "timeout",
             Self::Wrong(_) => "wrong",
         }

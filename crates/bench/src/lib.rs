@@ -36,6 +36,7 @@ mod feed;
 mod grocery;
 mod load;
 mod parallel;
+mod pipeline;
 mod plan;
 mod profile;
 mod query;

@@ -45,6 +45,16 @@ impl Tls {
         };
         Ok(Self { connector: Arc::new(builder.with_no_client_auth()).into(), host: String::new() })
     }
+
+    /// Shakes hands with a server that has agreed to TLS.
+    pub async fn secure<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        host: &str,
+        socket: S,
+    ) -> io::Result<tokio_rustls::client::TlsStream<S>> {
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        self.connector.connect(name, socket).await
+    }
 }
 
 impl MakeTlsConnect<Socket> for Tls {
@@ -63,10 +73,7 @@ impl TlsConnect<Socket> for Tls {
     type Future = BoxFuture<'static, io::Result<Encrypted>>;
 
     fn connect(self, socket: Socket) -> Self::Future {
-        Box::pin(async move {
-            let name = ServerName::try_from(self.host).map_err(io::Error::other)?;
-            self.connector.connect(name, socket).await.map(Encrypted)
-        })
+        Box::pin(async move { self.secure(&self.host, socket).await.map(Encrypted) })
     }
 }
 

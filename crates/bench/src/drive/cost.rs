@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use futures::future::join_all;
 
 use super::pool::{Order, Pool};
@@ -65,7 +66,7 @@ pub async fn measure(run: &Run, processes: &[i32]) -> Result<Vec<Cost>, BenchErr
         }
     }
     for (which, name) in ["basket", "upload"].into_iter().enumerate() {
-        for style in [FeedStyle::Prepared, FeedStyle::Text, FeedStyle::Copy, FeedStyle::Upsert] {
+        for style in FeedStyle::value_variants().iter().copied() {
             costs.push(
                 time(run, processes, format!("{name}, {style:?}"), async || {
                     sell(which, style).await

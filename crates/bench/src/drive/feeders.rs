@@ -2,7 +2,8 @@
 //!
 //! If the reply to `COMMIT` is lost, the transaction is simply sent again. Its first statement can
 //! succeed only once, so either the retry commits or its refusal proves that the first attempt did.
-//! The commit log therefore ends with no unknown outcome, unless the server never came back.
+//! The commit log therefore ends with no unknown outcome, unless the server never came back. Such a
+//! retry is never pipelined, since its `COMMIT` depends on the first statement's answer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::feed::FeedStyle;
 use crate::feed::statements::Write;
 use crate::feed::{Stream, Till, Transaction, Transactions};
 use crate::record::{Commit, NEVER, Request, Work};
+use crate::sql::Prepared;
 
 /// Returns once the run has ended and every transaction has finished or been given up.
 pub async fn feed(run: &Arc<Run>, pool: Arc<Pool>, stream: Stream, changes_per_second: f64) {
@@ -74,6 +76,7 @@ pub async fn request(
         lines: change.write_lines(style),
         stock: change.write_stock(style),
         rolls_back,
+        is_pipelined: style == FeedStyle::Pipelined,
         sent: None,
     };
     let mut attempts = Attempts::new(run, change.name());
@@ -114,6 +117,7 @@ struct Sending<'a> {
     lines: Write,
     stock: Option<Write>,
     rolls_back: bool,
+    is_pipelined: bool,
     /// When the first `COMMIT` was sent that is not known to have failed.
     sent: Option<Duration>,
 }
@@ -121,6 +125,9 @@ struct Sending<'a> {
 impl Sending<'_> {
     async fn attempt(&mut self, connection: &mut Connection) -> Result<(), Failure> {
         let is_in_doubt = self.sent.is_some();
+        if self.is_pipelined && !is_in_doubt {
+            return self.send_whole(connection).await;
+        }
         connection.begin("BEGIN").await?;
         match self.lines.send(connection).await {
             Ok(0) if is_in_doubt => return connection.roll_back().await,
@@ -136,6 +143,21 @@ impl Sending<'_> {
             return connection.roll_back().await;
         }
         commit(self.run, connection, &mut self.sent).await
+    }
+
+    async fn send_whole(&mut self, connection: &mut Connection) -> Result<(), Failure> {
+        let end = if self.rolls_back { "ROLLBACK" } else { "COMMIT" };
+        let [begin, end] = ["BEGIN", end].map(|text| Prepared::new(text, []));
+        let writes = || [&self.lines].into_iter().chain(&self.stock);
+        let all = [&begin].into_iter().chain(writes().filter_map(Write::prepared)).chain([&end]);
+        let (all, pipeline) = (Vec::from_iter(all), connection.pipeline().await?);
+        self.sent = (!self.rolls_back).then(|| self.run.now());
+        let counts = pipeline.run(&all).await;
+        self.sent.take_if(|_| counts.as_ref().is_err_and(|it| !it.leaves_outcome_unknown()));
+        let counts = counts?;
+        let count = |nth: usize| counts.get(nth + 1).copied().unwrap_or(0);
+        let mut writes = ["sale_line", "stock"].into_iter().zip(writes()).enumerate();
+        writes.try_for_each(|(nth, (table, write))| expect_rows(table, count(nth), write.rows))
     }
 }
 

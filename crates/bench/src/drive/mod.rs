@@ -32,8 +32,9 @@ use tokio::time::sleep;
 use self::page_cache::Evictor;
 use self::pool::{Order, Pool};
 use self::run::Run;
-use crate::connection::Server;
+use crate::connection::{Connection, Server};
 use crate::error::BenchError;
+use crate::feed::FeedStyle;
 use crate::grocery::sums::DataSet;
 use crate::plan::{Plan, Script};
 use crate::record::night::Night;
@@ -52,9 +53,12 @@ pub async fn measure(
 ) -> Result<Report, BenchError> {
     let analysts = analysts::connect(server, plan.analysts).await?;
     let mut feeders = Vec::new();
+    let open_pipeline = async |connection: &mut Connection| match plan.feed_style {
+        FeedStyle::Pipelined => connection.pipeline().await.map(drop),
+        _ => Ok(()),
+    };
     for _ in &plan.feed {
-        feeders
-            .push(Pool::connect(server, plan.feeders, Order::MostRecent, async |_| Ok(())).await?);
+        feeders.push(Pool::connect(server, plan.feeders, Order::MostRecent, open_pipeline).await?);
     }
     let crowd = plan.overload.as_ref().map(|_| analysts::connect(server, plan.analysts));
     let crowd = OptionFuture::from(crowd).await.transpose()?;

@@ -63,6 +63,8 @@ pub enum FeedStyle {
     Copy,
     /// Text with ON CONFLICT: DO NOTHING for the sale lines, and DO UPDATE for the stock.
     Upsert,
+    /// The prepared statements of a whole transaction in one write, with one Sync.
+    Pipelined,
 }
 
 /// What a transaction does to one store's sales today. A correction removes a line and adds its new

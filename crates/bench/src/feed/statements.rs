@@ -35,10 +35,14 @@ enum Statement {
 impl Write {
     fn new(statement: Prepared, style: FeedStyle, rows: usize) -> Write {
         let statement = match style {
-            FeedStyle::Prepared => Statement::Prepared(statement),
+            FeedStyle::Prepared | FeedStyle::Pipelined => Statement::Prepared(statement),
             _ => Statement::Text(statement.with_values_written_in()),
         };
         Write { statement, rows: rows as u64 }
+    }
+
+    pub fn prepared(&self) -> Option<&Prepared> {
+        if let Statement::Prepared(prepared) = &self.statement { Some(prepared) } else { None }
     }
 
     /// Returns the number of rows changed.

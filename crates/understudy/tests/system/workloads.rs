@@ -59,6 +59,15 @@ fn a_late_day_of_stores_that_carry_few_products_is_answered_from_the_disk() {
 }
 
 #[test]
+fn a_pipelined_feed_outlives_a_worker() {
+    let line = "bench day --seed 1 --sale-lines 20000 --feed-style pipelined --workers 4 --quiet \
+                --warm-up 0s --duration 6s --fault kill --fault-at 1s --fault-for 2s --json";
+    let printed = succeed(understudy().args(line.split_whitespace()));
+    let report = serde_json::from_str::<serde_json::Value>(&printed).unwrap();
+    assert_eq!(report["tables_compared"], true);
+}
+
+#[test]
 fn a_day_in_which_requests_are_refused_fails_although_their_retries_succeed() {
     let line = "bench day --seed 1 --sale-lines 20000 --warm-up 0s --duration 20s --quiet \
                 --workers 4 --fault kill --victim worker-0 --victim worker-1 \
