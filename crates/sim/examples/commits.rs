@@ -18,7 +18,7 @@ use understudy_host::simulated::{self, DiskFaults, World};
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, Site, WorkerId};
 use understudy_rows::{Column, ColumnId, ColumnType, Filter, Key, TableId, TableShape, Value};
 use understudy_transaction::{AddedColumn, Operation, Operations, StatementHistory};
-use understudy_transaction::{Coordinator, Result, Transaction};
+use understudy_transaction::{Coordinator, Result, Together, Transaction};
 use understudy_worker::{Settings, Worker};
 
 #[global_allocator]
@@ -54,6 +54,9 @@ struct Arguments {
     /// Lock the rows and write them, as a statement that does more than insert or add must
     #[arg(long)]
     locks: bool,
+    /// Each basket arrives whole, as in one text or one pipeline
+    #[arg(long)]
+    whole: bool,
     /// What happens after a second of baskets. The nodes are then spread over four machines
     #[arg(long)]
     fault: Option<Fault>,
@@ -116,6 +119,20 @@ fn zipf(world: &World, count: usize) -> impl Fn() -> i64 {
     }
 }
 
+fn row(key: &Key, count: i64) -> Vec<Value> {
+    [&key[..], &[Value::Integer(count)]].concat()
+}
+
+fn operations(table: Arc<TableShape>, keys: &[Key], are_new: bool) -> Operations {
+    let operation = |key: &Key| match are_new {
+        true => Operation::Insert(row(key, 1)),
+        false => Operation::Add(key.clone(), vec![1]),
+    };
+    let columns = (!are_new).then_some(AddedColumn { position: 2, bounds: 0..=i128::MAX });
+    let (columns, rows) = (columns.into_iter().collect(), keys.iter().map(operation).collect());
+    Operations { table, columns, rows }
+}
+
 /// Adds 1 to the row of each key, which starts at 0 if it has none.
 async fn count(
     transaction: &mut Transaction,
@@ -123,16 +140,9 @@ async fn count(
     keys: &[Key],
     (are_new, locks): (bool, bool),
 ) -> Result<()> {
-    let row = |key: &Key, count| [&key[..], &[Value::Integer(count)]].concat();
     transaction.start_provisionally();
     transaction.next_statement().await?;
-    let operation = |key: &Key| match are_new {
-        true => Operation::Insert(row(key, 1)),
-        false => Operation::Add(key.clone(), vec![1]),
-    };
-    let columns = (!are_new).then_some(AddedColumn { position: 2, bounds: 0..=i128::MAX });
-    let (columns, rows) = (columns.into_iter().collect(), keys.iter().map(operation).collect());
-    let operations = Arc::new(Operations { table: table.clone(), columns, rows });
+    let operations = Arc::new(operations(table.clone(), keys, are_new));
     // A sale's new lines come before its stock.
     let history = are_new.then(StatementHistory::always_followed).unwrap_or_default();
     if !locks && transaction.try_operations(&operations, &history).await?.is_some() {
@@ -141,6 +151,17 @@ async fn count(
     for (key, found) in keys.iter().zip(transaction.lock(&table, keys).await?) {
         transaction.put(&table, row(key, found.map_or(0, |row| number(&row[2])) + 1));
     }
+    transaction.confirm_snapshot().await
+}
+
+async fn count_together(transaction: &mut Transaction, lines: &[Key], sold: &[Key]) -> Result<()> {
+    transaction.start_provisionally();
+    transaction.next_statement().await?;
+    let mut together = Together::default();
+    for statement in [operations(table(1, 1), lines, true), operations(stock(), sold, false)] {
+        transaction.join(&mut together, statement, &StatementHistory::default());
+    }
+    transaction.try_together(together).await?.expect("nothing is in their way");
     transaction.confirm_snapshot().await
 }
 
@@ -250,17 +271,21 @@ impl System {
     /// With a receipt, it is `BEGIN`, `INSERT`, `UPDATE` and `COMMIT`. Otherwise it is the
     /// `UPDATE`.
     async fn sell(&self, client: usize, receipt: Option<i64>, keys: &[Key]) -> Result<()> {
-        let Arguments { round_trip_ms, locks, .. } = self.arguments;
+        let Arguments { round_trip_ms, locks, whole, .. } = self.arguments;
         let round_trip = || sleep(Duration::from_millis(round_trip_ms));
         let began = Instant::now();
         let mut transaction = self.gateways[client % self.gateways.len()].begin();
-        if let Some(receipt) = receipt {
-            sleep(Duration::from_millis(2 * round_trip_ms)).await;
-            let lines = Vec::from_iter((0..LINES).map(|line| key(receipt, line)));
-            count(&mut transaction, table(1, 1), &lines, (true, locks)).await?;
-            round_trip().await;
+        let lines = |receipt| Vec::from_iter((0..LINES).map(|line| key(receipt, line)));
+        if let Some(receipt) = receipt.filter(|_| whole) {
+            count_together(&mut transaction, &lines(receipt), keys).await?;
+        } else {
+            if let Some(receipt) = receipt {
+                sleep(Duration::from_millis(2 * round_trip_ms)).await;
+                count(&mut transaction, table(1, 1), &lines(receipt), (true, locks)).await?;
+                round_trip().await;
+            }
+            count(&mut transaction, stock(), keys, (false, locks)).await?;
         }
-        count(&mut transaction, stock(), keys, (false, locks)).await?;
         round_trip().await;
         transaction.commit().await?;
         self.longest.update(|longest| longest.max(began.elapsed()));

@@ -189,7 +189,7 @@ impl Connection<'_> {
     }
 
     /// Has the session hold the statement of a portal that [may be held](Portal::may_be_held).
-    pub(super) async fn hold(&mut self, portal: &Portal) -> Result<Joining> {
+    pub(super) async fn hold(&mut self, portal: &mut Portal) -> Result<Joining> {
         let Progress::Bound(values, _) = &portal.progress else { return Ok(Joining::Alone) };
         self.current = portal.excerpt.clone();
         // No query is bound while statements are held, so only the first finds any to start.

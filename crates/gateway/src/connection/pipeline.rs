@@ -96,8 +96,8 @@ impl Connection<'_> {
         if !self.portals.get("").is_some_and(Portal::may_be_held) {
             return Ok(Joining::Alone);
         }
-        let portal = self.portals.remove("").expect("it has just been found");
-        let joining = self.hold(&portal).await?;
+        let mut portal = self.portals.remove("").expect("it has just been found");
+        let joining = self.hold(&mut portal).await?;
         if joining != Joining::Joined {
             self.portals.insert(String::new(), portal);
             return Ok(joining);

@@ -69,7 +69,7 @@ impl Connection<'_> {
         if let Some(first) = self.script.as_ref().and_then(VecDeque::front).cloned() {
             self.start_queries_before(&first).await?;
         }
-        for statement in self.script.iter().flatten() {
+        while let Some(statement) = self.script.as_ref().and_then(|script| script.get(held)) {
             joining = self.session.hold(statement).await;
             held += usize::from(matches!(joining, Ok(Joining::Joined)));
             if !matches!(joining, Ok(Joining::Joined)) || self.session.holds_enough() {

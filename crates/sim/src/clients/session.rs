@@ -18,7 +18,7 @@ use crate::history::{Count, Ending, Kind, Operated, PastRead, Step, WhenTaken};
 use crate::observer;
 use crate::query::{self, Batch, Copies, Scan};
 use crate::system::System;
-use crate::tables::{BANDS, CANARIES, CATALOG, Item, Selection, shape};
+use crate::tables::{CANARIES, CATALOG, Item, Selection, shape};
 
 pub struct Session {
     pub system: Arc<System>,

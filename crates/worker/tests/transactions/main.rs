@@ -16,6 +16,7 @@ mod operations;
 mod outcomes;
 mod queues;
 mod regressions;
+mod rounds;
 mod safety_rules;
 mod sick_disks;
 mod slow_networks;
