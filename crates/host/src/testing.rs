@@ -131,6 +131,8 @@ pub enum Bug {
     /// A read of the past allows for backdated commits before it has ended its table's
     /// reservations.
     CorrectBeforeDeclaring,
+    /// A snapshot is dated as if only the leader's latest entry could be under way.
+    ForgetEarlierEntries,
     /// Operations whose sync was deferred count as prepared.
     CommitDeferredSync,
     /// Their positions are recorded for a read, although they may not be durable.
@@ -202,6 +204,7 @@ impl Bug {
         Bug::CutHistoryAlone,
         Bug::RelayCouncilOutage,
         Bug::CorrectBeforeDeclaring,
+        Bug::ForgetEarlierEntries,
         Bug::CommitDeferredSync,
         Bug::RecordDeferredSync,
     ];

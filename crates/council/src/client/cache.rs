@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use understudy_placement::{Epoch, GatewayId, Layout, Map, MapVersion, Roles, SliceId, Timestamp};
 
 use super::clock::Clock;
-use super::holds::Holds;
+use super::holds::{Holds, TimestampCalls};
 use super::reservations::Reservations;
 use super::watched::WatchedTables;
 use crate::catalog::Catalog;
@@ -26,6 +26,7 @@ pub(super) struct StateCache {
     pub seats: watch::Sender<Arc<Seats>>,
     pub catalog: RwLock<Catalog>,
     pub holds: Holds,
+    pub timestamps: TimestampCalls,
     pub unsettled: RwLock<Unsettled>,
     pub reservations: Mutex<Reservations>,
     pub watched: Mutex<WatchedTables>,
@@ -73,6 +74,7 @@ impl StateCache {
             seats: watch::Sender::default(),
             catalog: RwLock::default(),
             holds: Holds::default(),
+            timestamps: TimestampCalls::default(),
             unsettled: RwLock::default(),
             reservations: Mutex::default(),
             watched: Mutex::default(),

@@ -34,7 +34,7 @@ pub(super) struct Commits {
 impl Commits {
     pub fn start(host: &Host, link: Arc<Link>, cache: Arc<StateCache>) -> Commits {
         let settled = Arc::<Mutex<Vec<_>>>::default();
-        let proposals = Batcher::start(host, {
+        let proposals = Batcher::overlapping(host, {
             let settled = settled.clone();
             move |proposals| {
                 let (link, cache) = (link.clone(), cache.clone());
@@ -78,9 +78,10 @@ impl Client {
         Ok(turn.ok())
     }
 
-    /// Proposes a commit. The proposal is queued before this returns, so proposals keep their
-    /// order. After an error it may still commit, at any later time. With a decision, the map, the
-    /// catalog and the list of unsettled transactions are at least as new as that decision.
+    /// Proposes a commit. The proposal is queued before this returns, but those that are under way
+    /// together may be decided in any order. After an error it may still commit, at any later time.
+    /// With a decision, the map, the catalog and the list of unsettled transactions are at least as
+    /// new as that decision.
     pub fn commit(
         &self,
         proposal: Proposal,

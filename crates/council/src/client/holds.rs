@@ -28,6 +28,32 @@ impl Holds {
     }
 }
 
+/// The calls for timestamps that are under way. One may be overtaken by any number of later ones.
+#[derive(Default)]
+pub(super) struct TimestampCalls {
+    newest: Mutex<Timestamp>,
+    /// For each, the newest timestamp that had come when it began. Its own will be above that.
+    floors: Holds,
+}
+
+impl TimestampCalls {
+    /// Keep the result until the call's timestamps have come.
+    pub fn begin(&self) -> Hold {
+        self.floors.hold(*self.newest.lock())
+    }
+
+    pub fn note(&self, timestamp: Timestamp) {
+        let mut newest = self.newest.lock();
+        *newest = timestamp.max(*newest);
+    }
+
+    /// No timestamp that has yet to come is below this.
+    pub fn least_to_come(&self) -> Timestamp {
+        let newest = self.newest.lock();
+        self.floors.oldest().unwrap_or(*newest)
+    }
+}
+
 impl Hold {
     /// The snapshot that is held.
     pub fn snapshot(&self) -> Timestamp {

@@ -76,7 +76,7 @@ impl Client {
         let cache = Arc::new(StateCache::new(config.layout));
         let commits = Arc::new(Commits::start(host, link.clone(), cache.clone()));
         let gateway = Arc::<OnceLock<GatewayProcess>>::default();
-        let stamps = Batcher::start(host, {
+        let stamps = Batcher::overlapping(host, {
             let (link, cache, gateway) = (link.clone(), cache.clone(), gateway.clone());
             let fast_path = Arc::new(FastPath::new(host, config.members));
             move |callers| {
@@ -534,17 +534,18 @@ impl Client {
     }
 
     /// Reports the gateway's oldest snapshot. A caller may have been given a timestamp and not yet
-    /// be holding it, so the report is never later than the timestamp taken two reports ago.
-    /// Timestamps reach this client in order. Whoever got an older one has therefore had two whole
-    /// periods in which to hold it, however long the process was paused.
+    /// be holding it, so the report is never later than any timestamp that had yet to come two
+    /// reports ago. Whoever got an older one has therefore had two whole periods in which to hold
+    /// it, however long the process was paused.
     async fn keep_reporting(self, gateway: GatewayId, incarnation: Incarnation) {
         let mut taken = [Timestamp::default(); 2];
-        while let Some(stamp) = self.stamps.call(()).await {
+        while self.stamps.call(()).await.is_some() {
+            let least_to_come = self.cache.timestamps.least_to_come();
             let oldest = self.cache.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
             self.link.ask::<()>(Question::Report { gateway, incarnation, oldest }).await;
             let horizon = self.horizon();
             self.cache.reservations.lock().forget_before(horizon);
-            taken = [taken[1], stamp.timestamp];
+            taken = [taken[1], least_to_come];
             let client = self.clone();
             self.link.host.spawn(async move { client.flush_reports().await });
             sleep(REPORT_PERIOD).await;
@@ -559,7 +560,7 @@ async fn fetch_timestamps(
     gateway: Option<GatewayProcess>,
     callers: Vec<()>,
 ) -> Vec<IssuedTimestamp> {
-    let count = callers.len() as u32;
+    let (count, _floor) = (callers.len() as u32, cache.timestamps.begin());
     let known = cache.cursor(Subscription::MapAndCatalog);
     let watched = cache.watched.lock().wanted();
     let wanted = TimestampRequest { count, known, watched: watched.clone(), gateway };
@@ -573,6 +574,7 @@ async fn fetch_timestamps(
     cache.clock.learn(asked, now, link.host.time_of_day());
     cache.reservations.lock().note_start(first);
     let last = Timestamp(first.0 + u64::from(count) - 1);
+    cache.timestamps.note(first);
     let changes = watched.into_iter().zip(last_changed);
     cache.watched.lock().learn(changes, last, update.cursor.reservations);
     let (map_version, catalog_version) = (update.cursor.map, update.cursor.catalog);

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::{MutexGuard, RwLock, RwLockReadGuard};
 use tokio::time::{Instant, sleep};
-use understudy_host::Host;
+use understudy_host::{Bug, Host, probe};
 use understudy_placement::Timestamp;
 
 use super::MemberContext;
@@ -25,6 +26,11 @@ const COMPARE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A member's own clock is used while it is within this many microseconds of the median, because it
 /// is more exact than a time that came over the network.
 const TOLERANCE: i64 = 50_000;
+/// The microseconds that an entry's timestamps stand for are far fewer: 32 for its range, and one
+/// for every 2,048 commits.
+const MIN_ENTRY_GAP: i64 = 250;
+/// By how many microseconds two readings of both clocks may disagree.
+const ROUNDING: i64 = 2;
 
 pub(super) struct Clock {
     started: Instant,
@@ -39,8 +45,44 @@ pub(super) struct Clock {
 pub(super) struct Tenure {
     /// This member's uptime when it last put the time in the log, or else when it began to lead.
     noted_at: AtomicI64,
-    /// While commits are on their way through the log, a time that is not after theirs.
-    logging_since: Mutex<Option<i64>>,
+    /// For each entry with commits that is on its way through the log, a time that is not after
+    /// theirs.
+    logging_since: Mutex<Vec<i64>>,
+    /// The time of the last entry. It is held until the next has been given to Raft, so that the
+    /// log has the entries in the order of their times.
+    last_time: tokio::sync::Mutex<Option<i64>>,
+    /// Each entry holds this for reading until it has been applied.
+    unapplied: RwLock<()>,
+}
+
+/// An entry on its way through the log. Drop it once that has been applied, or has failed.
+pub(super) struct PendingEntry<'t> {
+    /// Present if the log's entries are dated.
+    pub time: Option<EntryTime>,
+    turn: Option<MutexGuard<'t, Option<i64>>>,
+    _unapplied: RwLockReadGuard<'t, ()>,
+    _logging: Option<LoggingCommits<'t>>,
+}
+
+impl PendingEntry<'_> {
+    /// Lets the next entry be dated.
+    pub fn note_submitted(&mut self) {
+        self.turn = None;
+    }
+}
+
+struct LoggingCommits<'t> {
+    tenure: &'t Tenure,
+    since: i64,
+}
+
+impl Drop for LoggingCommits<'_> {
+    fn drop(&mut self) {
+        let mut all = self.tenure.logging_since.lock();
+        if let Some(nth) = all.iter().position(|since| *since == self.since) {
+            all.remove(nth);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +104,8 @@ impl Clock {
     }
 
     pub fn begin_tenure(&self) -> Tenure {
-        Tenure { noted_at: AtomicI64::new(self.uptime()), logging_since: Mutex::default() }
+        let (logging_since, last_time, unapplied) = Default::default();
+        Tenure { noted_at: AtomicI64::new(self.uptime()), logging_since, last_time, unapplied }
     }
 
     /// The microseconds since the tenure last put the time in the log.
@@ -109,16 +152,56 @@ impl MemberContext {
         offsets.map_or_else(|| self.host.time_of_day(), |it| self.time_by(it.agreed))
     }
 
-    /// Says whether the entry that is about to be dated and logged has commits.
-    pub(super) fn set_logging_commits(&self, tenure: &Tenure, is_logging: bool) {
-        let mut since = tenure.logging_since.lock();
-        *since = is_logging.then(|| self.time_at_once());
+    /// Waits for the next entry's turn, and dates it.
+    pub(super) async fn begin_entry<'t>(
+        &self,
+        tenure: &'t Tenure,
+        has_commits: bool,
+    ) -> PendingEntry<'t> {
+        let mut last_time = tenure.last_time.lock().await;
+        let _logging = has_commits.then(|| {
+            let mut all = tenure.logging_since.lock();
+            if self.host.planted(Bug::ForgetEarlierEntries) {
+                all.clear();
+            }
+            let since = self.time_at_once();
+            all.push(since);
+            LoggingCommits { tenure, since }
+        });
+        let mut time = None;
+        if self.keeps_history() {
+            time = self.time_beside_unapplied(tenure, *last_time).await;
+            if time.is_none() {
+                drop(tenure.unapplied.write().await);
+                time = Some(self.time_for_entry(tenure).await);
+            }
+        }
+        *last_time = time.map(|time| time.now);
+        let _unapplied = tenure.unapplied.read().await;
+        PendingEntry { time, turn: Some(last_time), _unapplied, _logging }
+    }
+
+    /// The state does not show the entries that are under way, so it cannot say how long the next
+    /// must wait. It need not wait at all if the clock has run evenly since the last of them, and
+    /// is past that one's timestamps.
+    async fn time_beside_unapplied(&self, tenure: &Tenure, last: Option<i64>) -> Option<EntryTime> {
+        let last = last.filter(|_| tenure.unapplied.try_write().is_err())?;
+        // In this order, a delay between two readings cannot look like a step back.
+        let (uptime, now) = (self.clock.uptime(), self.time_of_day().await);
+        let has_stepped_back =
+            now + ROUNDING < last + uptime - tenure.noted_at.load(Ordering::SeqCst);
+        if has_stepped_back || now < last + MIN_ENTRY_GAP {
+            probe!("council: an entry waits for those before it");
+            return None;
+        }
+        let uptime = self.clock.uptime();
+        Some(EntryTime { now, elapsed: uptime - tenure.noted_at.swap(uptime, Ordering::SeqCst) })
     }
 
     /// The time of day, and a time that is before that of every commit which is yet to be applied.
     pub(super) fn time_before_next_commit(&self, tenure: &Tenure) -> (i64, i64) {
         let now = self.time_at_once();
-        (now, tenure.logging_since.lock().unwrap_or(now) - 1)
+        (now, tenure.logging_since.lock().iter().copied().min().unwrap_or(now) - 1)
     }
 
     /// What the clock shows, and the least that the time `ago` microseconds before can be called if
@@ -143,7 +226,8 @@ impl MemberContext {
     }
 
     /// The time of the next log entry, once that would not date its commits after their answers.
-    pub(super) async fn time_for_entry(&self, Tenure { noted_at, .. }: &Tenure) -> EntryTime {
+    /// Every earlier entry must have been applied.
+    async fn time_for_entry(&self, Tenure { noted_at, .. }: &Tenure) -> EntryTime {
         loop {
             let (now, uptime) = (self.time_noting_steps(noted_at).await, self.clock.uptime());
             let time = EntryTime { now, elapsed: uptime - noted_at.load(Ordering::SeqCst) };

@@ -131,7 +131,7 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
 impl LeaderState {
     async fn begin(context: &Arc<MemberContext>, raft: &Raft, vote: Vote) -> Option<LeaderState> {
         let tenure = Arc::new(context.clock.begin_tenure());
-        let proposals = Batcher::start(&context.host, {
+        let proposals = Batcher::overlapping(&context.host, {
             let (context, raft, tenure) = (context.clone(), raft.clone(), tenure.clone());
             move |commands| {
                 let entry = append(context.clone(), raft.clone(), vote, commands, tenure.clone());
@@ -570,10 +570,8 @@ async fn append(
     tenure: Arc<Tenure>,
 ) -> Vec<Bytes> {
     let count = commands.len();
-    context.set_logging_commits(&tenure, commands.iter().any(Command::has_proposals));
-    if context.keeps_history() {
-        commands.push(Command::DateEntry(context.time_for_entry(&tenure).await));
-    }
+    let mut entry = context.begin_entry(&tenure, commands.iter().any(Command::has_proposals)).await;
+    commands.extend(entry.time.map(Command::DateEntry));
     let (responder, written) = ProgressResponder::complete_only();
     let mut write = raft.write(Commands(commands)).responder(responder);
     if !context.host.planted(Bug::LogForEndedTenure) {
@@ -581,9 +579,8 @@ async fn append(
     }
     // If Raft has stopped, the responder is dropped.
     _ = write.await;
-    let written = written.await;
-    context.set_logging_commits(&tenure, false);
-    match written {
+    entry.note_submitted();
+    match written.await {
         Ok(Ok(mut written)) if written.log_id.leader_id == vote.leader_id => {
             written.data.truncate(count);
             written.data

@@ -5,6 +5,7 @@
 //! to the member that does. Timeouts decide only how soon a leader is replaced, and safety never
 //! depends on them.
 
+mod appends;
 mod clock;
 mod detector;
 pub mod fuzzing;

@@ -19,22 +19,23 @@ use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use understudy_formats::Encoded;
 use understudy_host::codec::{decode, encode};
 use understudy_host::{HUNG_AFTER, Host, Service, SystemId};
 use understudy_placement::{CouncilId, NodeId};
 
+use super::appends::Appends;
 use super::pace::Pace;
 use super::seating::{KnownSeats, Membership};
 use super::store::Store;
-use super::thrift::{Acknowledged, REST};
+use super::thrift::Acknowledged;
 use super::{HEARTBEAT_PERIOD, MemberContext};
 use crate::Seats;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
 /// How long a silent member is waited for. A slow one is given longer, and a dead one no time.
-const RAFT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const RAFT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The candidate named in a vote whose only purpose is to end a term. The leader itself must not be
@@ -74,7 +75,7 @@ pub(super) enum Message {
 
 /// An [`AppendResult`] on the wire.
 #[derive(Serialize, Deserialize)]
-enum Appended {
+pub(super) enum Appended {
     Matching(Option<LogId>),
     Conflict(LogId, Option<Vec<LogId>>),
     HigherVote(Vote),
@@ -92,14 +93,19 @@ impl From<AppendResult<Types>> for Appended {
     }
 }
 
-impl From<Appended> for AppendResult<Types> {
-    fn from(appended: Appended) -> AppendResult<Types> {
-        match appended {
+impl Appended {
+    /// What to tell the library, which sent the request under `vote`.
+    pub fn result_for(self, vote: Vote) -> AppendResult<Types> {
+        match self {
             Appended::Matching(last) => Ok(last),
             Appended::Conflict(log_id, hint) => {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
             }
-            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+            // From a campaign that the leader's disk has forgotten.
+            Appended::HigherVote(it) if it.leader_id.node_id == vote.leader_id.node_id => {
+                Err(AppendError::HigherVote(Vote::new(it.leader_id.term, NOBODY)))
+            }
+            Appended::HigherVote(higher) => Err(AppendError::HigherVote(higher)),
         }
     }
 }
@@ -124,6 +130,20 @@ impl Sender {
         self.send(to, message, max_wait + self.host.allowance_to(to.into()))
     }
 
+    /// Sends one of Raft's messages before returning, and waits for as long as the member is heard.
+    pub fn call<Answer: DeserializeOwned>(
+        &self,
+        to: CouncilId,
+        message: &Message,
+        least_wait: Duration,
+    ) -> impl Future<Output = Result<Answer, Unreachable<Types>>> + use<Answer> {
+        let (answer, host) = (self.send(to, message, HUNG_AFTER), self.host.clone());
+        async move {
+            let answer = host.while_heard(to.into(), least_wait, answer).await;
+            answer.flatten().ok_or_else(|| unreachable(to))
+        }
+    }
+
     /// `None` if the member is out of reach, too slow, or not ready to say.
     pub fn send<Answer: DeserializeOwned>(
         &self,
@@ -138,6 +158,10 @@ impl Sender {
             decode(&reply?).ok()
         }
     }
+}
+
+fn unreachable(member: CouncilId) -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error(format!("{member} did not answer")))
 }
 
 pub(super) async fn answer(
@@ -228,10 +252,7 @@ impl Peers {
 pub(super) struct Peer {
     sender: Sender,
     id: CouncilId,
-    /// Where the entries ended that the member has just acknowledged, and under which vote.
-    acknowledged: Option<(Vote, Option<LogId>)>,
-    by_all: Arc<Mutex<Acknowledged>>,
-    may_rest: Arc<AtomicBool>,
+    appends: Appends,
     /// The library sends nothing but heartbeats through this one.
     is_for_heartbeats: bool,
     /// The latest heartbeat to end was refused or lost, which the library must hear for itself.
@@ -242,17 +263,9 @@ impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
-        let (sender, by_all) = (self.sender.clone(), self.by_all.clone());
-        let (id, (may_rest, has_failed)) = (CouncilId(target), Default::default());
-        Peer {
-            sender,
-            id,
-            acknowledged: None,
-            by_all,
-            may_rest,
-            is_for_heartbeats: false,
-            has_failed,
-        }
+        let (sender, id) = (self.sender.clone(), CouncilId(target));
+        let appends = Appends::new(sender.clone(), id, self.by_all.clone());
+        Peer { sender, id, appends, is_for_heartbeats: false, has_failed: Arc::default() }
     }
 
     async fn new_heartbeat_client(&mut self, target: u32, node: &EmptyNode) -> Peer {
@@ -261,20 +274,6 @@ impl RaftNetworkFactory<Types> for Peers {
 }
 
 impl Peer {
-    async fn call<Answer: DeserializeOwned>(
-        &self,
-        message: Message,
-        least_wait: Duration,
-    ) -> Result<Answer, Unreachable<Types>> {
-        let answer = self.sender.send(self.id, &message, HUNG_AFTER);
-        let answer = self.sender.host.while_heard(self.id.into(), least_wait, answer).await;
-        answer.flatten().ok_or_else(|| self.unreachable())
-    }
-
-    fn unreachable(&self) -> Unreachable<Types> {
-        Unreachable::new(&AnyError::error(format!("{} did not answer", self.id)))
-    }
-
     /// On a [slow network](super::pace) this does not wait for the answer.
     async fn heartbeat(&self, request: AppendEntriesRequest<Types>) -> Option<Appended> {
         assert!(request.entries.is_empty(), "only its member may acknowledge an entry");
@@ -307,12 +306,11 @@ impl Peer {
     }
 }
 
-type Reached<T> = Result<T, RPCError<Types>>;
+pub(super) type Reached<T> = Result<T, RPCError<Types>>;
 
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Encoded;
 
-    /// The rest comes before the next request is made, so that it has all the entries by then.
     fn stream_append<'s, Requests>(
         &'s mut self,
         requests: Requests,
@@ -321,48 +319,20 @@ impl RaftNetworkV2<Types> for Peer {
     where
         Requests: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let state = (requests, self.may_rest.clone());
-        let paced = futures::stream::unfold(state, |(mut requests, may_rest)| async move {
-            if may_rest.swap(false, Relaxed) {
-                sleep(REST).await;
-            }
-            Some((requests.next().await?, (requests, may_rest)))
-        });
-        stream_append_sequential(self, paced.boxed(), option)
+        if self.is_for_heartbeats {
+            return stream_append_sequential(self, requests, option);
+        }
+        std::future::ready(Ok(self.appends.stream(requests.boxed()))).boxed()
     }
 
+    /// Only heartbeats come this way.
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        // The library follows each acknowledged append with an empty one, to say that the entries
-        // are committed. A follower answers no question from its state, so it can hear that with
-        // the next entries or heartbeat. The member's last answer is given again, which is all that
-        // it could say.
-        let (vote, has_entries) = (request.vote, !request.entries.is_empty());
-        if self.acknowledged.take() == Some((vote, request.prev_log_id)) && !has_entries {
-            return Ok(Ok(request.prev_log_id));
-        }
-        let leader = vote.leader_id.node_id;
-        let appended = match self.is_for_heartbeats {
-            true => self.heartbeat(request).await.ok_or_else(|| self.unreachable())?,
-            false => self.call(Message::Append(request), RAFT_TIMEOUT).await?,
-        };
-        Ok(match appended {
-            // From a campaign that its disk has forgotten.
-            Appended::HigherVote(vote) if vote.leader_id.node_id == leader => {
-                Err(AppendError::HigherVote(Vote::new(vote.leader_id.term, NOBODY)))
-            }
-            Appended::Matching(last) => {
-                self.acknowledged = has_entries.then_some((vote, last));
-                let is_spare = has_entries && self.by_all.lock().is_spare(self.id, last);
-                // A leader with a slow disk commits without it, and so needs one follower more.
-                self.may_rest.store(is_spare && !self.sender.store.is_behind(), Relaxed);
-                Ok(last)
-            }
-            appended => appended.into(),
-        })
+        let vote = request.vote;
+        Ok(self.heartbeat(request).await.ok_or_else(|| unreachable(self.id))?.result_for(vote))
     }
 
     async fn vote(
@@ -370,7 +340,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let vote = self.call(Message::Vote(request), RAFT_TIMEOUT);
+        let vote = self.sender.call(self.id, &Message::Vote(request), RAFT_TIMEOUT);
         Ok(self.sender.pace.canvass(self.id, vote).await?)
     }
 
@@ -380,9 +350,9 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         if self.is_too_soon_to_campaign() {
-            return Err(self.unreachable().into());
+            return Err(unreachable(self.id).into());
         }
-        Ok(self.call(Message::PreVote(request), RAFT_TIMEOUT).await?)
+        Ok(self.sender.call(self.id, &Message::PreVote(request), RAFT_TIMEOUT).await?)
     }
 
     async fn transfer_leader(
@@ -390,7 +360,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Message::TransferLeader(request), RAFT_TIMEOUT).await?)
+        Ok(self.sender.call(self.id, &Message::TransferLeader(request), RAFT_TIMEOUT).await?)
     }
 
     async fn full_snapshot(
@@ -404,13 +374,14 @@ impl RaftNetworkV2<Types> for Peer {
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            answer = self.call(message, TRANSFER_TIMEOUT) => Ok(answer?),
+            answer = self.sender.call(self.id, &message, TRANSFER_TIMEOUT) => Ok(answer?),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
     use understudy_host::simulated;
     use understudy_placement::Layout;
 

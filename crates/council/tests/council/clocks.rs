@@ -1,6 +1,7 @@
 //! Wrong clocks, and the history that `AS OF` reads.
 
-use understudy_council::serve_with_history;
+use futures::future::{join, join_all};
+use understudy_council::{IssuedTimestamp, serve_with_history};
 use understudy_host::{Bug, Host};
 use understudy_placement::Timestamp;
 
@@ -171,4 +172,53 @@ fn a_leader_that_is_elected_again_logs_nothing_for_its_ended_tenure() {
         |bug| (0..10).filter(|&seed| are_times_right_after_leading_again(seed, bug)).count();
     assert_eq!(right(None), 10);
     assert_eq!(right(Some(Bug::LogForEndedTenure)), 0);
+}
+
+/// Whether the times that the council gives are right while many entries are under way. A commit's
+/// lies between its request and its answer, by the council's clock. Unless that goes back, a
+/// snapshot's shows just the commits that it does.
+fn dates_overlapping_commits(seed: u64, step_back: i64, bug: Option<Bug>) -> bool {
+    simulate(seed, 3, async |system| {
+        bug.into_iter().for_each(|bug| system.world.plant(bug));
+        let past = Past::begin(&system).await;
+        let (client, id) = system.gateway(0).await;
+        system.world.set_latency_ms(4..=6);
+        let commit = async |nth: u64| {
+            sleep(Duration::from_millis(2 * nth)).await;
+            if nth == 50 {
+                system
+                    .members()
+                    .for_each(|it| system.world.set_clock_error_in_micros(it, -step_back));
+            }
+            let asked = past.right_clock.time_of_day();
+            let committed = crate::catalog::commit_nothing(&client, id(1 + nth)).await;
+            (
+                asked,
+                committed,
+                past.right_clock.time_of_day() - if nth < 50 { 0 } else { step_back },
+            )
+        };
+        let snapshot = async |nth: u64| {
+            sleep(Duration::from_millis(3 * nth)).await;
+            client.timestamp().await.unwrap()
+        };
+        let (commits, snapshots) =
+            join(join_all((0..100).map(commit)), join_all((0..100).map(snapshot))).await;
+        let mut is_right = true;
+        for (asked, committed, answered) in commits {
+            let time = client.time_of(committed).await.unwrap().unwrap();
+            is_right &= (asked - step_back..=answered).contains(&time);
+            let shows_it = |it: &IssuedTimestamp| (committed < it.timestamp) == (time <= it.time);
+            is_right &= step_back > 0 || snapshots.iter().all(shows_it);
+        }
+        is_right
+    })
+}
+
+#[test]
+fn entries_that_overlap_are_dated_rightly_even_if_the_clock_goes_back() {
+    for (seed, step_back) in (1..=4).flat_map(|seed| [(seed, 0), (seed, 3_000), (seed, 90_000)]) {
+        assert!(dates_overlapping_commits(seed, step_back, None), "{seed}, {step_back}");
+    }
+    assert!(!dates_overlapping_commits(1, 0, Some(Bug::ForgetEarlierEntries)));
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use understudy_host::Service;
 use understudy_host::simulated::DiskFaults;
@@ -99,6 +100,21 @@ fn a_basket_takes_four_rounds_if_it_arrives_whole_and_otherwise_six() {
         let sold = Vec::from_iter(0..10);
         assert_eq!(basket(&system, Arrival::Whole, 1, &sold).await / ROUND_TRIP_MS, 4);
         assert_eq!(basket(&system, Arrival::InTurn, 2, &sold).await / ROUND_TRIP_MS, 6);
+    });
+}
+
+/// Each would lose up to two rounds to the proposal before it, and one more at the leader.
+#[test]
+fn baskets_do_not_wait_for_each_others_calls_to_the_council() {
+    transcript(async |system| {
+        set_up(&system).await;
+        let sell = async |nth: i64| {
+            sleep(Duration::from_millis(3 * nth as u64)).await;
+            basket(&system, Arrival::Whole, nth, &[nth]).await
+        };
+        let waits = join_all((0..100).map(sell)).await;
+        let rounds = waits.iter().sum::<u64>() as f64 / (100 * ROUND_TRIP_MS) as f64;
+        assert!(rounds < 4.5, "{rounds}");
     });
 }
 
