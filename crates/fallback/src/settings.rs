@@ -61,6 +61,10 @@ impl Default for Settings {
 /// A peer that answers, but makes nothing durable for this many ticks, is given up.
 pub const STALL_TICKS: u32 = 8;
 
+/// What nobody waits for goes to a slice's follower with the next write, or else once it has been
+/// sent nothing for this many ticks.
+pub const QUIET_TICKS: u32 = 6;
+
 impl Settings {
     /// Timeouts are counted in ticks of this length and not read from a clock, so that a worker
     /// which was itself paused or starved does not wake up and blame its peers.

@@ -44,6 +44,8 @@ const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 const HORIZON_IS_HELD_AFTER: Duration = Duration::from_secs(10);
 const REPLACED_TABLES_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SAMPLES: usize = 64;
+/// A standby may keep this much for some seconds more, so that the horizon needs no message.
+const SLIGHT_UNDO_BYTES: u64 = 64 << 10;
 /// Writes are refused when the summaries of a copy's segments fill its share of memory, so history
 /// may take only this fraction of each share.
 const SHARE_OF_SUMMARIES: u64 = 4;
@@ -327,8 +329,12 @@ impl Worker {
             let (rows, drops) = (state.rows(), !dropped.is_empty());
             let expires = rows.history_horizon() < history_horizon && (drops || rows.has_history());
             if expires || (rows.horizon() < horizon && (drops || rows.undo_bytes() > 0)) {
-                let change = Change::AdvanceHorizons { horizon, history_horizon };
-                state.append_lazily(Entry::housekeeping(change));
+                let entry =
+                    Entry::housekeeping(Change::AdvanceHorizons { horizon, history_horizon });
+                match !drops && rows.undo_bytes() < SLIGHT_UNDO_BYTES {
+                    true => state.append_idly(entry),
+                    false => _ = state.append_quietly(entry),
+                }
             }
             for (table, before) in self.council.history_cuts() {
                 if state.rows().has_history_before(table, before) {

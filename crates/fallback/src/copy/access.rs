@@ -130,6 +130,12 @@ impl<M: Machine> SliceCopy<M> {
             } else if awaited == Awaited::Received && primary.send_upto < ticket.position.index {
                 primary.send_upto = ticket.position.index;
                 self.propagate(state);
+            } else if awaited == Awaited::CommittedEventually
+                && primary.sync_upto < ticket.position.index
+                && primary.lazy_since.is_none()
+            {
+                primary.lazy_since = Some(Instant::now());
+                self.node.appended_lazily.notify_one();
             }
             waiting
         };
@@ -288,6 +294,13 @@ impl<M: Machine> Primary<'_, M> {
         self.copy.propagate(&mut self.state);
         self.copy.node.appended_lazily.notify_one();
         self.ticket()
+    }
+
+    /// For an entry that nobody waits for. It rides with the slice's next one, or else is sent and
+    /// synced after some seconds.
+    pub fn append_idly(&mut self, entry: M::Entry) {
+        self.log_and_apply(entry);
+        self.copy.propagate(&mut self.state);
     }
 
     fn log_and_apply(&mut self, entry: M::Entry) -> &mut PrimaryState {

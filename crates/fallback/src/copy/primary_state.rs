@@ -25,6 +25,7 @@ use crate::copy::peer_progress::PeerProgress;
 use crate::copy::stream::{SentMessage, Stream};
 use crate::entry::Entry;
 use crate::messages::{Ack, Append, Missed, Refusal, Session};
+use crate::settings::QUIET_TICKS;
 use crate::sync_group::SyncGroup;
 
 const MESSAGE_BYTES: u64 = 1 << 20;
@@ -134,6 +135,8 @@ pub struct PrimaryState {
     /// The replicated index that the follower was last sent.
     announced: u64,
     announcement_due: bool,
+    /// The ticks since the follower was last sent anything.
+    quiet_ticks: u32,
     /// The entries up to here are to be synced without delay.
     pub sync_upto: u64,
     /// The groups of the entries that the standby has yet to be asked to sync.
@@ -182,6 +185,7 @@ impl PrimaryState {
             peer_progress: PeerProgress::default(),
             announced: 0,
             announcement_due: false,
+            quiet_ticks: 0,
             sync_upto: last.index + 1,
             unsent_groups: Vec::new(),
             lazy_since: None,
@@ -376,7 +380,8 @@ impl PrimaryState {
         let sent = self.follower.as_ref().filter(|_| self.owes_follower())?.stream.sent;
         let entries = self.entries_after(sent);
         let upto = entries.last().map_or(self.last, |entry| entry.position);
-        (self.announced, self.announcement_due) = (self.replicated.index, false);
+        (self.announced, self.announcement_due, self.quiet_ticks) =
+            (self.replicated.index, false, 0);
         let Follower { member, joining, stream } = self.follower.as_mut()?;
         let (session, sync) =
             (joining.map(|(session, _)| session), stream.sync_requested < self.sync_upto);
@@ -430,11 +435,26 @@ impl PrimaryState {
         }
     }
 
+    /// Whether entries have waited long enough for a write that would take them along.
+    pub fn has_overdue_entries(&self) -> bool {
+        self.sync_upto < self.last.index && self.is_done_waiting()
+    }
+
+    /// Only a standby that has heard of every file can be left uninformed.
+    fn is_done_waiting(&self) -> bool {
+        self.quiet_ticks >= QUIET_TICKS
+            || self.standby().is_none()
+            || self.announced < self.files_named_at.max(self.noop.index)
+    }
+
     /// Counts one tick against any stream that is awaited and has made no progress.
     pub fn tick(&mut self) {
+        self.quiet_ticks = self.quiet_ticks.saturating_add(1);
         // The follower checkpoints only what it knows to be replicated, and on an idle slice no
         // later entry tells it.
-        self.announcement_due = self.follower.is_some() && self.announced < self.replicated.index;
+        self.announcement_due = self.follower.is_some()
+            && self.announced < self.replicated.index
+            && self.is_done_waiting();
         let (congested, established) = (self.is_congested(), self.is_established());
         if let Some(Follower { joining, stream, .. }) = &mut self.follower {
             let in_backlog = matches!(joining, Some((_, Stage::Backlog)));

@@ -128,6 +128,9 @@ fn count_tick<M: Machine>(copy: &SliceCopy<M>) {
     let state = &mut *copy.state.lock();
     if let Some(primary) = &mut state.primary {
         primary.tick();
+        if primary.lazy_since.is_none() && primary.has_overdue_entries() {
+            copy.request_sync(state);
+        }
         copy.propagate(state);
     }
 }

@@ -28,6 +28,7 @@ use crate::files::{given_up, transfer};
 use crate::log::{self, FileName, Lsn, Record};
 use crate::machine::{Machine, MachineError, Role};
 use crate::missed_changes::MissedChanges;
+use crate::settings::QUIET_TICKS;
 
 pub const DIRECTORY: &str = "checkpoints";
 /// A checkpoint is synced in pieces of this size, so that no commit has to wait for the device to
@@ -194,9 +195,18 @@ async fn extend_tail<M: Machine>(
 }
 
 /// Waits a short time for `position` to become permanent. Even on an idle slice, the standby hears
-/// of that within a tick.
+/// of that within [`QUIET_TICKS`].
 async fn becomes_permanent<M: Machine>(copy: &SliceCopy<M>, position: Position) -> bool {
-    let deadline = Instant::now() + copy.node.settings.heartbeat_timeout;
+    let is_standby = *copy.role.borrow() == Role::Standby;
+    let ticks = 2 + if is_standby { QUIET_TICKS } else { 0 };
+    let deadline = Instant::now() + copy.node.settings.tick() * ticks;
+    {
+        let state = &mut *copy.state.lock();
+        if state.primary.as_ref().is_some_and(|it| it.sync_upto < position.index) {
+            copy.request_sync(state);
+            copy.propagate(state);
+        }
+    }
     loop {
         {
             let state = copy.state.lock();

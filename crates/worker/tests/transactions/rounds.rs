@@ -126,6 +126,23 @@ fn a_whole_basket_takes_one_call_to_each_copy() {
         let take_counts = count_messages(&system, [Service::Transaction, Service::Replication]);
         basket(&system, Arrival::Whole, 7, &[7]).await;
         assert_eq!(take_counts(), [2, 2]);
+        sleep(Duration::from_millis(200)).await;
+        assert_eq!(take_counts(), [2, 2], "its settlement");
+    });
+}
+
+#[test]
+fn horizons_and_announcements_ride_with_the_writes_of_a_quiet_slice() {
+    transcript(async |system| {
+        set_up(&system).await;
+        let take_counts = count_messages(&system, [Service::Transaction, Service::Replication]);
+        for _ in 0..10 {
+            let mut transaction = system.begin(0).await;
+            send(&mut transaction, vec![add(&[7])]).await.unwrap();
+            transaction.commit().await.unwrap();
+            sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(take_counts(), [40, 40]);
     });
 }
 
@@ -154,5 +171,19 @@ fn statements_that_go_together_get_their_own_counts_or_have_no_effect() {
         assert_eq!(send(&mut transaction, vec![add(&[4, 5, 6]), insert(1)]).await, None);
         transaction.commit().await.unwrap();
         assert_eq!(system.balances(&[0, 3, 4, 5, 6]).await, [101, 101, 100, 100, 100]);
+    });
+}
+
+#[test]
+fn inserts_that_share_a_lock_call_and_meet_a_duplicate_keep_no_lock() {
+    transcript(async |system| {
+        set_up(&system).await;
+        basket(&system, Arrival::Whole, 1, &[0]).await;
+        sleep(AFTERMATH).await;
+        let mut failing = system.begin(0).await;
+        failing.savepoint();
+        assert_eq!(send(&mut failing, (0..20).map(insert).collect()).await, None);
+        let mut other = system.begin(1).await;
+        assert_eq!(send(&mut other, (2..20).map(insert).collect()).await, Some(vec![1; 18]));
     });
 }
