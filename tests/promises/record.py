@@ -179,6 +179,20 @@ class Client:
         self.t.expect("wrong-row-count", self.count, rows)
         return answer
 
+    def change_together(self, *changes):
+        """Sends BEGIN, the changes and COMMIT with one Sync. Each is a text and its parameters, and
+        must change one row. The transaction must have no `end` of its own."""
+        self._begin()
+        texts, parameters = zip(*changes, strict=True)
+        with self._recording("; ".join(texts), parameters) as line:
+            with self.connection.pipeline():
+                self.connection.execute("BEGIN")
+                cursors = [self.connection.execute(*change) for change in changes]
+                cursors.append(self.connection.execute("COMMIT"))
+            line[4] = self.tag = cursors.pop().statusmessage
+        self.t.expect("wrong-command-tag", self.tag, "COMMIT")
+        self.t.expect("wrong-row-count", [it.rowcount for it in cursors], [1] * len(changes))
+
     def copy(self, text, lines):
         self._begin()
         with (

@@ -332,10 +332,14 @@ class Bank(Workload):
         source, target = rng.sample(range(self.ACCOUNTS), 2)
         amount, store = decimal.Decimal(rng.randint(1, 160)) / 4, rng.randrange(self.STORES)
         sku = rng.randrange(rng.choice((20, self.SKUS)))
-        way = rng.choice(("add", "add", "add", "guard", "lock", "savepoint", "billion"))
-        with c.txn(
-            "transfer", "ROLLBACK" if way == "billion" else "COMMIT", allowed=CONFLICTS + ["23514"]
-        ) as t:
+        way = rng.choice(
+            ("add", "add", "add", "guard", "lock", "savepoint", "billion", "whole", "whole")
+        )
+        end = {"billion": "ROLLBACK", "whole": None}.get(way, "COMMIT")
+        entry = "INSERT INTO ledger VALUES (%s, %s, %s, %s, %s)", (store, till, seq, sku, amount)
+        credit = "UPDATE account SET balance = balance + %s WHERE id = %s", (amount, target)
+        sale = "UPDATE stock SET sold = sold + %s WHERE sku = %s", (amount, sku)
+        with c.txn("transfer", end, allowed=CONFLICTS + ["23514"]) as t:
             t.facts["transfer"] = till, seq, source, target, store, sku, amount
             if way == "savepoint":
                 c.sql("SAVEPOINT s")
@@ -345,12 +349,13 @@ class Bank(Workload):
                 )
             if way == "savepoint":
                 c.sql("ROLLBACK TO s")
-            c.change(
-                1, "INSERT INTO ledger VALUES (%s, %s, %s, %s, %s)", store, till, seq, sku, amount
-            )
-            self._withdraw(c, t, way, source, amount)
-            c.change(1, "UPDATE account SET balance = balance + %s WHERE id = %s", amount, target)
-            c.change(1, "UPDATE stock SET sold = sold + %s WHERE sku = %s", amount, sku)
+            if way == "whole":
+                c.change_together(entry, (credit[0], (-amount, source)), credit, sale)
+            else:
+                c.change(1, entry[0], *entry[1])
+                self._withdraw(c, t, way, source, amount)
+                c.change(1, credit[0], *credit[1])
+                c.change(1, sale[0], *sale[1])
         c.memory["till"] = {"ok": (till, seq + 1), "fail": (till, seq), "unknown": None}[t.outcome]
 
     def _withdraw(self, c, t, way, account, amount):
