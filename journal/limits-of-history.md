@@ -40,7 +40,7 @@ allocations, most of them nodes that are made for many entries and hold one.
 
 | option | result |
 | --- | --- |
-| Free the emptied collections of a tablet that comes to rest, and box it. | Done. One of an unflushed row takes 3,147 bytes, where it took 3,686. That alone is far too little. |
+| Free the emptied collections of a tablet that comes to rest, and box it. | Done. One of an unflushed row takes 3,120 bytes, where it took 3,686, and one of a small file 2,700, where it took 3,651. That alone is far too little. |
 | Give tablets a sixth of the worker, beside the twelfth for summaries. | Done. A worker of 256 MiB keeps 2,912, in less memory than the count allowed. A smaller one keeps fewer than it did, since it has no room for them. |
 | Write a former table's tablet to a file, and keep only its name. | Not tried. It would lift the limit, but needs a new log entry, and a read `AS OF`, a backup and a checkpoint would each have to fetch it. |
 

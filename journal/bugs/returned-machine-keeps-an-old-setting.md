@@ -40,5 +40,5 @@ and in `tests/system/as_of.rs`.
 **The same for `undo_budget`**, found by a review of that fix, by a model. A worker that returned
 with an old, small budget had history cut on all workers. One that is over its own budget now asks
 the council for the members', which changes by the rule above, and cuts only past the larger. The
-test is in the worker's `limits.rs`, with the planted `CutHistoryAlone`. An old `worker_memory` still
-cuts history, since that process really has no more.
+test is in the worker's `limits.rs`, with the planted `CutHistoryAlone`. An old `worker_memory`
+still cuts history, since that process really has no more.
