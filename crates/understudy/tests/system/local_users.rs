@@ -147,14 +147,23 @@ async fn another_user_who_listens_on_a_dead_nodes_port_is_sent_nothing() {
 #[tokio::test]
 async fn a_client_that_takes_the_gateways_last_descriptor_is_still_recognized() {
     let system = System::start(&["--workers", "2"]);
-    let (gateway, mut clients) = (process_of(&system, "gateway-0"), Vec::new());
-    for _ in 0..5 {
+    let (gateway, url, mut admitted) = (process_of(&system, "gateway-0"), system.url(), Vec::new());
+    for _ in 0..100 {
         let is_free = |number: &u64| fs::read_link(format!("/proc/{gateway}/fd/{number}")).is_err();
         let usual = limit_descriptors(gateway, (0..).find(is_free).unwrap() + 1);
-        let connecting = tokio::time::timeout(Duration::from_secs(1), system.connect()).await;
+        let connecting = tokio_postgres::connect(&url, tokio_postgres::NoTls);
+        let outcome = tokio::time::timeout(Duration::from_secs(1), connecting).await;
         limit_descriptors(gateway, usual);
-        // It waits if the gateway has taken that descriptor for something else.
-        clients.extend(connecting);
+        match outcome {
+            Ok(Ok(connection)) => admitted.push(connection),
+            // A gateway with no descriptors closes connections that have sent nothing yet.
+            Ok(Err(error)) => assert!(error.as_db_error().is_none(), "{error:?}"),
+            // The gateway has taken that descriptor for something else.
+            Err(_) => {}
+        }
+        if admitted.len() == 5 {
+            return;
+        }
     }
-    assert!(!clients.is_empty());
+    panic!("only {} clients were admitted", admitted.len());
 }
