@@ -496,6 +496,6 @@ async fn a_restore_needs_no_right_to_list_its_backup() {
         ("AWS_SECRET_ACCESS_KEY", "dummy".to_owned()),
     ];
     let system = System::start_in(&environment, &["--workers", "2"]);
-    succeed(&mut restore(&system, Path::new("s3://lake/awkward")));
+    warnings_with_status(&mut restore(&system, Path::new("s3://lake/awkward")), 3);
     assert_eq!(rows(&system.connect().await, "TABLE plain").await, ["eve"]);
 }
