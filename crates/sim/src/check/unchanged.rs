@@ -7,7 +7,7 @@ use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use super::Violation;
-use crate::history::{Record, Step};
+use crate::history::{Count, Record, Step};
 use crate::observer;
 
 /// The council's word that no commit to the table lies after one timestamp and by another.
@@ -40,6 +40,7 @@ fn tables_changed_by(record: &Record) -> Vec<TableId> {
     for step in &record.steps {
         match step {
             Step::Put { table, .. } | Step::Delete { table, .. } => tables.push(*table),
+            Step::Operated(_, Count::Changed(0)) => {}
             Step::Operated(statement, _) => tables.push(statement.table),
             Step::Savepoint => savepoint = tables.len(),
             Step::RollBack => tables.truncate(savepoint),
