@@ -24,8 +24,9 @@ pub(crate) const MAX_IN_FLIGHT: usize = 4;
 /// An operation that takes less than this is not worth overlapping.
 const MIN_GAP: Duration = Duration::from_micros(500);
 /// One that takes longer than this is likely to be waiting for a slow disk. Others beside it would
-/// only queue there, and might miss a sync that they could have shared.
-const MAX_OVERLAPPED: Duration = Duration::from_millis(100);
+/// only queue there, and might miss a sync that they could have shared. So nothing overlaps until
+/// one has been seen to be quick.
+pub(crate) const MAX_OVERLAPPED: Duration = Duration::from_millis(100);
 
 pub(crate) struct Batcher<Input, Output> {
     queue: mpsc::Sender<(Input, oneshot::Sender<Output>)>,
@@ -66,7 +67,7 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
         let (queue, mut waiting) = mpsc::channel::<(Input, oneshot::Sender<Output>)>(MAX_WAITING);
         host.spawn(async move {
             let (mut batch, mut running) = (Vec::new(), FuturesUnordered::new());
-            let (mut last_began, mut took, mut is_open) = (Instant::now(), Duration::ZERO, true);
+            let (mut last_began, mut took, mut is_open) = (Instant::now(), MAX_OVERLAPPED, true);
             loop {
                 let now = Instant::now();
                 let may_overlap =

@@ -14,13 +14,13 @@ use futures::{FutureExt, StreamExt};
 use openraft::errors::Unreachable;
 use openraft::raft::{AppendEntriesRequest, AppendResult};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use understudy_host::probe;
 use understudy_placement::CouncilId;
 
 use super::peers::{Appended, Message, RAFT_TIMEOUT, Reached, Sender};
 use super::thrift::{Acknowledged, REST};
-use crate::batcher::MAX_IN_FLIGHT;
+use crate::batcher::{MAX_IN_FLIGHT, MAX_OVERLAPPED};
 use crate::raft::{LogId, Types, Vote};
 
 type Requests = BoxStream<'static, AppendEntriesRequest<Types>>;
@@ -35,6 +35,8 @@ pub(super) struct Appends {
     acknowledged: Option<(Vote, Option<LogId>)>,
     /// It is to [rest](super::thrift) once nothing is in flight.
     is_spare: bool,
+    /// Its last entries were acknowledged soon enough for the next to overlap.
+    is_quick: bool,
 }
 
 struct InFlight {
@@ -45,6 +47,7 @@ struct InFlight {
     last: Option<LogId>,
     /// An earlier one had not been answered when it was sent.
     may_overtake: bool,
+    sent: Instant,
 }
 
 struct Session<'a> {
@@ -57,7 +60,7 @@ struct Session<'a> {
 
 impl Appends {
     pub fn new(sender: Sender, follower: CouncilId, by_all: Arc<Mutex<Acknowledged>>) -> Appends {
-        Appends { sender, follower, by_all, acknowledged: None, is_spare: false }
+        Appends { sender, follower, by_all, acknowledged: None, is_spare: false, is_quick: false }
     }
 
     /// It ends with the requests, or with the first answer that is not an acknowledgement.
@@ -88,7 +91,8 @@ impl Session<'_> {
                     sleep(REST).await;
                 }
             }
-            let has_room = self.in_flight.len() < MAX_IN_FLIGHT
+            let limit = if self.appends.is_quick { MAX_IN_FLIGHT } else { 1 };
+            let has_room = self.in_flight.len() < limit
                 && !(self.is_draining || self.appends.is_spare || self.requests.is_terminated());
             let oldest = OptionFuture::from(self.in_flight.front_mut().map(|it| &mut it.answer));
             let result = tokio::select! {
@@ -125,7 +129,14 @@ impl Session<'_> {
         }
         let (message, may_overtake) = (Message::Append(request), !self.in_flight.is_empty());
         let answer = self.appends.send(&message);
-        self.in_flight.push_back(InFlight { message, answer, vote, last, may_overtake });
+        self.in_flight.push_back(InFlight {
+            message,
+            answer,
+            vote,
+            last,
+            may_overtake,
+            sent: Instant::now(),
+        });
         None
     }
 
@@ -142,6 +153,7 @@ impl Session<'_> {
             }
             Ok(Appended::Matching(last)) if oldest.last.is_some() => {
                 appends.acknowledged = Some((oldest.vote, last));
+                appends.is_quick = oldest.sent.elapsed() < MAX_OVERLAPPED;
                 // A leader with a slow disk commits without it, and so needs one follower more.
                 appends.is_spare = appends.by_all.lock().is_spare(appends.follower, last)
                     && !appends.sender.store.is_behind();
