@@ -43,6 +43,7 @@ the chosen option was built, so that no measurement decided it.
 | [How is a summary rebuilt while it is read?](sources.md) | Read its sources as of the snapshot, with no validation, for `REFRESH` or by a setting | dbt beside a feed and dashboards: 15 to 19 of 21 models not built before, none in ten runs after | Yes |
 | [How is a summary never stale?](incremental-views.md) | Keep its groups with each segment, and let a scan give one row for a group | Long reports gain up to 50 times on deep workers, and little on wide ones | Yes |
 | [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |
+| [How few rounds can a basket take?](whole-transactions.md) | Statements that arrive together go together, calls to the council overlap, and horizons ride with writes | See the entry's table of rounds | Yes |
 
 ## Replication and failures
 
@@ -65,6 +66,8 @@ the chosen option was built, so that no measurement decided it.
 | [How does a dead machine get its second copies back?](healing.md) | The council moves its nodes, and keeps their old directories until they are whole | Rows lost in 9 of 20 seeds without those, and in none of 160 with them | Yes |
 | [When may a directory go, or a system be founded?](deleting-and-founding.md) | Once two other disks have read back its files; once every machine says that it has no system | Reasoned | Yes |
 | [How are machines added and removed in service?](resizing.md) | Whole workers move, and their files are copied while they serve | One copy for seconds, where a worker of 375 GB would take 19 minutes to rebuild | Yes |
+| [How much may nodes send to learn whether another works?](health-traffic.md) | One question outstanding, a share of the receiver's budget, and backoff | A gateway paused behind a thin link: 3 new connections, where there were 1,916 | Yes; not yet run on real machines |
+| [How is no half of a transaction left after a salvage?](rewind.md) | Put every table back to the latest time at which all copies are exact | Of 2,000,000 rows, only the 977 that differed were written | Yes |
 
 ## Storage
 
@@ -82,6 +85,7 @@ the chosen option was built, so that no measurement decided it.
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
 | [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Workers use 1.5% more processor time, and 20 bytes of disk for each change | Yes; measured for 11 minutes at most |
 | [How does one time always give the same rows?](time-in-timestamps.md) | Timestamps carry the council's clock, and grants and conversions are dated by their commits | A busy hour is exact to the microsecond, in under 1 KiB | Yes |
+| [What is history charged, and what do idle tables cost?](limits-of-history.md) | The blocks and the memory that it takes; only tablets with something to trim are visited | An idle worker with 4,000 tables: 6.9% of a core before, 0.4% after | Yes |
 
 ## Queries
 
@@ -123,6 +127,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can a worker live in 64 MiB?](little-memory.md) | With admission for scans, and the C library's allocator | A batch's peak: 78 MiB before, 49 after | Yes; it holds for the batch, and not for `bench day` |
 | [What memory escaped the pool?](memory-of-queries.md) | Count or bound each case that was found | A worker at 20 GB before, 550 MB after | In part: the next row counts all memory |
 | [How is any statement stopped, and its memory counted?](statement-budgets.md) | Checkpoints, and an allocator that tags each block with its owner | An allocation: about 5 ns uncounted, 12 to 14 counted | Yes |
+| [Which large query runs next, and which is refused?](admission-by-cost.md) | The cheapest first, with a quarter of the work for the oldest, and `53000` for what could not finish in time | In a deep overload, dashboard p99 from 465 ms to between 17 and 183, with settings near those that were built | Yes |
 
 ## SQL
 
@@ -167,6 +172,7 @@ the chosen option was built, so that no measurement decided it.
 | [What does an incremental backup store?](incremental-backup.md) | The versions of rows since the last backup, and not segments | 1.7% of the bytes after 1% more rows | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
 | [How does a new release open what an old one stored?](upgrades.md) | Bytes keep their format, and nothing is rewritten | One byte more for each entry of a log | Yes |
+| [How are a machine's users told apart on loopback?](local-users.md) | Ask the kernel who owns the other end | Reasoned | Yes |
 
 ## Our own code, or a library
 
@@ -200,5 +206,6 @@ These four entries were written after the fact.
 | [What did the benchmarks measure before `c70c74a5`?](benchmarks-before-c70c74a5.md) | A record, and not a decision | Dashboard p99 of 13 to 46 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [What happened on fifty machines?](fifty-machines.md) | A record, and not a decision | The batch of 4 billion rows in 35 s on 3,200 workers | [In short](../docs/scale.md) |
 | [What did `bench day` measure before the council decided commits?](earlier-benchmarks.md) | A record, and not a decision | Dashboard p99 of 40 to 66 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
+| [How is the query engine divided?](query-crates.md) | Into `dispatch`, `operators`, `planner` and `query` | Reasoned | Yes |
 
 [Work that is kept as patches](unmerged-trials.md) lists what was built and is not in the product.

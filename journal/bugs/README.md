@@ -87,6 +87,9 @@ issues](../../docs/known-issues.md).
 | [Three more ways in which a bad file could take the place of good ones](unchecked-file-replaces-good-ones.md) |
 | [A leader's wrong clock discarded history, or made `AS OF` wrong for good](wrong-clock-spoils-history.md) |
 | [Bytes that could not be decoded were taken for something else](unknown-bytes-taken-for-something-else.md) |
+| [A day of reloads threw history away](reloads-throw-history-away.md) |
+| [A salvage changed the answers of `AS OF`, overwrote a newer disk, and misreported](salvage-changes-the-past.md) |
+| [`restore`, `--verify` and `resize` only warned of bad or endangered data](commands-go-on-over-bad-data.md) |
 
 ## Isolation, constraints, sequences and history
 
@@ -167,6 +170,8 @@ issues](../../docs/known-issues.md).
 | [A temporary table outlived a session that was ended during its commit](temporary-table-outlives-its-session.md) |
 | [Other sessions' temporary tables were listed out of order](temporary-tables-listed-out-of-order.md) |
 | [A commit that waited for a lock could not be stopped, and a terminated one happened later](terminated-commit-happens-later.md) |
+| [A view that was read after the transaction's writes was not validated](write-before-a-refresh-is-not-validated.md) |
+| [A refresh's late proposal could miss a writer that the council had forgotten](late-refresh-passes-the-horizon.md) |
 
 ## Wrong values in writes, definitions and files
 
@@ -228,6 +233,7 @@ issues](../../docs/known-issues.md).
 | [A check of a whole row ignored added columns, and failed every write after a rename](whole-row-in-a-check-goes-stale.md) |
 | [A load took a folder that was put aside](load-takes-a-folder-that-was-put-aside.md) |
 | [A load rounds a whole double](whole-double-is-rounded.md) (open) |
+| [An index forgot its order, and a sequence took another owner's table](index-and-sequence-definitions.md) |
 
 ## Wrong answers and false errors in queries
 
@@ -429,6 +435,7 @@ issues](../../docs/known-issues.md).
 | [A pool with an old password locked out the new one](old-password-locks-out-the-new.md) |
 | [A stranger could shut out logins, fill a log, or hold memory in handshakes](strangers-repeat-themselves.md) |
 | [A window over millions of rows took its node past its memory](window-answers-are-not-counted.md) |
+| [Any user of the machine was the superuser](any-local-user-is-the-superuser.md) |
 
 ## Hangs, stalls and needless refusals
 
@@ -628,6 +635,10 @@ issues](../../docs/known-issues.md).
 | [Healing mishandled machines that came back](machines-that-come-back.md) |
 | [A view's readers got `42501` when it changed hands with its table](reassigned-view-is-denied.md) |
 | [The hint for a lost role brought that role back](hint-brings-back-a-lost-role.md) |
+| [A restart took longer with every minute of small writes](idle-tables-slow-a-restart.md) |
+| [A cancelled report taught admission that its shape was short](cancelled-report-is-taken-for-short.md) |
+| [A worker that was cut off told a client that the council was down](worker-passes-on-its-own-outage.md) |
+| [A fill gets `40001` when a paused member wakes](late-request-fails-a-fill.md) |
 
 ## Tests that could not fail
 
