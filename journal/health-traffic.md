@@ -108,6 +108,13 @@ batch that has an obstacle. Whether 200 real machines now start in 30 s is not k
 - **A pause before each retry of a worker's first question** spread 3,200 simulated registrations
   over 355 entries of the log, where the test allows 50. The pause now counts from the question's
   sending.
+- **Turns to seek a proxy were spread over six shares,** which is 9.6 s among 3,200 workers, but an
+  attempt to connect lasts 3 s. So 7 in 10 ended before their turn, and an exchange needs all its
+  connections. The simulator has no proxies, so it took 8 real workers with the shares of 3,200 to
+  show it. In partial partitions of 25 s, nine statements took 20 to 30 s. The longest took 3.7 s
+  with the true shares, and 6.1 s with the large ones and no wait for a turn. Now the turns take 1 s
+  at most, and where that is too short the direct way must first fail an attempt. That should add up
+  to 4 s to the last figure, and has not been timed.
 - **Counting every reply as full proof of life** was rejected on paper. Small replies pass where
   large packets do not, and a worker whose tasks hang still answers some calls. A reply keeps a node
   from being lost, but leaves it doubtful.

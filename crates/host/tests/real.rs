@@ -421,6 +421,31 @@ async fn the_nodes_of_a_machine_that_cannot_be_reached_share_one_search_for_a_pr
     assert!((1..=2).contains(&counts[0].load(Relaxed)), "{counts:?}");
 }
 
+#[tokio::test]
+async fn one_of_thousands_of_workers_goes_through_a_proxy_at_its_second_attempt() {
+    const CALLER: NodeId = NodeId::Worker(WorkerId(2));
+    let (address, relay, own) = (free_address(), free_address(), free_address_on_another_machine());
+    let peers = |worker: &str| {
+        let mut peers = with_relay(worker, &relay);
+        Arc::make_mut(&mut peers.addresses).insert(CALLER, own.clone());
+        peers
+    };
+    let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let worker =
+        real::open(WORKER, directories[0].path(), &address, peers(&address)).await.unwrap();
+    worker.serve(Service::Admin, |_, ()| async {});
+    let relay = real::open(RELAY, directories[1].path(), &relay, peers(&address)).await.unwrap();
+    relay.answer_pings();
+
+    let mut crowded = peers("224.0.0.1:7400");
+    let crowd = (3..3_200).map(|n| (NodeId::Worker(WorkerId(n)), format!("224.0.0.1:{n}")));
+    Arc::make_mut(&mut crowded.addresses).extend(crowd);
+    let caller = real::open(CALLER, directories[2].path(), &own, crowded).await.unwrap();
+    for expected in [Err(NetworkError::Broken(WORKER)), Ok(())] {
+        assert_eq!(caller.call::<_, ()>(WORKER, Service::Admin, &()).await, expected);
+    }
+}
+
 #[test]
 #[allow(unsafe_code)]
 fn a_thread_that_cannot_rise_to_its_niceness_still_gets_its_policy() {

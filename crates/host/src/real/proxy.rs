@@ -46,6 +46,8 @@ const PROXIES_TRIED_BY_MANY: u32 = 2;
 const NEXT_PROXY_OF_MANY_AFTER: Duration = Duration::from_millis(750);
 /// It also gives a test of the path this much longer, since all the others' tests may be ahead.
 const TEST_OF_MANY_LIMIT: Duration = Duration::from_millis(1_500);
+/// A later turn to seek a proxy could come after its attempt has run out of time.
+const LAST_TURN: Duration = Duration::from_secs(1);
 /// How often a connection looks whether another has tested the path for it.
 const TEST_WAIT: Duration = Duration::from_millis(20);
 /// For how long proxies that do not answer may put off the news of a death.
@@ -159,9 +161,15 @@ async fn test_if_in_doubt(
 }
 
 /// While the path carries data it is only slow, unless it has already failed this node's calls.
+///
+/// Workers take turns. If they are too many for one attempt, the direct way must first fail one.
 async fn until_detour_is_due(greeting: &Greeting, way: &Way) {
     if greeting.is_one_of_many() {
-        sleep((way.path.share * PROXIES_TRIED).mul_f32(rand::random())).await;
+        let all_turns = way.path.share * PROXIES_TRIED;
+        if all_turns > LAST_TURN && !way.has_failed_to_open.load(Ordering::Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        sleep(all_turns.min(LAST_TURN).mul_f32(rand::random())).await;
     }
     loop {
         let frames = way.path.direct_frames();
