@@ -190,15 +190,18 @@ impl Participant {
             return self.check_and_measure_silence(gateway, candidates, Duration::ZERO).await;
         }
         let question = GatewayRequest::Knows(ids(&candidates));
+        // The wait for that question counts as silence, so its answer must still be heeded.
+        let measuring = async {
+            let (open, silence) = self.until_pressing(gateway).await;
+            !open.is_empty() && self.check_and_measure_silence(gateway, open, silence).await
+        };
         tokio::select! {
             biased;
             known = self.ask_directly(gateway, &question) => match known {
                 Ok(None) => true,
                 known => self.resolve_unless_known(candidates, known.ok().flatten()),
             },
-            (open, silence) = self.until_pressing(gateway) => {
-                !open.is_empty() && self.check_and_measure_silence(gateway, open, silence).await
-            }
+            outcome = measuring => outcome,
         }
     }
 
@@ -369,7 +372,9 @@ impl Participant {
                 tokio::select! {
                     biased;
                     answer = indirect => break answer,
-                    () = self.host().until_heard(gateway.into()), if !is_hung => credit = Duration::ZERO,
+                    () = self.host().until_heard(gateway.into()), if !is_hung => {
+                        credit = Duration::ZERO;
+                    }
                 }
             };
             let answer = answer.ok_or(NetworkError::Broken(gateway.into()))?;
