@@ -80,7 +80,9 @@ Eight in flight did no better there, at 52 ms.
 - **The calls must be spread.** With only a least gap, four would leave together and the next caller
   would wait as long as before. The gap is a quarter of the last call's time.
 - **Overlap on slow disks made things worse.** With syncs of 1.5 s, a failover took 24 s where the
-  test allows 21. So nothing overlaps a call that takes over 100 ms.
+  test allows 21. Ending the overlap of slow proposals left 22 s. Now nothing overlaps, appends
+  included, until a call has taken under 100 ms, and the worst of 64 seeds takes 12 s, as it does
+  with one call at a time.
 - **`AS OF` needed two rules.** A snapshot's time must be before the oldest entry that is under way,
   and not just the latest (`ForgetEarlierEntries`). And the applied state cannot say whether the
   clock has gone back since an entry that it lacks, so then the next entry waits.
