@@ -47,6 +47,11 @@ Three details were wrong in the first design, and were found by reading:
 - **An entry that issues no stamp gives back the timestamps that it skipped.** After a jump of the
   clock, a commit could thus come below a reading. Readings are cut back when a period begins.
 
+At first each reading went through all unsettled commits. With 9,600 busy slices that is 38,400
+passes a second over some 3,000 commits, on the thread that decides them: a third of a core, by
+estimate. An index by slice would cost every commit something. Instead one pass serves all slices
+for 30 ms, which makes a reading's second timestamp earlier by that much at most.
+
 ## What goes back
 
 | choice | for | against |
@@ -69,6 +74,18 @@ present row and one be dropped unseen, so such a table is filled anew, and a dup
 The cost is two reads of each changed table, now and then. Reading only the versions since the time
 would be cheaper, and was not built.
 
+## Copies of what was dropped
+
+Tools such as dbt rebuild a table by filling a new one, dropping the old and renaming. Migrations do
+the same with a column. The rewind then emptied the only place where the older rows were left.
+
+| choice | why not |
+| --- | --- |
+| Bring the dropped table back | Its rows are reclaimed within seconds. |
+| Leave the copy as it is | It keeps half of a transaction, after a rewind that cannot be run twice. |
+| Refuse after any drop | One scratch table would rule a rewind out, with no remedy. |
+| **Refuse if a new one has the dropped one's name** | A copy under another name is not recognised, so any drop brings a warning. |
+
 ## Once only
 
 The rewind locks every table and only then asks which have changed. To lock only those would let a
@@ -90,3 +107,7 @@ instead. The log is shared by all the worker's slices, so a checkpoint is writte
 
 If healing has moved the worker, the disk comes back as a former directory, which a supervisor would
 delete. That asks the council the same question, and keeps it for the operator.
+
+A third worker's record is only the end of a log, so it has no state to write. Its entries are kept
+as they are, and `convert` takes the versions from them without applying them. That also reads the
+log of a former directory, but shows no deletion and no addition.

@@ -259,12 +259,16 @@ fn records_in(
                         return Err(Need::Foreign(summary.writer.worker.to_string()));
                     }
                     Record::Summary(summary) => {
+                        summary.third_copies.iter().for_each(|(of, it)| reach(*of, it.span.last()));
                         records = summary.third_copies.into_keys().collect()
                     }
                     Record::ThirdCopyReset { slice, after: None } => _ = records.remove(&slice),
                     Record::ThirdCopyReset { slice, .. }
-                    | Record::ThirdCopyEntries { slice, .. }
-                    | Record::ThirdCopySnapshot { slice, .. } => _ = records.insert(slice),
+                    | Record::ThirdCopyEntries { slice, .. } => _ = records.insert(slice),
+                    Record::ThirdCopySnapshot { slice, record } => {
+                        reach(slice, record.span.last());
+                        records.insert(slice);
+                    }
                     Record::Entry { .. } => {}
                 }
             }

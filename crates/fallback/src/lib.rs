@@ -83,6 +83,7 @@ pub use error::{
 };
 pub use failover::full_disk::{fail_over_from, note_failed_write, room_on_other_copy};
 pub use files::compare::{Comparison, compare};
+pub use files::given_up::Remains;
 pub use files::repair::{repair, repair_with_progress};
 pub use files::seed::{FileCheck, SEED_PREFIX, Seeder, seed_folder};
 pub use files::sweep::{SET_ASIDE, finish_setting_aside, unswept_files};
@@ -90,7 +91,6 @@ pub use files::transfer::{room_for, ship};
 pub use former_directory::{Examination, FormerDirectory, Need};
 pub use last_copy::salvage::{Assessment, Loss, assess, salvage};
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
-pub use recovery::checkpoint::snapshot_set_aside;
 pub use service::Fallback;
 pub use service::status::{Progress, Status};
 pub use settings::Settings;

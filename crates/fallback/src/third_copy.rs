@@ -82,6 +82,11 @@ impl Span {
         self.epoch_ends.last().copied().unwrap_or(self.after)
     }
 
+    /// Whether it has anything from before `epoch`, which a salvage may have begun.
+    pub fn ends_before(&self, epoch: Epoch) -> bool {
+        self.last() != self.base && self.last().epoch < epoch
+    }
+
     fn push(&mut self, position: Position) {
         self.epoch_ends.pop_if(|end| end.epoch == position.epoch);
         self.epoch_ends.push(position);

@@ -18,6 +18,9 @@
 //! A record that was found on the disk at the start, or in which damage has been seen, is *in
 //! doubt*. It acknowledges nothing until its snapshot, its entries and its files have all been read
 //! back, and whatever is missing or damaged has been fetched again.
+//!
+//! A record with entries that a salvage has given up is [set aside](keep_record) before it is
+//! dropped or replaced.
 
 use std::collections::BTreeSet;
 
@@ -32,6 +35,7 @@ use understudy_placement::{Epoch, Member, Position, SliceId};
 use crate::copy::local::LocalCopies;
 use crate::entry::Entry;
 use crate::error::FileError;
+use crate::files::given_up::keep_record;
 use crate::files::transfer::{self, RETRY_DELAY, partial_path};
 use crate::log::Record;
 use crate::machine::{FilePath, Machine, slice_of_file};
@@ -39,7 +43,8 @@ use crate::messages::{BadSectors, Missed, RecordSnapshot, Refusal, Request, Reta
 use crate::node::Node;
 use crate::stored_entries::entries_after;
 use crate::third_copy::{
-    Doubt, StoredRecord, StoredSnapshot, ThirdCopies, is_snapshot_file, snapshot_file, stored_path,
+    Doubt, Span, StoredRecord, StoredSnapshot, ThirdCopies, is_snapshot_file, snapshot_file,
+    stored_path,
 };
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 3;
@@ -96,7 +101,8 @@ pub(crate) fn store_missed_changes<M: Machine>(
     }
     // A record that begins later than `base` is kept. Both copies did have the log up to its own
     // base, though a survivor that has restarted or taken over may not know that.
-    if copies.span(slice).is_none_or(|span| span.last().index < base.index) {
+    // One that may have to be set aside is left to the backfill.
+    if copies.span(slice).is_none_or(|it| is_outdated(it, base) && !it.ends_before(base.epoch)) {
         reset_record(node, copies, slice, Some(base));
     }
     let record = copies.records.get_mut(&slice).expect("it has just been begun");
@@ -318,6 +324,10 @@ fn reaches(copies: &ThirdCopies, slice: SliceId, upto: Position) -> bool {
         .is_some_and(|span| span.last().epoch >= upto.epoch && span.last().index >= upto.index)
 }
 
+fn is_outdated(span: &Span, base: Position) -> bool {
+    span.last().index < base.index
+}
+
 fn is_of(slice: SliceId, file: &str) -> bool {
     slice_of_file(file) == Some(slice)
 }
@@ -334,6 +344,17 @@ async fn backfill<M: Machine>(
     missed: &Missed,
 ) -> Result<(), Failure> {
     let (node, Source { slice, survivor, epoch }) = (&local.node, source);
+    let is_due = |copies: &ThirdCopies| {
+        copies.is_open(slice, epoch)
+            && copies.span(slice).is_some_and(|it| is_outdated(it, missed.base))
+    };
+    if is_due(&node.third_copies.lock()) {
+        keep_record(node, slice, epoch).await?;
+        let copies = &mut *node.third_copies.lock();
+        if is_due(copies) {
+            reset_record(node, copies, slice, Some(missed.base));
+        }
+    }
     check_if_in_doubt(local, source).await?;
     let first_sent =
         missed.entries.first().map_or(missed.upto.index + 1, |entry| entry.position.index);
@@ -382,6 +403,7 @@ async fn restart_from_snapshot<M: Machine>(
     source: Source,
 ) -> Result<(), Failure> {
     let node = &local.node;
+    keep_record(node, source.slice, source.epoch).await?;
     let snapshot = ask_snapshot(node, source).await?;
     let RecordSnapshot { position, base, .. } = snapshot;
     node.third_copies.lock().fetched_bytes += snapshot.encoded.bytes().len() as u64;
@@ -588,6 +610,9 @@ async fn review_record<M: Machine>(local: &LocalCopies<M>, slice: SliceId) -> Op
     let node = &local.node;
     let roles = *node.council.map().roles(slice);
     let source = Source { slice, survivor: roles.acting, epoch: roles.epoch };
+    if roles.standby.is_some() {
+        keep_record(node, slice, roles.epoch).await.ok()?;
+    }
     let stored: Vec<_> = {
         let copies = &mut *node.third_copies.lock();
         let record = copies.records.get_mut(&slice)?;

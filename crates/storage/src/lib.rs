@@ -115,7 +115,7 @@ pub use read::{
     Allowance, Chosen, Coded, Codes, Concatenator, Few, Lifetime, Narrow, PartIdentity, PartView,
     Scan, Seen, Selection, Selector, TableView, Versions, Zone, passing, sums_of_runs,
 };
-pub use recent_export::write_recent_as_parquet;
+pub use recent_export::RecentVersions;
 pub use segment::{fuzzing, write_as_parquet};
 pub use settings::Settings;
 pub use slice::{SliceRows, TableSize, UndoSpace};

@@ -163,7 +163,7 @@ enum Command {
     },
     /// Write the rows that a salvage has set aside as Parquet files
     Convert {
-        /// The files, whose names end in .segment or .checkpoint
+        /// The files: segments, checkpoints, a third worker's snapshots, or files of a worker's log
         #[arg(required = true)]
         files: Vec<PathBuf>,
         /// The folder for the Parquet files

@@ -111,9 +111,9 @@ impl UnsettledWrites {
         commits.iter().filter_map(|commit| Some((*commit, self.0.get(commit)?.clone()))).collect()
     }
 
-    /// False if it is a commit that has written only to other slices.
-    pub fn may_be_on(&self, transaction: TransactionId, slice: SliceId) -> bool {
-        self.0.get(&transaction).is_none_or(|writes| writes.last_epoch(slice).is_some())
+    /// `None` if it has yet to be decided.
+    pub fn slices_of(&self, transaction: TransactionId) -> Option<impl Iterator<Item = SliceId>> {
+        Some(self.0.get(&transaction)?.iter().map(|(slice, _)| slice))
     }
 
     /// The commits of which a log that ends at `last` lacks some write.

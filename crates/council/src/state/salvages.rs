@@ -17,10 +17,12 @@ use understudy_placement::{Member, Outcome, Position, SliceId, Timestamp, Transa
 use understudy_rows::TableId;
 
 use super::changes::slot_of;
-use super::{Change, ChangeResult, Decision, Listed, Positions, State};
+use super::{Change, ChangeResult, Decision, Positions, State};
 
 /// About a quarter of a second. A slice that is written more often has no more readings than this.
 const MIN_INTERVAL: u64 = 1 << 29;
+/// The unsettled commits are gone through only this often, however many slices take readings.
+const SURVEY_INTERVAL: u64 = MIN_INTERVAL / 8;
 const MAX_READINGS: usize = 32;
 /// An evicted copy stops just where an epoch ends, so this many such readings are not thinned.
 const KEPT_ENDS_OF_EPOCHS: usize = 8;
@@ -32,6 +34,14 @@ struct Reading {
     written_until: Timestamp,
     /// Nor were those up to this settled after it.
     settled_until: Timestamp,
+}
+
+/// Up to when each slice's commits had been settled at one moment. That stays true later.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Survey {
+    at: Timestamp,
+    /// By the slice's number. It is empty if a new survey is needed.
+    settled_until: Vec<Timestamp>,
 }
 
 /// What a stale copy knows of its own reach.
@@ -73,6 +83,7 @@ impl SalvagedSlice {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Salvages {
     readings: BTreeMap<SliceId, Vec<Reading>>,
+    survey: Survey,
     /// In order. The last is never forgotten.
     pub done: Vec<SalvagedSlice>,
     /// The last salvage before the first of those, by a release that kept no such account.
@@ -83,6 +94,7 @@ impl Salvages {
     /// An entry that issues no stamp skips timestamps only for its own length. Call this when the
     /// clock has jumped, since those after `ceiling` may then be issued after all.
     pub fn limit_readings(&mut self, ceiling: Timestamp) {
+        self.survey = Survey::default();
         for reading in self.readings.values_mut().flatten() {
             reading.written_until = reading.written_until.min(ceiling);
             reading.settled_until = reading.settled_until.min(ceiling);
@@ -121,21 +133,41 @@ impl State {
         if next <= recorded {
             return;
         }
-        let readings = self.salvages.readings.entry(slice).or_default();
+        let last = self.salvages.readings.get(&slice).and_then(|it| it.last());
         let is_due = |last: &Reading| now.0.saturating_sub(last.written_until.0) >= MIN_INTERVAL;
-        if next.epoch == recorded.epoch && !readings.last().is_none_or(is_due) {
+        if next.epoch == recorded.epoch && !last.is_none_or(is_due) {
             return;
         }
-        let is_here = |(id, listed): &(TransactionId, Listed)| {
-            listed.slices.may_include(slice) && self.unsettled_writes.may_be_on(*id, slice)
-        };
-        let unsettled = self.unsettled.iter().filter(is_here);
-        let before = unsettled.map(|(_, it)| Timestamp(it.stamp.timestamp.0.saturating_sub(1)));
-        let settled_until = before.fold(now, Timestamp::min);
+        let Survey { at, settled_until } = &self.salvages.survey;
+        if settled_until.is_empty() || now.0.abs_diff(at.0) >= SURVEY_INTERVAL {
+            self.salvages.survey = self.survey(now);
+        }
+        let Salvages { readings, survey, .. } = &mut self.salvages;
+        let settled_until = survey.settled_until.get(slice.0 as usize).copied().unwrap_or_default();
+        let (readings, settled_until) =
+            (readings.entry(slice).or_default(), settled_until.min(now));
         readings.push(Reading { recorded, written_until: now, settled_until });
         if readings.len() > MAX_READINGS {
             thin(readings);
         }
+    }
+
+    fn survey(&self, at: Timestamp) -> Survey {
+        let (mut settled_until, mut all) = (vec![at; self.slices.layout().slices().len()], at);
+        for (transaction, listed) in self.unsettled.iter() {
+            let before = Timestamp(listed.stamp.timestamp.0.saturating_sub(1));
+            let Some(slices) = self.unsettled_writes.slices_of(transaction) else {
+                all = all.min(before);
+                continue;
+            };
+            for slice in slices {
+                if let Some(until) = settled_until.get_mut(slice.0 as usize) {
+                    *until = before.min(*until);
+                }
+            }
+        }
+        settled_until.iter_mut().for_each(|it| *it = all.min(*it));
+        Survey { at, settled_until }
     }
 
     /// See [`Client::whole_until`](crate::Client::whole_until).
@@ -193,7 +225,7 @@ mod tests {
 
     use understudy_placement::{Epoch, GatewayId, Incarnation, Layout};
 
-    use super::super::{SliceMask, Stamp};
+    use super::super::{Listed, SliceMask, Stamp};
     use super::*;
 
     const SLICE: SliceId = SliceId(1);
@@ -246,5 +278,24 @@ mod tests {
         state.unsettled.remove(id);
         assert_eq!(whole_until(&state, at(1, 1), &[id]), 10);
         assert_eq!(whole_until(&state, at(1, 1), &[]), 20);
+    }
+
+    #[test]
+    fn one_survey_serves_every_slice_and_holds_back_only_those_with_unsettled_commits() {
+        let (gateway, incarnation) = (GatewayId(0), Incarnation::default());
+        let (mut state, id) = (state(), TransactionId { gateway, incarnation, sequence: 1 });
+        let mut writes = Positions::default();
+        writes.note(SliceId(0), at(1, 1));
+        state.timestamps.skip_to(Timestamp(10 * MIN_INTERVAL + 1));
+        let stamp = Stamp { timestamp: state.timestamps.stamp(), is_decided: true };
+        state.unsettled.insert(id, Listed { stamp, slices: SliceMask::of([SliceId(0)]) });
+        state.unsettled_writes.insert(id, writes.clone());
+        record(&mut state, at(1, 1), 20);
+        let surveyed = state.salvages.survey.at;
+        state.timestamps.stamp();
+        state.record(&writes).unwrap();
+        assert_eq!(state.salvages.survey.at, surveyed);
+        let until = |slice| state.salvages.readings[&slice][0].settled_until.0 / MIN_INTERVAL;
+        assert_eq!([until(SliceId(0)), until(SLICE)], [10, 20]);
     }
 }

@@ -12,7 +12,6 @@
 use std::io;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use understudy_formats::{Encoded, seal, unseal};
@@ -28,6 +27,7 @@ use crate::files::{given_up, transfer};
 use crate::log::{self, FileName, Lsn, Record};
 use crate::machine::{Machine, MachineError, Role};
 use crate::missed_changes::MissedChanges;
+use crate::node::Node;
 use crate::settings::QUIET_TICKS;
 
 pub const DIRECTORY: &str = "checkpoints";
@@ -107,7 +107,7 @@ impl Checkpoint {
         Some(checkpoint)
     }
 
-    fn of_snapshot(
+    pub fn of_snapshot(
         slice: SliceId,
         position: Position,
         replay_from: Lsn,
@@ -116,12 +116,6 @@ impl Checkpoint {
         let missed = MissedChanges::nothing_after(position);
         Checkpoint { slice, position, replay_from, snapshot, tail: Vec::new(), missed }
     }
-}
-
-/// The machine's snapshot, from the contents of a checkpoint's file that has been set aside.
-pub fn snapshot_set_aside(contents: &Bytes) -> Result<Encoded, MachineError> {
-    let Checkpoint { snapshot, tail, .. } = unseal::<CheckpointFile>(contents)?.checkpoint;
-    if tail.is_empty() { Ok(snapshot) } else { Err("it was not set aside by a worker".into()) }
 }
 
 pub fn path_of(slice: SliceId) -> String {
@@ -266,10 +260,20 @@ async fn set_aside<M: Machine>(copy: &SliceCopy<M>) -> Result<(), FileError> {
     };
     given_up::link_files(copy, M::files_of_snapshot(&snapshot)).await?;
     let slice = copy.slice.id;
-    let path = format!("{SET_ASIDE}/{slice}.{}-{}.checkpoint", last.epoch.0, last.index);
     let make = move || Checkpoint::of_snapshot(slice, last, Lsn::default(), M::encode(snapshot));
-    write_in(copy, SET_ASIDE, path.clone(), make).await?;
-    tracing::warn!(%slice, "this copy has commits that a salvage gave up, and is kept as {path}");
+    write_aside(&copy.node, slice, last, make).await
+}
+
+/// `last` is where the checkpoint ends. This also syncs the names of the files that are set aside.
+pub(crate) async fn write_aside(
+    node: &Node,
+    slice: SliceId,
+    last: Position,
+    make: impl FnOnce() -> Checkpoint + Send + 'static,
+) -> Result<(), FileError> {
+    let path = format!("{SET_ASIDE}/{slice}.{}-{}.checkpoint", last.epoch.0, last.index);
+    write_in(node, SET_ASIDE, path.clone(), make).await?;
+    tracing::warn!(%slice, "commits that a salvage gave up are kept as {path}");
     Ok(())
 }
 
@@ -277,16 +281,16 @@ async fn write_checkpoint<M: Machine>(
     copy: &SliceCopy<M>,
     make: impl FnOnce() -> Checkpoint + Send + 'static,
 ) -> Result<(), FileError> {
-    write_in(copy, DIRECTORY, path_of(copy.slice.id), make).await
+    write_in(&copy.node, DIRECTORY, path_of(copy.slice.id), make).await
 }
 
-async fn write_in<M: Machine>(
-    copy: &SliceCopy<M>,
+async fn write_in(
+    node: &Node,
     directory: &str,
     path: String,
     make: impl FnOnce() -> Checkpoint + Send + 'static,
 ) -> Result<(), FileError> {
-    let (host, system) = (&copy.node.host, copy.node.council.system());
+    let (host, system) = (&node.host, node.council.system());
     let sealed = host.compute(move || seal(&CheckpointFile { checkpoint: make(), system })).await;
     let partial = format!("{path}.partial");
     let written = async {
@@ -299,7 +303,7 @@ async fn write_in<M: Machine>(
     };
     written.await.map_err(|error: io::Error| {
         _ = host.disk.remove(&partial);
-        transfer::disk_error(&copy.node, &path, error)
+        transfer::disk_error(node, &path, error)
     })?;
     // The old checkpoint is gone, so any failure here halts the worker, even a full disk.
     match host.disk.sync_directory(directory).await {

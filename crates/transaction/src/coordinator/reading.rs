@@ -356,6 +356,7 @@ impl Transaction {
         }
         self.ready_to_scan(table, filter).await?;
         self.ready_snapshot_for(&[table.id]).await?;
+        self.check_later_salvages(table).await?;
         self.note_read(table, filter, false);
         let slices = self.council().map().layout.slices_for_filter(table, filter);
         let scan = |slice| {
@@ -398,6 +399,9 @@ impl Transaction {
         }
         let tables = Vec::from_iter(reads.iter().map(|(table, _)| table.id));
         self.ready_snapshot_for(&tables).await?;
+        for (table, _) in reads {
+            self.check_later_salvages(table).await?;
+        }
         reads.iter().for_each(|(table, filter)| self.note_read(table, filter, is_search));
         Ok(self.view_before(self.writes.statement_began(), None, &tables))
     }

@@ -12,7 +12,8 @@
 
 use understudy_council::Hold;
 use understudy_host::{Bug, probe};
-use understudy_placement::Timestamp;
+use understudy_placement::{MapVersion, Timestamp};
+use understudy_rows::{Filter, TableShape};
 
 use super::Transaction;
 use super::backdating::as_target_used;
@@ -42,6 +43,8 @@ pub(super) struct Snapshot {
     /// Keeps the first snapshot readable, since a cursor may still be using it after the snapshot
     /// has moved.
     hold: Option<Hold>,
+    /// The map's version as the first snapshot was taken.
+    first_map: MapVersion,
     /// It has locked a range whose rows may be newer than the snapshot, which must then move before
     /// the next read.
     pub is_behind: bool,
@@ -92,6 +95,7 @@ impl Transaction {
         let hold = self.council().hold(at);
         self.catalog.advance(self.coordinator.council(), at, None)?;
         (self.snapshot.at, self.snapshot.time, self.snapshot.hold) = (at, time, Some(hold));
+        self.snapshot.first_map = self.council().map().version;
         Ok(())
     }
 
@@ -128,6 +132,27 @@ impl Transaction {
     /// The horizon stays at or below this for as long as the transaction runs.
     pub(super) fn first_snapshot(&self) -> Timestamp {
         self.snapshot.hold.as_ref().map_or(self.snapshot.at, Hold::snapshot)
+    }
+
+    /// A read `AS OF` is checked against salvages as it is planned, and a slice that is salvaged
+    /// later refuses its snapshot. This is for one whose snapshot has since moved past the salvage.
+    pub(super) async fn check_later_salvages(&self, table: &TableShape) -> Result<()> {
+        let Some(as_of) = table.as_of.map(Timestamp) else { return Ok(()) };
+        let (first, map) = (self.first_snapshot(), self.council().map());
+        // A salvage changes the map.
+        if self.snapshot.at == first || map.version == self.snapshot.first_map {
+            return Ok(());
+        }
+        let slices = map.layout.slices_for_filter(table, &Filter::default());
+        let past = Box::pin(self.council().past(Timestamp(u64::MAX))).await?;
+        let mut later = past.salvages.iter().filter(|it| it.at > first && it.has_changed(as_of));
+        match later.find(|it| it.may_affect(table.id) && slices.contains(&it.slice)) {
+            Some(salvaged) => {
+                let worker = map.roles(salvaged.slice).acting.worker;
+                Err(TransactionError::SnapshotTooOld { snapshot: as_of, worker })
+            }
+            None => Ok(()),
+        }
     }
 
     /// Makes the snapshot show the newest rows of every locked range.

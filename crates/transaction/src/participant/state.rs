@@ -11,12 +11,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use understudy_fallback::{FilePath, Machine, MachineError, Role};
+use understudy_fallback::{FilePath, Machine, MachineError, Remains, Role};
 use understudy_formats::Encoded;
 use understudy_host::codec;
 use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Key, TableId};
-use understudy_storage::{Applied, Change, SliceRows, Store};
+use understudy_storage::{Applied, Change, RecentVersions, SliceRows, Store};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::locks::{Locks, QueuedLock};
@@ -130,9 +130,24 @@ impl SliceState {
         &self.rows
     }
 
-    /// The storage's part of an encoded snapshot.
-    pub fn rows_in(snapshot: &Encoded) -> Result<Encoded, MachineError> {
-        Ok(snapshot.decode_first::<BesideRows>()?.1)
+    /// The versions that a worker's file has in no segment.
+    pub fn versions_in(remains: &Remains) -> Result<RecentVersions, MachineError> {
+        let mut versions = RecentVersions::default();
+        if let Some(snapshot) = &remains.snapshot {
+            versions.add_state(&snapshot.decode_first::<BesideRows>()?.1)?;
+        }
+        for entry in &remains.entries {
+            match entry.decode::<Entry>()?.0 {
+                Body::Transaction(_, Step::Write { changes, .. }) => {
+                    changes.iter().for_each(|change| versions.add_change(change))
+                }
+                Body::Transaction(_, Step::Operate { change, .. } | Step::Bulk { change, .. }) => {
+                    versions.add_change(&change)
+                }
+                _ => {}
+            }
+        }
+        Ok(versions)
     }
 
     /// The transactions that have locked or written here, and have not been resolved.

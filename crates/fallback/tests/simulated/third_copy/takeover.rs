@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tokio::time::sleep;
-use understudy_fallback::{Assessment, Role, SalvageError, Settings};
+use understudy_fallback::{Assessment, Role, SET_ASIDE, SalvageError, Settings};
 use understudy_host::MachineId;
 use understudy_host::simulated::{DiskFaults, PacketLoss};
 use understudy_placement::{Layout, NodeId, Site, WorkerId};
@@ -296,6 +296,44 @@ fn salvage_acts_only_on_what_was_agreed_and_overrules_a_newer_disk_that_returns(
                     .unwrap();
             }
             system.assert_takes_over(EVICTED).await;
+            system.recover().await;
+        });
+    }
+}
+
+#[test]
+fn a_third_worker_that_returns_after_a_salvage_sets_its_record_aside() {
+    // It is either appointed again, or finds that the slices have two copies.
+    for has_two_copies in [false, true] {
+        run_with(1, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
+            let third = WorkerId(2);
+            system.world.kill(EVICTED);
+            sleep(seconds(3)).await;
+            system.world.kill(third);
+            system.destroy(SURVIVOR);
+            system.boot(EVICTED);
+            sleep(seconds(3)).await;
+            for slice in system.shared() {
+                let copy = system.worker(EVICTED).unwrap().copy(slice).unwrap().clone();
+                let agreed = understudy_fallback::assess(&copy).await.unwrap();
+                assert!(agreed.missing_entries() > 0, "{agreed:?}");
+                system.forget_what_counted(slice);
+                let salvaging =
+                    understudy_fallback::salvage(&copy, agreed, Default::default(), |_, _| None);
+                salvaging.await.unwrap();
+            }
+            if has_two_copies {
+                system.boot(SURVIVOR);
+                sleep(seconds(5)).await;
+            }
+            system.boot(third);
+            sleep(seconds(10)).await;
+            let aside = Vec::from_iter(system.world.disk(third).image().0.into_keys());
+            for slice in system.shared() {
+                let is_its = |it: &String| it.starts_with(&format!("{SET_ASIDE}/{slice}."));
+                let is_kept = aside.iter().any(|it| is_its(it) && it.ends_with(".checkpoint"));
+                assert!(is_kept, "{slice}: {aside:?}");
+            }
             system.recover().await;
         });
     }

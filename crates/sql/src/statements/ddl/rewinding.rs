@@ -22,6 +22,7 @@ use understudy_compiler::expression::Compiler;
 use understudy_compiler::scope::Scope;
 use understudy_council::{CouncilError, Past, PastTable};
 use understudy_placement::Timestamp;
+use understudy_rows::Filter;
 use understudy_syntax::Privileges;
 use understudy_transaction::{Audience, CatalogEntry, LockMode};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
@@ -39,6 +40,9 @@ pub struct RewindPlan {
     former_entries: BTreeMap<String, Option<CatalogEntry>>,
     knows_all_changes: bool,
 }
+
+/// A table of that time, and what it is now unless it has been dropped.
+type Fate = (Arc<Table>, Option<Arc<Table>>);
 
 /// A table whose rows may have changed.
 #[derive(Clone)]
@@ -72,15 +76,26 @@ fn with_rows(relation: &Relation) -> bool {
     relation.table().is_some() && !relation.is_temporary() && !relation.is_incremental()
 }
 
+fn dropped_columns<'t>(then: &'t Table, now: &'t Table) -> impl Iterator<Item = &'t str> {
+    let shown = then.definition.columns.iter().filter(|it| !it.is_hidden());
+    let dropped = shown.filter(|it| now.definition.columns.iter().all(|kept| kept.id != it.id));
+    dropped.map(|it| it.name.as_str())
+}
+
 /// Locks every table, so that no commit comes between the rows that a rewind sees and its own.
 pub async fn lock_all_tables(context: &mut StatementContext<'_>) -> Result<()> {
     let catalog = context.transaction.catalog().clone();
     catalog.note_listing("relation/");
+    let mut reads = Vec::new();
     for relation in catalog::relations(&catalog)?.into_iter().filter(with_rows) {
         catalog.rely_on(&catalog::relation_key(relation.oid));
-        context.lock_table(&*Table::new(relation)?, LockMode::Exclusive).await?;
+        let table = Table::new(relation)?;
+        context.lock_table(&table, LockMode::Exclusive).await?;
+        reads.push((table.shape.clone(), Filter::default()));
     }
-    context.next_statement().await
+    context.next_statement().await?;
+    // A lock alone would let a later fill be backdated to before the rewind.
+    context.transaction.view(&reads).await.map(drop).map_err(failed)
 }
 
 impl RewindPlan {
@@ -96,7 +111,52 @@ impl RewindPlan {
                 plan.steps.extend(step.map_err(|error| concerning(&table, error))?);
             }
         }
-        Ok(plan)
+        plan.refuse_to_lose_successors(context).map(|()| plan)
+    }
+
+    /// Of the tables whose definitions have changed.
+    fn fates(&self, context: &StatementContext<'_>) -> Result<Vec<Fate>> {
+        let (scope, mut fates) = (context.scope(), Vec::new());
+        for (key, entry) in &self.former_entries {
+            let (Some(oid), Some(entry)) = (catalog::oid_in_key(key), entry) else { continue };
+            let former: Relation = catalog::decode(&entry.value)?;
+            if with_rows(&former) {
+                let now = scope.find_oid(oid)?.filter(with_rows).map(Table::new).transpose()?;
+                fates.push((Table::new(former)?, now));
+            }
+        }
+        Ok(fates)
+    }
+
+    /// A table or a column is often changed by copying it, dropping it and giving the copy its
+    /// name. The copy is then the only place where the older values are left.
+    fn refuse_to_lose_successors(&self, context: &StatementContext<'_>) -> Result<()> {
+        let mut successors = Vec::new();
+        for (then, now) in self.fates(context)? {
+            // A materialized view can be refreshed.
+            for Step { table, source, .. } in
+                self.steps.iter().filter(|it| it.table.definition.query.is_none())
+            {
+                let name = || name_of(&table.schema, &table.name);
+                let has_name = table.schema == then.schema && table.name == then.name;
+                if now.is_none() && source.is_none() && has_name {
+                    successors.push(name());
+                } else if table.oid == then.oid {
+                    let is_taken = |it: &&str| table.columns.iter().any(|own| own.name == **it);
+                    let taken = dropped_columns(&then, table).filter(is_taken);
+                    successors.extend(taken.map(|it| format!("{}.{}", name(), it.escape_debug())));
+                }
+            }
+        }
+        if successors.is_empty() {
+            return Ok(());
+        }
+        Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(format!(
+            "these have taken the names of tables or columns that were dropped since that time, \
+             and would lose all their values: {}. After a plain salvage, export what you need of \
+             them, rename or drop them, and then rewind",
+            successors.join(", ")
+        )))
     }
 
     async fn step_for(
@@ -141,8 +201,8 @@ impl RewindPlan {
 
     /// A sentence for each kind of thing that it changes, or cannot put back.
     pub fn describe(&self, context: &StatementContext<'_>) -> Result<Vec<String>> {
-        let mut lists: [Vec<String>; 7] = Default::default();
-        let [changed, made, drawn, nulled, dropped, altered, sequences] = &mut lists;
+        let mut lists: [Vec<String>; 8] = Default::default();
+        let [changed, made, drawn, nulled, dropped, altered, renamed, sequences] = &mut lists;
         for Step { table, source, .. } in &self.steps {
             let name = name_of(&table.schema, &table.name);
             let Some(source) = source else {
@@ -154,21 +214,18 @@ impl RewindPlan {
             nulled.extend(source.nulled.iter().map(column));
             changed.push(name);
         }
-        let (scope, catalog) = (context.scope(), context.transaction.catalog());
-        for (key, entry) in &self.former_entries {
-            let (Some(oid), Some(entry)) = (catalog::oid_in_key(key), entry) else { continue };
-            let former: Relation = catalog::decode(&entry.value)?;
-            let Some(then) = former.table().filter(|_| with_rows(&former)) else { continue };
-            let name = name_of(&former.schema, &former.name);
-            match scope.find_oid(oid)?.as_ref().and_then(Relation::table) {
-                None => dropped.push(name),
-                Some(now) => altered.extend(
-                    (then.columns.iter().filter(|it| !it.is_hidden()))
-                        .filter(|it| now.columns.iter().all(|kept| kept.id != it.id))
-                        .map(|it| format!("{name}.{}", it.name.escape_debug())),
-                ),
-            }
+        for (then, now) in self.fates(context)? {
+            let name = name_of(&then.schema, &then.name);
+            let Some(now) = now else {
+                dropped.push(name);
+                continue;
+            };
+            let column = |it: &str| format!("{name}.{}", it.escape_debug());
+            altered.extend(dropped_columns(&then, &now).map(column));
+            let new = name_of(&now.schema, &now.name);
+            renamed.extend((new != name).then(|| format!("{name} to {new}")));
         }
+        let catalog = context.transaction.catalog();
         for relation in catalog::sequences(catalog)? {
             let Some(counter) = relation.sequence().map(|it| it.counter) else { continue };
             let former = |key: String| self.former_entries.get(&key).and_then(Option::as_ref);
@@ -180,6 +237,9 @@ impl RewindPlan {
                 sequences.push(name_of(&relation.schema, &relation.name));
             }
         }
+        let copies = "Whatever was copied from those that were dropped is LOST too. To keep it, \
+                      export it between a plain salvage and the rewind.";
+        let copies = (!dropped.is_empty() || !altered.is_empty()).then(|| copies.to_owned());
         let headings = [
             "These tables get back the rows of that time",
             "These tables have been made or populated since, and are EMPTIED",
@@ -188,12 +248,13 @@ impl RewindPlan {
              are left null",
             "These tables have been dropped since, and STAY DROPPED",
             "These columns have been dropped since, and STAY DROPPED",
+            "These tables have been renamed since, and keep their new names",
             "These sequences have been set or restarted since, and may give numbers that rows have",
         ];
         let listed = headings.into_iter().zip(lists).filter(|(_, names)| !names.is_empty());
         let unknown = "It is no longer known what has been made or dropped since.".to_owned();
         let sentences = listed.map(|(heading, names)| format!("{heading}: {}.", names.join(", ")));
-        Ok(sentences.chain((!self.knows_all_changes).then_some(unknown)).collect())
+        Ok(sentences.chain(copies).chain((!self.knows_all_changes).then_some(unknown)).collect())
     }
 
     /// The transaction must have [locked the tables](lock_all_tables) before the plan was made.

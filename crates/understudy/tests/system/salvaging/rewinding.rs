@@ -271,3 +271,37 @@ async fn writers_that_run_during_a_rewind_are_undone_whole_or_kept_whole() {
     let wrong = "SELECT k FROM paid JOIN received USING (k) WHERE paid.n + received.n <> k % 7 * 2";
     assert_eq!(rows(&client, wrong).await, [""; 0], "{said:?}");
 }
+
+#[tokio::test]
+async fn no_fill_is_backdated_to_before_a_rewind() {
+    let (aged, client) =
+        Aged::after(&[("source", KEYED)], "CREATE TABLE target (k int, n int)", &[]).await;
+    rows(&client, "UPDATE source SET n = -1").await;
+    aged.salvage(0);
+    let filler = aged.system.connect().await;
+    assert_eq!(rows(&filler, "BEGIN; SELECT min(n) FROM source").await, ["-1"]);
+    aged.rewind();
+    assert_eq!(refusal(&filler, "INSERT INTO target TABLE source; COMMIT").await.0, "40001");
+    assert_eq!(rows(&client, "SELECT count(*) FROM target").await, ["0"]);
+}
+
+#[tokio::test]
+async fn a_rewind_does_not_empty_a_copy_that_has_replaced_its_original() {
+    let (aged, client) = Aged::with(&[("swapped", KEYED), ("widened", KEYED), ("t", KEYED)]).await;
+    for change in [
+        "CREATE TABLE new AS TABLE swapped; DROP TABLE swapped; ALTER TABLE new RENAME TO swapped",
+        "ALTER TABLE widened ADD new bigint; UPDATE widened SET new = n",
+        "ALTER TABLE widened DROP n; ALTER TABLE widened RENAME new TO n",
+        "ALTER TABLE t RENAME TO u",
+    ] {
+        rows(&client, change).await;
+    }
+    aged.strand(0);
+    let (status, said) = aged.confirm(&["--rewind"]);
+    assert!(status == 1 && said.contains("public.swapped") && said.contains("widened.n"), "{said}");
+    aged.salvage(0);
+    assert_ne!(rows(&client, "SELECT count(*) FROM swapped").await, ["0"]);
+    rows(&client, "DROP TABLE swapped; ALTER TABLE widened RENAME n TO other").await;
+    let said = aged.rewind();
+    assert!(said.contains("is LOST too") && said.contains("public.t to public.u"), "{said}");
+}

@@ -1,10 +1,11 @@
 //! What a salvage says, and what it leaves of the past.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use super::{Aged, contents};
 use crate::identity::copy;
-use crate::support::{refusal, rows, succeed, understudy};
+use crate::support::{System, eventually, fail, refusal, rows, succeed, understudy};
 
 const KEYED: &str = "k int PRIMARY KEY, n int";
 
@@ -78,7 +79,7 @@ async fn a_newer_disk_that_returns_is_set_aside() {
     assert!(contents(&client, &tables).await == expected && count().await == left);
     let files = Vec::from_iter(fs::read_dir(&aside).unwrap().map(|it| it.unwrap().path()));
     let folder = tempfile::TempDir::new().unwrap();
-    let is_of = |path: &&std::path::PathBuf, kind| path.extension().is_some_and(|it| it == kind);
+    let is_of = |path: &&PathBuf, kind| path.extension().is_some_and(|it| it == kind);
     assert_eq!(files.iter().filter(|it| is_of(it, "checkpoint")).count(), 2, "{files:?}");
     let with_rows = files.iter().filter(|it| is_of(it, "segment") || is_of(it, "checkpoint"));
     let said = succeed(understudy().arg("convert").args(with_rows).arg("--to").arg(folder.path()));
@@ -89,4 +90,85 @@ async fn a_newer_disk_that_returns_is_set_aside() {
     let rows_in = |line: &str| line.rsplit(' ').nth(1).unwrap().parse::<u64>().unwrap();
     let saved: u64 = said.lines().map(rows_in).sum();
     assert!(saved + left[0].parse::<u64>().unwrap() >= 400_000, "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn as_of_gives_no_other_rows_to_a_statement_that_waits_for_a_lock_across_a_salvage() {
+    let (aged, client) = Aged::with(&[("busy", KEYED), ("locked", KEYED)]).await;
+    rows(&client, "UPDATE busy SET n = 1").await;
+    let time = rows(&client, "SELECT clock_timestamp()").await.remove(0);
+    let (mut holders, mut waiters) = (Vec::new(), Vec::new());
+    for k in 1..=8 {
+        let (holder, waiter) = (aged.system.connect().await, aged.system.connect().await);
+        rows(&holder, &format!("BEGIN; UPDATE locked SET n = 5 WHERE k = {k}")).await;
+        let sql = format!(
+            "UPDATE locked SET n = (SELECT sum(n) FROM busy FOR SYSTEM_TIME AS OF '{time}')
+             WHERE k = {k}"
+        );
+        holders.push(holder);
+        waiters.push(tokio::spawn(async move { waiter.batch_execute(&sql).await }));
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(!waiters.iter().any(|it| it.is_finished()));
+    aged.salvage(0);
+    for holder in holders {
+        // Those on the salvaged slices have lost their locks.
+        _ = holder.batch_execute("COMMIT").await;
+    }
+    let mut codes = Vec::new();
+    for waiter in waiters {
+        let error = waiter.await.unwrap().expect_err("it has read half of a transaction");
+        codes.push(error.code().unwrap().code().to_owned());
+    }
+    assert!(codes.iter().any(|it| it == "72000"), "{codes:?}");
+}
+
+/// The rows that `convert` finds in those of the directory's files whose names have `part`.
+fn converted(directory: &Path, part: &str) -> u64 {
+    let files = fs::read_dir(directory).into_iter().flatten().map(|it| it.unwrap().path());
+    let mut files = Vec::from_iter(files);
+    files.retain(|it| it.file_name().unwrap().to_str().unwrap().contains(part));
+    files.retain(|it| it.extension().is_none_or(|it| it != "partial"));
+    if files.is_empty() {
+        return 0;
+    }
+    let folder = tempfile::TempDir::new().unwrap();
+    let said = succeed(understudy().arg("convert").args(files).arg("--to").arg(folder.path()));
+    said.lines().map(|line| line.rsplit(' ').nth(1).unwrap().parse::<u64>().unwrap()).sum()
+}
+
+#[tokio::test]
+async fn a_third_worker_that_returns_keeps_what_only_it_has() {
+    let system = System::start(&["--workers", "3"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE loaded (k int PRIMARY KEY); CREATE TABLE note (k int)").await;
+    system.check();
+    let [survivor, third] = ["worker-1", "worker-2"].map(|it| system.directory_of(it));
+    system.kill("worker-0");
+    rows(&client, "INSERT INTO loaded SELECT generate_series(1, 600000)").await;
+    let notes = Vec::from_iter((0..90).map(|it| format!("({it})"))).join(", ");
+    rows(&client, &format!("INSERT INTO note VALUES {notes}")).await;
+    system.kill("worker-2");
+    system.kill("worker-1");
+    // As in a directory that is kept after its worker has moved.
+    let logged = converted(&survivor.join("log"), "0000");
+    assert!(logged + converted(&survivor.join("checkpoints"), "slice") >= 90);
+    fs::remove_dir_all(survivor).unwrap();
+
+    system.launch("worker-0");
+    eventually("its slices are described", || {
+        fail(&mut system.command("salvage")).matches("newest copy is on worker-0").count() == 4
+    });
+    // The slices of the other two are left for worker 2.
+    fail(system.command("salvage").arg("--yes"));
+    system.launch("worker-2");
+    system.launch("worker-1");
+    system.wait_until_serving();
+    let aside = third.join("set-aside");
+    let left = rows(&client, "SELECT count(*) FROM loaded; SELECT count(*) FROM note").await;
+    let lost = 600_090 - left.iter().map(|it| it.parse::<u64>().unwrap()).sum::<u64>();
+    assert!(lost > 300_000);
+    eventually("every row that was lost has been set aside", || {
+        converted(&aside, ".segment") + converted(&aside, ".checkpoint") >= lost
+    });
 }
