@@ -191,7 +191,9 @@ impl Kernel {
             _ => 0,
         };
         reserve(2 * call.arguments.iter().map(text_bytes).sum::<usize>())?;
-        let results = understudy_budget::catch_stop(|| (self.run)(call))??;
+        let results = understudy_budget::catch_stop(|| (self.run)(call));
+        super::patterns::end_batch();
+        let results = results??;
         checkpoint().map(|()| results)
     }
 }

@@ -142,6 +142,11 @@ impl Regexp {
         })
     }
 
+    /// About how much memory it takes, without what its searches remember.
+    pub fn compiled_bytes(&self) -> usize {
+        self.finder.memory_usage() + (MAX_PATTERN_BYTES - self.bytes_left.get())
+    }
+
     /// The number of capturing groups.
     pub fn group_count(&self) -> usize {
         self.groups
