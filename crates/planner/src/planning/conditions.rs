@@ -12,7 +12,7 @@ use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, Operator};
 use understudy_rows::{Column, ColumnId, ColumnType, Condition, Filter, Float, Test, Value};
 
-use crate::planning::StoredTable;
+use crate::planning::{StoredTable, time_ranges};
 
 const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
 
@@ -77,7 +77,11 @@ pub(crate) struct Translation {
 
 pub(crate) fn translate(table: &StoredTable, condition: &Expr) -> Translation {
     let compare = |left: &Expr, operator: Operator, right: &Expr| {
-        Some(Operand::of(table, left)?.compare(operator, literal(right)?)?.into())
+        let Some(operand) = Operand::of(table, left) else {
+            let range = time_ranges::condition(table, left, operator, literal(right)?)?;
+            return Some(Translation { conditions: vec![range], exact: false });
+        };
+        Some(operand.compare(operator, literal(right)?)?.into())
     };
     let translation = match condition {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {

@@ -30,6 +30,7 @@ use understudy_rows::{ColumnId, Filter, TableId, TableShape, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
 use super::statistics::{ColumnSize, TableSize, magnitude};
+use super::time_ranges;
 
 /// A stored table that could not be sampled is taken to be large, which is the cheaper mistake.
 const UNSAMPLED_ROWS: f64 = 1e7;
@@ -223,6 +224,7 @@ impl Estimator {
             }
         } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
             let conditions = split_conjunction(filter.predicate()).into_iter();
+            let conditions = conditions.filter(|it| !is_range_of_scan(it, filter.input()));
             inputs[0].rows
                 * conditions.map(|condition| passes(condition, &inputs[0])).product::<f64>()
         } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
@@ -329,6 +331,27 @@ fn share(test: &Test, column: &ColumnSize) -> f64 {
 
 fn is_constant(expression: &Expression) -> bool {
     expression.is::<Literal>() || position_of(expression).is_some()
+}
+
+/// Whether the condition is on a function of a time, and the scan beneath it has already dropped
+/// nearly all the rows that fail it.
+fn is_range_of_scan(condition: &Expression, input: &Plan) -> bool {
+    let condition = quick_form(condition);
+    let (Some(comparison), Some(scan)) = (condition.downcast_ref::<BinaryExpr>(), Scan::of(input))
+    else {
+        return false;
+    };
+    let is_undone = |side: &Expression| {
+        let call = side.downcast_ref::<ScalarFunctionExpr>();
+        call.is_some_and(|call| time_ranges::is_undone(call.name()))
+    };
+    let has_range = |column: usize| {
+        let id = scan.table.columns[scan.projection[column]].id;
+        scan.filter.conditions.iter().any(|it| it.column == id)
+    };
+    is_undone(comparison.left())
+        && is_constant(comparison.right())
+        && columns_in(comparison.left()).into_iter().all(has_range)
 }
 
 fn passes(condition: &Expression, input: &Estimate) -> f64 {

@@ -48,6 +48,7 @@ mod statistics;
 
 mod table;
 mod table_cache;
+mod time_ranges;
 mod top_of_each;
 mod tuning;
 mod views;

@@ -91,6 +91,19 @@ impl StoredTable {
         with_any_values(condition.clone()).map(|it| translate(self, &it)).unwrap_or_default()
     }
 
+    /// Whether a view groups by a function of this column, and could not answer a scan of a range
+    /// of it.
+    pub(super) fn would_lose_view(&self, column: ColumnId) -> bool {
+        let is_leading = self.shape.order.first().copied() == self.shape.position_of(column);
+        let is_lost = |view: &Arc<IncrementalView>| {
+            let (plain, computed) = view.groups.key_sources.split_at(view.groups.plain_keys);
+            let uses = |keys: &[Vec<ColumnId>]| keys.iter().any(|key| key.contains(&column));
+            let is_tested = view.groups.filter.conditions.iter().any(|it| it.column == column);
+            uses(computed) && !uses(plain) && !is_tested
+        };
+        !is_leading && self.views.views.iter().any(is_lost)
+    }
+
     /// A filter that passes just the rows that meet all the `conditions`, if there is one.
     pub fn exact_filter(&self, conditions: &[Expr]) -> Option<Filter> {
         conditions.iter().all(|it| translate(self, it).exact).then(|| filter_of(self, conditions))
