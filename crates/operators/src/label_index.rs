@@ -96,12 +96,17 @@ impl LabelIndex {
     }
 }
 
+/// How far apart so many keys may lie, if an array is to index them.
+pub fn max_label_slots(keys: usize) -> usize {
+    (scaled(FREE_SLOTS) + SLOTS_PER_KEY * keys.min(MAX_SLOTS)).min(MAX_SLOTS)
+}
+
 /// The least key, and for each integer from it on, one more than the row that has it, or else zero.
 fn rows_by_key(keys: &ArrayRef) -> Option<(i64, Vec<u32>)> {
     use DataType::{Date32, Int16, Int32, Int64};
     let keys = Some(keys).filter(|it| matches!(it.data_type(), Int16 | Int32 | Int64 | Date32))?;
     let Narrow { values, nulls, bounds: [least, greatest], .. } = Narrow::of(keys)?;
-    let allowed = (scaled(FREE_SLOTS) + SLOTS_PER_KEY * values.len()).min(MAX_SLOTS);
+    let allowed = max_label_slots(values.len());
     let last = Some(greatest.abs_diff(least) as usize).filter(|&it| it < allowed)?;
     let mut rows = vec![0; last + 1];
     for (row, key) in values.iter().enumerate() {

@@ -339,8 +339,12 @@ pub struct ColumnSample {
     pub sampled: usize,
     /// How many different values there were among those sampled.
     pub different: usize,
-    /// How many of those sampled had the most common value.
+    /// How many of those sampled were null.
+    pub nulls: usize,
+    /// How many had the most common value other than null.
     pub commonest: usize,
+    /// The bytes of all their texts and binary values.
+    pub heap_bytes: usize,
     /// The few most common values, if they are short, each with how many had it.
     pub popular: Vec<(Value, usize)>,
 }

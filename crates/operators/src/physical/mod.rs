@@ -63,6 +63,7 @@ pub use exchanges::edges::{
     Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning,
 };
 pub use exchanges::receive::Receive;
+pub use joins::kept_join::MAX_HASH_TABLE_SHARE;
 pub use joins::key_set::KeySet;
 pub use joins::loop_join::Indexing;
 pub use joins::runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};

@@ -20,21 +20,25 @@ use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use understudy_functions::OrderStatistic;
 use understudy_operators::{Expression, Plan};
 
+use super::Tuning;
 use super::estimate::Estimator;
-use super::lineage::{column_of, columns_in, origin, substitute};
+use super::lineage::{Join, column_of, columns_in, origin, substitute};
 
 /// With so few groups the extra aggregate costs little, even if it turns out to save nothing.
 const FEW_GROUPS: f64 = 10_000.0;
 /// The hash table of so few labels stays in the processor's cache.
 const FEW_LABELS: f64 = 50_000.0;
+/// A lookup gives up to so many labels as codes.
+const MAX_CODES: f64 = u8::MAX as f64;
 const WORTHWHILE_REDUCTION: f64 = 4.0;
 const MAX_INLINED_NODES: usize = 1000;
 
-pub(super) fn rewrite(plan: Plan, estimator: &Estimator) -> Result<Plan> {
+pub(super) fn rewrite(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Result<Plan> {
     let lower = |node: Plan| {
         let partial =
             node.downcast_ref::<AggregateExec>().filter(|partial| is_simple_partial(partial));
-        let lowered = partial.map(|partial| below_join(partial, estimator)).transpose()?.flatten();
+        let lowered =
+            partial.map(|partial| below_join(partial, estimator, tuning)).transpose()?.flatten();
         Ok(lowered.map_or(Transformed::no(node), Transformed::yes))
     };
     plan.transform_down(lower).data()
@@ -74,7 +78,11 @@ pub(super) fn reduce(partial: &AggregateExec, input: Plan) -> Result<Plan> {
     )?))
 }
 
-fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<Plan>> {
+fn below_join(
+    partial: &AggregateExec,
+    estimator: &Estimator,
+    tuning: &Tuning,
+) -> Result<Option<Plan>> {
     let (mut projections, mut plan) = (Vec::new(), partial.input());
     while let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         projections.push(projection);
@@ -149,7 +157,8 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
     // Hashing further keys into many groups costs more for each row than finding its label does.
     let is_dearer = keys.len() > join.on().len()
         && estimator.of([join.right(), join.left()][side]).rows <= FEW_LABELS;
-    if (combinations > FEW_GROUPS && (is_dearer || !reduces))
+    let is_coded = || side == 1 && gives_few_codes(plan, &groups, estimator, tuning);
+    if (combinations > FEW_GROUPS && (is_dearer || !reduces || is_coded()))
         || is_mislabelled
         || keys.iter().chain(&groups).any(is_volatile)
     {
@@ -201,6 +210,27 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
     let schema = partial.cache().eq_properties.schema();
     let columns = columns.into_iter().zip(schema.fields().iter().map(|field| field.name().clone()));
     reduce(partial, Arc::new(ProjectionExec::try_new(columns, joined.clone())?)).map(Some)
+}
+
+/// Whether the join will be a lookup in an array, after which the `groups` are few and their labels
+/// come as codes. That costs a row less than it does to find its group among many keys.
+fn gives_few_codes(
+    node: &Plan,
+    groups: &[Expression],
+    estimator: &Estimator,
+    tuning: &Tuning,
+) -> bool {
+    let (join, joined) = (Join::of(node).expect("it is a hash join"), estimator.of(node));
+    let is_label = |&column: &usize| origin(node, column).is_some_and(|(side, _)| side == 0);
+    let labels = groups.iter().flat_map(columns_in).filter(is_label);
+    let labels = Vec::from_iter(labels.map(|column| column_of(node, column)));
+    let bytes = estimator.of(join.sides[0]).bytes(&join.sides[0].schema());
+    let is_broadcast = estimator.can_look_up(&join, 0)
+        || bytes <= tuning.cached_broadcast_bytes(estimator.workers);
+    is_broadcast
+        && estimator.can_label(&join, 0)
+        && joined.combinations(&labels) <= MAX_CODES
+        && joined.combinations(groups) <= FEW_GROUPS
 }
 
 /// The size of the largest expression if a chain of projections, given from the top, were made one.

@@ -28,6 +28,7 @@ use understudy_operators::{
 };
 use understudy_rows::{ColumnId, Filter, TableId, TableShape, Test, Value};
 
+use super::dimensions::Room;
 use super::lineage::{Join, columns_in, origin};
 use super::statistics::{ColumnSize, TableSize, magnitude};
 use super::time_ranges;
@@ -42,6 +43,8 @@ const PATTERN_PASSES: f64 = 0.1;
 pub struct Estimator {
     tables: HashMap<TableId, Arc<TableSize>>,
     pub workers: usize,
+    /// Present if the plan may count on dimension tables being kept.
+    pub(super) room: Option<Room>,
     /// Nodes that have already been run, and the rows that they really gave.
     observed: Mutex<Vec<(Plan, f64)>>,
     /// The query's materializations so far, in order.
@@ -104,7 +107,12 @@ pub(super) fn matches(left: &Estimate, right: &Estimate, on: &[(Expression, Expr
 
 impl Estimator {
     pub fn new(tables: HashMap<TableId, Arc<TableSize>>, workers: usize) -> Estimator {
-        Estimator { tables, workers, observed: Mutex::default(), materialized: Mutex::default() }
+        let (observed, materialized) = Default::default();
+        Estimator { tables, workers, room: None, observed, materialized }
+    }
+
+    pub(super) fn size(&self, table: TableId) -> Option<&TableSize> {
+        self.tables.get(&table).map(Arc::as_ref)
     }
 
     pub(super) fn table_rows(&self, table: TableId) -> f64 {

@@ -3,7 +3,8 @@
 //! A tree of inner joins is taken apart into its inputs and its conditions. Then, until one input
 //! is left, the two whose join gives the fewest rows are joined, the smaller on the left, where
 //! DataFusion builds its table. Equalities that follow from others count as conditions too. Other
-//! joins keep their place, and only have their sides swapped.
+//! joins keep their place, and only have their sides swapped. A [dimension
+//! table](super::dimensions) goes on the left even if it is the larger, unless nothing need move.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -51,12 +52,17 @@ pub(super) fn rewrite(plan: &Plan, estimator: &Estimator) -> Result<Plan> {
         .map(|input| rewrite(input, estimator))
         .collect::<Result<_>>()?;
     let plan = with_inputs(plan, inputs)?;
-    let Some(Join { sides: [left, right], kind, null_aware: false, .. }) = Join::of(&plan) else {
-        return Ok(plan);
+    let Some(join) = Join::of(&plan).filter(|join| !join.null_aware) else { return Ok(plan) };
+    let cost =
+        |side: usize| estimator.of(join.sides[side]).hashing_cost(&join.sides[side].schema());
+    let stays = |side: usize| {
+        let (columns, keys) = (likely_distribution(join.sides[side]), join.key_columns(side));
+        !columns.is_empty() && columns.iter().all(|&column| keys.contains(&Some(column)))
     };
-    let cost = |side: &Plan| estimator.of(side).hashing_cost(&side.schema());
+    let looked_up = estimator.side_to_look_up(&join).filter(|_| !(stays(0) && stays(1)));
+    let swaps = looked_up.map_or_else(|| cost(0) > cost(1), |side| side == 1);
     match (plan.downcast_ref::<HashJoinExec>(), plan.downcast_ref::<NestedLoopJoinExec>()) {
-        _ if !kind.supports_swap() || cost(left) <= cost(right) => Ok(plan),
+        _ if !swaps || !join.kind.supports_swap() => Ok(plan),
         (Some(join), _) => join.swap_inputs(PartitionMode::CollectLeft),
         (_, Some(join)) => join.swap_inputs(),
         _ => Ok(plan),
@@ -263,11 +269,20 @@ impl Graph<'_> {
             let (_, earlier, later) = costed.min().expect("there are two inputs");
             let mut pair = [self.inputs.remove(later), self.inputs.remove(earlier)];
             pair.sort_by_key(|input| input.estimate.hashing_cost(&input.plan.schema()) as u64);
-            let joined = self.join(&pair[0], &pair[1], output)?;
+            let looked_up = self.side_to_look_up(&pair[0], &pair[1]);
+            pair.rotate_left(looked_up.unwrap_or(0));
+            let joined = self.join(&pair[0], &pair[1], looked_up.is_some(), output)?;
             self.inputs.push(joined);
         }
         assert!(self.conditions.is_empty());
         Ok(self.inputs.remove(0))
+    }
+
+    fn side_to_look_up(&self, left: &Input, right: &Input) -> Option<usize> {
+        let conditions = self.conditions.iter().filter(|it| it.is_within(left, right));
+        let on: Vec<_> = conditions.map(|it| it.key(left, right)).collect::<Option<_>>()?;
+        let side = self.estimator.side_to_look_up(&Join::inner([&left.plan, &right.plan], &on));
+        side.filter(|_| !(self.stays(left, right) && self.stays(right, left)))
     }
 
     /// A join without keys comes last, however small it looks.
@@ -290,8 +305,15 @@ impl Graph<'_> {
     }
 
     /// Applies every condition that it can, and keeps only the columns that are still needed.
-    fn join(&mut self, left: &Input, right: &Input, output: &mut [usize]) -> Result<Input> {
-        let moves_right = left.estimate.rows > scaled(TINY_ROWS)
+    fn join(
+        &mut self,
+        left: &Input,
+        right: &Input,
+        is_lookup: bool,
+        output: &mut [usize],
+    ) -> Result<Input> {
+        let moves_right = !is_lookup
+            && left.estimate.rows > scaled(TINY_ROWS)
             && self.stays(left, right)
             && !self.stays(right, left);
         let mut likely_distribution =

@@ -41,16 +41,14 @@ pub struct Join<'p> {
 }
 
 impl<'p> Join<'p> {
+    /// An inner join by these keys alone, which need not have been built.
+    pub(super) fn inner(sides: [&'p Plan; 2], on: &'p [(Expression, Expression)]) -> Join<'p> {
+        let (kind, nulls_differ) = (JoinType::Inner, !on.is_empty());
+        Join { sides, kind, on, filter: None, null_aware: false, nulls_differ, projection: None }
+    }
+
     pub fn of(plan: &'p Plan) -> Option<Join<'p>> {
-        let plain = |left, right, kind| Join {
-            sides: [left, right],
-            kind,
-            on: &[],
-            filter: None,
-            null_aware: false,
-            nulls_differ: false,
-            projection: None,
-        };
+        let plain = |left, right, kind| Join { kind, ..Join::inner([left, right], &[]) };
         if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
             let (on, null_aware, projection) =
                 (join.on(), join.null_aware, join.projection.as_deref());

@@ -5,7 +5,8 @@
 //! counts of `estimate`:
 //!
 //! 1. `semi_joins` moves each `IN` down to the table that it tests.
-//! 2. `join_order` orders the joins, and chooses the side of each that is hashed.
+//! 2. `join_order` orders the joins, and chooses the side of each that is hashed or, for
+//!    `dimensions`, looked up.
 //! 3. `distinct_aggregates` makes a grouping of each distinct count of many rows.
 //! 4. `percentiles` adds a first pass for a percentile or a mode of very many values.
 //! 5. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
@@ -30,6 +31,7 @@ mod aggregation;
 mod common_subplans;
 mod conditions;
 mod context;
+mod dimensions;
 mod distinct_aggregates;
 mod distribute;
 mod distributed_plans;
@@ -86,7 +88,7 @@ pub fn arrange(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Result<Pla
     let ordered = join_order::rewrite(&semi_joins::lower(plan)?, estimator)?;
     let grouped = distinct_aggregates::rewrite(ordered, estimator, tuning.gather_rows)?;
     let bounded = percentiles::rewrite(grouped, estimator, tuning.max_percentile_values)?;
-    top_of_each::rewrite(early_aggregate::rewrite(bounded, estimator)?, estimator, tuning)
+    top_of_each::rewrite(early_aggregate::rewrite(bounded, estimator, tuning)?, estimator, tuning)
 }
 
 /// Adds over `outputs`, which come from several tasks of `fragment`, the step that reduced each

@@ -24,7 +24,9 @@ pub struct ColumnSize {
     /// shares.
     pub outsized: Vec<(Value, f64)>,
     pub distinct: f64,
-    /// The share of the rows that have its most common value, if that stands out.
+    /// The average length of its texts or binary values.
+    pub heap_bytes: f64,
+    /// The share of the rows that have its most common value other than null, if that stands out.
     pub commonest: f64,
     /// The values that stand out, each as an array of one, with its share of the rows.
     pub popular: Vec<(ArrayRef, f64)>,
@@ -84,7 +86,8 @@ pub fn extrapolate(
             (Some((least, greatest)), _) if whole => greatest - least + 1.0,
             // Each worker sees other values of a distribution column, so its repeats prove little.
             (_, Some(found))
-                if found.different * 2 <= found.sampled && table.distribution != [position] =>
+                if found.different * 2 <= found.sampled - found.nulls
+                    && table.distribution != [position] =>
             {
                 found.different as f64
             }
@@ -93,13 +96,13 @@ pub fn extrapolate(
         };
         // A sample takes the first rows of segments, so it exaggerates the column by which they are
         // sorted.
-        let skewed = fullest.filter(|found| {
-            found.commonest >= MIN_COMMON && table.order.first() != Some(&position)
-        });
+        let unsorted = fullest.filter(|_| table.order.first() != Some(&position));
+        let skewed = unsorted.filter(|found| found.commonest >= MIN_COMMON);
         let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
+        let heap_bytes = fullest.map_or(0.0, |it| it.heap_bytes as f64 / it.sampled as f64);
         let filling = fullest.into_iter().flat_map(|found| &found.filling);
         let outsized = filling.filter(|(_, share)| share * distinct > OUTSIZED).cloned().collect();
-        let popular = skewed.into_iter().flat_map(|found| {
+        let popular = unsorted.into_iter().flat_map(|found| {
             let common = found.popular.iter().filter(|(_, count)| *count >= MIN_COMMON);
             common.filter_map(|(value, count)| {
                 let share = *count as f64 / found.sampled as f64;
@@ -107,7 +110,7 @@ pub fn extrapolate(
             })
         });
         let (distinct, popular) = (distinct.min(rows).max(1.0), popular.collect());
-        (column.id, ColumnSize { outsized, distinct, commonest, popular, range })
+        (column.id, ColumnSize { outsized, distinct, heap_bytes, commonest, popular, range })
     };
     let live_rows = counts.iter().map(|sample| sample.live_rows).sum::<u64>() as f64
         * all_slices as f64

@@ -2,6 +2,11 @@
 
 use understudy_host::miniature::scaled;
 
+/// The more workers there are, the more an exchange costs. So for each this many, a cached
+/// broadcast may be as large again as an inline one, up to a limit.
+const WORKERS_PER_ALLOWANCE: f64 = 16.0;
+const MAX_CACHED_ALLOWANCE: f64 = 4.0;
+
 /// The sizes at which plans change their shape. They decide only speed and the use of memory, and
 /// tests lower them to reach every shape with few rows.
 #[derive(Clone, Debug)]
@@ -92,6 +97,16 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// The most that may go to so many workers as a cached broadcast, if it may be used only once.
+    pub(super) fn cached_broadcast_bytes(&self, workers: usize) -> f64 {
+        let allowance = workers as f64 / WORKERS_PER_ALLOWANCE;
+        self.gateway_broadcast_bytes * allowance.clamp(1.0, MAX_CACHED_ALLOWANCE)
+    }
+
+    pub(super) fn max_cached_broadcast_bytes(&self) -> f64 {
+        self.gateway_broadcast_bytes * MAX_CACHED_ALLOWANCE
+    }
+
     /// For a query that has run out of memory, perhaps because its estimates were wrong. Whatever
     /// they are, its work is shared among the workers, and takes a form that can spill.
     pub fn cautious(&self) -> Tuning {

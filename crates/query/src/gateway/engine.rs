@@ -62,6 +62,8 @@ pub(crate) struct Gateway {
     pub admission: Arc<Admission>,
     pub large_messages: LargeMessages,
     pub table_cache: Arc<TableCache>,
+    /// Each worker's memory. Until it is told, a gateway takes that to be like its own.
+    pub worker_bytes: usize,
     pub feedback: Arc<CardinalityFeedback>,
 
     /// The attempts under way. When a worker asks about any other, it is told that it has ended.
@@ -141,6 +143,7 @@ impl Engine {
             Arc::new(TableCache::new(council.clone(), SMALL_TABLES.of(settings.memory_bytes)));
         let plans = Arc::new(DistributedPlans::new(PLANS.of(settings.memory_bytes)));
         let large_messages = LargeMessages::new(settings.memory_bytes);
+        let worker_bytes = settings.memory_bytes;
         let node = Node::new(host.clone(), council, settings);
         let depository = Arc::downgrade(&node);
         host.serve(Service::Query, move |_, request| match request {
@@ -188,6 +191,7 @@ impl Engine {
             admission,
             large_messages,
             table_cache,
+            worker_bytes,
             feedback,
             live,
             memory_pressure,
@@ -209,14 +213,15 @@ impl Engine {
     /// all, and so many cores each, can take. No plan is sent that is too large for one of them.
     pub fn for_workers_with(&self, all_workers_bytes: u64, cores_per_worker: f64) -> Engine {
         let workers = self.gateway.node.council.map().layout.worker_count() as u64;
-        self.gateway.node.peers.limit_plans((all_workers_bytes / workers) as usize);
+        let worker_bytes = (all_workers_bytes / workers) as usize;
+        self.gateway.node.peers.limit_plans(worker_bytes);
         let admission = Arc::new(Admission::for_workers(
             workers,
             all_workers_bytes / workers,
             cores_per_worker,
         ));
         Engine {
-            gateway: Arc::new(Gateway { admission, ..Gateway::clone(&self.gateway) }),
+            gateway: Arc::new(Gateway { admission, worker_bytes, ..Gateway::clone(&self.gateway) }),
             ..self.clone()
         }
     }

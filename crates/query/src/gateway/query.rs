@@ -257,6 +257,10 @@ impl Query {
         if let Some(frame) = &self.frame {
             attempt.frame.get_or_init(|| frame.clone());
         }
+        let estimator = match sink {
+            None => estimator.with_dimensions(&attempt.context, self.gateway.worker_bytes),
+            Some(_) => estimator,
+        };
         // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is
         // not worth keeping.
         let (context, fetcher) = (&attempt.context, Fetcher(&attempt));

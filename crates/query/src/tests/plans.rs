@@ -190,3 +190,51 @@ async fn a_long_list_that_workers_keep_is_not_met_by_a_shuffle() {
     let plan = system.explain(&system.engine, sql, false).await;
     assert!(plan.contains("broadcast from the gateway") && !plan.contains("Shuffle"), "{plan}");
 }
+
+#[tokio::test]
+async fn null_is_not_taken_for_the_commonest_value() {
+    let mut system = System::patient(2, 2).await;
+    let sales = "SELECT value AS id, CASE WHEN value % 4 <> 0 THEN value END AS card, \
+                 CASE WHEN value % 10 = 0 THEN 'c' || value END AS coupon \
+                 FROM generate_series(1, 40000)";
+    system.create_as("sale", 1, &[0], sales).await;
+    for condition in ["card = 7", "coupon = 'c70'"] {
+        let sql = format!("SELECT id FROM sale WHERE {condition}");
+        let plan = system.explain(&system.engine, &sql, false).await;
+        let rows = plan.rsplit("estimated rows=").next().unwrap().trim_end_matches(')');
+        assert!(rows.parse::<u64>().unwrap() <= 12, "{plan}");
+    }
+}
+
+#[tokio::test]
+async fn a_function_of_a_date_becomes_a_range_of_its_scan() {
+    let mut system = System::patient(2, 2).await;
+    shop::stock(&mut system, 8_000).await;
+    for (condition, range) in [
+        ("date_trunc('month', day) = DATE '2026-02-01'", ">= 2026-02-01 and <= 2026-02-28"),
+        ("date_trunc('week', day::timestamp) < '2026-01-12'", "<= 2026-01-11"),
+        ("date_trunc('quarter', day)::date > '2026-01-01'", ">= 2026-04-01"),
+        ("extract(year FROM day) = 2026", ">= 2026-01-01 and <= 2026-12-31"),
+        ("'2026-01-05 12:00' < day::timestamp", ">= 2026-01-06"),
+    ] {
+        let sql = format!("SELECT count(*), sum(amount) FROM line WHERE {condition}");
+        system.check(&system.engine, &sql).await;
+        let plan = system.explain(&system.engine, &sql, false).await;
+        assert!(plan.contains(&format!("where day {range}")), "{plan}");
+    }
+}
+
+#[tokio::test]
+async fn a_modest_write_without_a_key_is_counted_wherever_it_lies() {
+    let mut system = System::patient(20, 4).await;
+    let numbers = "SELECT value AS n FROM generate_series(1, 5000)";
+    system.create_as("number", 1, &[0], numbers).await;
+    let empty = "SELECT X'00' AS id, n FROM number WHERE n < 0";
+    system.create_as("copy", 1, &[0], empty).await;
+    let written = system.insert(&system.engine, "copy", "SELECT n FROM number").await;
+    assert_eq!(written.unwrap(), 5000);
+    let plan = system.explain(&system.engine, "SELECT n FROM copy", false).await;
+    assert!(plan.ends_with("(estimated rows=5000)"), "{plan}");
+    let totals = system.ask(&system.engine, "SELECT sum(n) FROM copy").await;
+    assert_eq!(totals.unwrap(), ["12502500"]);
+}

@@ -73,6 +73,10 @@ impl Sampled {
         }
     }
 
+    fn is_null(&self) -> bool {
+        self.value().is_some_and(Value::is_null)
+    }
+
     fn value(&self) -> Option<&Value> {
         if let Sampled::Short(value) = self { Some(value) } else { None }
     }
@@ -81,7 +85,7 @@ impl Sampled {
 async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
     let mut samples = Vec::with_capacity(table.columns.len());
     for (position, column) in table.columns.iter().enumerate() {
-        let mut values = Vec::new();
+        let (mut values, mut heap_bytes) = (Vec::new(), 0);
         for part in parts.iter().step_by(parts.len().div_ceil(PARTS_SAMPLED).max(1)) {
             // A damaged part is for a real query to report.
             let Some(Ok(batch)) = part.scan(&[position], &Filter::default()).next() else {
@@ -89,7 +93,7 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
             };
             let rows = (0..batch.num_rows()).step_by(batch.num_rows().div_ceil(ROWS_PER_PART));
             let found = rows.filter_map(|row| value_at(batch.column(0), row).ok());
-            values.extend(found.map(Sampled::of));
+            values.extend(found.inspect(|it| heap_bytes += it.heap_bytes()).map(Sampled::of));
             drop(batch);
             tokio::task::yield_now().await;
         }
@@ -109,7 +113,9 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
             filling: filling(parts, column.id),
             sampled: values.len(),
             different: counts.len(),
-            commonest: counts.first().map_or(0, |&(_, count)| count),
+            nulls: values.iter().filter(|it| it.is_null()).count(),
+            commonest: counts.iter().find(|(it, _)| !it.is_null()).map_or(0, |&(_, count)| count),
+            heap_bytes,
             popular: popular.collect(),
         });
     }

@@ -24,7 +24,7 @@ use super::MAX_CONSTANT_BYTES;
 use super::inputs::{Inputs, MAX_ROWS, bytes_of};
 use super::program::{Formula, batch_of, is_flat};
 use crate::environment::HashTable;
-use crate::physical::joins::kept_join::MAX_SHARE;
+use crate::physical::joins::kept_join::MAX_HASH_TABLE_SHARE;
 use crate::physical::parameters::has_parameters;
 use crate::physical::{Expression, GatewayBroadcast, Operation, Plan};
 use crate::row_index::RowIndex;
@@ -137,7 +137,9 @@ impl Join {
         if let Some(HashTable::OfRows(index)) = tables.get(&name) {
             return Ok(Some(Operand { rows: index.rows.clone(), index: Some(index) }));
         }
-        if broadcast.encoded_bytes(&inputs.context)? as u64 > tables.capacity() / MAX_SHARE as u64 {
+        if broadcast.encoded_bytes(&inputs.context)? as u64
+            > tables.capacity() / MAX_HASH_TABLE_SHARE as u64
+        {
             return Ok(None);
         }
         // It outlives the query.

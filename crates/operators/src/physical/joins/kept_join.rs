@@ -34,7 +34,7 @@ use crate::physical::{
 
 /// A hash table is kept only if its broadcast takes at most this fraction of the room for them.
 /// Any other is built from its query's own memory.
-pub(crate) const MAX_SHARE: usize = 8;
+pub const MAX_HASH_TABLE_SHARE: usize = 8;
 
 /// The copies of a join also share its list of metrics, which grows with each run.
 const MAX_RUNS: usize = 256;
@@ -87,7 +87,7 @@ impl KeptJoin {
         }
         let rows = collect(inputs[0].execute(0, context.clone())?).await?;
         let bytes: usize = rows.iter().map(|batch| batch.get_array_memory_size()).sum();
-        if bytes as u64 > environment.hash_tables().capacity() / MAX_SHARE as u64 {
+        if bytes as u64 > environment.hash_tables().capacity() / MAX_HASH_TABLE_SHARE as u64 {
             return Ok(BuiltJoin::new(with_like_inputs(&self.join, inputs.to_vec())?, 0));
         }
         // The table outlives the query, so it is not reserved from the memory for queries.

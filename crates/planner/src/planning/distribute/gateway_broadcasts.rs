@@ -23,26 +23,18 @@ use understudy_values::held_bytes;
 
 use super::placement::{Place, Placed};
 use super::{Distributor, Fetch};
+use crate::planning::dimensions::MAX_ROWS_TO_CACHE_LOOKUPS;
 use crate::planning::lineage::{is_deterministic, scanned_row_by_row};
 use crate::planning::{BroadcastRows, CacheDependency};
 
 /// The most that a gateway broadcast is expected to carry to all tasks together.
 const MAX_TOTAL_INLINE_BYTES: f64 = (256 << 20) as f64;
 
-/// The more workers there are, the more an exchange costs. So for each this many, a cached
-/// broadcast may be as large again as an inline one, up to a limit.
-const WORKERS_PER_ALLOWANCE: f64 = 16.0;
-const MAX_CACHED_ALLOWANCE: f64 = 4.0;
-
 /// With fewer workers than this, an inline broadcast may be larger in proportion.
 const WORKERS_AT_MIN_INLINE: usize = 128;
 
 /// A broadcast is abandoned if its rows turn out this many times as large as the planner allows.
 const MAX_OVERRUN: f64 = 4.0;
-
-/// A lookup by key in a larger table is seldom repeated, and would only push other rows out of the
-/// table cache.
-const MAX_ROWS_TO_CACHE_LOOKUPS: f64 = 50e3;
 
 /// The operator that gives a broadcast's rows to a task, and those rows.
 pub(super) type Fetched = (Placed, RecordBatch);
@@ -67,9 +59,7 @@ impl Distributor<'_> {
     /// The most of these rows that may be broadcast.
     pub(super) fn gateway_broadcast_bytes(&self, placed: &Placed) -> f64 {
         if self.is_cached_by_workers(placed) {
-            let allowance = self.estimator.workers as f64 / WORKERS_PER_ALLOWANCE;
-            return self.context.tuning.gateway_broadcast_bytes
-                * allowance.clamp(1.0, MAX_CACHED_ALLOWANCE);
+            return self.context.tuning.cached_broadcast_bytes(self.estimator.workers);
         }
         self.inline_bytes()
     }
@@ -100,9 +90,11 @@ impl Distributor<'_> {
         placed: &Placed,
         once: bool,
     ) -> Result<Option<Fetched>> {
+        // A lookup by key in a large table is seldom repeated, and would only push other rows out.
         let is_lookup = |scan: &Scan| {
             self.estimator.table_rows(scan.table.id) > MAX_ROWS_TO_CACHE_LOOKUPS
                 && self.context.layout.slices_for_filter(&scan.table, &scan.filter).len() == 1
+                && self.estimator.dimension_bytes(&placed.plan).is_none()
         };
         let is_cacheable = self.cacheable_scan(placed).is_some_and(|scan| !is_lookup(scan))
             && self.context.executes;
@@ -170,12 +162,14 @@ impl Distributor<'_> {
 
     async fn compute(&self, placed: &Placed, source: &Plan) -> Result<Option<Arc<BroadcastRows>>> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
+        let of_dimension = self.estimator.dimension_bytes(&placed.plan).unwrap_or(0.0);
+        let max_bytes = self.gateway_broadcast_bytes(placed).max(of_dimension) * MAX_OVERRUN;
         // A join keeps what it has seen, and this plan may have to run again.
         let mut computing = self.executor.fetch(&reset_plan_states(source.clone())?).await?;
         while let Some(batch) = computing.try_next().await? {
             let sizes = batch.columns().iter().map(|column| held_bytes(column));
             bytes += batch.num_rows() + sizes.sum::<usize>();
-            if bytes as f64 > self.gateway_broadcast_bytes(placed) * MAX_OVERRUN {
+            if bytes as f64 > max_bytes {
                 return Ok(None);
             }
             batches.push(batch);

@@ -3,7 +3,7 @@
 //! If both sides are distributed by keys that the join equates, and hashed in the same way, they
 //! are co-located and nothing moves. Otherwise one side is broadcast to all tasks of the other, or
 //! rows are shuffled by key. A side that is already distributed by a join key stays, and only the
-//! other is shuffled.
+//! other is shuffled. A [dimension table](crate::planning::dimensions) is always broadcast.
 //!
 //! The gateway runs a join that allows none of these, such as a full join without keys. It also
 //! joins a few aggregated groups to a table that it has cached.
@@ -83,8 +83,11 @@ impl Distributor<'_> {
     ) -> Result<Placed> {
         let sides = [left, self.place(join.sides[1]).await?];
         let estimates = join.sides.map(|side| self.estimator.of(side));
-        self.context.expect_work(estimates[0].rows + estimates[1].rows);
-        if have_met(&join, &sides) {
+        let is_co_located = have_met(&join, &sides);
+        let is_lookup = !is_co_located && self.estimator.can_look_up(&join, 0);
+        let hashed_rows = if is_lookup { 0.0 } else { estimates[0].rows };
+        self.context.expect_work(hashed_rows + estimates[1].rows);
+        if is_co_located {
             return self.join_on_workers(node, &join, sides);
         }
         if let Some(labels) = self.labels_at_gateway(&join, &sides, &estimates)
@@ -198,6 +201,9 @@ impl Distributor<'_> {
             return Vec::new();
         }
         let mut costed = Vec::new();
+        if on_workers[1] && self.estimator.can_look_up(join, 0) {
+            costed.push((0.0, Strategy::GatewayBroadcast(0)));
+        }
         for side in (0..2).filter(|&side| !join.preserves(side) && on_workers[1 - side]) {
             // Each task that gets a copy must also hash it or probe with it.
             let copies =
@@ -279,6 +285,10 @@ impl Distributor<'_> {
                     self.estimator.observe(join.sides[side], broadcast_input.rows);
                 }
                 sides[side] = broadcast_input;
+                // No task reads the rows of a table whose index is kept.
+                if side == 0 && self.estimator.can_look_up(join, side) {
+                    sides[side].rows = 0.0;
+                }
             }
             Strategy::Broadcast(side) => {
                 sides[side] = self.exchange(
