@@ -65,7 +65,7 @@ pub fn finish_setting_aside(disk: &dyn Disk) -> io::Result<()> {
     Ok(())
 }
 
-pub(super) fn set_aside_path(file: &str) -> String {
+pub(crate) fn set_aside_path(file: &str) -> String {
     format!("{SET_ASIDE}/{}", file.replacen('/', ".", 1))
 }
 

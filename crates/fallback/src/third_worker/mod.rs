@@ -22,6 +22,8 @@
 //! A record with entries that a salvage has given up is [set aside](keep_record) before it is
 //! dropped or replaced.
 
+mod given_up;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -32,10 +34,10 @@ use understudy_formats::{seal, unseal};
 use understudy_host::{Bug, probe};
 use understudy_placement::{Epoch, Member, Position, SliceId};
 
+use self::given_up::keep_record;
 use crate::copy::local::LocalCopies;
 use crate::entry::Entry;
 use crate::error::FileError;
-use crate::files::given_up::keep_record;
 use crate::files::transfer::{self, RETRY_DELAY, partial_path};
 use crate::log::Record;
 use crate::machine::{FilePath, Machine, slice_of_file};
