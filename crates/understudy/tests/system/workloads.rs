@@ -86,6 +86,6 @@ fn the_cost_of_each_request_is_measured_beside_postgresql() {
     let columns = serde_json::from_str::<Vec<(String, Vec<serde_json::Value>)>>(&printed).unwrap();
     assert_eq!(
         Vec::from_iter(columns.iter().map(|(name, costs)| (&**name, costs.len()))),
-        [("PostgreSQL", 20), ("4 workers", 20)]
+        [("PostgreSQL", 22), ("4 workers", 22)]
     );
 }
