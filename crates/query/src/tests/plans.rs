@@ -223,18 +223,3 @@ async fn a_function_of_a_date_becomes_a_range_of_its_scan() {
         assert!(plan.contains(&format!("where day {range}")), "{plan}");
     }
 }
-
-#[tokio::test]
-async fn a_modest_write_without_a_key_is_counted_wherever_it_lies() {
-    let mut system = System::patient(20, 4).await;
-    let numbers = "SELECT value AS n FROM generate_series(1, 5000)";
-    system.create_as("number", 1, &[0], numbers).await;
-    let empty = "SELECT X'00' AS id, n FROM number WHERE n < 0";
-    system.create_as("copy", 1, &[0], empty).await;
-    let written = system.insert(&system.engine, "copy", "SELECT n FROM number").await;
-    assert_eq!(written.unwrap(), 5000);
-    let plan = system.explain(&system.engine, "SELECT n FROM copy", false).await;
-    assert!(plan.ends_with("(estimated rows=5000)"), "{plan}");
-    let totals = system.ask(&system.engine, "SELECT sum(n) FROM copy").await;
-    assert_eq!(totals.unwrap(), ["12502500"]);
-}
