@@ -31,8 +31,8 @@ for debugging does not inline, and a sixth to building segments. A release build
 
 The price is that a modest table lies unevenly. That nearly went wrong: sizes were counted on 16
 workers, which among 3,200 would mostly have found no row, and a million rows would then have been
-broadcast. So the patch has such a table counted on every worker, at most once in two seconds while it is
-queried. Its columns are still sampled on two, which may show too narrow a range.
+broadcast. So the patch has such a table counted on every worker, at most once in two seconds while
+it is queried. Its columns are still sampled on two, which may show too narrow a range.
 
 **It was not taken.** The manual promises that a table without a key is spread evenly, and this
 leaves one of a million rows on a few slices. It also adds a visit to every worker, whose cost among

@@ -1,4 +1,7 @@
 //! The two marks that production code carries for the simulator's sake.
+//!
+//! A *planted bug* is a deliberate defect that only tests can turn on, to show that the checks
+//! catch it. A *probe* marks a rare path, so that the simulator can prove that it was reached.
 
 /// A deliberate violation of a promise. See [`Host::planted`](crate::Host::planted).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

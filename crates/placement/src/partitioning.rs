@@ -8,6 +8,8 @@
 //!
 //! Either way a row has exactly one slice, which depends only on its distribution columns, its
 //! table's [`Hashing`] and the layout.
+//!
+//! A *narrow* table is declared to lie on only a few workers. Its id picks its home slice.
 
 use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};

@@ -5,6 +5,9 @@
 //! version found is current, has been replaced, or is being changed by another transaction. It is
 //! done under the lock, afresh at each attempt, by intersecting sets of positions. If a compaction
 //! comes between two attempts, only its new segments have to be searched.
+//!
+//! An attempt is *cold* if it needs something that is not cached. Its caller then releases the
+//! lock, fetches that, and tries again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

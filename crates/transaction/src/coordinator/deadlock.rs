@@ -22,6 +22,9 @@
 //!   as far at every fourth, and so on.
 //!
 //! The search leaves out gateways that do not answer. Their transactions are resolved as orphans.
+//!
+//! A transaction is *heavy* if it has written in bulk or holds wide range locks. Other victims are
+//! preferred.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
