@@ -43,7 +43,7 @@ the chosen option was built, so that no measurement decided it.
 | [How is a summary rebuilt while it is read?](sources.md) | Read its sources as of the snapshot, with no validation, for `REFRESH` or by a setting | dbt beside a feed and dashboards: 15 to 19 of 21 models not built before, none in ten runs after | Yes |
 | [How is a summary never stale?](incremental-views.md) | Keep its groups with each segment, and let a scan give one row for a group | Long reports gain up to 50 times on deep workers, and little on wide ones | Yes |
 | [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |
-| [How few rounds can a basket take?](whole-transactions.md) | Statements that arrive together go together, calls to the council overlap, and horizons ride with writes | See the entry's table of rounds | Yes |
+| [How few rounds can a basket take?](whole-transactions.md) | Statements that arrive together go together, calls to the council overlap, and horizons ride with writes | A basket that is sent whole: 7.8 rounds before, 5.0 after | Yes |
 
 ## Replication and failures
 
@@ -108,6 +108,9 @@ the chosen option was built, so that no measurement decided it.
 | [What do the tools ask of the catalogs?](tools.md) | Replay their logged queries; inline functions written in SQL | 47 of `pg_dump`'s queries failed before, and none after | Yes |
 | [How is a median computed?](percentiles.md) | From histograms, in two passes for large groups | 3 million rows: `53200` before, 31 ms after | Yes |
 | [What if a worker dies after rows were sent?](rows-exactly-once.md) | Run again, and skip the rows already sent by their hashes | Reasoned | Yes |
+| [Which side of a join is looked up?](dimension-tables.md) | A dimension table, whatever the estimates | A report of 49 days sends 49 kB, and not 4,145 | Yes |
+| [Can a function of a time skip segments?](ranges-of-times.md) | It also becomes a range of its column | A month reads 0.4 million rows, and not 10 million | Yes |
+| [Where do a scratch table's rows go?](row-ids-in-windows.md) | Still to every slice; a window of slices was tried | Half the processor time, but an uneven table | Not taken |
 
 ## Sharing processors and memory
 

@@ -639,6 +639,7 @@ issues](../../docs/known-issues.md).
 | [A cancelled report taught admission that its shape was short](cancelled-report-is-taken-for-short.md) |
 | [A worker that was cut off told a client that the council was down](worker-passes-on-its-own-outage.md) |
 | [A fill gets `40001` when a paused member wakes](late-request-fails-a-fill.md) |
+| [A regular expression that varied by row was compiled for every row](patterns-compiled-for-each-row.md) |
 
 ## Tests that could not fail
 
