@@ -138,12 +138,11 @@ impl SliceState {
         }
         for entry in &remains.entries {
             match entry.decode::<Entry>()?.0 {
-                Body::Transaction(_, Step::Write { changes, .. }) => {
-                    changes.iter().for_each(|change| versions.add_change(change))
-                }
-                Body::Transaction(_, Step::Operate { change, .. } | Step::Bulk { change, .. }) => {
-                    versions.add_change(&change)
-                }
+                Body::Transaction(
+                    _,
+                    Step::Write { changes, .. } | Step::Operate { change: changes, .. },
+                ) => changes.iter().for_each(|change| versions.add_change(change)),
+                Body::Transaction(_, Step::Bulk { change, .. }) => versions.add_change(&change),
                 _ => {}
             }
         }
