@@ -73,3 +73,11 @@ Only the chosen ones were built.
   it waits among the large queries once.
 - A gateway knows nothing of the queries of other gateways.
 - A client that hangs up, and sets no `statement_timeout`, is never refused for time.
+
+## A burst is no overload
+
+A review ran one query three times for 2.4 s, and then eight at once with constants that took 60 ms,
+under a timeout of 1.5 s. Five got `53000` on an idle system, since a shape's cost is learned
+without its constants. Learning it for each constant would leave ad hoc queries with no cost at all.
+So a queue now refuses nobody until it has had no free slot for a second. The overload above was not
+run again with that rule.

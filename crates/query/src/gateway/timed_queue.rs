@@ -8,8 +8,12 @@
 //!
 //! When in doubt, the query waits. One that finds a free slot is never refused. Nor is any before
 //! the pace is known, and a query's own cost counts against it only if that was lately measured.
+//! That may have been with other constants, so nobody is refused in a mere burst either: every slot
+//! must have been taken for a while.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,11 +31,15 @@ const MAX_PACE: f64 = 16.0;
 const MARGIN: f64 = 1.25;
 /// How often a waiting query looks at the pace and its deadline again.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// A queue that has had no free slot for this long is overloaded.
+const LONGEST_BURST: Duration = Duration::from_secs(1);
 
 pub(super) struct TimedQueue {
     pub queue: FairQueue,
     slots: u32,
     pace: Arc<Mutex<Pace>>,
+    /// When a query last found a free slot.
+    last_free: Mutex<Instant>,
 }
 
 /// Decaying sums over the finished queries, in seconds.
@@ -52,7 +60,8 @@ pub(super) struct TimedSlot {
 impl TimedQueue {
     pub fn new(slots: u64, expires_after: Duration) -> TimedQueue {
         let queue = FairQueue::new(slots as usize, expires_after);
-        TimedQueue { queue, slots: slots as u32, pace: Arc::default() }
+        let last_free = Mutex::new(Instant::now());
+        TimedQueue { queue, slots: slots as u32, pace: Arc::default(), last_free }
     }
 
     /// `deadline` is asked again, since a cursor's query may outlive the statement that began it.
@@ -65,15 +74,22 @@ impl TimedQueue {
         let ticket = self.queue.request(user, Claim::Slots(1), cost.time);
         let wait = deadline().map_or(Duration::ZERO, |_| ticket.cost_ahead() / self.slots);
         let own = if cost.basis == Basis::RecentRuns { cost.time } else { Duration::ZERO };
-        tokio::select! {
-            biased;
-            // Tokio's own rationing must not make a free slot look taken.
-            permit = tokio::task::unconstrained(ticket.granted()) => {
-                let (since, pace) = (Instant::now(), self.pace.clone());
-                Ok(TimedSlot { _permit: permit, since, cost: cost.time, pace })
+        // Tokio's own rationing must not make a free slot look taken.
+        let mut granted = pin!(tokio::task::unconstrained(ticket.granted()));
+        let permit = if let Poll::Ready(permit) = futures::poll!(&mut granted) {
+            *self.last_free.lock() = Instant::now();
+            permit
+        } else {
+            tokio::select! {
+                biased;
+                permit = granted => permit,
+                refusal = self.until_too_late(wait, own.mul_f64(MARGIN), deadline) => {
+                    return Err(refusal);
+                }
             }
-            refusal = self.until_too_late(wait, own.mul_f64(MARGIN), deadline) => Err(refusal),
-        }
+        };
+        let (since, pace) = (Instant::now(), self.pace.clone());
+        Ok(TimedSlot { _permit: permit, since, cost: cost.time, pace })
     }
 
     /// `wait` and `own` are costs, which the pace turns into times.
@@ -83,8 +99,13 @@ impl TimedQueue {
         own: Duration,
         deadline: impl Fn() -> Option<Instant>,
     ) -> SqlError {
+        let of_burst = LONGEST_BURST.saturating_sub(self.last_free.lock().elapsed());
+        if !of_burst.is_zero() {
+            sleep(of_burst).await;
+        }
         while let Some(deadline) = deadline().filter(|_| !(wait + own).is_zero()) {
-            let needed = (std::mem::take(&mut wait) + own).mul_f64(self.pace());
+            let ahead = std::mem::take(&mut wait).mul_f64(self.pace()).saturating_sub(of_burst);
+            let needed = ahead + own.mul_f64(self.pace());
             let spare = deadline.saturating_duration_since(Instant::now()).saturating_sub(needed);
             if spare.is_zero() && !needed.is_zero() {
                 return refusal(needed);
@@ -171,6 +192,20 @@ mod tests {
         assert!(!is_refused(&mut enter(&queue, 60, Basis::Rows, Some(10))));
         drop(slot);
         assert!(enter(&queue, 60, Basis::RecentRuns, Some(10)).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_is_refused_in_a_burst_for_what_its_shape_once_cost() {
+        let (queue, earlier) = busy_queue(true).await;
+        drop(earlier);
+        let run = async || {
+            let _slot = enter(&queue, 60, Basis::RecentRuns, Some(2)).await?;
+            sleep(SECOND / 10).await;
+            Ok::<_, SqlError>(())
+        };
+        let outcomes = futures::future::join_all([(); 20].map(|()| run())).await;
+        assert!(outcomes[..10].iter().all(Result::is_ok));
+        assert!(outcomes[11..].iter().all(Result::is_err), "that is no longer a burst");
     }
 
     #[tokio::test(start_paused = true)]
