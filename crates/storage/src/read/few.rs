@@ -85,6 +85,9 @@ impl TableView {
             rows: Vec::with_capacity(USUAL_ROWS),
         };
         for (nth, view) in views.iter().enumerate() {
+            if !query.is_on(&view.reader.store) {
+                query = query.on(&view.reader.store);
+            }
             match found.add(&query, view, projection, allowance) {
                 Ok(Some(())) => {}
                 Ok(None) => return Ok(Few::TooMany),

@@ -46,7 +46,7 @@ const MAX_PREFIXES: usize = 1024;
 /// Tests, each with the index of the block's array that it applies to.
 pub(super) type OpenTests<'q> = SmallVec<[(usize, &'q Test); 4]>;
 
-/// A projection and a filter, resolved against a shape.
+/// A projection and a filter, resolved against a shape. It reads only one worker's parts.
 pub(crate) struct ScanPlan {
     pub(super) store: Arc<Store>,
     pub(super) projection: Vec<Column>,
@@ -103,6 +103,25 @@ impl ScanPlan {
             prefixes: None,
             indexed_values: Vec::new(),
             cached_only: false,
+            searched_rows: 0.into(),
+        }
+    }
+
+    /// Whether it may read the parts that are in `store`.
+    pub(super) fn is_on(&self, store: &Arc<Store>) -> bool {
+        Arc::ptr_eq(&self.store, store)
+    }
+
+    /// The same for another worker's parts.
+    pub(super) fn on(&self, store: &Arc<Store>) -> ScanPlan {
+        ScanPlan {
+            store: store.clone(),
+            projection: self.projection.clone(),
+            schema: self.schema.clone(),
+            tests: self.tests.clone(),
+            prefixes: self.prefixes.clone(),
+            indexed_values: self.indexed_values.clone(),
+            cached_only: self.cached_only,
             searched_rows: 0.into(),
         }
     }
@@ -207,6 +226,7 @@ impl ScanPlan {
     }
 
     pub(super) fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
+        assert!(self.is_on(view.store()), "a plan reads only one worker's parts");
         if !self.may_match(view.part()) {
             return Ok(None);
         }

@@ -23,9 +23,12 @@ const BATCH_BYTES: usize = 8 << 20;
 const CACHE_SHARE: u64 = 32;
 
 /// Finds the visible rows that pass a filter, in one part after another. The parts may be of any
-/// slices of one table on one worker.
+/// slices of one table, on any workers of this process.
 pub struct Selector {
+    /// That of the latest part's worker.
     query: Arc<ScanPlan>,
+    /// Those of the others whose parts have been opened.
+    earlier: Vec<Arc<ScanPlan>>,
     cursor: Option<Cursor>,
     /// A block is small for the columns that it stores, but any number may have been added since.
     /// So a wide projection takes only this many of its rows at a time.
@@ -41,11 +44,18 @@ impl Selector {
         let max_rows = (2 * BATCH_BYTES / row_bytes.max(1)).max(1);
         Selector {
             query: Arc::new(query),
+            earlier: Vec::new(),
             cursor: None,
             max_rows,
             rest_of_block: None,
             missed_bytes: 0,
         }
+    }
+
+    fn query_for(&self, part: &PartView) -> Arc<ScanPlan> {
+        let known =
+            [&self.query].into_iter().chain(&self.earlier).find(|it| it.is_on(part.store()));
+        known.cloned().unwrap_or_else(|| Arc::new(self.query.on(part.store())))
     }
 
     /// What is known of a part from its summary.
@@ -55,13 +65,18 @@ impl Selector {
 
     /// About how many of a segment's rows it would have to examine.
     pub fn rows_to_examine(&self, part: &PartView) -> Result<usize> {
-        self.query.rows_to_examine(part.part())
+        self.query_for(part).rows_to_examine(part.part())
     }
 
     /// Goes on to a part. `order` is a projected column, and whether it is its greatest values that
     /// are wanted first. If those that are wanted lie at the part's end, it is read backwards.
     pub fn open(&mut self, part: &PartView, order: Option<(usize, bool)>) -> Result<()> {
         self.close();
+        if !self.query.is_on(part.store()) {
+            let query = self.query_for(part);
+            self.earlier.retain(|known| !Arc::ptr_eq(known, &query));
+            self.earlier.push(std::mem::replace(&mut self.query, query));
+        }
         self.cursor = self.query.open(part)?;
         let Some(cursor) = &mut self.cursor else { return Ok(()) };
         if self.missed_bytes > self.query.store.settings.cache_bytes / CACHE_SHARE {
@@ -87,7 +102,7 @@ impl Selector {
 
     /// Has the disk begin on a part that will soon be opened.
     pub fn prefetch(&self, part: &PartView) {
-        self.query.prefetch(part.part());
+        self.query_for(part).prefetch(part.part());
     }
 
     /// The rows of the open part's next block that has any. Each block is first shown to `skips`.

@@ -484,7 +484,7 @@ impl PartView {
         self.part.is_far_ahead_of(self.reader.snapshot)
     }
 
-    pub(super) fn store(&self) -> &Store {
+    pub(super) fn store(&self) -> &Arc<Store> {
         &self.reader.store
     }
 
