@@ -53,7 +53,7 @@ pub use crowd::{Crowd, was_crowded_lately};
 pub use fair_queue::{Claim, FairQueue, Permit, Ticket};
 pub use memory::{
     Charge, KeptBytes, MemoryLimit, OutOfMemory, cache_bytes_now, free_memory_bytes,
-    is_nearly_full, limit_bytes, set_memory_limit,
+    is_nearly_full, limit_bytes, set_memory_limit, share_among, sharers,
 };
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
 use thread_shares::ThreadShare;

@@ -33,11 +33,13 @@ const KEPT_STEP_BYTES: usize = 32 << 10;
 const TRIM_STEPS: usize = 16;
 
 static LIMIT: OnceLock<MemoryLimit> = OnceLock::new();
+static SHARERS: AtomicUsize = AtomicUsize::new(1);
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static GROWTH_AT_LAST_TRIM: AtomicUsize = AtomicUsize::new(0);
 static KEPT_BY_ALL_SESSIONS: AtomicUsize = AtomicUsize::new(0);
 
-/// The most that this process's heap may hold, and how to name that in an error.
+/// The most that this process's heap may hold for each of its [nodes](sharers), and how to name
+/// that in an error.
 #[derive(Debug)]
 pub struct MemoryLimit {
     pub bytes: usize,
@@ -49,22 +51,26 @@ pub struct MemoryLimit {
 }
 
 impl MemoryLimit {
+    fn total(&self) -> usize {
+        self.bytes.saturating_mul(sharers())
+    }
+
     /// The most that a statement may hold while the rest of the node holds so much.
     fn share_beside(&self, held_by_others: usize) -> usize {
-        let free_without_it = self.bytes.saturating_sub(held_by_others);
+        let free_without_it = self.total().saturating_sub(held_by_others);
         let leaving_some_free = free_without_it / (TIMES_FREE + 1) * TIMES_FREE;
         let with_room_to_double =
-            (free_without_it + (self.bytes / OVERSHOOT_SHARE).max(MIN_OVERSHOOT_BYTES)) / 2;
+            (free_without_it + (self.total() / OVERSHOOT_SHARE).max(MIN_OVERSHOOT_BYTES)) / 2;
         leaving_some_free.min(with_room_to_double).max(MIN_STATEMENT_BYTES)
     }
 
     /// An allocator keeps freed memory for a while, and cannot always use it for blocks of other
     /// sizes. So what is resident can be several times the heap.
     fn trim_now_and_then(&self, more: usize) {
-        let (growth, step) = (heap_growth(), self.bytes / TRIM_STEPS);
+        let (growth, step) = (heap_growth(), self.total() / TRIM_STEPS);
         if growth.saturating_sub(GROWTH_AT_LAST_TRIM.load(Ordering::Relaxed)) + more >= step {
             GROWTH_AT_LAST_TRIM.store(growth, Ordering::Relaxed);
-            (self.trim_above)(self.bytes.saturating_sub(2 * step + more));
+            (self.trim_above)(self.total().saturating_sub(2 * step + more));
         }
     }
 }
@@ -74,16 +80,27 @@ pub fn set_memory_limit(limit: MemoryLimit) {
     LIMIT.get_or_init(|| limit);
 }
 
+/// Gives the process the memory of at least so many nodes. It keeps the share of one that stops,
+/// because pools that were sized by the limit must still fit within it.
+pub fn share_among(nodes: usize) {
+    SHARERS.fetch_max(nodes, Ordering::Relaxed);
+}
+
+/// How many nodes' memory this process has.
+pub fn sharers() -> usize {
+    SHARERS.load(Ordering::Relaxed)
+}
+
 /// The most that this process's heap may hold, if there is a limit.
 pub fn limit_bytes() -> Option<usize> {
-    LIMIT.get().map(|limit| limit.bytes)
+    LIMIT.get().map(|limit| limit.total())
 }
 
 /// How much more the heap may hold. This is for work outside any budget that can do with less.
 pub fn free_memory_bytes() -> usize {
     LIMIT.get().map_or(usize::MAX, |limit| {
         limit.trim_now_and_then(0);
-        limit.bytes.saturating_sub(heap_bytes())
+        limit.total().saturating_sub(heap_bytes())
     })
 }
 
@@ -93,15 +110,19 @@ pub fn is_nearly_full() -> bool {
 }
 
 /// The size that this worker's cache should have now, if it has a limit. It holds `cached_bytes`.
+/// Workers that share a process have equal parts of its free room, or of its excess.
 pub fn cache_bytes_now(cached_bytes: usize) -> Option<usize> {
-    Some(cache_bytes_beside(limit_bytes()?, heap_bytes().saturating_sub(cached_bytes)))
+    Some(cache_bytes_beside(
+        LIMIT.get()?.bytes,
+        (heap_bytes() / sharers()).saturating_sub(cached_bytes),
+    ))
 }
 
 /// A statement or a session has wanted more than its share.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
     "{} is out of memory: this {holder} needs {}, and may have {} of {} ({})",
-    limit.node, size(*needed_bytes), size(*allowed_bytes), limit.setting, size(limit.bytes)
+    limit.node, size(*needed_bytes), size(*allowed_bytes), limit.setting, size(limit.total())
 )]
 pub struct OutOfMemory {
     holder: &'static str,
@@ -138,7 +159,7 @@ impl Budget {
     /// The others that hold much of the node's memory, for work that has been refused some by a
     /// pool.
     pub fn crowd(&self) -> Option<Crowd> {
-        self.note_shortage(LIMIT.get()?.bytes).crowd(|_| true)
+        self.note_shortage(LIMIT.get()?.total()).crowd(|_| true)
     }
 }
 
@@ -163,7 +184,7 @@ pub(crate) fn admit(budget: &Budget, held: usize, more: usize) -> Result<Reserva
     }
     // A request that could never be met must not frighten others meanwhile.
     let reservation =
-        Reservation(if more <= limit.bytes.saturating_sub(heap_bytes()) { more } else { 0 });
+        Reservation(if more <= limit.total().saturating_sub(heap_bytes()) { more } else { 0 });
     let reserved_by_others = match reservation.0 {
         0 => RESERVED_BYTES.load(Ordering::Relaxed),
         bytes => RESERVED_BYTES.fetch_add(bytes, Ordering::Relaxed),
@@ -175,12 +196,12 @@ pub(crate) fn admit(budget: &Budget, held: usize, more: usize) -> Result<Reserva
         limit.trim_now_and_then(more);
         return Ok(reservation);
     }
-    let holdings = budget.note_shortage(limit.bytes);
+    let holdings = budget.note_shortage(limit.total());
     let fits_without =
         |freed| needed_bytes <= limit.share_beside(held_by_others.saturating_sub(freed));
     // One that is refused even a quarter, and not for any statement's sake, has met something that
     // passes, such as a catch-up.
-    let is_passing = needed_bytes < limit.bytes / 4 && holdings.idle == 0;
+    let is_passing = needed_bytes < limit.total() / 4 && holdings.idle == 0;
     let crowd = holdings.crowd(fits_without).or(is_passing.then_some(Crowd::Running));
     Err(OutOfMemory { holder: "statement", needed_bytes, allowed_bytes, limit, crowd })
 }
@@ -208,13 +229,13 @@ impl KeptBytes {
     pub fn check(&self) -> Result<(), OutOfMemory> {
         let Some(limit) = LIMIT.get() else { return Ok(()) };
         let by_others = KEPT_BY_ALL_SESSIONS.load(Ordering::Relaxed).saturating_sub(self.0);
-        let free_without_it = SESSIONS.of(limit.bytes).saturating_sub(by_others);
+        let free_without_it = SESSIONS.of(limit.total()).saturating_sub(by_others);
         let allowed_bytes =
-            (free_without_it / 2).min(ONE_SESSION.of(limit.bytes)).max(MIN_SESSION_BYTES);
+            (free_without_it / 2).min(ONE_SESSION.of(limit.total())).max(MIN_SESSION_BYTES);
         if self.0 <= allowed_bytes {
             return Ok(());
         }
-        let crowd = (self.0 <= ONE_SESSION.of(limit.bytes)).then_some(Crowd::Idle);
+        let crowd = (self.0 <= ONE_SESSION.of(limit.total())).then_some(Crowd::Idle);
         Err(OutOfMemory { holder: "session", needed_bytes: self.0, allowed_bytes, limit, crowd })
     }
 }
