@@ -36,10 +36,11 @@ use understudy_placement::NodeId;
 pub use coarse_time::coarsely;
 pub use disk::{Disk, File, is_exhaustion, outlast_exhaustion};
 pub use health_budget::Backoff;
+pub use inquiries::Crash;
 pub use latency::{SLOW_ROUND_TRIP, allowance_for, sleep_out};
 pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};
-pub use network::{Handler, MachineId, Network, NetworkError, Service, SystemId};
+pub use network::{Handler, MachineId, Network, NetworkError, ProcessId, Service, SystemId};
 pub use retry::{MAX_CRASHES, Obstacle, Retry, Setback};
 pub use testing::{Bug, note_probe};
 pub use timing::*;
@@ -72,9 +73,14 @@ pub trait Tasks: Send + Sync {
 
     /// Ends the node, as a crash would. A statement may be to blame only if it `has_panicked`.
     fn halt(&self, has_panicked: bool);
+
+    /// See [`Host::has_ended`].
+    fn has_ended(&self) -> bool {
+        false
+    }
 }
 
-/// One run of one node's process. Clones share everything.
+/// One run of one node. Clones share everything.
 #[derive(Clone)]
 pub struct Host {
     pub node: NodeId,
@@ -122,6 +128,29 @@ impl Host {
     /// See [`Tasks::spawn_heartbeats`].
     pub fn spawn_heartbeats(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
         self.tasks.spawn_heartbeats(Box::pin(task))
+    }
+
+    /// For a check whose findings all the nodes of this process use. If this node ends first,
+    /// `abandon` is called, so that the next to ask can begin another.
+    fn spawn_check(
+        &self,
+        check: impl Future<Output = ()> + Send + 'static,
+        abandon: impl FnOnce(&Host) + Send + 'static,
+    ) {
+        struct Unfinished<Abandon: FnOnce(&Host)>(Host, Option<Abandon>);
+        impl<Abandon: FnOnce(&Host)> Drop for Unfinished<Abandon> {
+            fn drop(&mut self) {
+                if let Some(abandon) = self.1.take().filter(|_| self.0.has_ended()) {
+                    abandon(&self.0);
+                }
+            }
+        }
+        let unfinished = Unfinished(self.clone(), Some(abandon));
+        self.spawn_heartbeats(async move {
+            let mut unfinished = unfinished;
+            check.await;
+            unfinished.1.take();
+        });
     }
 
     /// Runs work that takes more than a fraction of a millisecond, such as building a segment.
@@ -191,6 +220,11 @@ impl Host {
         tracing::error!(node = %self.node, %reason, "halting");
         self.tasks.halt(false);
         std::future::pending().await
+    }
+
+    /// Whether this run of the node is over. Only another node of its process can find that it is.
+    pub fn has_ended(&self) -> bool {
+        self.tasks.has_ended()
     }
 
     /// Microseconds since 1970. It may jump either way, and differs between machines.

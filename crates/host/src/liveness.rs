@@ -3,7 +3,8 @@
 //! A slow answer says nothing, since either end may be short of the processor. So whoever has been
 //! kept waiting asks here, and the node is *watched*: pinged from the heartbeats' thread to the
 //! heartbeats' thread, where no work queues. Nothing is watched until somebody asks, and all who
-//! ask about one node share one watch. It keeps to the [budget](crate::health_budget).
+//! ask about one node share one watch, as do the nodes of one process. It keeps to the
+//! [budget](crate::health_budget).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -240,14 +241,21 @@ impl Host {
         // The woken thread preempts this one, and would then wait for the lock.
         drop(watches);
         if is_new {
-            self.spawn_heartbeats(self.clone().keep_watch(node));
+            let machine = self.network.machine_of(node);
+            *self.watches.1.lock().entry(machine).or_default() += 1;
+            let abandon =
+                move |host: &Host| host.end_watch(&mut host.watches.0.lock(), node, machine);
+            self.spawn_check(self.clone().keep_watch(node, machine), abandon);
         }
         watch
     }
 
-    async fn keep_watch(self, node: NodeId) {
-        let machine = self.network.machine_of(node);
-        *self.watches.1.lock().entry(machine).or_default() += 1;
+    fn end_watch(&self, watches: &mut BTreeMap<NodeId, Watch>, node: NodeId, machine: MachineId) {
+        watches.remove(&node);
+        *self.watches.1.lock().entry(machine).or_default() -= 1;
+    }
+
+    async fn keep_watch(self, node: NodeId, machine: MachineId) {
         let mut retries = self.backoff(WAIT);
         let count = self.network.replies_from(node);
         let mut others = OtherReplies { count, are_signs_of_life: true };
@@ -297,9 +305,7 @@ impl Host {
             }
             let mut watches = self.watches.0.lock();
             if watches[&node].asked.elapsed() >= kept_for {
-                watches.remove(&node);
-                *self.watches.1.lock().entry(machine).or_default() -= 1;
-                return;
+                return self.end_watch(&mut watches, node, machine);
             }
         }
     }

@@ -53,7 +53,7 @@ pub enum Service {
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
-/// queues behind a commit, nor a commit behind a segment, and one node opens no more than five
+/// queues behind a commit, nor a commit behind a segment, and one process opens no more than five
 /// connections to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Channel {
@@ -67,6 +67,11 @@ pub(crate) enum Channel {
 }
 
 impl Channel {
+    pub(crate) const ALL: [Channel; 5] = {
+        use Channel::*;
+        [Heartbeats, Council, Commits, Queries, Bulk]
+    };
+
     /// Whether a small write waits for its calls. Those are sent again if the connection breaks.
     pub(crate) fn is_urgent(self) -> bool {
         matches!(self, Channel::Heartbeats | Channel::Council | Channel::Commits)
@@ -122,6 +127,10 @@ pub type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Option<Bytes>
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MachineId(pub u64);
 
+/// Tells whether two nodes share a process. It is drawn at random as the process starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProcessId(pub u64);
+
 /// A random number that a council draws when it is founded. Unlike the topology's name, it tells a
 /// system from one that was made again in its place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -172,6 +181,11 @@ pub trait Network: Send + Sync {
 
     /// The machine on which `node` runs.
     fn machine_of(&self, node: NodeId) -> MachineId;
+
+    /// The process in which `node` was when a connection was last opened to that. It may have left.
+    fn process_of(&self, _node: NodeId) -> Option<ProcessId> {
+        None
+    }
 }
 
 impl Host {

@@ -102,7 +102,8 @@ impl Host {
 
     fn start_checking(&self, findings: &mut Findings) {
         if !std::mem::replace(&mut findings.is_running, true) {
-            self.spawn_heartbeats(self.clone().check_until_doubt_ends());
+            let abandon = |host: &Host| host.self_check.0.lock().is_running = false;
+            self.spawn_check(self.clone().check_until_doubt_ends(), abandon);
         }
     }
 

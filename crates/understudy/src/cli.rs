@@ -10,13 +10,13 @@ use understudy_sql::TableChoice;
 
 use crate::commands::{
     Directory, backup, check, convert, demo, down, plan, replace, resize, restart, salvage, start,
-    status, up, vouch,
+    status, stop, up, vouch,
 };
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::jobs::Job;
 use crate::system::System;
-use crate::{joining, logging, node, program, releases, supervisor};
+use crate::{household, joining, logging, program, releases, supervisor};
 
 /// A shared-nothing SQL warehouse that is serializable, reads without locks, and outlives its
 /// workers.
@@ -46,6 +46,14 @@ enum Command {
         #[command(flatten)]
         directory: Directory,
         /// Names such as worker-3
+        #[arg(required = true)]
+        nodes: Vec<NodeId>,
+    },
+    /// End nodes at once, as a crash would, and leave them down until `start`
+    Stop {
+        #[command(flatten)]
+        directory: Directory,
+        /// Names such as worker-3. The other workers of their processes go on
         #[arg(required = true)]
         nodes: Vec<NodeId>,
     },
@@ -183,12 +191,16 @@ enum Command {
     },
     /// Measure a workload, on Understudy or on PostgreSQL, checking every answer
     Bench(Box<understudy_bench::Args>),
-    /// Run one node; `up` and `start` do this for you
+    /// Run one node, or several workers; `up` and `start` do this for you
     #[command(hide = true)]
     Node {
         #[command(flatten)]
         directory: Directory,
-        node: NodeId,
+        #[arg(required = true)]
+        nodes: Vec<NodeId>,
+        /// Take in other workers when asked to
+        #[arg(long)]
+        shared: bool,
     },
     /// Run this machine's nodes; `up --detach` does this for you
     #[command(hide = true)]
@@ -214,6 +226,7 @@ impl Cli {
                 block_on(async { status::run(&open_latest(&directory).await?, json).await })
             }
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
+            Command::Stop { directory, nodes } => block_on(stop::run(&directory.open()?, &nodes)),
             Command::Drain { directory, worker } => {
                 call_nodes(&directory, async |it| restart::drain(it, worker).await)
             }
@@ -263,7 +276,9 @@ impl Cli {
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
             Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),
-            Command::Node { directory, node } => node::run(&directory.open()?, node),
+            Command::Node { directory, nodes, shared } => {
+                household::run(&directory.open()?, &nodes, shared)
+            }
             Command::Supervise { directory, no_restart } => {
                 supervise(supervisor::run_detached(&directory.open()?, !no_restart))
             }

@@ -1,5 +1,6 @@
 //! The times at which a worker has crashed, by which a statement that kills workers is told from
-//! one that is only unlucky. The supervisor writes them, and the worker's next process reads them.
+//! one that is only unlucky. The supervisor writes them, and the worker's next life reads them. The
+//! workers of one process crash together, and that counts as one crash.
 //!
 //! A worker names the *culprit* if it can: the statement whose thread aborts, or that has taken the
 //! heap past `worker_memory`. The statements that only ran beside that one are then not blamed.
@@ -8,7 +9,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -19,10 +20,10 @@ use nix::libc::{SI_TKILL, siginfo_t};
 use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, raise, sigaction};
 use understudy_budget::blame;
 use understudy_host::real::PANIC_STATUS;
-use understudy_host::{Host, Service};
+use understudy_host::{Crash, Host, Service};
 use understudy_placement::NodeId;
 
-use crate::system::System;
+use crate::system::{System, shared_process_name};
 
 const CRASHES_KEPT: usize = 16;
 const TIME_TO_DIE: Duration = Duration::from_secs(5);
@@ -35,11 +36,11 @@ fn now() -> u64 {
     UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
 }
 
-/// Each crash's time, and its culprit if that is known.
-fn read(path: &Path) -> Vec<(u64, Option<u64>)> {
+/// Each crash, with its time.
+fn read(path: &Path) -> Vec<(u64, Crash)> {
     let crash = |line: &str| {
         let mut numbers = line.split(' ').flat_map(str::parse);
-        Some((numbers.next()?, numbers.next()))
+        Some((numbers.next()?, Crash { id: numbers.next()?, culprit: numbers.next() }))
     };
     std::fs::read_to_string(path).unwrap_or_default().lines().filter_map(crash).collect()
 }
@@ -72,8 +73,19 @@ extern "C" fn on_abort(_: c_int, signal: *mut siginfo_t, _: *mut c_void) {
 
 /// From now on this worker tries to say which statement has killed it.
 pub fn name_culprits(system: &System, node: NodeId) {
-    let Ok(file) = File::create(culprit_path(system, node)) else { return };
-    CULPRIT.get_or_init(|| file);
+    // The process has one file, to which each of its workers has a link.
+    let origin =
+        system.run_file(&format!("{}.culprit", shared_process_name(nix::unistd::getpid())));
+    let link = culprit_path(system, node);
+    _ = std::fs::remove_file(&link);
+    let is_first = CULPRIT.get().is_none();
+    let Ok(file) = File::options().write(true).create(true).truncate(is_first).open(&origin) else {
+        return;
+    };
+    _ = std::fs::hard_link(origin, link);
+    if CULPRIT.set(file).is_err() {
+        return;
+    }
     blame::report_runaways(name_culprit);
     let flags = SaFlags::SA_RESETHAND | SaFlags::SA_ONSTACK;
     let action = SigAction::new(SigHandler::SigAction(on_abort), flags, SigSet::empty());
@@ -81,12 +93,13 @@ pub fn name_culprits(system: &System, node: NodeId) {
     _ = unsafe { sigaction(Signal::SIGABRT, &action) };
 }
 
-/// Whom a process that has ended has named.
-fn take_culprit(system: &System, node: NodeId) -> Option<u64> {
+/// The end of a node, as a crash. Those with one `occasion` and one process get the same id.
+fn take_crash(system: &System, node: NodeId, occasion: u64) -> Crash {
     let path = culprit_path(system, node);
-    let named = std::fs::read(&path).ok()?;
+    let process = std::fs::metadata(&path).map_or_else(|_| rand::random(), |file| file.ino());
+    let named = std::fs::read(&path).unwrap_or_default();
     _ = std::fs::remove_file(path);
-    named.try_into().ok().map(u64::from_le_bytes)
+    Crash { id: occasion ^ process, culprit: named.try_into().ok().map(u64::from_le_bytes) }
 }
 
 /// How many processes the kernel has killed for lack of memory, on this whole machine.
@@ -110,8 +123,9 @@ impl MemoryKills {
         let (path, count) = (system.run_file("memory-kills"), memory_kills());
         let accounted = std::fs::read_to_string(&path).ok().and_then(|it| it.parse::<i64>().ok());
         if accounted.is_some_and(|accounted| accounted < count) {
+            let occasion = rand::random();
             for node in system.local_seats().iter().map(|location| location.node) {
-                note(system, node, take_culprit(system, node));
+                note(system, node, take_crash(system, node, occasion));
             }
         }
         _ = std::fs::write(&path, count.to_string());
@@ -143,34 +157,38 @@ fn is_crash(exit: ExitStatus, was_memory_short: bool) -> bool {
 
 /// Whoever ends a worker that a statement has taken past its memory, it counts as a crash. Programs
 /// such as `earlyoom` do that, and the kernel's count knows nothing of them.
-pub fn note_exit(system: &System, node: NodeId, exit: ExitStatus, was_memory_short: bool) {
-    let culprit = take_culprit(system, node);
-    if is_crash(exit, was_memory_short) || (culprit.is_some() && exit.signal().is_some()) {
-        note(system, node, culprit);
+pub fn note_exits(system: &System, exits: &[(NodeId, ExitStatus)], was_memory_short: bool) {
+    let occasion = rand::random();
+    for &(node, exit) in exits {
+        let crash = take_crash(system, node, occasion);
+        if is_crash(exit, was_memory_short) || (crash.culprit.is_some() && exit.signal().is_some())
+        {
+            note(system, node, crash);
+        }
     }
 }
 
-fn note(system: &System, node: NodeId, culprit: Option<u64>) {
+fn note(system: &System, node: NodeId, crash: Crash) {
     let path = path_of(system, node);
-    let crashes = [(now(), culprit)].into_iter().chain(read(&path)).take(CRASHES_KEPT);
-    let line = |(time, culprit): (u64, Option<u64>)| match culprit {
-        Some(culprit) => format!("{time} {culprit}\n"),
-        None => format!("{time}\n"),
+    let crashes = [(now(), crash)].into_iter().chain(read(&path)).take(CRASHES_KEPT);
+    let line = |(time, Crash { id, culprit })| match culprit {
+        Some(culprit) => format!("{time} {id} {culprit}\n"),
+        None => format!("{time} {id}\n"),
     };
     _ = std::fs::write(&path, String::from_iter(crashes.map(line)));
 }
 
-/// Tells whoever asks the culprits of this node's crashes within some period before now.
+/// Tells whoever asks of this node's crashes within some period before now.
 pub fn serve(system: &System, host: &Host) {
     let (path, asked_host) = (path_of(system, host.node), host.clone());
     host.serve(Service::Crashes, move |_, period: Duration| {
         let (path, host) = (path.clone(), asked_host.clone());
         let since = now().saturating_sub(period.as_secs());
-        let culprits = move || {
+        let crashes = move || {
             let recent = read(&path).into_iter().filter(|(time, _)| *time >= since);
-            Vec::from_iter(recent.map(|(_, culprit)| culprit))
+            Vec::from_iter(recent.map(|(_, crash)| crash))
         };
-        async move { host.compute(culprits).await }
+        async move { host.compute(crashes).await }
     });
 }
 

@@ -59,6 +59,18 @@ pub enum Error {
     NoSafeLayout,
     #[error("{0} is not one of this machine's nodes")]
     UnknownNode(NodeId),
+    #[error("{0} cannot share a process, as only workers can")]
+    SharesNoProcess(NodeId),
+    #[error("{0} and {1} are in one cluster, and so cannot share a process")]
+    PeerInProcess(NodeId, NodeId),
+    #[error("none of this process's workers could start; see their logs")]
+    NothingToRun,
+    #[error("{0} has been stopped; `understudy start` brings it back")]
+    Stopped(NodeId),
+    #[error(
+        "these have not stopped yet: {0}. If their process is paused, they will once it runs again"
+    )]
+    NotStopped(String),
     #[error("{0} is not a running worker")]
     NotARunningWorker(NodeId),
     #[error("{0} does not answer")]

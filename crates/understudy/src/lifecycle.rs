@@ -1,7 +1,6 @@
-//! What an operator may ask of any node's process: to stop, to start again, or to take note of a
-//! new machine. The process also follows the seats, and ends if it has lost its own.
+//! What an operator may ask of any node: to stop, to start again, or to take note of a new
+//! machine. The node also follows the seats, and ends if it has lost its own.
 
-use std::os::unix::process::CommandExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,10 +9,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use understudy_council::{Client, Fleet, MemberAddress, Seating, Seats};
-use understudy_host::real::AddressBook;
+use understudy_host::real::{AddressBook, Life, LifeId};
 use understudy_placement::{GatewayId, NodeId, Site};
 
-use crate::error::{Context, Result};
+use crate::error::Result;
 use crate::layout_answers::LayoutAnswers;
 use crate::reconfiguration::Unedited;
 use crate::system::{LaterEdits, System};
@@ -27,21 +26,81 @@ const SAVED_SEATS_PERIOD: Duration = Duration::from_secs(2);
 pub enum Departure {
     /// Ends with success, which tells the supervisor not to launch it again.
     Stop,
-    /// Becomes a new process of the installed program, if that will do. It needs no supervisor.
+    /// Starts again in a new process of the installed program, if that will do. It needs no
+    /// supervisor.
     Restart,
     /// The same, unless it loses its seat first.
     Move,
 }
 
+/// Why a node's life has ended.
+pub enum Ending {
+    /// It was meant to, and is not to be launched again.
+    Stopped,
+    Restarting,
+    /// By itself, with this exit status.
+    Halted(i32),
+    /// With this error.
+    Failed(String),
+}
+
+/// A node's life, and the way to end it. Clones share everything.
+#[derive(Clone)]
+pub struct Exit {
+    pub life: Life,
+    on_end: Arc<dyn Fn(LifeId, Ending) + Send + Sync>,
+}
+
+impl Exit {
+    /// `on_end` is called once, on any thread.
+    pub fn new(node: NodeId, on_end: impl Fn(LifeId, Ending) + Send + Sync + 'static) -> Exit {
+        let on_end = Arc::new(on_end);
+        let on_halt = on_end.clone();
+        let life = Life::new(node, move |life, status| on_halt(life, Ending::Halted(status)));
+        Exit { life, on_end }
+    }
+
+    pub fn end(&self, ending: Ending) {
+        if self.life.end() {
+            (self.on_end)(self.life.id(), ending);
+        }
+    }
+}
+
+/// A process's addresses of the nodes. Each of its own nodes follows the seats, and some hear of a
+/// move later than others.
+#[derive(Clone)]
+pub struct Addresses {
+    pub book: AddressBook,
+    /// Those that the book is by.
+    seats: Arc<Mutex<Arc<Seats>>>,
+}
+
+impl Addresses {
+    pub fn of(system: &System) -> Result<Addresses> {
+        Ok(Addresses { book: system.peers()?.into(), seats: Arc::new(system.seats.clone().into()) })
+    }
+
+    fn take_from(&self, system: &System) -> Result<()> {
+        let (peers, mut seats) = (system.peers()?, self.seats.lock());
+        if !seats.supersedes(&system.seats) {
+            self.book.replace(peers);
+            *seats = system.seats.clone();
+        }
+        Ok(())
+    }
+}
+
 pub struct Lifecycle {
-    /// As it was when this process started.
+    /// As it was when this node started.
     pub system: System,
     pub unedited: Unedited,
     pub layout_answers: LayoutAnswers,
     node: NodeId,
+    exit: Exit,
     /// With the latest machines and seats, from which the next four follow.
     latest: Mutex<System>,
-    pub addresses: AddressBook,
+    addresses: Addresses,
     pub seating: Seating,
     pub worker_sites: watch::Sender<Vec<Site>>,
     pub gateways: watch::Sender<Vec<GatewayId>>,
@@ -50,13 +109,18 @@ pub struct Lifecycle {
 }
 
 impl Lifecycle {
-    pub fn new(system: &System, node: NodeId) -> Result<Arc<Lifecycle>> {
-        let (addresses, departing) = (system.peers()?.into(), AtomicBool::new(false));
+    pub fn new(system: &System, exit: Exit, addresses: Addresses) -> Result<Arc<Lifecycle>> {
+        let (node, departing) = (exit.life.node(), AtomicBool::new(false));
+        // The node may have been seated here since its process started.
+        if system.seats.supersedes(&addresses.seats.lock().clone()) {
+            addresses.take_from(system)?;
+        }
         Ok(Arc::new(Lifecycle {
             system: system.clone(),
             unedited: Unedited::of(system, Some(node)),
             layout_answers: LayoutAnswers::default(),
             node,
+            exit,
             latest: Mutex::new(system.clone()),
             addresses,
             seating: Seating {
@@ -85,14 +149,8 @@ impl Lifecycle {
         self.departing.store(true, Relaxed);
         tokio::spawn(async move {
             _ = tokio::time::timeout(FAREWELL_LIMIT, self.farewell.notified()).await;
-            if departure == Departure::Stop {
-                std::process::exit(0);
-            }
-            let command = self.system.node_command(self.node);
-            let failed: Result<()> =
-                command.and_then(|mut it| Err(it.exec()).doing("run the program again"));
-            tracing::error!(?failed, "cannot restart");
-            std::process::exit(1);
+            let stops = departure == Departure::Stop;
+            self.exit.end(if stops { Ending::Stopped } else { Ending::Restarting });
         });
     }
 
@@ -107,7 +165,7 @@ impl Lifecycle {
     pub fn adopt(&self, machines: Vec<Machine>) -> Result<()> {
         let mut latest = self.latest.lock();
         let mut system = latest.with_machines(machines)?;
-        // Settings that were saved since this process started must not be undone.
+        // Settings that were saved since this node started must not be undone.
         system.topology.settings = System::open(&system.directory)?.topology.settings;
         system.save()?;
         self.publish(&system)?;
@@ -159,7 +217,7 @@ impl Lifecycle {
         {
             if seats.generation(self.node) != self.system.seats.generation(self.node) {
                 tracing::info!("leaving, since the council has seated this node elsewhere");
-                std::process::exit(0);
+                return self.exit.end(Ending::Stopped);
             }
             version = seats.version;
             let lifecycle = self.clone();
@@ -173,7 +231,8 @@ impl Lifecycle {
                 *latest = latest.with_seats_and_edits(seats, &edits);
                 if latest.local_seat(lifecycle.node).is_err() {
                     tracing::info!("leaving, since a resize has removed this node");
-                    std::process::exit(0);
+                    lifecycle.exit.end(Ending::Stopped);
+                    return Ok(());
                 }
                 // Until the supervisor has saved the seats, nodes start with a member's.
                 if matches!(lifecycle.node, NodeId::Council(_))
@@ -184,14 +243,14 @@ impl Lifecycle {
                 lifecycle.publish(&latest)
             };
             if let Ok(Err(error)) = tokio::task::spawn_blocking(take).await {
-                tracing::error!(%error, "cannot take the nodes' new addresses");
-                std::process::exit(1);
+                let words = format!("cannot take the nodes' new addresses: {error}");
+                return self.exit.end(Ending::Failed(words));
             }
         }
     }
 
     fn publish(&self, system: &System) -> Result<()> {
-        self.addresses.replace(system.peers()?);
+        self.addresses.take_from(system)?;
         self.worker_sites.send_replace(system.worker_sites());
         self.gateways.send_replace(gateways_of(system));
         self.seating.members.send_replace(members_of(system));

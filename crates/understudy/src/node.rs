@@ -1,5 +1,4 @@
-//! The life of one node's process: its host, its role's crates wired together, and then nothing
-//! more to do.
+//! The life of one node: its host, its role's crates wired together, and then nothing more to do.
 
 use std::sync::{Arc, OnceLock};
 
@@ -10,7 +9,7 @@ use understudy_budget::MemoryLimit;
 use understudy_budget::plan::worker::{JOURNALS, LOCKS, QUERIES, WRITES};
 use understudy_gateway::{Access, CancelRelay, Gateway, LoginLimits, Throttle};
 use understudy_host::Host;
-use understudy_host::real::{self, Priority};
+use understudy_host::real::Process;
 use understudy_placement::NodeId;
 use understudy_sql::Database;
 use understudy_worker::Worker;
@@ -18,10 +17,10 @@ use understudy_worker::Worker;
 use crate::allocator::trim_above;
 use crate::console::Console;
 use crate::error::{Context, Error, Result};
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Addresses, Exit, Lifecycle};
 use crate::monitor::Monitor;
 use crate::predecessor::{self, outwait};
-use crate::runtimes::{NodeRuntimes, cores};
+use crate::runtimes::{carriers, cores};
 use crate::system::System;
 use crate::topology::NodeLocation;
 use crate::{admin, console, crashes, joining, program, releases};
@@ -33,89 +32,94 @@ const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
 const MAX_PENDING_SQL_LOGINS: usize = 2048;
 const MAX_PENDING_CONSOLE_LOGINS: usize = 256;
 
-/// A node's threads take about half of these as they start.
-const MIN_OPEN_FILES: u64 = 64;
-
 /// The part of a machine's cores for statements that overstay on the threads of its workers, or
 /// gateways.
 const THROTTLED_SHARE: f64 = 0.25;
 
-pub fn run(system: &System, node: NodeId) -> Result<()> {
-    let location = system.local_seat(node)?;
-    if let Ok((limit @ ..MIN_OPEN_FILES, _)) = getrlimit(RLIMIT_NOFILE) {
-        return Err(Error::FewOpenFiles { limit, least: MIN_OPEN_FILES });
-    }
-    let _claim = system.claim(&node.to_string())?;
-    system.require_own_directories()?;
-    system.close_to_others();
+/// What the nodes of one process have in common.
+pub struct Commons {
+    process: Process,
+    addresses: Addresses,
+}
 
-    if system.has_own_session(node) {
-        // This fails for a node that was started by hand, which only leaves it less of the
-        // processors.
-        _ = nix::unistd::setsid();
+impl Commons {
+    /// For the process of `node`. Unless that is shared, call it on the node's own runtime.
+    pub fn start(system: &System, node: NodeId, is_shared: bool) -> Result<Commons> {
+        system.close_to_others();
+        let sharers = is_shared.then(|| system.workers_planned_beside(node)).transpose()?;
+        understudy_budget::share_among(sharers.unwrap_or(1));
+        let (addresses, carriers) = (Addresses::of(system)?, carriers(system, node, sharers));
+        let process = Process::start(addresses.book.clone(), carriers)?;
+        Ok(Commons { process, addresses })
     }
-    // These threads carry replication and commits. Queries and compaction have their own.
-    Priority::Protocol.adopt();
-    let runtimes = NodeRuntimes::start(system, node).doing("start threads")?;
-    runtimes.protocol.block_on(async {
-        let lifecycle = Lifecycle::new(system, node)?;
-        let (directory, address) = (system.directory_of(&location), location.address());
-        releases::refuse_to_upgrade_alone(system, &directory).await?;
-        system.require_layout_of(&location)?;
-        let open = async || {
-            Ok(real::open_divided(
-                node,
-                &directory,
-                &address,
-                lifecycle.addresses.clone(),
-                runtimes.streams(),
+}
+
+/// Returns only if the node cannot start.
+pub async fn live(system: &System, exit: Exit, commons: &Commons) -> Result<()> {
+    let (life, node) = (exit.life.clone(), exit.life.node());
+    let location = system.local_seat(node)?;
+    system.require_own_directories()?;
+    let lifecycle = Lifecycle::new(system, exit, commons.addresses.clone())?;
+    let (directory, address) = (system.directory_of(&location), location.address());
+    releases::refuse_to_upgrade_alone(system, &directory).await?;
+    system.require_layout_of(&location)?;
+    let open = async || Ok(commons.process.open(&life, &directory, &address).await?);
+    let host = outwait(open).await?;
+    tracing::info!(%node, address, version = *program::VERSION, "starting");
+    admin::serve_starting(&host, lifecycle.clone());
+    let asker = host.clone();
+    let later_edits = move |latest, seats: Arc<_>| {
+        let asker = asker.clone();
+        async move { crate::joining::later_edits(&latest, &asker, &seats).await }
+    };
+    tokio::spawn(lifecycle.clone().follow_seats(later_edits));
+    tokio::spawn(lifecycle.clone().take_saved_seats());
+    crashes::serve(system, &host);
+    joining::learn_layout(system, &host).await?;
+    // Until now, who shares a process may have rested on a guess at the layout.
+    require_no_peer(system, node, &commons.process.nodes())?;
+    system.copy_layout_to(&location)?;
+    match node {
+        NodeId::Council(_) => {
+            // This answers the machines that are waiting for it.
+            _ = lifecycle.layout_answers.look_up(system)?;
+            understudy_council::serve_seated(
+                &host,
+                system.council_config()?,
+                understudy_council::HistoryLimits {
+                    retention: system.topology.settings.history_retention(),
+                    undo_budget: system.topology.settings.undo_budget_bytes(),
+                },
+                lifecycle.seating.clone(),
             )
-            .await?)
-        };
-        let host = outwait(open).await?;
-        tracing::info!(%node, address, version = *program::VERSION, "starting");
-        admin::serve_starting(&host, lifecycle.clone());
-        let asker = host.clone();
-        let later_edits = move |latest, seats: Arc<_>| {
-            let asker = asker.clone();
-            async move { crate::joining::later_edits(&latest, &asker, &seats).await }
-        };
-        tokio::spawn(lifecycle.clone().follow_seats(later_edits));
-        tokio::spawn(lifecycle.clone().take_saved_seats());
-        crashes::serve(system, &host);
-        joining::learn_layout(system, &host).await?;
-        system.copy_layout_to(&location)?;
-        match node {
-            NodeId::Council(_) => {
-                // This answers the machines that are waiting for it.
-                _ = lifecycle.layout_answers.look_up(system)?;
-                understudy_council::serve_seated(
-                    &host,
-                    system.council_config()?,
-                    understudy_council::HistoryLimits {
-                        retention: system.topology.settings.history_retention(),
-                        undo_budget: system.topology.settings.undo_budget_bytes(),
-                    },
-                    lifecycle.seating.clone(),
-                )
-            }
-            NodeId::Gateway(_) => {
-                let database = start_gateway(&lifecycle, &location, &host).await?;
-                admin::serve_gateway(&host, lifecycle, database)
-            }
-            NodeId::Worker(_) => {
-                let worker = start_worker(&lifecycle, &location, &host).await?;
-                admin::serve_worker(&host, lifecycle, worker)
-            }
-            NodeId::Operator => return Err(Error::UnknownNode(node)),
         }
-        if system.seats.version > 0
-            && let Err(error) = system.save_host()
-        {
-            tracing::warn!(%error, "the machine is not yet closed to earlier releases");
+        NodeId::Gateway(_) => {
+            let database = start_gateway(&lifecycle, &location, &host).await?;
+            admin::serve_gateway(&host, lifecycle, database)
         }
-        std::future::pending().await
-    })
+        NodeId::Worker(_) => {
+            let worker = start_worker(&lifecycle, &location, &host).await?;
+            admin::serve_worker(&host, lifecycle, worker)
+        }
+        NodeId::Operator => return Err(Error::UnknownNode(node)),
+    }
+    if system.seats.version > 0
+        && let Err(error) = system.save_host()
+    {
+        tracing::warn!(%error, "the machine is not yet closed to earlier releases");
+    }
+    std::future::pending().await
+}
+
+/// Fails if one process with `neighbours` would have both copies of some slice.
+pub fn require_no_peer(system: &System, node: NodeId, neighbours: &[NodeId]) -> Result<()> {
+    let (NodeId::Worker(worker), true) = (node, neighbours.iter().any(|it| *it != node)) else {
+        return Ok(());
+    };
+    let layout = system.layout()?;
+    let mut peers = layout.members(layout.cluster_of(worker)).iter().map(|&it| NodeId::from(it));
+    let peer = peers.find(|peer| *peer != node && neighbours.contains(peer));
+    peer.map_or(Ok(()), |peer| Err(Error::PeerInProcess(node, peer)))
 }
 
 async fn start_worker(
@@ -266,10 +270,12 @@ fn connection_limits(max_connections: usize) -> [usize; 3] {
 /// The memory that statements share with the rest of the node, and the cores that they may take at
 /// the priority of commits. `sharers` is the number of such nodes on the machine.
 fn limit_statements(node: NodeId, setting: &'static str, memory_bytes: u64, sharers: u32) {
-    let limit =
-        MemoryLimit { bytes: memory_bytes as usize, node: node.to_string(), setting, trim_above };
+    let in_process = understudy_budget::sharers();
+    let node = if in_process == 1 { node.to_string() } else { format!("the process of {node}") };
+    let limit = MemoryLimit { bytes: memory_bytes as usize, node, setting, trim_above };
     understudy_budget::set_memory_limit(limit);
-    understudy_budget::threads::throttle_to(cores() as f64 * THROTTLED_SHARE / f64::from(sharers));
+    let own_cores = cores() as f64 * in_process as f64 / f64::from(sharers);
+    understudy_budget::threads::throttle_to(own_cores * THROTTLED_SHARE);
 }
 
 /// With a longer queue than the default, since every analyst may reconnect at once.

@@ -65,9 +65,18 @@ fn installed() -> Result<PathBuf> {
     Ok(unmarked.map_or_else(|| path.clone(), PathBuf::from))
 }
 
-fn check(path: &Path) -> Result<()> {
+/// Whether another program has been installed in this one's place.
+pub fn is_replaced() -> bool {
+    installed().is_ok_and(|path| path.exists() && !is_itself(&path))
+}
+
+fn is_itself(path: &Path) -> bool {
     let identity = |path: &Path| fs::metadata(path).map(|file| (file.dev(), file.ino())).ok();
-    if identity(path).is_some_and(|file| identity(Path::new(ITSELF)) == Some(file)) {
+    identity(path).is_some_and(|file| identity(Path::new(ITSELF)) == Some(file))
+}
+
+fn check(path: &Path) -> Result<()> {
+    if is_itself(path) {
         return Ok(());
     }
     let version = version_of(path).doing(format!("run the installed {}", path.display()))?;

@@ -2,9 +2,9 @@
 
 use std::io;
 
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Runtime;
 use understudy_budget::MAX_THREADS;
-use understudy_host::real::{ThreadKind, core_leases};
+use understudy_host::real::{Carriers, Life, ThreadKind};
 use understudy_placement::NodeId;
 
 use crate::system::System;
@@ -13,13 +13,6 @@ use crate::system::System;
 const DISK_THREADS_ON_A_MACHINE: usize = 4096;
 /// On a machine more crowded than this, a second thread for each worker would only cost memory.
 const WORKERS_PER_CORE: usize = 4;
-
-pub struct NodeRuntimes {
-    pub protocol: Runtime,
-    /// A worker's two threads divide the services between them. If they shared, each would keep
-    /// waking the other.
-    streams: Option<Runtime>,
-}
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -32,32 +25,39 @@ pub fn is_crowded(system: &System) -> bool {
     system.sharing_workers() as usize > CROWDED_WORKERS_PER_CORE * cores()
 }
 
-impl NodeRuntimes {
-    pub fn start(system: &System, node: NodeId) -> io::Result<NodeRuntimes> {
-        let workers = system.sharing_workers() as usize;
-        let has_room = workers <= WORKERS_PER_CORE * cores();
-        if let Err(error) = core_leases::join(&system.directory) {
-            tracing::warn!(%error, "cannot use /dev/shm, so long queries may delay short ones");
-        }
-        let has_streams = has_room && matches!(node, NodeId::Worker(_));
-        let for_disk = || Some((DISK_THREADS_ON_A_MACHINE / workers).max(2));
-        let (kind, threads, on_demand) = match node {
-            NodeId::Gateway(_) => {
-                (ThreadKind::GatewayProtocol, (cores() / 2).clamp(2, 16), Some(MAX_THREADS))
-            }
-            NodeId::Council(_) if system.has_own_session(node) => {
-                (ThreadKind::Protocol, cores().min(4), None)
-            }
-            NodeId::Worker(_) if has_streams => (ThreadKind::Protocol, 0, for_disk()),
-            NodeId::Worker(_) => (ThreadKind::CrowdedProtocol, 0, for_disk()),
-            NodeId::Council(_) | NodeId::Operator => (ThreadKind::Protocol, 0, None),
-        };
-        let streams = has_streams.then(|| ThreadKind::Streams.runtime(1, None, || ()));
-        let protocol = kind.runtime(threads, on_demand, || ())?;
-        Ok(NodeRuntimes { protocol, streams: streams.transpose()? })
-    }
+/// Whether each worker can afford threads for its queries' messages and its large ones.
+fn has_room(system: &System) -> bool {
+    system.sharing_workers() as usize <= WORKERS_PER_CORE * cores()
+}
 
-    pub fn streams(&self) -> Handle {
-        self.streams.as_ref().unwrap_or(&self.protocol).handle().clone()
+/// For the process of `node`, which is to have so many workers if it is shared.
+pub fn carriers(system: &System, node: NodeId, sharers: Option<usize>) -> Carriers {
+    match sharers {
+        Some(sharers) => Carriers::Shared { cores: cores_for(system, sharers) },
+        None if matches!(node, NodeId::Worker(_)) && has_room(system) => Carriers::Divided,
+        None => Carriers::Undivided,
     }
+}
+
+/// The part of the machine's cores that falls to so many of its workers.
+fn cores_for(system: &System, workers: usize) -> usize {
+    (cores() * workers).div_ceil(system.sharing_workers().max(1) as usize).clamp(1, cores())
+}
+
+/// The runtime of a node's own tasks. If it has no threads, the caller's drives it.
+pub fn of_node(system: &System, life: &Life, is_shared: bool) -> io::Result<Runtime> {
+    let (node, id) = (life.node(), life.id());
+    let for_disk = || Some((DISK_THREADS_ON_A_MACHINE / system.sharing_workers() as usize).max(2));
+    let (kind, threads, on_demand) = match node {
+        NodeId::Gateway(_) => {
+            (ThreadKind::GatewayProtocol, (cores() / 2).clamp(2, 16), Some(MAX_THREADS))
+        }
+        NodeId::Council(_) if system.has_own_session(node) => {
+            (ThreadKind::Protocol, cores().min(4), None)
+        }
+        NodeId::Worker(_) if is_shared || has_room(system) => (ThreadKind::Protocol, 0, for_disk()),
+        NodeId::Worker(_) => (ThreadKind::CrowdedProtocol, 0, for_disk()),
+        NodeId::Council(_) | NodeId::Operator => (ThreadKind::Protocol, 0, None),
+    };
+    kind.runtime(threads, on_demand, move || id.adopt())
 }

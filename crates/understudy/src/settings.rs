@@ -37,8 +37,8 @@ pub enum SettingError {
     #[error(
         "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, \
          temporary_quota, disk_reserve, worker_memory, gateway_memory, max_connections, \
-         login_timeout, file_locations, history_retention, heal_after, rebuild_rate, \
-         statement_timeout, lock_timeout and idle_in_transaction_session_timeout"
+         workers_per_process, login_timeout, file_locations, history_retention, heal_after, \
+         rebuild_rate, statement_timeout, lock_timeout and idle_in_transaction_session_timeout"
     )]
     Unknown(String),
     #[error("{name} must be a size such as 64MiB, not \"{value}\"")]
@@ -64,6 +64,11 @@ pub struct Settings {
     gateway_memory: Option<Size>,
     rebuild_rate: Option<Size>,
     max_connections: Option<NonZeroU32>,
+    /// Above 1, a machine's workers share connections, threads, caches and the tasks of short
+    /// queries, which then cost far less. It is 1 by default, because a process that crashes takes
+    /// all its workers with it. Raise it where a machine has many workers, and above all where
+    /// their peers are on other machines. See `journal/shared-processes.md`.
+    workers_per_process: Option<NonZeroU32>,
     /// Prefixes, with commas between them, under which `COPY` may use files. All workers then read
     /// or write at once, where a client sends one stream, though that gain was not measured by
     /// itself. It is empty by default, because it lets SQL reach the machines' files. Set it for
@@ -120,6 +125,10 @@ impl Settings {
                 self.max_connections =
                     Some(value.parse().map_err(|_| SettingError::NotPositive("max_connections"))?);
             }
+            "workers_per_process" => {
+                let not_positive = |_| SettingError::NotPositive("workers_per_process");
+                self.workers_per_process = Some(value.parse().map_err(not_positive)?);
+            }
             "file_locations" => self.file_locations = Some(value.to_owned()),
             "history_retention" => self.history_retention = time(),
             "heal_after" => self.heal_after = time(),
@@ -165,8 +174,9 @@ impl Settings {
 
     /// Whether a gateway must be restarted to take a new value of this setting.
     pub fn concerns_gateways(name: &str) -> bool {
-        !["undo_budget", "missed_change_budget", "history_retention", "heal_after", "rebuild_rate"]
-            .contains(&name)
+        let of_workers =
+            ["undo_budget", "missed_change_budget", "rebuild_rate", "workers_per_process"];
+        !of_workers.contains(&name) && !["history_retention", "heal_after"].contains(&name)
     }
 
     pub fn validate(&self) -> Result<(), SettingError> {
@@ -257,15 +267,24 @@ impl Settings {
         self.max_connections.map_or(DEFAULT_MAX_CONNECTIONS, |limit| limit.get() as usize)
     }
 
-    /// Whether the operator has given this node so little that keeping to it matters more than
-    /// speed.
-    pub fn has_little_memory(&self, node: NodeId) -> bool {
+    /// The most workers of a machine that share a process.
+    pub fn workers_per_process(&self) -> usize {
+        self.workers_per_process.map_or(1, |most| most.get() as usize)
+    }
+
+    pub fn set_workers_per_process(&mut self, most: u32) {
+        self.workers_per_process = NonZeroU32::new(most).filter(|most| most.get() > 1);
+    }
+
+    /// Whether the operator has given a process of so many such nodes so little that keeping to it
+    /// matters more than speed.
+    pub fn has_little_memory(&self, node: NodeId, sharers: usize) -> bool {
         let setting = match node {
             NodeId::Worker(_) => self.worker_memory,
             NodeId::Gateway(_) => self.gateway_memory,
             NodeId::Council(_) | NodeId::Operator => None,
         };
-        setting.is_some_and(|size| size.0.as_u64() < bytesize::GIB)
+        setting.is_some_and(|size| size.0.as_u64() < bytesize::GIB / sharers as u64)
     }
 
     pub fn undo_budget_bytes(&self) -> u64 {

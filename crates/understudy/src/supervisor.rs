@@ -5,7 +5,6 @@
 //! within a session, and one worker's long queries must give way to another's commits.
 
 use std::collections::BTreeMap;
-use std::process::Child;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{SIGKILL, kill};
@@ -17,6 +16,7 @@ use understudy_placement::NodeId;
 use crate::attendance::Attendant;
 use crate::enrolment::signpost;
 use crate::error::{Context, Error, Result};
+use crate::launcher::{Launcher, Outcome};
 use crate::reconfiguration::Unedited;
 use crate::system::{SUPERVISOR, System};
 use crate::waiting::within;
@@ -29,7 +29,7 @@ const ROUND: Duration = Duration::from_millis(200);
 const IDLE_ROUND: Duration = Duration::from_secs(5);
 const NODES_LIMIT: Duration = Duration::from_secs(60);
 
-/// What a node's process takes from the seats as it starts, and cannot change.
+/// What a node takes from the seats as it starts, and cannot change.
 #[derive(PartialEq)]
 struct Seat {
     generation: u64,
@@ -40,7 +40,6 @@ struct Seat {
 struct Supervised {
     node: NodeId,
     seat: Seat,
-    child: Option<Child>,
     launched: Instant,
     /// Doubles while the node keeps dying young, so that a broken one does not spin.
     delay: Duration,
@@ -77,13 +76,15 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     let mut attending = JoinSet::new();
     let (hearer, mut unsaved) = watch::channel(system.clone());
     attending.spawn(attend(publisher.clone(), hearer.clone()));
-    let (mut system, mut children) = (system.clone(), Vec::new());
-    follow_seats(&system, &system, &mut children).await;
+    let (mut system, mut children, mut launcher) =
+        (system.clone(), Vec::new(), Launcher::default());
+    follow_seats(&system, &system, &mut children, &mut launcher).await;
     let mut memory_kills = crashes::MemoryKills::take_over(&system);
     loop {
         let was_memory_short = memory_kills.is_recent();
-        children.iter_mut().for_each(|child| child.tend(&system, restart, was_memory_short));
-        if !restart && have_all_died(&system, &children).await? {
+        note_ends(&system, &mut children, &mut launcher, restart, was_memory_short);
+        launch_due(&system, &mut children, &mut launcher, restart);
+        if !restart && have_all_died(&system, &children, &launcher).await? {
             return Ok(());
         }
         let is_any_due = children.iter().any(|supervised| supervised.due.is_some());
@@ -100,17 +101,12 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
             () = until_either_changes(&mut latest, &mut unsaved) => {
                 system = latest.borrow_and_update().clone();
                 let heard = unsaved.borrow_and_update().clone();
-                follow_seats(&system, &heard, &mut children).await;
+                follow_seats(&system, &heard, &mut children, &mut launcher).await;
             }
             () = tokio::time::sleep(if is_any_due { ROUND } else { IDLE_ROUND }) => {}
         }
     }
-    for child in children.iter_mut().filter_map(|supervised| supervised.child.as_mut()) {
-        drop(child.kill());
-    }
-    for child in children.iter_mut().filter_map(|supervised| supervised.child.as_mut()) {
-        drop(child.wait());
-    }
+    launcher.kill_all();
     stop_nodes(&system).await
 }
 
@@ -140,8 +136,12 @@ async fn attend(latest: watch::Sender<System>, heard: watch::Sender<System>) -> 
 
 /// A machine with no nodes may yet be given some. A node that has been moved ends by itself, and
 /// may hear of the move before its supervisor does.
-async fn have_all_died(system: &System, children: &[Supervised]) -> Result<bool> {
-    if children.is_empty() || children.iter().any(|it| it.child.is_some()) {
+async fn have_all_died(
+    system: &System,
+    children: &[Supervised],
+    launcher: &Launcher,
+) -> Result<bool> {
+    if children.is_empty() || children.iter().any(|it| launcher.has(it.node)) {
         return Ok(false);
     }
     let latest = joining::with_latest_seats(system, &system.operator()?).await;
@@ -160,7 +160,12 @@ fn seated_here(system: &System) -> BTreeMap<NodeId, Seat> {
 /// Ends the nodes that have lost their seats here, and takes on those that have gained one. A node
 /// starts from the saved seats of `system`, but later ones that were only `heard` are enough to end
 /// it. Nobody else can tell it, and its directory cannot be deleted while it runs.
-async fn follow_seats(system: &System, heard: &System, children: &mut Vec<Supervised>) {
+async fn follow_seats(
+    system: &System,
+    heard: &System,
+    children: &mut Vec<Supervised>,
+    launcher: &mut Launcher,
+) {
     let mut seated = seated_here(system);
     if heard.seats.supersedes(&system.seats) {
         let kept = seated_here(heard);
@@ -168,22 +173,16 @@ async fn follow_seats(system: &System, heard: &System, children: &mut Vec<Superv
             .retain(|node, seat| kept.get(node).is_some_and(|it| it.generation == seat.generation));
     }
     let has_left = |it: &mut Supervised| seated.get(&it.node) != Some(&it.seat);
-    for Supervised { node, child, .. } in Vec::from_iter(children.extract_if(.., has_left)) {
+    for Supervised { node, .. } in Vec::from_iter(children.extract_if(.., has_left)) {
         tracing::info!("{node} has lost its seat here");
-        if let Some(mut child) = child {
-            drop(child.kill());
-            // A process whose disk hangs may take long to die.
-            std::thread::spawn(move || child.wait());
-        }
-        let is_gone = || system.pid_of(node).inspect(|&pid| _ = kill(pid, SIGKILL)).is_none();
-        within(IDLE_ROUND, is_gone).await;
+        launcher.evict(system, node, IDLE_ROUND).await;
         _ = std::fs::remove_file(failure_mark(system, node));
     }
     for (node, seat) in seated {
         if children.iter().all(|it| it.node != node) {
             let launched = Instant::now();
-            let (child, delay, due) = (None, FIRST_DELAY, Some(launched));
-            children.push(Supervised { node, seat, child, launched, delay, due });
+            let (delay, due) = (FIRST_DELAY, Some(launched));
+            children.push(Supervised { node, seat, launched, delay, due });
         }
     }
 }
@@ -196,6 +195,7 @@ pub async fn stop_nodes(system: &System) -> Result<()> {
         running.is_empty()
     };
     if within(NODES_LIMIT, all_gone).await {
+        system.forget_processes(None);
         understudy_host::real::core_leases::remove(&system.directory);
         Ok(())
     } else {
@@ -203,43 +203,72 @@ pub async fn stop_nodes(system: &System) -> Result<()> {
     }
 }
 
-impl Supervised {
-    fn tend(&mut self, system: &System, restart: bool, was_memory_short: bool) {
-        if let Some(child) = &mut self.child {
-            let Ok(Some(exit)) = child.try_wait() else { return };
-            tracing::warn!("{} ended with {exit}", self.node);
-            self.child = None;
-            crashes::note_exit(system, self.node, exit, was_memory_short);
-            // Only a node that was drained ends with success.
-            if !exit.success() {
-                _ = std::fs::write(failure_mark(system, self.node), "");
+fn note_ends(
+    system: &System,
+    children: &mut [Supervised],
+    launcher: &mut Launcher,
+    restart: bool,
+    was_memory_short: bool,
+) {
+    let (outcomes, mut exits) = (launcher.outcomes(system), Vec::new());
+    for child in children {
+        match outcomes.get(&child.node) {
+            None => {}
+            Some(Outcome::Refused) => child.due = Some(Instant::now()),
+            Some(Outcome::Ended(_)) if system.stop_mark(child.node).exists() => {
+                tracing::info!("{} has been stopped", child.node)
             }
-            self.failed(restart && !exit.success());
-        }
-        let request = start_request(system, self.node);
-        let asked = request.exists() && {
-            // Once its request is gone, `start` takes a mark for the failure of the new process.
-            _ = std::fs::remove_file(failure_mark(system, self.node));
-            std::fs::remove_file(request).is_ok()
-        };
-        if (asked || self.due.is_some_and(|due| due <= Instant::now()))
-            && system.pid_of(self.node).is_none()
-        {
-            self.launched = Instant::now();
-            match system
-                .node_command(self.node)
-                .and_then(|mut command| command.spawn().doing("launch it"))
-            {
-                Ok(child) => (self.child, self.due) = (Some(child), None),
-                Err(error) => {
-                    tracing::error!("{}: {error}", self.node);
-                    _ = std::fs::write(failure_mark(system, self.node), "");
-                    self.failed(restart);
+            Some(&Outcome::Ended(exit)) => {
+                tracing::warn!("{} ended with {exit}", child.node);
+                exits.push((child.node, exit));
+                // Only a node that was drained ends with success.
+                if !exit.success() {
+                    _ = std::fs::write(failure_mark(system, child.node), "");
                 }
+                child.failed(restart && !exit.success());
             }
         }
     }
+    crashes::note_exits(system, &exits, was_memory_short);
+}
 
+/// All at once, so that workers which are to share a process start in one.
+fn launch_due(
+    system: &System,
+    children: &mut [Supervised],
+    launcher: &mut Launcher,
+    restart: bool,
+) {
+    let (now, mut due) = (Instant::now(), Vec::new());
+    for child in children.iter_mut().filter(|child| !launcher.has(child.node)) {
+        let request = start_request(system, child.node);
+        let asked = request.exists() && {
+            // Once its request is gone, `start` takes a mark for the failure of the new process.
+            _ = std::fs::remove_file(failure_mark(system, child.node));
+            std::fs::remove_file(request).is_ok()
+        };
+        if system.stop_mark(child.node).exists() {
+            child.due = None;
+        } else if (asked || child.due.is_some_and(|due| due <= now))
+            && system.pid_of(child.node).is_none()
+        {
+            (child.launched, child.due) = (now, None);
+            due.push(child.node);
+        }
+    }
+    if due.is_empty() {
+        return;
+    }
+    for (nodes, error) in launcher.launch(system, &due) {
+        for child in children.iter_mut().filter(|child| nodes.contains(&child.node)) {
+            tracing::error!("{}: {error}", child.node);
+            _ = std::fs::write(failure_mark(system, child.node), "");
+            child.failed(restart);
+        }
+    }
+}
+
+impl Supervised {
     fn failed(&mut self, restart: bool) {
         if self.launched.elapsed() > LONGEST_DELAY / 2 {
             self.delay = FIRST_DELAY;

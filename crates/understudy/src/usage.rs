@@ -1,4 +1,4 @@
-//! What one node's process has used, and how many of its clients' statements have failed.
+//! What one node has used, and how many of its clients' statements have failed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,13 +23,15 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// That of this process. It may wait for the file system.
+    /// That of this process, in equal parts if workers share it. It may wait for the file system.
     pub fn measure(disk: &dyn Disk) -> Usage {
         let time =
             getrusage(UsageWho::RUSAGE_SELF).ok().map(|it| it.user_time() + it.system_time());
+        let sharers = understudy_budget::sharers() as u64;
         Usage {
-            processor_time: time.map(|time| Duration::from_micros(time.num_microseconds() as u64)),
-            memory_bytes: private_resident_bytes().map(|bytes| bytes as u64),
+            processor_time: time
+                .map(|time| Duration::from_micros(time.num_microseconds() as u64 / sharers)),
+            memory_bytes: private_resident_bytes().map(|bytes| bytes as u64 / sharers),
             free_disk_bytes: disk.free_bytes().ok(),
             errors: understudy_gateway::errors_by_class(),
         }

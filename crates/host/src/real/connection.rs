@@ -1,5 +1,5 @@
-//! The calling end of a connection. It is never repaired: when it fails, so do all its calls, and
-//! the next call opens another.
+//! The calling end of a connection. It is never repaired: when it fails, so do all its
+//! [circuits](super::circuit), and the next call opens another.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -7,21 +7,23 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use understudy_placement::NodeId;
 
 use super::AddressBook;
-use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, call_number};
-use super::network::{Destination, TcpNetwork};
+use super::circuit::{Approach, Circuits, Ending, Fault, Reply};
+use super::frame::{
+    self, CircuitId, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, call_number, circuit_of,
+};
 use super::outbox::Outbox;
 use super::proxy::{self, Opened, Source, Stream};
+use super::switchboard::{Callee, Switchboard};
 use super::way::{FULL_PACKET_PERIOD, Way};
 use crate::network::Channel;
-use crate::{Backoff, Network, NetworkError, Service};
+use crate::{Backoff, Network, NetworkError, Service, codec};
 
 const TEST_AFTER: Duration = Duration::from_millis(500);
 /// Longer than any heartbeat lingers.
@@ -30,14 +32,16 @@ const PROXY_WAIT: Duration = Duration::from_millis(200);
 /// Several short waits, so that one pause of this process is not held against the proxy.
 const PROXY_WAITS_PER_PING: usize = 3;
 
-type Reply = Result<Bytes, NetworkError>;
-
 /// Dropping it closes the connection, once what is queued has been sent.
-pub struct Connection(Arc<Shared>, Destination);
+pub struct Connection(Arc<Shared>);
 
 struct Shared {
-    from: NodeId,
-    to: NodeId,
+    /// The connection is opened at the address of its node.
+    greeting: Greeting,
+    callee: Option<Callee>,
+    /// The nodes own both of these, and dropping them must close the connection.
+    owner: Weak<Connection>,
+    switchboard: Weak<Switchboard>,
     outbox: Outbox,
     calls: Mutex<Calls>,
     called: Notify,
@@ -49,8 +53,10 @@ struct Shared {
 struct Calls {
     latest: u64,
     latest_at: Option<Instant>,
-    waiting: HashMap<u64, oneshot::Sender<Reply>>,
-    failure: Option<NetworkError>,
+    circuits: Circuits,
+    /// These include the calls whose callers have given up.
+    unanswered: usize,
+    is_welcomed: bool,
     /// Pings are small, and would pass where work does not if only large packets were lost. So a
     /// full packet goes ahead of some. If it or its echo is lost, they are held up behind it. A
     /// worker sends one only with its heartbeats, since any node may be getting every worker's
@@ -70,21 +76,8 @@ impl Calls {
     }
 }
 
-/// Keeps the connection open for a call. It forgets the call if its caller gives up, so that calls
-/// to a paused node do not pile up.
-struct Waiting {
-    /// `None` once it has been answered.
-    call: Option<u64>,
-    connection: Arc<Connection>,
-}
-
-impl Drop for Waiting {
-    fn drop(&mut self) {
-        if let Some(call) = self.call {
-            self.connection.0.calls.lock().waiting.remove(&call);
-        }
-    }
-}
+/// A call's number, and where its reply will come.
+type Sent = Result<(u64, oneshot::Receiver<Reply>), Fault>;
 
 impl Drop for Connection {
     fn drop(&mut self) {
@@ -95,80 +88,100 @@ impl Drop for Connection {
 impl Connection {
     /// The future opens it and carries its frames, and is for the runtime of its channel.
     pub fn new(
-        network: &TcpNetwork,
+        switchboard: &Arc<Switchboard>,
         greeting: Greeting,
+        callee: Option<Callee>,
         way: Arc<Way>,
     ) -> (Arc<Connection>, impl Future<Output = ()> + use<>) {
-        let (to, shared) = (greeting.to, Shared::new(greeting.from, greeting.to, way));
-        let connection = Connection(shared.clone(), network.book.destination(to));
-        // The network owns its connections, and dropping it must close them.
-        let (book, owner) = (network.book.clone(), network.itself.clone());
+        let connection = Arc::new_cyclic(|owner| {
+            let (owner, switchboard) = (owner.clone(), Arc::downgrade(switchboard));
+            Connection(Arc::new(Shared {
+                callee,
+                owner,
+                switchboard,
+                ..Shared::new(greeting, way)
+            }))
+        });
+        let (shared, book, to) = (connection.0.clone(), switchboard.book.clone(), greeting.to);
         let running = async move {
-            let failure = match shared.run(&owner, &book, &greeting).await {
+            let ending = match shared.run(&book).await {
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
-                    NetworkError::Refused(to)
+                    shared.switchboard.upgrade().inspect(|it| it.note_refusal(to));
+                    Ending::Refused(to)
                 }
                 ended => {
                     tracing::debug!(%to, ?ended, "connection ended");
-                    NetworkError::Broken(to)
+                    Ending::Broken
                 }
             };
-            let mut calls = shared.calls.lock();
-            calls.waiting.drain().for_each(|(_, caller)| drop(caller.send(Err(failure.clone()))));
-            calls.failure = Some(failure);
+            shared.calls.lock().circuits.end(ending);
         };
-        (Arc::new(connection), running)
+        (connection, running)
     }
 
-    /// Also true if it is about to end, because its node has another address now.
     pub fn has_failed(&self) -> bool {
-        self.1.has_moved() || self.0.calls.lock().failure.is_some()
+        self.0.calls.lock().circuits.ending.is_some()
     }
 
-    /// When it was last called, if no call is waiting.
-    pub fn idle_since(&self) -> Option<Instant> {
+    /// Whether the other process has said which it is.
+    pub fn is_welcomed(&self) -> bool {
+        self.0.calls.lock().is_welcomed
+    }
+
+    pub fn with_circuits<T>(&self, action: impl FnOnce(&mut Circuits) -> T) -> T {
+        action(&mut self.0.calls.lock().circuits)
+    }
+
+    /// Sends a frame that is no call. Gives false if there is no room for it.
+    pub fn notify(&self, frame: Frame) -> bool {
+        self.0.outbox.try_reserve().map(|room| self.0.outbox.queue(room, frame)).is_some()
+    }
+
+    /// Gives the request back if the connection has been retired.
+    pub fn send(&self, circuit: CircuitId, service: Service, body: Bytes) -> Result<Sent, Bytes> {
         let calls = self.0.calls.lock();
-        calls.latest_at.filter(|_| calls.waiting.is_empty())
-    }
-
-    pub fn call(self: Arc<Self>, service: Service, body: Bytes) -> impl Future<Output = Reply> {
-        let broken = NetworkError::Broken(self.0.to);
-        let sent = self.0.send(service, body);
-        let sent =
-            sent.map(|(call, reply)| (Waiting { call: Some(call), connection: self }, reply));
-        async move {
-            let (mut waiting, reply) = sent?;
-            let reply = reply.await.unwrap_or(Err(broken));
-            waiting.call.take();
-            reply
+        match calls.circuits.fault_of(circuit) {
+            _ if calls.circuits.ending == Some(Ending::Retired) => Err(body),
+            Some(fault) => Ok(Err(fault)),
+            None => Ok(self.0.send(calls, (circuit, service), body)),
         }
     }
 }
 
 impl Shared {
-    fn new(from: NodeId, to: NodeId, way: Arc<Way>) -> Arc<Shared> {
-        let (calls, called, has_had_reply) = Default::default();
-        Arc::new(Shared { from, to, outbox: Outbox::new(), calls, called, way, has_had_reply })
+    fn new(greeting: Greeting, way: Arc<Way>) -> Shared {
+        let (callee, owner, switchboard, calls, called, has_had_reply) = Default::default();
+        Shared {
+            greeting,
+            callee,
+            owner,
+            switchboard,
+            outbox: Outbox::new(),
+            calls,
+            called,
+            way,
+            has_had_reply,
+        }
     }
 
     fn send(
         &self,
-        service: Service,
+        mut calls: MutexGuard<'_, Calls>,
+        (circuit, service): (CircuitId, Service),
         body: Bytes,
-    ) -> Result<(u64, oneshot::Receiver<Reply>), NetworkError> {
+    ) -> Sent {
         if body.len() > MAX_BODY_BYTES {
-            return Err(NetworkError::TooLarge(self.to));
+            return Err(NetworkError::TooLarge);
         }
-        let ((caller, reply), mut calls) = (oneshot::channel(), self.calls.lock());
-        if let Some(failure) = &calls.failure {
-            return Err(failure.clone());
-        }
-        let room = self.outbox.try_reserve().ok_or(NetworkError::Congested(self.to))?;
+        let room = self.outbox.try_reserve().ok_or(NetworkError::Congested as Fault)?;
         calls.latest += 1;
+        calls.unanswered += 1;
         calls.latest_at = Some(Instant::now());
-        let call = call_number(calls.latest, service);
-        calls.waiting.insert(call, caller);
-        calls.wants_full_packets = !body.is_empty() || !matches!(self.from, NodeId::Worker(_));
+        let (call, (caller, reply)) =
+            (call_number(circuit, calls.latest, service), oneshot::channel());
+        calls.circuits.waiting.insert(call, caller);
+        calls.wants_full_packets =
+            !body.is_empty() || !matches!(self.greeting.from, NodeId::Worker(_));
         let full_packet = calls.take_full_packet(&self.way);
         drop(calls);
         full_packet.into_iter().for_each(|bytes| self.send_test(bytes));
@@ -178,16 +191,11 @@ impl Shared {
     }
 
     /// Opens the connection, and returns when it has ended.
-    async fn run(
-        self: &Arc<Self>,
-        network: &Weak<TcpNetwork>,
-        book: &AddressBook,
-        greeting: &Greeting,
-    ) -> io::Result<()> {
-        let (peers, way) = (book.peers(), &*self.way);
+    async fn run(self: &Arc<Self>, book: &AddressBook) -> io::Result<()> {
+        let (peers, greeting, way) = (book.peers(), &self.greeting, &*self.way);
         let Opened { mut stream, packet_bytes, proxy, _tuning } =
             proxy::open(&peers, greeting, way).await?;
-        if greeting.channel == Channel::Heartbeats && peers.are_apart(greeting.from, self.to) {
+        if greeting.channel == Channel::Heartbeats && peers.are_apart(greeting.from, greeting.to) {
             self.calls.lock().packet_bytes = Some(packet_bytes);
             let full_packet = self.calls.lock().take_full_packet(way);
             if let Some(bytes) = full_packet {
@@ -205,7 +213,9 @@ impl Shared {
         let detour_ends = async {
             proxy::direct_way_reopens(&peers, greeting, way).await;
             // One broken call may cost a long query all its work.
-            while greeting.channel == Channel::Queries && !self.calls.lock().waiting.is_empty() {
+            while greeting.channel == Channel::Queries
+                && !self.calls.lock().circuits.waiting.is_empty()
+            {
                 sleep(TEST_AFTER).await;
             }
         };
@@ -216,8 +226,8 @@ impl Shared {
             ended = AbortOnDropHandle::new(exchanging) => ended?,
             () = testing => Ok(()),
             () = detour_ends, if proxy.is_some() => Ok(()),
-            () = self.until_proxy_stops(network, proxy) => Ok(()),
-            () = book.moved(self.to, &peers) => Ok(()),
+            () = self.until_proxy_stops(proxy) => Ok(()),
+            () = self.until_all_have_moved(book) => Ok(()),
             () = way.cut_off.notified(), if proxy.is_none() => Ok(()),
             () = way.detoured.notified(), if proxy.is_none() && is_urgent => Ok(()),
         };
@@ -236,19 +246,27 @@ impl Shared {
         ended
     }
 
+    async fn until_all_have_moved(&self, book: &AddressBook) {
+        let mut changes = book.subscribe();
+        while !self.calls.lock().circuits.close_moved() {
+            _ = changes.changed().await;
+        }
+    }
+
     /// A paused proxy's kernel goes on acknowledging, so TCP would never time out. Its answer to
     /// one ping serves all the connections that go through it.
-    async fn until_proxy_stops(&self, network: &Weak<TcpNetwork>, proxy: Option<NodeId>) {
+    async fn until_proxy_stops(&self, proxy: Option<NodeId>) {
         let Some(proxy) = proxy else { return std::future::pending().await };
-        let replies = || network.upgrade().map(|network| network.replies_from(proxy));
+        let replies = || self.switchboard.upgrade().map(|it| it.replies_from(proxy));
         'alive: loop {
             let before = replies();
             sleep(PROXY_WAIT).await;
-            if self.calls.lock().waiting.is_empty() || replies() != before {
+            if self.calls.lock().circuits.waiting.is_empty() || replies() != before {
                 continue;
             }
-            let ping = |network: Arc<TcpNetwork>| network.call(proxy, Service::Ping, Bytes::new());
-            let Some(mut reply) = network.upgrade().map(ping) else { continue };
+            let caller = self.switchboard.upgrade().and_then(|it| it.residents().pop());
+            let ping = caller.map(|caller| caller.call(proxy, Service::Ping, Bytes::new()));
+            let Some(mut reply) = ping else { continue };
             for _ in 0..PROXY_WAITS_PER_PING {
                 match timeout(PROXY_WAIT, &mut reply).await {
                     // That is how a worker answers whose tasks hang.
@@ -284,7 +302,7 @@ impl Shared {
         loop {
             let called_at = {
                 let calls = self.calls.lock();
-                calls.latest_at.filter(|_| !calls.waiting.is_empty())
+                calls.latest_at.filter(|_| !calls.circuits.waiting.is_empty())
             };
             let Some(called_at) = called_at else {
                 self.called.notified().await;
@@ -310,7 +328,7 @@ impl Shared {
         let mut tests = Backoff::new(TEST_HEARTBEAT_AFTER.max(share));
         loop {
             if timeout(tests.defer(), self.called.notified()).await.is_err() {
-                if !self.calls.lock().waiting.is_empty() {
+                if !self.calls.lock().circuits.waiting.is_empty() {
                     self.send_test(0);
                     continue;
                 }
@@ -326,11 +344,14 @@ impl Shared {
         }
     }
 
+    /// Returns if the connection proves to be one too many, once all its calls have been answered.
+    /// No later call on the other can then overtake them.
     async fn read_replies(
         &self,
         mut replies: FrameReader<Source>,
         is_direct: bool,
     ) -> io::Result<()> {
+        let mut is_redundant = false;
         loop {
             let Frame { call, status, body } = replies.frame().await?;
             if is_direct {
@@ -339,34 +360,70 @@ impl Shared {
             if status != Status::Unwelcome && !self.has_had_reply.swap(true, Relaxed) {
                 self.way.note_revival();
             }
-            let reply = match status {
+            let circuit = circuit_of(call);
+            let reply: Reply = match status {
                 Status::Ok if call == frame::NO_CALL => {
                     self.calls.lock().awaits_echo = false;
                     self.way.path.note_echo(is_direct);
                     continue;
                 }
-                Status::Ok => {
-                    self.way.note_reply();
-                    Ok(body)
+                Status::Ok => Ok(body),
+                Status::Starting => Err(NetworkError::Starting),
+                Status::Garbled | Status::Greeting => Err(NetworkError::Garbled),
+                Status::TooLarge => Err(NetworkError::TooLarge),
+                Status::Congested => Err(NetworkError::Congested),
+                Status::Gone => {
+                    self.calls.lock().circuits.close(circuit, Approach::ByAddress);
+                    Err(NetworkError::Broken)
                 }
-                Status::Starting => Err(NetworkError::Starting(self.to)),
-                Status::Garbled => Err(NetworkError::Garbled(self.to)),
-                Status::TooLarge => Err(NetworkError::TooLarge(self.to)),
                 Status::Unwelcome => {
-                    let reason = String::from_utf8_lossy(&body);
-                    // A command says once, for all the nodes, that they run another release.
-                    if self.from != NodeId::Operator
-                        || !reason.starts_with(frame::UNREADABLE_GREETING)
-                    {
-                        tracing::warn!("{} refuses this process: {reason}", self.to);
-                    }
+                    self.turned_away(circuit, &String::from_utf8_lossy(&body));
+                    continue;
+                }
+                Status::Welcome => {
+                    is_redundant = self.welcomed(&body);
                     continue;
                 }
             };
-            let caller = self.calls.lock().waiting.remove(&call);
+            let mut calls = self.calls.lock();
+            calls.unanswered = calls.unanswered.saturating_sub((call != circuit.call()).into());
+            if reply.is_ok() {
+                calls.circuits.note_reply(circuit);
+            }
+            let caller = calls.circuits.waiting.remove(&call);
+            let retires = is_redundant && calls.unanswered == 0;
+            if retires {
+                calls.circuits.end(Ending::Retired);
+            }
+            drop(calls);
             if let Some(caller) = caller {
                 drop(caller.send(reply));
             }
+            if retires {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Gives whether another connection leads to the same process.
+    fn welcomed(&self, welcome: &[u8]) -> bool {
+        let (Some(switchboard), Ok(welcome)) = (self.switchboard.upgrade(), codec::decode(welcome))
+        else {
+            return false;
+        };
+        self.calls.lock().is_welcomed = true;
+        switchboard.note_welcome(&self.owner, (self.callee, &self.greeting), welcome)
+    }
+
+    fn turned_away(&self, circuit: CircuitId, reason: &str) {
+        if circuit != CircuitId::FIRST {
+            return self.calls.lock().circuits.close(circuit, Approach::Alone);
+        }
+        self.calls.lock().circuits.note_turned_away();
+        // A command says once, for all the nodes, that they run another release.
+        let Greeting { from, to, .. } = self.greeting;
+        if from != NodeId::Operator || !reason.starts_with(frame::UNREADABLE_GREETING) {
+            tracing::warn!("{to} refuses this process: {reason}");
         }
     }
 }
@@ -380,7 +437,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_connection_is_tested_soon_after_its_last_call_and_then_less_often() {
         let way = Way::new(Arc::new(Path::new(MachineId(0), Duration::ZERO)));
-        let shared = Shared::new(NodeId::Operator, NodeId::Operator, Arc::new(way));
+        let (to, channel) = (NodeId::Operator, Channel::Commits);
+        let greeting = Greeting { system: 0, identity: None, from: to, seat: 0, to, channel };
+        let shared = Arc::new(Shared::new(greeting, Arc::new(way)));
         let (sink, source) = tokio::io::duplex(1 << 10);
         let running = shared.clone();
         tokio::spawn(async move {
@@ -391,7 +450,8 @@ mod tests {
         for _ in 0..2 {
             for _ in 0..2 {
                 sleep(TEST_AFTER / 10).await;
-                shared.send(Service::Transaction, Bytes::new()).unwrap();
+                let to = (CircuitId::FIRST, Service::Transaction);
+                shared.send(shared.calls.lock(), to, Bytes::new()).unwrap();
                 assert_ne!(frames.frame().await.unwrap().call, frame::NO_CALL);
             }
             for pause in [1, 2, 4, 4].map(|times| TEST_AFTER * times) {

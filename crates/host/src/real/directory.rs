@@ -2,6 +2,7 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,9 +12,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::OpenError;
-use super::disk_calls::DiskCalls;
+use super::disk_gate::{DiskGate, Tenancy};
 use super::format_mark::PendingMark;
+use super::{Life, OpenError};
 use crate::{Disk, File};
 
 /// The log is synced in place while its recent syncs have averaged less than this. Handing a sync
@@ -29,14 +30,12 @@ pub struct Directory {
     pub may_sync_in_place: bool,
     /// The average time of the log's recent syncs.
     sync_time: Arc<Mutex<Duration>>,
-    calls: Arc<DiskCalls>,
+    pub calls: Arc<DiskGate>,
     mark: Arc<PendingMark>,
-    /// The operating system releases this lock when the process dies, however it dies.
-    lock: Option<Arc<fs::File>>,
 }
 
 impl Directory {
-    pub fn claim(root: &Path) -> Result<Directory, OpenError> {
+    pub fn claim(root: &Path, life: Life, has_neighbours: bool) -> Result<Directory, OpenError> {
         let failed = |source| OpenError::Directory { path: root.to_owned(), source };
         create_durably(root).map_err(failed)?;
         let lock = fs::File::open(root).map_err(failed)?;
@@ -48,21 +47,15 @@ impl Directory {
             Err(TryLockError::Error(source)) => return Err(failed(source)),
         }
         let mark = Arc::new(PendingMark::of(root)?);
-        Ok(Directory { mark, lock: Some(Arc::new(lock)), ..Directory::unclaimed(root) })
+        let calls = Arc::new(DiskGate::new(Some(Tenancy { life, lock, has_neighbours })));
+        Ok(Directory { mark, calls, ..Directory::unclaimed(root) })
     }
 
     pub fn unclaimed(root: &Path) -> Directory {
         // The device has to prove that it is fast.
         let sync_time = Arc::new(Mutex::new(2 * MAX_SYNC_IN_PLACE));
-        let (root, calls) = (root.to_owned(), Arc::new(DiskCalls::new()));
-        Directory {
-            root,
-            may_sync_in_place: false,
-            sync_time,
-            calls,
-            mark: Arc::default(),
-            lock: None,
-        }
+        let (root, calls) = (root.to_owned(), Arc::new(DiskGate::new(None)));
+        Directory { root, may_sync_in_place: false, sync_time, calls, mark: Arc::default() }
     }
 
     fn opened(&self, file: fs::File) -> Arc<dyn File> {
@@ -88,7 +81,7 @@ pub(super) fn create_durably(directory: &Path) -> io::Result<()> {
 }
 
 async fn waiting(
-    calls: &Arc<DiskCalls>,
+    calls: &Arc<DiskGate>,
     work: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
     let calls = calls.clone();
@@ -155,13 +148,13 @@ impl Disk for Directory {
     }
 
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        let (path, root) = (self.root.join(directory), self.lock.clone());
-        waiting(&self.calls, move || match (fs::File::open(path), root) {
+        let (path, gate) = (self.root.join(directory), self.calls.clone());
+        waiting(&self.calls, move || match (fs::File::open(path), &gate.tenancy) {
             (Err(error), _) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             // A failed sync halts the node. This one is slower, but needs no new descriptor.
             #[cfg(target_os = "linux")]
-            (Err(error), Some(root)) if crate::is_exhaustion(&error) => {
-                Ok(nix::unistd::syncfs(&*root)?)
+            (Err(error), Some(tenancy)) if crate::is_exhaustion(&error) => {
+                Ok(nix::unistd::syncfs(&tenancy.lock)?)
             }
             (opened, _) => opened?.sync_all(),
         })
@@ -169,7 +162,7 @@ impl Disk for Directory {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let usage = self.calls.timed(|| nix::sys::statvfs::statvfs(&self.root))?;
+        let usage = self.calls.timed(|| Ok(nix::sys::statvfs::statvfs(&self.root)?))?;
         Ok(usage.blocks_available() * usage.fragment_size())
     }
 
@@ -182,11 +175,20 @@ impl Disk for Directory {
     }
 }
 
+/// Gives whether the page cache had all the bytes. It never waits for the device.
+#[allow(unsafe_code)]
+fn read_if_cached(file: &fs::File, bytes: &mut [u8], offset: u64) -> bool {
+    let place = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+    // SAFETY: the kernel writes only within `bytes`, which is borrowed until the call returns.
+    let read = unsafe { libc::preadv2(file.as_raw_fd(), &place, 1, offset as _, libc::RWF_NOWAIT) };
+    read == bytes.len() as isize
+}
+
 struct OpenFile {
     file: Arc<fs::File>,
     /// `None` unless the log may be synced in place.
     sync_time: Option<Arc<Mutex<Duration>>>,
-    calls: Arc<DiskCalls>,
+    calls: Arc<DiskGate>,
     mark: Arc<PendingMark>,
 }
 
@@ -198,7 +200,9 @@ impl File for OpenFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.calls.timed(|| self.file.read_exact_at(&mut bytes, offset))?;
+        if !(self.calls.has_neighbours() && read_if_cached(&self.file, &mut bytes, offset)) {
+            self.calls.timed(|| self.file.read_exact_at(&mut bytes, offset))?;
+        }
         Ok(bytes.into())
     }
 

@@ -1,8 +1,8 @@
 //! What travels on a connection between nodes: a greeting, and then frames.
 //!
 //! A frame is a length, a call's number, a status and a body. Replies carry the number of their
-//! request and may come in any order. The number's lowest byte names the service, because several
-//! services share a connection.
+//! request and may come in any order. The number's lowest byte names the service, and its highest
+//! three the [circuit](super::circuit), because several of each share a connection.
 
 use std::io;
 
@@ -14,7 +14,7 @@ use understudy_placement::NodeId;
 
 use crate::codec::{self, MESSAGE_FORMAT};
 use crate::network::Channel;
-use crate::{Service, SystemId};
+use crate::{ProcessId, Service, SystemId};
 
 pub const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_GREETING_BYTES: usize = 128;
@@ -27,9 +27,34 @@ pub const NO_CALL: u64 = 0;
 /// Enough to fill a jumbo frame. Only a loopback interface has larger packets.
 static FILLING: [u8; 9 << 10] = [0; 9 << 10];
 
-/// The number of a connection's `nth` call.
-pub fn call_number(nth: u64, service: Service) -> u64 {
-    nth << u8::BITS | service as u64
+/// Numbers the circuits of one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CircuitId(u32);
+
+const CIRCUIT_SHIFT: u32 = u32::BITS + u8::BITS;
+
+impl CircuitId {
+    /// The one that the connection's own greeting opens.
+    pub const FIRST: CircuitId = CircuitId(0);
+
+    /// `None` if a call's number has no room for it.
+    pub fn new(number: u32) -> Option<CircuitId> {
+        (number < 1 << (u64::BITS - CIRCUIT_SHIFT)).then_some(CircuitId(number))
+    }
+
+    /// What a frame about the whole circuit has in place of a call's number.
+    pub fn call(self) -> u64 {
+        u64::from(self.0) << CIRCUIT_SHIFT
+    }
+}
+
+/// The number of a connection's `nth` call. It comes round again after four billion.
+pub fn call_number(circuit: CircuitId, nth: u64, service: Service) -> u64 {
+    circuit.call() | (nth % u64::from(u32::MAX) + 1) << u8::BITS | service as u64
+}
+
+pub fn circuit_of(call: u64) -> CircuitId {
+    CircuitId((call >> CIRCUIT_SHIFT) as u32)
 }
 
 pub fn service_of(call: u64) -> Option<Service> {
@@ -45,7 +70,7 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 pub const UNREADABLE_GREETING: &str = "the caller's greeting: ";
 
 /// The first frame's body. It keeps a system from answering another that reuses its ports.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     /// See [`Peers::system`](super::Peers::system).
     pub system: u64,
@@ -58,6 +83,20 @@ pub struct Greeting {
     pub channel: Channel,
 }
 
+/// What a process sends before its first reply on a connection.
+#[derive(Serialize, Deserialize)]
+pub struct Welcome {
+    pub process: ProcessId,
+    /// Its nodes, each with its [seat](super::Peers::seat_of).
+    pub nodes: Vec<(NodeId, u32)>,
+}
+
+impl Welcome {
+    pub fn frame(&self) -> Frame {
+        Frame { call: NO_CALL, status: Status::Welcome, body: codec::encode(self) }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
     Ok = 0,
@@ -68,6 +107,13 @@ pub enum Status {
     Unwelcome = 3,
     /// Stands in for a reply that fits in no frame.
     TooLarge = 4,
+    /// Opens a further circuit.
+    Greeting = 5,
+    /// Closes a circuit, from either end. It may stand in for a reply.
+    Gone = 6,
+    Welcome = 7,
+    /// The node has too many of this connection's calls to answer.
+    Congested = 8,
 }
 
 pub struct Frame {
@@ -80,6 +126,10 @@ impl Frame {
     pub fn test(bytes: usize) -> Frame {
         let body = Bytes::from_static(&FILLING[..bytes.min(FILLING.len())]);
         Frame { call: NO_CALL, status: Status::Ok, body }
+    }
+
+    pub fn gone(call: u64) -> Frame {
+        Frame { call, status: Status::Gone, body: Bytes::new() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -131,6 +181,10 @@ impl Greeting {
         let body = seal_as(MESSAGE_FORMAT, &(Format::CURRENT, self));
         Frame { call: to_relay.into(), status: Status::Ok, body }
     }
+
+    pub fn frame_for(&self, circuit: CircuitId) -> Frame {
+        Frame { call: circuit.call(), status: Status::Greeting, body: codec::encode(self) }
+    }
 }
 
 pub struct FrameReader<R> {
@@ -166,6 +220,10 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             2 if length == 0 => Status::Garbled,
             3 if length <= limit => Status::Unwelcome,
             4 if length == 0 => Status::TooLarge,
+            5 if length <= MAX_GREETING_BYTES => Status::Greeting,
+            6 if length == 0 => Status::Gone,
+            7 if length <= limit => Status::Welcome,
+            8 if length == 0 => Status::Congested,
             _ => {
                 return Err(io::Error::new(
                     io::ErrorKind::InvalidData,
@@ -198,6 +256,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 /// Reads a connection whose bytes may be anything, for the fuzzer.
 pub fn exercise_frames(bytes: &[u8]) {
     codec::exercise::<Greeting>(bytes);
+    codec::exercise::<Welcome>(bytes);
     futures::executor::block_on(async {
         let mut reader = FrameReader::new(bytes);
         _ = reader.greeting().await;

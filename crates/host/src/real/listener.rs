@@ -1,15 +1,12 @@
-//! The answering end of a connection.
+//! Accepting connections at a node's address, and deciding whether their callers may be answered.
 
 use std::io;
 use std::net::IpAddr;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::FutureExt;
 use nix::sys::resource::{Resource, getrlimit};
-use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
+use tokio::io::{AsyncWrite, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -19,18 +16,13 @@ use tokio_util::task::AbortOnDropHandle;
 use understudy_placement::NodeId;
 
 use super::Peers;
-use super::frame::{
-    self, Frame, FrameReader, MAX_BODY_BYTES, NO_CALL, Status, UNREADABLE_GREETING,
-};
+use super::frame::{self, Frame, FrameReader, NO_CALL, Status, UNREADABLE_GREETING};
 use super::local_users::{self, Stranger};
 use super::log_ration::LogRation;
 use super::movable::Movable;
 use super::network::TcpNetwork;
-use super::outbox::Outbox;
 use super::pool::ConnectionPool;
-use super::threads::halt;
-use super::{proxy, sockets};
-use crate::Service;
+use super::{answering, proxy, sockets};
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// A caller that is turned away calls again as soon as the connection ends, and would fill both
@@ -44,12 +36,28 @@ const MAX_STRANGERS: u64 = 16 << 10;
 /// A node's takes under 3 KiB. The library would hold 64 KiB for each of those strangers.
 const MAX_HANDSHAKE_BYTES: usize = 12 << 10;
 
-/// Sockets that have sent nothing have a pool of their own, so that no number of them displaces a
-/// handshake that has begun.
+/// The callers who have yet to greet, at any of a process's addresses.
+#[derive(Clone)]
+pub struct Strangers {
+    /// These have a pool of their own, so that no number of them displaces a handshake that has
+    /// begun.
+    silent: ConnectionPool,
+    greeting: ConnectionPool,
+    ration: Arc<LogRation>,
+}
+
+impl Default for Strangers {
+    fn default() -> Strangers {
+        Strangers {
+            silent: ConnectionPool::new("to this node that have sent nothing", 1),
+            greeting: ConnectionPool::new("to this node that have not greeted", 1),
+            ration: Arc::default(),
+        }
+    }
+}
+
 pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
-    let silent = ConnectionPool::new("to this node that have sent nothing", 1);
-    let greeting = ConnectionPool::new("to this node that have not greeted", 1);
-    let ration = Arc::new(LogRation::default());
+    let Strangers { silent, greeting, ration } = network.switchboard.strangers.clone();
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -126,7 +134,7 @@ async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Re
         Err(error) => return turn_away(sink, format!("{UNREADABLE_GREETING}{error}")).await,
     };
     let frame::Greeting { from, to, .. } = greeting;
-    if greeting.system != peers.system || network.is_foreign(&greeting) {
+    if network.is_of_other_system(&greeting) {
         return turn_away(sink, format!("{from} belongs to another system")).await;
     } else if (from, to, to_relay) == (NodeId::Operator, NodeId::Operator, false) {
         // A command that has only an address calls whichever node is there by its own name.
@@ -155,7 +163,8 @@ async fn answer(
     strangers: &ConnectionPool,
     network: Arc<TcpNetwork>,
 ) -> io::Result<()> {
-    let (mut slot, peers) = (strangers.enter(address), network.book.peers());
+    let switchboard = network.switchboard.clone();
+    let (mut slot, peers) = (strangers.enter(address), switchboard.book.peers());
     let _tuning = sockets::tune(&socket, false)?;
     let Admitted { requests, sink, greeting } = tokio::select! {
         biased;
@@ -163,27 +172,21 @@ async fn answer(
         () = slot.evicted() => return Ok(()),
     };
     drop(slot);
-    let _counted = network.incoming.clone();
-    let (from, runtime) = (greeting.from, network.runtimes.of(greeting.channel).clone());
-    if greeting.to != network.node {
+    let _counted = switchboard.incoming.clone();
+    let (runtime, node) = (switchboard.runtimes.of(greeting.channel).clone(), network.node);
+    // The connection is the process's from here on, and may outlive this node.
+    drop(network);
+    if greeting.to != node {
         let caller = requests.into_source().unsplit(sink);
         return runtime
             .spawn(async move { proxy::forward(caller, &peers, &greeting).await })
             .await?;
     }
-    let book = network.book.clone();
+    let caller = switchboard.book.destination_in(&peers, greeting.from);
     let serving = async move {
-        let (replies, _calling) = (Arc::new(Outbox::new()), network.note_caller(&greeting));
-        tokio::select! {
-            biased;
-            ended = dispatch(requests, &greeting, &network, &replies) => ended,
-            ended = replies.write_to(Box::new(sink)) => ended,
-        }
+        answering::serve((requests, Box::new(sink)), (greeting, caller), &switchboard).await
     };
-    tokio::select! {
-        ended = AbortOnDropHandle::new(runtime.spawn(serving)) => ended?,
-        () = book.moved(from, &peers) => Ok(()),
-    }
+    AbortOnDropHandle::new(runtime.spawn(serving)).await?
 }
 
 async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Result<Admitted> {
@@ -191,51 +194,4 @@ async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Res
     frame::write_one(&mut sink, refusal).await?;
     sleep(REFUSAL_PAUSE).await;
     Err(io::Error::new(io::ErrorKind::InvalidData, reason))
-}
-
-/// While the outbox has no room for another reply the connection is not read, and TCP holds the
-/// caller back.
-async fn dispatch(
-    mut requests: FrameReader<impl AsyncRead + Unpin>,
-    greeting: &frame::Greeting,
-    network: &TcpNetwork,
-    replies: &Arc<Outbox>,
-) -> io::Result<()> {
-    loop {
-        let Frame { call, body, .. } = requests.frame().await?;
-        // This node may have joined its system since it was greeted.
-        if network.is_foreign(greeting) {
-            return Ok(());
-        }
-        if call == NO_CALL {
-            if !body.is_empty() {
-                replies.queue(replies.reserve().await, Frame::test(body.len()));
-            }
-            continue;
-        }
-        let (service, room) = (frame::service_of(call), replies.reserve().await);
-        let Some(handler) = service.and_then(|service| network.handler(service)) else {
-            let status = if service.is_some() { Status::Starting } else { Status::Garbled };
-            replies.queue(room, Frame { call, status, body: Bytes::new() });
-            continue;
-        };
-        // A query changes nothing of the node's, so its panic need fail only itself.
-        let panicked = move || if service == Some(Service::Query) { None } else { halt() };
-        let replying = catch_unwind(AssertUnwindSafe(|| handler(greeting.from, body)));
-        let replying = replying.unwrap_or_else(|_| Box::pin(async move { panicked() }));
-        let replies = replies.clone();
-        let mut answering = AssertUnwindSafe(replying).catch_unwind().map(move |reply| {
-            let (status, body) = match reply.unwrap_or_else(|_| panicked()) {
-                Some(body) if body.len() <= MAX_BODY_BYTES => (Status::Ok, body),
-                Some(_) => (Status::TooLarge, Bytes::new()),
-                None => (Status::Garbled, Bytes::new()),
-            };
-            // The connection's task is on this runtime, and one sync often completes many replies.
-            replies.queue(room, Frame { call, status, body });
-        });
-        // Many answers are ready at once, and need no task.
-        if (&mut answering).now_or_never().is_none() {
-            tokio::spawn(answering);
-        }
-    }
 }

@@ -1,7 +1,7 @@
-//! A socket that wakes the runtime which polls it.
+//! A socket that wakes the runtime which reads it.
 //!
 //! A connection's channel is known only after a handshake, and by then a plain socket is tied to
-//! the runtime that accepted it.
+//! the runtime that accepted it. Any thread may write to it.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -60,14 +60,14 @@ impl AsyncWrite for Movable {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.get_mut().here()?.poll_write(context, bytes)
+        Pin::new(&mut self.get_mut().socket).poll_write(context, bytes)
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.get_mut().here()?.poll_flush(context)
+        Pin::new(&mut self.get_mut().socket).poll_flush(context)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.get_mut().here()?.poll_shutdown(context)
+        Pin::new(&mut self.get_mut().socket).poll_shutdown(context)
     }
 }

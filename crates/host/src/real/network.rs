@@ -1,27 +1,28 @@
-//! The [`Network`] over TCP: one connection for each node and channel, opened on first use.
+//! The [`Network`] over TCP: one [circuit](super::circuit) for each node and channel, opened on
+//! first use.
 //!
 //! A gateway of thousands of workers could use up its file descriptors, so idle connections are
 //! closed once it has opened half of them, or has three quarters with those that others opened.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::discriminant;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use understudy_placement::NodeId;
 
-use super::connection::Connection;
+use super::Life;
+use super::circuit::{Approach, Circuit};
 use super::frame::Greeting;
-use super::threads::RuntimeHandles;
-use super::way::{Path, Way};
-use crate::health_budget::share_among;
+use super::switchboard::Switchboard;
 use crate::network::Channel;
-use crate::{Handler, MachineId, Network, NetworkError, Service, SystemId};
+use crate::{Handler, MachineId, Network, NetworkError, ProcessId, Service, SystemId};
 
 const OPENED_BETWEEN_CLOSINGS: usize = 16;
 
@@ -65,7 +66,7 @@ impl Peers {
     }
 }
 
-/// A running node's [`Peers`], which change when a machine is replaced. Clones share everything.
+/// A running process's [`Peers`], which change when a machine is replaced. Clones share everything.
 #[derive(Clone)]
 pub struct AddressBook(watch::Sender<Peers>);
 
@@ -85,23 +86,32 @@ impl AddressBook {
         self.0.borrow().clone()
     }
 
+    pub(super) fn subscribe(&self) -> watch::Receiver<Peers> {
+        self.0.subscribe()
+    }
+
     pub(super) fn destination(&self, node: NodeId) -> Destination {
-        let book = self.0.subscribe();
+        let book = self.subscribe();
         let seat = book.borrow().seat_of(node);
         Destination { book, node, seat }
     }
 
-    /// Resolves once `node` is no longer where `known` has it.
-    pub(super) async fn moved(&self, node: NodeId, known: &Peers) {
-        _ = self.0.subscribe().wait_for(|peers| peers.seat_of(node) != known.seat_of(node)).await;
+    /// The same by `known`, which may be out of date already.
+    pub(super) fn destination_in(&self, known: &Peers, node: NodeId) -> Destination {
+        let mut destination = self.destination(node);
+        if std::mem::replace(&mut destination.seat, known.seat_of(node)) != destination.seat {
+            destination.book.mark_changed();
+        }
+        destination
     }
 }
 
-/// Where a node was when a connection to it was opened.
+/// Where a node was when a circuit to it, or from it, was opened.
+#[derive(Clone)]
 pub(super) struct Destination {
     book: watch::Receiver<Peers>,
-    node: NodeId,
-    seat: u32,
+    pub node: NodeId,
+    pub seat: u32,
 }
 
 impl Destination {
@@ -123,45 +133,59 @@ impl Tls {
     pub const NAME: &str = "node.understudy";
 }
 
-type Connections = foldhash::HashMap<(NodeId, Channel), Arc<Connection>>;
+type Circuits = foldhash::HashMap<(NodeId, Channel), Arc<Circuit>>;
 
+/// One life of one node.
 pub struct TcpNetwork {
     pub node: NodeId,
-    pub book: AddressBook,
-    /// Connections live on these, whichever thread first called.
-    pub runtimes: RuntimeHandles,
+    pub life: Life,
+    pub switchboard: Arc<Switchboard>,
+    /// In a shared process, the node's own runtime. The handlers of commits run there.
+    pub protocol: Option<Handle>,
+    first_seat: u32,
     identity: OnceLock<SystemId>,
-    connections: RwLock<Connections>,
+    circuits: RwLock<Circuits>,
     max_files: usize,
-    /// Each connection that another node has opened holds a clone.
-    pub incoming: Arc<()>,
     askers: usize,
-    ways: Mutex<HashMap<NodeId, Arc<Way>>>,
-    paths: Mutex<BTreeMap<MachineId, Arc<Path>>>,
-    callers: Mutex<HashMap<NodeId, Arc<()>>>,
-    pub itself: Weak<TcpNetwork>,
     handlers: RwLock<foldhash::HashMap<Service, Handler>>,
 }
 
 impl TcpNetwork {
-    pub fn new(node: NodeId, book: AddressBook, runtimes: RuntimeHandles) -> Arc<TcpNetwork> {
-        let (connections, incoming, ways, paths, callers, handlers) = Default::default();
-        let askers = book.peers().askers_like(node);
-        Arc::new_cyclic(|itself| TcpNetwork {
+    pub fn new(life: Life, switchboard: Arc<Switchboard>) -> Arc<TcpNetwork> {
+        let (node, (identity, circuits, handlers)) = (life.node(), Default::default());
+        let network = Arc::new(TcpNetwork {
             node,
-            book,
-            runtimes,
-            identity: OnceLock::new(),
-            connections,
+            life,
+            protocol: switchboard.is_shared.then(Handle::current),
+            first_seat: switchboard.book.peers().seat_of(node),
+            askers: switchboard.book.peers().askers_like(node),
+            switchboard,
+            identity,
+            circuits,
             max_files: getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize),
-            incoming,
-            askers,
-            ways,
-            paths,
-            callers,
-            itself: itself.clone(),
             handlers,
-        })
+        });
+        network.switchboard.admit(&network);
+        network
+    }
+
+    /// For a node whose life has ended. Its handlers hold nearly all of its memory, which is
+    /// therefore freed on another thread than the caller's.
+    pub fn close(self: &Arc<Self>) {
+        self.switchboard.dismiss(self);
+        let circuits = std::mem::take(&mut *self.circuits.write());
+        let handlers = std::mem::take(&mut *self.handlers.write());
+        drop(circuits);
+        self.switchboard.runtimes.of(Channel::Bulk).spawn_blocking(move || drop(handlers));
+    }
+
+    /// A neighbour may tell the process that this node has been moved, before the node has ended.
+    /// It must not then pass for its successor.
+    pub fn seat(&self) -> u32 {
+        match self.switchboard.is_shared {
+            true => self.first_seat,
+            false => self.switchboard.book.peers().seat_of(self.node),
+        }
     }
 
     pub fn handler(&self, service: Service) -> Option<Handler> {
@@ -172,47 +196,40 @@ impl TcpNetwork {
         greeting.channel.is_foreign(greeting.identity, self.identity.get().copied())
     }
 
-    /// The node [counts as calling](Network::is_called_by) for as long as the result is kept.
-    pub fn note_caller(&self, greeting: &Greeting) -> Option<Arc<()>> {
-        if let Some(way) = self.ways.lock().get(&greeting.from) {
-            way.note_revival();
-        }
-        let note = || self.callers.lock().entry(greeting.from).or_default().clone();
-        greeting.channel.is_urgent().then(note)
+    pub fn is_of_other_system(&self, greeting: &Greeting) -> bool {
+        greeting.system != self.switchboard.book.peers().system || self.is_foreign(greeting)
     }
 
-    /// A node that has moved to another machine gets a new one.
-    fn way_to(&self, node: NodeId) -> Arc<Way> {
-        let (machine, mut ways) = (self.machine_of(node), self.ways.lock());
-        if ways.get(&node).is_none_or(|way| way.path.machine != machine) {
-            let new = || Arc::new(Path::new(machine, share_among(self.askers)));
-            let path = self.paths.lock().entry(machine).or_insert_with(new).clone();
-            ways.insert(node, Arc::new(Way::new(path)));
+    /// Opens a circuit, unless another thread has just done so, or the node has ended.
+    fn connect(&self, key @ (to, channel): (NodeId, Channel)) -> Option<Arc<Circuit>> {
+        let mut circuits = self.circuits.write();
+        if self.life.has_ended() {
+            return None;
         }
-        ways[&node].clone()
-    }
-
-    /// Opens a connection, unless another thread has just done so.
-    fn connect(&self, key @ (to, channel): (NodeId, Channel)) -> Arc<Connection> {
-        let mut connections = self.connections.write();
-        if let Some(open) = connections.get(&key).filter(|open| !open.has_failed()) {
-            return open.clone();
-        }
-        connections.remove(&key);
-        let most = most_outgoing(self.max_files, Arc::strong_count(&self.incoming) - 1);
+        let approach = match circuits.get(&key).map(|it| (it, it.successor())) {
+            Some((open, None)) => return Some(open.clone()),
+            Some((_, Some(approach))) => approach,
+            None => Approach::ByProcess,
+        };
+        circuits.remove(&key);
+        let most = most_outgoing(self.max_files, Arc::strong_count(&self.switchboard.incoming) - 1);
         // Only now and then, in case all are busy.
-        if connections.len() >= most && connections.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS) {
-            close_idlest(&mut connections, most - most / 8);
+        if circuits.len() >= most && circuits.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS) {
+            close_idlest(&mut circuits, most - most / 8);
         }
-        let (peers, from) = (self.book.peers(), self.node);
-        let (system, identity) = (peers.system, self.identity.get().copied());
-        let greeting = Greeting { system, identity, from, seat: peers.seat_of(from), to, channel };
-        let (opened, running) = Connection::new(self, greeting, self.way_to(to));
-        connections.insert(key, opened.clone());
+        let (system, identity) =
+            (self.switchboard.book.peers().system, self.identity.get().copied());
+        let greeting =
+            Greeting { system, identity, from: self.node, seat: self.seat(), to, channel };
+        let way = self.switchboard.way_to(to, self.machine_of(to), self.askers);
+        let (opened, running) = self.switchboard.connect(greeting, approach, way);
+        circuits.insert(key, opened.clone());
         // The woken thread preempts this one, and the heartbeats would then wait for the lock.
-        drop(connections);
-        self.runtimes.of(channel).spawn(running);
-        opened
+        drop(circuits);
+        if let Some(running) = running {
+            self.switchboard.runtimes.of(channel).spawn(running);
+        }
+        Some(opened)
     }
 }
 
@@ -221,30 +238,47 @@ impl Network for TcpNetwork {
         &self,
         to: NodeId,
         service: Service,
-        request: Bytes,
+        mut request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
         let key = (to, service.channel_to(to));
-        let open = self.connections.read().get(&key).filter(|it| !it.has_failed()).cloned();
-        Box::pin(open.unwrap_or_else(|| self.connect(key)).call(service, request))
+        let is_usable = |it: &&Arc<Circuit>| it.successor().is_none() && !self.life.has_ended();
+        loop {
+            let open = self.circuits.read().get(&key).filter(is_usable).cloned();
+            // An error would have the node act on it, or spin, for as long as its threads last.
+            let Some(circuit) = open.or_else(|| self.connect(key)) else {
+                return Box::pin(std::future::pending());
+            };
+            match circuit.call(service, request) {
+                Ok(reply) => return Box::pin(reply),
+                Err(unsent) => request = unsent,
+            }
+        }
     }
 
     fn serve(&self, service: Service, handler: Handler) {
-        self.handlers.write().insert(service, handler);
+        let mut handlers = self.handlers.write();
+        if !self.life.has_ended() {
+            handlers.insert(service, handler);
+        }
     }
 
     fn join(&self, system: SystemId) {
         if self.identity.set(system).is_ok() {
             // These began with a greeting that had no identity. Their calls are still answered.
-            self.connections.write().retain(|(_, channel), _| *channel == Channel::Council);
+            self.circuits.write().retain(|(_, channel), _| *channel == Channel::Council);
         }
     }
 
     fn is_called_by(&self, node: NodeId) -> bool {
-        self.callers.lock().get(&node).is_some_and(|note| Arc::strong_count(note) > 1)
+        self.switchboard.is_called_by(node)
+    }
+
+    fn process_of(&self, node: NodeId) -> Option<ProcessId> {
+        self.switchboard.process_of(node)
     }
 
     fn replies_from(&self, node: NodeId) -> u64 {
-        self.ways.lock().get(&node).map_or(0, |way| way.replies())
+        self.switchboard.replies_from(node)
     }
 
     fn askers(&self) -> usize {
@@ -252,14 +286,15 @@ impl Network for TcpNetwork {
     }
 
     fn nodes(&self) -> Vec<NodeId> {
-        let mut nodes = Vec::from_iter(self.book.peers().addresses.keys().copied());
+        let mut nodes = Vec::from_iter(self.switchboard.book.peers().addresses.keys().copied());
         nodes.sort_unstable();
         nodes
     }
 
     fn machine_of(&self, node: NodeId) -> MachineId {
         MachineId(
-            BuildHasherDefault::<DefaultHasher>::new().hash_one(self.book.peers().machine_of(node)),
+            BuildHasherDefault::<DefaultHasher>::new()
+                .hash_one(self.switchboard.book.peers().machine_of(node)),
         )
     }
 }
@@ -269,11 +304,11 @@ fn most_outgoing(max_files: usize, incoming: usize) -> usize {
     (max_files / 4 * 3).saturating_sub(incoming).clamp(max_files / 8, max_files / 2)
 }
 
-fn close_idlest(connections: &mut Connections, keep: usize) {
+fn close_idlest(circuits: &mut Circuits, keep: usize) {
     let mut idle: Vec<_> =
-        connections.iter().filter_map(|(key, it)| Some((it.idle_since()?, *key))).collect();
+        circuits.iter().filter_map(|(key, it)| Some((it.idle_since()?, *key))).collect();
     idle.sort_unstable_by_key(|(since, _)| *since);
-    for (_, key) in idle.iter().take(connections.len().saturating_sub(keep)) {
-        connections.remove(key);
+    for (_, key) in idle.iter().take(circuits.len().saturating_sub(keep)) {
+        circuits.remove(key);
     }
 }

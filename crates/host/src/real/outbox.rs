@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 use super::frame::{Frame, GATHER_BYTES};
 
 /// How many frames may be queued or reserved.
-const MAX_FRAMES: usize = 32_768;
+pub const MAX_FRAMES: usize = 32_768;
 
 /// A thread that sends more frames than this without a pause leaves the rest to the connections'
 /// tasks. Those share a request to thousands of workers among all the threads, and on a saturated
@@ -83,6 +83,11 @@ impl Outbox {
     pub async fn reserve(&self) -> Reservation {
         self.room.acquire().await.expect("the semaphore is never closed").forget();
         Reservation(())
+    }
+
+    /// Makes room for as many frames again as there was at first.
+    pub fn widen(&self) {
+        self.room.add_permits(MAX_FRAMES);
     }
 
     /// `None` if the outbox is full.

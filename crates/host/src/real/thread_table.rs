@@ -16,10 +16,15 @@ pub enum ThreadKind {
     Heartbeats,
     /// Replication and commits, and calls to the disk.
     Protocol,
+    /// The same on a worker that shares its process, and so cannot have the first thread.
+    Worker,
     /// The same on a worker that has no [`Streams`](Self::Streams) thread.
     CrowdedProtocol,
     /// The same on a gateway, with its sessions and planning.
     GatewayProtocol,
+    /// The messages of commits, in a process that workers share. Each worker's own thread acts on
+    /// them.
+    Links,
     /// A worker's messages for queries, and the start of its briefest tasks.
     Streams,
     /// Its messages of megabytes: segment files, catch-up and bulk rows.
@@ -42,6 +47,8 @@ pub enum ThreadKind {
 
 /// What Rust gives a thread unless it is told otherwise.
 const USUAL_STACK: usize = 2 << 20;
+/// What Linux gives a process's first thread.
+const FIRST_STACK: usize = 8 << 20;
 /// Plans and expressions are trees, and are walked by recursion.
 const PLAN_STACK: usize = 16 << 20;
 /// So are statements, whose depth the parser bounds.
@@ -64,8 +71,10 @@ impl ThreadKind {
         match self {
             Heartbeats => ("heartbeats", Priority::Heartbeats, USUAL_STACK, Sockets),
             Protocol => ("protocol", Priority::Protocol, USUAL_STACK, Sockets),
+            Worker => ("protocol", Priority::Protocol, FIRST_STACK, Sockets),
             CrowdedProtocol => ("protocol", Priority::Protocol, USUAL_STACK, SocketsOften),
             GatewayProtocol => ("protocol", Priority::Protocol, STATEMENT_STACK, Sockets),
+            Links => ("links", Priority::Protocol, USUAL_STACK, Sockets),
             Streams => ("streams", Priority::Quick, PLAN_STACK, Sockets),
             Transfers => ("transfers", Priority::Quick, PLAN_STACK, Sockets),
             QuickPool => ("quick-pool", Priority::Quick, PLAN_STACK, Work),

@@ -1,9 +1,13 @@
-//! Tasks on the node's runtime, heavy work on threads that yield to it, and heartbeats on a thread
-//! apart.
+//! A node's tasks on its own runtime, heavy work on threads that yield to it, and heartbeats on a
+//! thread apart.
 //!
 //! On a saturated machine one turn through the runtime's ready tasks can take seconds. A thread
 //! that wants only microseconds is still run promptly, so a busy node is not taken for a dead one.
+//!
+//! A node's tasks and its heavy work wait for its disk, so it shares their threads with no other.
+//! The threads that carry messages belong to the process.
 
+use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
@@ -14,28 +18,36 @@ use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
 use super::bulk_cpus::BulkCpuSet;
-use super::{OpenError, ThreadKind, core_leases};
+use super::{Life, OpenError, ThreadKind, core_leases};
 use crate::Tasks;
 use crate::network::Channel;
 
 /// Linux may allow only 32,768 threads in all.
 const COMPUTE_THREADS_ON_A_MACHINE: usize = 1024;
 
-pub struct Threads {
-    protocol: Handle,
-    /// Only its pool of blocking threads is used, which starts them on demand and lets them go when
-    /// idle.
-    compute: Option<Runtime>,
-    /// Likewise.
-    bulk: Option<Runtime>,
-    bulk_cpus: Arc<BulkCpuSet>,
-    heartbeats: Option<Runtime>,
-    transfers: Option<Runtime>,
+/// Which threads carry a process's messages. Heartbeats always have one to themselves.
+pub enum Carriers {
+    /// Those of the caller's runtime, which are its one node's.
+    Undivided,
+    /// Queries and large messages each get a thread. The caller's runtime then serves only commits,
+    /// and so may wait for the log's syncs itself. If they shared, each would keep waking the
+    /// other.
+    Divided,
+    /// For a process that may have several workers, and has about so many cores. No message is
+    /// carried on a thread of any one worker's.
+    Shared { cores: usize },
+}
+
+/// The threads that all the nodes of a process use.
+pub struct ProcessThreads {
+    pub handles: RuntimeHandles,
+    owned: Vec<Runtime>,
 }
 
 /// Where connections are served. The same runtime may stand for several.
+#[derive(Clone)]
 pub struct RuntimeHandles {
-    protocol: Handle,
+    commits: Handle,
     heartbeats: Handle,
     streams: Handle,
     transfers: Handle,
@@ -48,31 +60,80 @@ impl RuntimeHandles {
             // Queries must not wait for commits, and neither must wait for megabytes.
             Channel::Queries => &self.streams,
             Channel::Bulk => &self.transfers,
-            Channel::Council | Channel::Commits => &self.protocol,
+            Channel::Council | Channel::Commits => &self.commits,
         }
     }
 }
 
-impl Threads {
-    pub fn start(
-        node: NodeId,
-        nodes_on_machine: usize,
-        is_divided: bool,
-    ) -> Result<Threads, OpenError> {
-        let cores = std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2));
-        let sharers = if matches!(node, NodeId::Worker(_)) { nodes_on_machine.max(1) } else { 1 };
-        let threads = (COMPUTE_THREADS_ON_A_MACHINE / sharers).clamp(1, cores);
-        let pool = |kind: ThreadKind| {
-            kind.runtime(0, Some(threads), || ()).map(Some).map_err(OpenError::Threads)
+impl ProcessThreads {
+    pub fn start(carriers: &Carriers, has_heartbeats: bool) -> Result<ProcessThreads, OpenError> {
+        let [commits, streams, transfers] = match *carriers {
+            Carriers::Undivided => [0, 0, 0],
+            Carriers::Divided => [0, 1, 1],
+            Carriers::Shared { cores } => [cores.div_ceil(4), cores, cores.div_ceil(2)],
         };
+        let mut owned = Vec::new();
+        let mut start = |kind: ThreadKind, threads: usize| {
+            if threads == 0 {
+                return Ok(Handle::current());
+            }
+            let runtime = kind.runtime(threads, None, || ()).map_err(OpenError::Threads)?;
+            let handle = runtime.handle().clone();
+            owned.push(runtime);
+            Ok(handle)
+        };
+        let mut start_all = || {
+            Ok(RuntimeHandles {
+                commits: start(ThreadKind::Links, commits)?,
+                heartbeats: start(ThreadKind::Heartbeats, has_heartbeats.into())?,
+                streams: start(ThreadKind::Streams, streams)?,
+                transfers: start(ThreadKind::Transfers, transfers)?,
+            })
+        };
+        match start_all() {
+            Ok(handles) => Ok(ProcessThreads { handles, owned }),
+            Err(error) => {
+                owned.into_iter().for_each(Runtime::shutdown_background);
+                Err(error)
+            }
+        }
+    }
+}
+
+impl Drop for ProcessThreads {
+    fn drop(&mut self) {
+        self.owned.drain(..).for_each(Runtime::shutdown_background);
+    }
+}
+
+/// One node's.
+pub struct Threads {
+    life: Life,
+    process: Arc<ProcessThreads>,
+    protocol: Handle,
+    /// Only its pool of blocking threads is used, which starts them on demand and lets them go when
+    /// idle.
+    compute: Option<Runtime>,
+    /// Likewise.
+    bulk: Option<Runtime>,
+    bulk_cpus: Arc<BulkCpuSet>,
+}
+
+impl Threads {
+    /// The node's tasks will run on the caller's runtime.
+    pub fn start(
+        life: Life,
+        process: Arc<ProcessThreads>,
+        bulk_cpus: Arc<BulkCpuSet>,
+        nodes_on_machine: usize,
+    ) -> io::Result<Threads> {
+        let cores = std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2));
+        let is_worker = matches!(life.node(), NodeId::Worker(_));
+        let sharers = if is_worker { nodes_on_machine.max(1) } else { 1 };
+        let (threads, id) = ((COMPUTE_THREADS_ON_A_MACHINE / sharers).clamp(1, cores), life.id());
+        let pool = |kind: ThreadKind| kind.runtime(0, Some(threads), move || id.adopt()).map(Some);
         let (compute, bulk) = (pool(ThreadKind::Compute)?, pool(ThreadKind::Bulk)?);
-        let bulk_cpus = Arc::new(BulkCpuSet::new());
-        let apart = || ThreadKind::Heartbeats.runtime(1, None, || ());
-        let heartbeats =
-            (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
-        let transfers = is_divided.then(|| ThreadKind::Transfers.runtime(1, None, || ()));
-        let transfers = transfers.transpose().map_err(OpenError::Threads)?;
-        Ok(Threads { protocol: Handle::current(), compute, bulk, bulk_cpus, heartbeats, transfers })
+        Ok(Threads { life, process, protocol: Handle::current(), compute, bulk, bulk_cpus })
     }
 
     fn run_in(&self, kind: ThreadKind, work: impl FnOnce() + Send + 'static) {
@@ -84,27 +145,24 @@ impl Threads {
         });
     }
 
-    pub fn runtimes(&self, streams: Handle) -> RuntimeHandles {
-        RuntimeHandles {
-            protocol: self.protocol.clone(),
-            heartbeats: self.heartbeats().clone(),
-            transfers: self.transfers.as_ref().map_or(&streams, Runtime::handle).clone(),
-            streams,
+    /// The task, for as long as the node lives. Its panic halts the node.
+    fn guarded(&self, task: BoxFuture<'static, ()>) -> impl Future<Output = ()> + use<> {
+        let life = self.life.clone();
+        async move {
+            if let Some(Err(_)) = life.run(AssertUnwindSafe(task).catch_unwind()).await {
+                life.halt(true);
+            }
         }
-    }
-
-    pub fn heartbeats(&self) -> &Handle {
-        self.heartbeats.as_ref().map_or(&self.protocol, Runtime::handle)
     }
 }
 
 impl Tasks for Threads {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        spawn_or_halt(&self.protocol, task)
+        self.protocol.spawn(self.guarded(task)).abort_handle()
     }
 
     fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        spawn_or_halt(self.heartbeats(), task)
+        self.process.handles.heartbeats.spawn(self.guarded(task)).abort_handle()
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
@@ -126,31 +184,17 @@ impl Tasks for Threads {
     }
 
     fn halt(&self, has_panicked: bool) {
-        std::process::exit(if has_panicked { PANIC_STATUS } else { HALT_STATUS })
+        self.life.halt(has_panicked);
     }
-}
 
-fn spawn_or_halt(runtime: &Handle, task: BoxFuture<'static, ()>) -> AbortHandle {
-    runtime
-        .spawn(AssertUnwindSafe(task).catch_unwind().map(|ended| ended.unwrap_or_else(|_| halt())))
-        .abort_handle()
-}
-
-/// The exit status of a node that has halted after a panic.
-pub const PANIC_STATUS: i32 = 70;
-/// That of one which has halted for another reason, such as a failing disk.
-const HALT_STATUS: i32 = 74;
-
-/// A panic in protocol code may have left its state half changed, and a node that limps on with a
-/// dead task is worse than one that its peers can replace.
-pub fn halt() -> ! {
-    std::process::exit(PANIC_STATUS)
+    fn has_ended(&self) -> bool {
+        self.life.has_ended()
+    }
 }
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        let runtimes =
-            [&mut self.compute, &mut self.bulk, &mut self.heartbeats, &mut self.transfers];
+        let runtimes = [&mut self.compute, &mut self.bulk];
         runtimes.into_iter().filter_map(Option::take).for_each(Runtime::shutdown_background);
     }
 }

@@ -12,6 +12,7 @@ pub mod restart;
 pub mod salvage;
 pub mod start;
 pub mod status;
+pub mod stop;
 pub mod up;
 pub mod vouch;
 

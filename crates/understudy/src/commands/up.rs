@@ -175,6 +175,7 @@ pub async fn prepare(options: &Options) -> Result<System> {
             }
         }
         _ = std::fs::remove_file(supervisor::failure_mark(&system, location.node));
+        _ = std::fs::remove_file(system.stop_mark(location.node));
     }
     // A member that had the layout from any other machine could go on to found a second council.
     let has_member = system.local_nodes().iter().any(|it| matches!(it, NodeId::Council(_)));

@@ -8,13 +8,14 @@
 //! machine         which of its machines this is
 //! NODE/           all of one node's durable state
 //! logs/NAME.log
-//! run/NAME        locked by the process of that name for as long as it lives
+//! run/NAME        locked by the process that has that name, for as long as it has
 //! ```
 //!
 //! Whether a process lives is asked of its lock and never of a recorded pid, which could have been
 //! reused.
 
 mod contents;
+mod processes;
 mod replacements;
 mod roster;
 mod seats;
@@ -38,6 +39,7 @@ use understudy_host::{Host, SystemId};
 use understudy_placement::NodeId;
 
 pub use self::contents::Contents;
+pub use self::processes::{LOOK, REFUSED_STATUS, shared_process_name};
 pub use self::replacements::{LaterEdits, ruling_roster};
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
@@ -199,7 +201,10 @@ impl System {
     pub fn write_file(&self, name: &str, text: &str) -> Result<()> {
         let replace = || {
             privacy::create_directory(&self.directory)?;
-            // All of a machine's nodes may be saving at once.
+            // All of a machine's nodes may be saving at once. Those of one process take turns,
+            // except in their own directories, whose disks may hang.
+            static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+            let _turn = (!name.contains('/')).then(|| TURN.lock());
             let temporary = self.directory.join(format!("{name}.{}", std::process::id()));
             let mut file =
                 privacy::file_options().write(true).create(true).truncate(true).open(&temporary)?;
@@ -308,23 +313,25 @@ impl System {
 
     /// This program again, for this system, with its output going to the log called `name`.
     pub fn command(&self, subcommand: &str, name: &str) -> Result<Command> {
-        let log = || append_to(&self.log_of(name)).doing(format!("open the log of {name}"));
+        let log = || self.open_log(name);
         let mut command = program::command()?;
         command.arg(subcommand).arg("--dir").arg(&self.directory);
         command.stdin(Stdio::null()).stdout(log()?).stderr(log()?);
         Ok(command)
     }
 
-    pub fn node_command(&self, node: NodeId) -> Result<Command> {
+    /// For one node, or for workers that [share](Self::shares_process) a process.
+    pub fn node_command(&self, nodes: &[NodeId]) -> Result<Command> {
+        let node = nodes[0];
         let mut command = self.command("node", &node.to_string())?;
+        command.args(nodes.iter().map(NodeId::to_string));
+        command.args(self.shares_process(node).then_some("--shared"));
         // In a group of its own, so that a terminal's Ctrl-C reaches only the supervisor.
-        command.arg(node.to_string());
         if !self.has_own_session(node) {
             command.process_group(0);
         }
-        // The settings may have changed since this process read them, and chose its own allocator.
-        let latest = System::open(&self.directory);
-        if latest.as_ref().unwrap_or(self).topology.settings.has_little_memory(node) {
+        let sharers = self.workers_planned_beside(node).unwrap_or(1);
+        if self.topology.settings.has_little_memory(node, sharers) {
             allocator::use_system_allocator(&mut command, node);
         } else {
             allocator::use_mimalloc(&mut command);
@@ -346,6 +353,17 @@ impl System {
 
     pub fn log_of(&self, name: &str) -> PathBuf {
         self.directory.join("logs").join(format!("{name}.log"))
+    }
+
+    pub fn open_log(&self, name: &str) -> Result<File> {
+        append_to(&self.log_of(name)).doing(format!("open the log of {name}"))
+    }
+
+    /// Writes what a process of its own would have, as it ended with this error.
+    pub fn log_last_words(&self, node: NodeId, error: &str) {
+        if let Ok(mut log) = self.open_log(&node.to_string()) {
+            _ = log.write_all(format!("error: {error}\n").as_bytes());
+        }
     }
 
     /// The error for a process that exited before it was ready.
