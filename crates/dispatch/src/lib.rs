@@ -40,7 +40,7 @@ pub use deposit::Deposit;
 pub use exchange::{Inlet, Outlet, OutletWriter, Packer, Parcel, Producers, install, install_each};
 pub use failure::Failure;
 pub use memory::{MemoryMode, Round, Savings, Setbacks, is_frugal};
-pub use node::{Node, Settings};
+pub use node::{Node, Resources, Settings};
 pub use pools::{
     InPlace, PooledWork, PriorityPool, PriorityPools, QUICK_FOR_A_TASK, leave_caller, panicked,
     processor_time, take_processor_time, yielding,

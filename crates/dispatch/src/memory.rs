@@ -40,14 +40,21 @@ pub fn is_frugal() -> bool {
 pub(crate) struct QueryMemory {
     node: NodeId,
     capacity: usize,
+    /// The part of that which is one worker's, if several share it. Sizes are judged against this.
+    share: usize,
     reserved: AtomicUsize,
     /// The user and the bytes of each consumer, by its id.
     consumers: Mutex<HashMap<usize, (UserId, usize)>>,
 }
 
 impl QueryMemory {
-    pub fn new(node: NodeId, capacity: usize) -> QueryMemory {
-        QueryMemory { node, capacity, reserved: AtomicUsize::new(0), consumers: Mutex::default() }
+    pub fn new(node: NodeId, share: usize, sharers: usize) -> QueryMemory {
+        let (reserved, consumers) = Default::default();
+        QueryMemory { node, capacity: share * sharers, share, reserved, consumers }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.capacity
     }
 
     /// How far past its ceiling the reservation may take the pool: as far as the user who holds
@@ -75,10 +82,10 @@ impl QueryMemory {
     fn ceiling(&self, reservation: &MemoryReservation, additional: usize) -> usize {
         let size = reservation.size().saturating_add(additional);
         let percent = match reservation.consumer().can_spill() {
-            true if size > self.capacity / FRUGAL_SHARE && is_frugal() => 0,
-            _ if size <= self.capacity / 128 => 100,
+            true if size > self.share / FRUGAL_SHARE && is_frugal() => 0,
+            _ if size <= self.share / 128 => 100,
             // An operator that has just spilled needs some room to go on at all.
-            true if size > self.capacity / 16 => 60,
+            true if size > self.share / 16 => 60,
             _ => 90,
         };
         self.capacity / 100 * percent
@@ -118,7 +125,7 @@ impl MemoryPool for QueryMemory {
         }
         // The only call that some operators make to our code for a long time.
         checkpoint()?;
-        if reservation.consumer().can_spill() && reservation.size() > self.capacity / 16 {
+        if reservation.consumer().can_spill() && reservation.size() > self.share / 16 {
             // Spilling makes a sorted copy first, so it must begin while there is room for that.
             reserve(reservation.size() + additional).map_err(|error| match error.state {
                 SqlState::OUT_OF_MEMORY => DataFusionError::ResourcesExhausted(error.message),
@@ -286,7 +293,7 @@ mod tests {
 
     #[test]
     fn a_user_who_has_filled_the_pool_shuts_out_only_itself() {
-        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(WorkerId(0).into(), 128_000));
+        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(WorkerId(0).into(), 128_000, 1));
         let reserve = |user, bytes| {
             let reservation = UserId(user).run(|| MemoryConsumer::new("a join").register(&pool));
             reservation.try_grow(bytes).ok().map(|()| reservation)
@@ -300,7 +307,7 @@ mod tests {
 
     #[test]
     fn a_frugal_query_spills_early_and_is_refused_only_once_it_has_had_the_whole_pool() {
-        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(WorkerId(0).into(), 128_000));
+        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(WorkerId(0).into(), 128_000, 1));
         let sort = MemoryConsumer::new("a sort").with_can_spill(true).register(&pool);
         let query = Budget::until_dropped();
         let error = SqlState::OUT_OF_MEMORY.error("out of memory");
@@ -338,7 +345,7 @@ mod tests {
 
     #[test]
     fn a_stopped_statement_is_refused_everything_but_nothing() {
-        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(NodeId::Operator, 1 << 20));
+        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(NodeId::Operator, 1 << 20, 1));
         let (reservation, stopped) =
             (MemoryConsumer::new("test").register(&pool), Budget::until_dropped().budget());
         assert!(stopped.run(|| reservation.try_grow(1)).is_err());

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use datafusion_execution::disk_manager::DiskManagerBuilder;
+use datafusion_execution::memory_pool::MemoryPool;
 use datafusion_execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use understudy_budget::plan::queries::BROADCASTS;
 use understudy_council::Client;
@@ -38,7 +39,31 @@ pub struct Settings {
     pub threads: usize,
 }
 
-/// The resources that all queries share on one gateway or worker.
+/// What all the nodes of one process share.
+pub struct Resources {
+    pools: Arc<PriorityPools>,
+    broadcast_cache: Arc<BroadcastCache>,
+    memory: Arc<QueryMemory>,
+}
+
+impl Resources {
+    /// For so many `sharers` like `node`, which each have these `settings`.
+    pub fn new(node: NodeId, settings: &Settings, sharers: usize) -> Arc<Resources> {
+        // A task over the slices of several workers does the work of several.
+        let is_small = matches!(node, NodeId::Worker(_)) && sharers == 1;
+        let quick = if is_small { QUICK_FOR_A_TASK } else { QUICK_FOR_A_QUERY };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = (settings.threads * sharers).min(cores).max(settings.threads);
+        let broadcast_bytes = BROADCASTS.of(settings.memory_bytes * sharers);
+        Arc::new(Resources {
+            pools: PriorityPools::new(threads, quick),
+            broadcast_cache: Arc::new(BroadcastCache::new(broadcast_bytes)),
+            memory: Arc::new(QueryMemory::new(node, settings.memory_bytes, sharers)),
+        })
+    }
+}
+
+/// What all queries share on one gateway or worker.
 pub struct Node {
     pub host: Host,
     pub council: Client,
@@ -46,7 +71,8 @@ pub struct Node {
     pub pools: Arc<PriorityPools>,
     pub peers: Arc<Peers>,
     pub hedge_budget: HedgeBudget,
-    pub broadcast_cache: BroadcastCache,
+    pub broadcast_cache: Arc<BroadcastCache>,
+    memory: Arc<QueryMemory>,
     /// Only a gateway has any.
     pub deposits: Deposits,
     pub spills: Spills,
@@ -56,29 +82,21 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(host: Host, council: Client, settings: Settings) -> Arc<Node> {
+    pub fn new(host: Host, council: Client, settings: Settings, shared: &Resources) -> Arc<Node> {
         let spills = Spills::new(
             host.clone(),
             settings.spill_directory.clone(),
             settings.disk_reserve,
             settings.temporary_quota,
         );
-        let quick = if matches!(host.node, NodeId::Worker(_)) {
-            QUICK_FOR_A_TASK
-        } else {
-            QUICK_FOR_A_QUERY
-        };
-        let (pools, peers) = (
-            PriorityPools::new(settings.threads, quick),
-            Peers::new(host.clone(), council.clone()),
-        );
         Arc::new(Node {
+            peers: Peers::new(host.clone(), council.clone()),
             host,
             council,
-            broadcast_cache: BroadcastCache::new(BROADCASTS.of(settings.memory_bytes)),
+            broadcast_cache: shared.broadcast_cache.clone(),
+            memory: shared.memory.clone(),
             settings,
-            pools,
-            peers,
+            pools: shared.pools.clone(),
             spills,
             hedge_budget: HedgeBudget::default(),
             deposits: Deposits::default(),
@@ -99,18 +117,22 @@ impl Node {
     }
 
     pub fn memory_in_use(&self) -> usize {
-        self.runtime.get().map_or(0, |runtime| runtime.memory_pool.reserved())
+        self.memory.reserved()
+    }
+
+    /// Whether the process's queries hold more than half of its memory for them.
+    pub fn is_half_full(&self) -> bool {
+        self.memory.reserved() > self.memory.capacity() / 2
     }
 
     /// The node's memory for queries, and its temporary files.
     pub fn runtime(&self) -> &Arc<RuntimeEnv> {
         self.runtime.get_or_init(|| {
-            let memory = QueryMemory::new(self.host.node, self.settings.memory_bytes);
             let disk = DiskManagerBuilder::default()
                 .with_max_spill_merge_fan_in(MAX_MERGED_RUNS)
                 .with_temp_file_factory(Arc::new(self.spills.clone()));
             RuntimeEnvBuilder::new()
-                .with_memory_pool(Arc::new(memory))
+                .with_memory_pool(self.memory.clone())
                 .with_disk_manager_builder(disk)
                 .build_arc()
                 .expect("it touches no disk yet")

@@ -81,6 +81,18 @@ pub struct OpenHandle {
     pub budget: Budget,
 }
 
+/// Is dropped with its worker's tasks. If the process goes on, the worker's queries must not.
+struct Watcher(Arc<TaskRegistry>);
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        if self.0.node.host.has_ended() {
+            let queries = std::mem::take(&mut *self.0.gateways.lock());
+            drop(queries);
+        }
+    }
+}
+
 impl TaskRegistry {
     pub fn new(node: Arc<Node>, workers: u32) -> Arc<TaskRegistry> {
         Arc::new(TaskRegistry { node, workers, gateways: Mutex::default() })
@@ -103,7 +115,11 @@ impl TaskRegistry {
         // The woken thread preempts this one, and would then wait for the lock.
         drop(gateways);
         if is_new {
-            self.node.host.spawn(self.clone().watch(handle.query.gateway));
+            let watcher = Watcher(self.clone());
+            self.node.host.spawn(async move {
+                watcher.0.watch(handle.query.gateway).await;
+                drop(watcher)
+            });
         }
         OpenHandle { handle, row_counts, open, budget }
     }
@@ -161,7 +177,7 @@ impl TaskRegistry {
         query.handles.get_mut(&handle.number).map(action)
     }
 
-    async fn watch(self: Arc<Self>, gateway: NodeId) {
+    async fn watch(&self, gateway: NodeId) {
         loop {
             sleep(INQUIRY_INTERVAL.max(INTERVAL_PER_WORKER * self.workers)).await;
             let Some(candidates) = self.candidates(gateway) else { return };
@@ -223,7 +239,7 @@ impl TaskRegistry {
         });
         Some(WhichEnded {
             queries: old.collect(),
-            is_short_of_memory: self.node.memory_in_use() > self.node.settings.memory_bytes / 2
+            is_short_of_memory: self.node.is_half_full()
                 || was_crowded_lately()
                 || is_nearly_full(),
         })

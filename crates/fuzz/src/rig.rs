@@ -79,7 +79,8 @@ impl Rig {
                     temporary_quota: u64::MAX,
                     threads: 1,
                 };
-                understudy_query::serve(worker.clone(), queries);
+                let executor = understudy_query::Executor::new(&worker, &queries, 1);
+                understudy_query::serve(worker.clone(), queries, executor);
                 workers.push(worker);
             }
             while !workers.iter().all(|worker| worker.status().fallback.serving) {

@@ -56,12 +56,25 @@ impl<Key> Weighter<Key, HashTable> for ByBytes {
 }
 
 /// Each is under its broadcast, and a hash of how that is joined.
-type HashTables = Cache<(BroadcastHash, u128), HashTable, ByBytes>;
+type ByBroadcast = Cache<(BroadcastHash, u128), HashTable, ByBytes>;
+
+/// Those of one process.
+pub struct HashTables {
+    bytes: u64,
+    cache: OnceLock<ByBroadcast>,
+}
+
+impl HashTables {
+    /// For a process with so much memory for queries.
+    pub fn new(memory_bytes: usize) -> Arc<HashTables> {
+        Arc::new(HashTables { bytes: HASH_TABLES.of(memory_bytes) as u64, cache: OnceLock::new() })
+    }
+}
 
 /// The functions, options and hash tables that all plans share on one node.
 pub struct Environment {
     pub node: Arc<Node>,
-    hash_tables: OnceLock<HashTables>,
+    hash_tables: Arc<HashTables>,
     physical_rules: PhysicalRules,
     /// Built by the first query, so that an idle worker stays small.
     session: OnceLock<(SessionState, Arc<TaskContext>)>,
@@ -70,9 +83,12 @@ pub struct Environment {
 impl Environment {
     /// `physical_rules` replace DataFusion's physical optimizer. A worker plans nothing, and has
     /// none.
-    pub fn new(node: Arc<Node>, physical_rules: PhysicalRules) -> Arc<Environment> {
-        let (hash_tables, session) = Default::default();
-        Arc::new(Environment { node, hash_tables, physical_rules, session })
+    pub fn new(
+        node: Arc<Node>,
+        hash_tables: Arc<HashTables>,
+        physical_rules: PhysicalRules,
+    ) -> Arc<Environment> {
+        Arc::new(Environment { node, hash_tables, physical_rules, session: OnceLock::new() })
     }
 
     pub fn state(&self) -> &SessionState {
@@ -85,11 +101,11 @@ impl Environment {
     }
 
     /// The hash tables of cached broadcasts.
-    pub fn hash_tables(&self) -> &HashTables {
+    pub fn hash_tables(&self) -> &ByBroadcast {
         /// So few that the cache has one shard, and an entry may take any part of it.
         const EXPECTED_ENTRIES: usize = 32;
-        let bytes = HASH_TABLES.of(self.memory_bytes()) as u64;
-        self.hash_tables.get_or_init(|| Cache::with_weighter(EXPECTED_ENTRIES, bytes, ByBytes))
+        let HashTables { bytes, cache } = &*self.hash_tables;
+        cache.get_or_init(|| Cache::with_weighter(EXPECTED_ENTRIES, *bytes, ByBytes))
     }
 
     /// Knows every function by name, as encoding and decoding a plan need.

@@ -14,11 +14,11 @@ mod physical;
 mod row_functions;
 mod row_index;
 
-pub use environment::{Environment, HashTable};
+pub use environment::{Environment, HashTable, HashTables};
 pub use label_index::max_label_slots;
 pub use physical::{
     Barrier, Codec, CollectKeys, CollectedKeys, Concat, ConditionOfRows, Exchange, Expression,
-    Foremost, Fragment, FragmentRunner, GatewayBroadcast, Gather, InTurn, Indexing,
+    Foremost, Fragment, FragmentRunner, GatewayBroadcast, Gather, Holders, InTurn, Indexing,
     IntermediateGather, Kept, KeyFilter, KeySet, Keys, LastRound, Location, MAX_HASH_TABLE_SHARE,
     MIN_ROWS_PER_GROUP, Materialize, MaterializedScan, Operation, Outline, Output, PartCache,
     Partition, Payload, PerPart, Plan, PlanTemplates, Receive, RenewedGrant, Restarts, Restriction,

@@ -43,4 +43,4 @@ pub use understudy_operators::{
 pub use understudy_planner::{
     BoundPlan, GenericPlan, IncrementalView, StoredTable, Tuning, Views, filter_of, reads,
 };
-pub use worker::{Serving, serve};
+pub use worker::{Executor, Serving, serve};

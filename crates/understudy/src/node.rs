@@ -11,6 +11,7 @@ use understudy_gateway::{Access, CancelRelay, Gateway, LoginLimits, Throttle};
 use understudy_host::Host;
 use understudy_host::real::Process;
 use understudy_placement::NodeId;
+use understudy_query::Executor;
 use understudy_sql::Database;
 use understudy_worker::Worker;
 
@@ -40,6 +41,7 @@ const THROTTLED_SHARE: f64 = 0.25;
 pub struct Commons {
     process: Process,
     addresses: Addresses,
+    executor: OnceLock<Arc<Executor>>,
 }
 
 impl Commons {
@@ -50,7 +52,7 @@ impl Commons {
         understudy_budget::share_among(sharers.unwrap_or(1));
         let (addresses, carriers) = (Addresses::of(system)?, carriers(system, node, sharers));
         let process = Process::start(addresses.book.clone(), carriers)?;
-        Ok(Commons { process, addresses })
+        Ok(Commons { process, addresses, executor: OnceLock::new() })
     }
 }
 
@@ -98,7 +100,7 @@ pub async fn live(system: &System, exit: Exit, commons: &Commons) -> Result<()> 
             admin::serve_gateway(&host, lifecycle, database)
         }
         NodeId::Worker(_) => {
-            let worker = start_worker(&lifecycle, &location, &host).await?;
+            let worker = start_worker(&lifecycle, &location, &host, commons).await?;
             admin::serve_worker(&host, lifecycle, worker)
         }
         NodeId::Operator => return Err(Error::UnknownNode(node)),
@@ -126,6 +128,7 @@ async fn start_worker(
     lifecycle: &Lifecycle,
     location: &NodeLocation<'_>,
     host: &Host,
+    commons: &Commons,
 ) -> Result<Worker> {
     let system = &lifecycle.system;
     let (chosen, sharers) = (&system.topology.settings, system.sharing_workers());
@@ -163,7 +166,9 @@ async fn start_worker(
     crashes::name_culprits(system, location.node);
     let worker = Worker::start(host.clone(), settings).await?;
     lifecycle.take_seats_from(worker.council());
-    let (threads, serving) = (queries.threads, understudy_query::serve(worker.clone(), queries));
+    let new = || Executor::new(&worker, &queries, understudy_budget::sharers());
+    let (threads, executor) = (queries.threads, commons.executor.get_or_init(new).clone());
+    let serving = understudy_query::serve(worker.clone(), queries, executor);
     understudy_jobs::backup::serve(worker.clone());
     understudy_sql::serve_loads(worker.clone(), serving, memory_bytes as usize, threads);
     Ok(worker)

@@ -126,6 +126,11 @@ impl PriorityPools {
         })
     }
 
+    /// How many each pool has.
+    pub fn threads(&self) -> usize {
+        self.threads
+    }
+
     /// Starts `work` under the caller's budget, and for the caller's user.
     pub fn spawn(
         self: &Arc<Self>,

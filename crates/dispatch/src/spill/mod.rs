@@ -110,7 +110,8 @@ impl Spills {
         // Usually there is no such directory, and if it cannot be emptied only space is lost.
         let _ = std::fs::remove_dir_all(&path);
         let min_free_bytes = disk_reserve.saturating_mul(2);
-        let (files_named, written, kept) = Default::default();
+        // An earlier life of this worker may still be removing its files.
+        let (files_named, (written, kept)) = ((host.random() >> 1).into(), Default::default());
         Spills(Arc::new(Directory {
             threads: matches!(host.node, NodeId::Gateway(_)).then(DiskThreads::start),
             host,

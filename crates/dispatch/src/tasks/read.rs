@@ -7,7 +7,7 @@ use crate::transport::{Copies, Read, Reply, Request, Scanned};
 impl Work for Read {
     type ForAggregator = Copies;
 
-    /// One worker's, or one for each worker of an aggregator's group.
+    /// One for each worker whose slices were asked for.
     type Answer = Vec<Scanned>;
 
     fn tasks(&self) -> usize {
@@ -15,6 +15,10 @@ impl Work for Read {
     }
 
     fn is_repeatable(&self) -> bool {
+        true
+    }
+
+    fn spans_workers(&self) -> bool {
         true
     }
 

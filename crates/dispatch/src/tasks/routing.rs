@@ -1,6 +1,6 @@
 //! Which worker runs which task, and when to stop trying.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,8 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// About as many rows as a gateway can deposit and hand out again in a minute.
 const ROWS_FOR_ONE_GATEWAY: f64 = 50e6;
 
-/// A worker, and the slices that its task reads, each with the epoch in which it was routed.
+/// A worker, and the slices that its task reads, each with the epoch in which it was routed. They
+/// may be those of [others in its process](RetryState::by_process).
 pub type Assignment = (WorkerId, Vec<(SliceId, Epoch)>);
 
 /// The workers that have failed one query, or one task of it.
@@ -80,6 +81,22 @@ impl RetryState {
         slices: impl IntoIterator<Item = SliceId>,
     ) -> Vec<Assignment> {
         self.choose_copies(node, slices.into_iter().map(|slice| (slice, map.roles(slice))))
+    }
+
+    /// Gives the first worker of each process the slices of all. One that has failed or is suspect
+    /// keeps a task to itself, where it can hold up no other's.
+    pub fn by_process(&self, node: &Node, assignments: Vec<Assignment>) -> Vec<Assignment> {
+        let (mut places, mut merged) = (HashMap::new(), Vec::<Assignment>::new());
+        for (worker, slices) in assignments {
+            let may_merge = !slices.is_empty() && self.routing_cost(node, worker) == (0, false);
+            let process = node.peers.process_of(worker).filter(|_| may_merge);
+            let place = process.map(|process| *places.entry(process).or_insert(merged.len()));
+            match place.and_then(|place| merged.get_mut(place)) {
+                Some((first, all)) if *first != worker => all.extend(slices),
+                _ => merged.push((worker, slices)),
+            }
+        }
+        merged
     }
 
     /// Workers for up to `count` tasks that read no slice, from a random start so that queries

@@ -1,7 +1,8 @@
 //! Scatter-gather with retries and hedged requests.
 //!
 //! A [`Job`] is a fragment whose tasks talk only to whoever started them. Each worker gets one
-//! message, and for a short query sends one reply.
+//! message, and for a short query sends one reply. If workers share a process, one of them gets a
+//! short task for all.
 //!
 //! Until its first page is used, a task can be replaced by tasks on the other copies of its slices.
 //! That is done when it fails. It is also done as a *hedge* when the task is merely late, and then
@@ -14,7 +15,8 @@
 //! meanwhile answered some other call.
 //!
 //! A hedge may be late too, and is then hedged in its turn, though never back to a worker that was
-//! late already. When an intermediate aggregator is silent, its whole machine is suspected.
+//! late already. A late worker is avoided with the rest of its process, and when an intermediate
+//! aggregator is silent, its whole machine is suspected.
 //!
 //! The invariants:
 //!
@@ -27,7 +29,7 @@
 //! caller. A job that *holds* its rows avoids that, by using no page of a task until the last has
 //! come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -82,6 +84,8 @@ pub struct Job {
     pub tasks: usize,
     /// False if the tasks write.
     pub repeatable: bool,
+    /// See [`Work::spans_workers`].
+    pub spans_workers: bool,
     /// Only the gateway holds rows, since an intermediate aggregator is itself replaced as a whole.
     #[serde(skip)]
     pub holds_rows: bool,
@@ -128,6 +132,9 @@ pub trait Work: Send + Sync + Sized + 'static {
     /// Whether it may be asked again of another copy.
     fn is_repeatable(&self) -> bool;
 
+    /// Whether the workers of a process get one request between them.
+    fn spans_workers(&self) -> bool;
+
     fn send(
         &self,
         caller: &Caller,
@@ -148,6 +155,10 @@ impl Work for Job {
 
     fn is_repeatable(&self) -> bool {
         self.repeatable
+    }
+
+    fn spans_workers(&self) -> bool {
+        self.spans_workers
     }
 
     async fn send(&self, caller: &Caller, request: TaskRequest<Job>) -> Result<Batches, Failure> {
@@ -248,7 +259,10 @@ impl<W: Work> Scatter<W> {
     pub fn among(caller: Caller, job: W, copies: Copies) -> BoxStream<'static, Result<W::Answer>> {
         let retry_state = RetryState::knowing(&copies);
         let slices = copies.roles.iter().map(|(&slice, roles)| (slice, roles));
-        let assignments = retry_state.choose_copies(&caller.node, slices);
+        let mut assignments = retry_state.choose_copies(&caller.node, slices);
+        if job.spans_workers() {
+            assignments = retry_state.by_process(&caller.node, assignments);
+        }
         Scatter::start(caller, job, Some(copies.roles), assignments, &retry_state)
     }
 
@@ -280,11 +294,26 @@ impl<W: Work> Scatter<W> {
     }
 
     fn requests_for(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<TaskRequest<W>> {
+        let mut assignments = self.assign(slices, retry_state);
+        if self.job.spans_workers() {
+            assignments = retry_state.by_process(&self.caller.node, assignments);
+        }
+        assignments.into_iter().map(TaskRequest::from).collect()
+    }
+
+    /// The other workers in the process of `worker` that have a copy of any of the slices.
+    fn neighbours(&self, worker: WorkerId, slices: &[SliceId]) -> BTreeSet<WorkerId> {
+        let (node, layout) = (&self.caller.node, self.caller.node.council.map().layout.clone());
+        let copies =
+            slices.iter().map(|&it| layout.slice(it)).flat_map(|it| [it.primary, it.fallback]);
+        copies.filter(|&other| other != worker && node.peers.are_together(worker, other)).collect()
+    }
+
+    fn assign(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<Assignment> {
         let map = self.caller.node.council.map();
         let roles =
             |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
-        let assignments = retry_state.choose_copies(&self.caller.node, slices.iter().map(roles));
-        assignments.into_iter().map(TaskRequest::from).collect()
+        retry_state.choose_copies(&self.caller.node, slices.iter().map(roles))
     }
 
     /// Sends a request, and hedges if it is late. It may itself be a hedge for the `late` workers.
@@ -343,6 +372,12 @@ impl<W: Work> Scatter<W> {
             {
                 let mut avoiding = retry_state.clone();
                 avoiding.avoid(worker);
+                for neighbour in self.neighbours(worker, slices) {
+                    avoiding.avoid(neighbour);
+                    if !is_straggling {
+                        node.peers.doubt(neighbour);
+                    }
+                }
                 if is_aggregator && !is_straggling {
                     node.peers
                         .probe_machine_of(worker)
@@ -350,7 +385,10 @@ impl<W: Work> Scatter<W> {
                         .for_each(|it| avoiding.avoid(it));
                 }
                 let elsewhere = self.requests_for(slices, &avoiding);
-                let is_late = |other| other == worker || late.contains(&other);
+                let is_late = |other| {
+                    let is_its = |&it: &WorkerId| it == other || node.peers.are_together(it, other);
+                    is_its(&worker) || late.iter().any(is_its)
+                };
                 if !elsewhere.iter().any(|request| is_late(request.assignment.0))
                     && node.hedge_budget.spend(elsewhere.len())
                 {

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use understudy_council::Client;
-use understudy_host::{DISK_STALL, Host, LOST_AFTER, Service};
+use understudy_host::{DISK_STALL, Host, LOST_AFTER, ProcessId, Service};
 use understudy_placement::{NodeId, WorkerId};
 use understudy_values::SqlState;
 
@@ -117,7 +117,21 @@ impl Peers {
     /// suspect, although no task has waited for them.
     pub fn probe_machine_of(self: &Arc<Self>, worker: WorkerId) -> Vec<WorkerId> {
         let workers = self.machines().beside(worker);
-        workers.inspect(|&worker| drop(self.probe(worker, SUSPECT_AFTER))).collect()
+        workers.inspect(|&worker| self.doubt(worker)).collect()
+    }
+
+    /// See [`Network::process_of`](understudy_host::Network::process_of).
+    pub fn process_of(&self, worker: WorkerId) -> Option<ProcessId> {
+        self.host.network.process_of(worker.into())
+    }
+
+    pub fn are_together(&self, one: WorkerId, other: WorkerId) -> bool {
+        self.process_of(one).is_some_and(|process| self.process_of(other) == Some(process))
+    }
+
+    /// For a worker that is silent if another is, so that no task need wait for it too.
+    pub fn doubt(self: &Arc<Self>, worker: WorkerId) {
+        drop(self.probe(worker, SUSPECT_AFTER));
     }
 
     /// Refuses from now on the plans that are too large for workers with this much memory.
@@ -157,6 +171,13 @@ impl Peers {
                 biased;
                 answer = answer => if let Ok(answer) = answer {
                     peers.replied_at.lock().insert(worker, Instant::now());
+                    // That also shows whether it is still in the same process.
+                    if let Err(Failure::Lost(other)) = answer
+                        && other != worker
+                        && peers.are_together(worker, other)
+                    {
+                        drop(peers.probe(other, Duration::ZERO));
+                    }
                     return answer;
                 },
                 () = peers.until_lost(worker, turn) => {}

@@ -14,7 +14,7 @@ use understudy_dispatch::{
 };
 use understudy_worker::Worker;
 
-use super::{CollectedKeys, Gather, PartCache};
+use super::{CollectedKeys, Gather, Holders, PartCache};
 use crate::environment::Environment;
 
 /// What the gateway's operators have run for them.
@@ -41,7 +41,9 @@ pub struct FragmentRunner(pub Arc<dyn RunFragment>);
 pub struct RunningTask {
     pub caller: Caller,
     pub environment: Arc<Environment>,
-    pub worker: Worker,
+    /// The one to which it was sent.
+    pub worker: Arc<Worker>,
+    pub holders: Holders,
     pub task: Task,
     pub cache: Arc<PartCache>,
     pub broadcasts: Vec<Arc<CachedBroadcast>>,

@@ -10,6 +10,7 @@ pub mod compiled;
 mod context;
 mod control;
 mod exchanges;
+mod holders;
 mod joins;
 mod lightness;
 mod measured;
@@ -47,6 +48,7 @@ pub use control::barrier::Barrier;
 pub use control::concat::Concat;
 pub use control::in_turn::InTurn;
 pub use exchanges::intermediate::IntermediateGather;
+pub use holders::Holders;
 pub use shipping::codec::{Codec, Outline};
 pub use writing::restarts::Restarts;
 

@@ -172,7 +172,7 @@ impl Attempt {
         let assignments = self.retry_state.assign(self.node(), &self.node().council.map(), slices);
         let (view, max_rows) = (self.view.clone(), STEADY_WORK as usize);
         let read = Read { view, scans, max_rows, workers: assignments.len() };
-        let requests = in_groups(self, assignments, Ok).ok()?;
+        let requests = in_groups(self, &read, assignments, Ok).ok()?;
         let answers = Scatter::start(self.caller.clone(), read, None, requests, &self.retry_state);
         let scanned = answers.try_concat().await.ok()?.into_iter().map(|answer| match answer {
             Scanned::Rows(_, scans) => Some(scans.iter().map(|scan| scan.rows).sum::<usize>()),

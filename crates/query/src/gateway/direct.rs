@@ -13,7 +13,9 @@ use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use understudy_dispatch::{Assignment, Batches, Job, PAGE_BYTES, Scatter, TaskRequest};
+use understudy_dispatch::{
+    Assignment, Batches, Job, PAGE_BYTES, PriorityPool, Scatter, TaskRequest,
+};
 use understudy_host::miniature::scaled;
 use understudy_operators::{
     Fragment, GatewayBroadcast, Gather, IntermediateGather, Kept, Operation, Sink, is_light,
@@ -87,20 +89,23 @@ fn start_tasks(
 ) -> Result<BoxStream<'static, Result<Batches>>> {
     let plan = &fragment.plan;
     let functions = attempt.environment().functions();
+    let (pool, repeatable) = (attempt.first_pool(fragment), Sink::of(plan).is_none());
     let job = Job {
         fragment: fragment.id,
         plan: pack(plan, functions)?,
         view: attempt.view.clone(),
         leader: assignments[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / assignments.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
-        pool: attempt.first_pool(fragment),
+        pool,
         is_brief: attempt
             .gateway
             .feedback
             .reads_at_most(fragment, scaled(BRIEF_ROWS) * assignments.len())
             && nodes_of(plan).all(|node| is_light(node) && Sink::of(node).is_none()),
         tasks: assignments.len(),
-        repeatable: Sink::of(&fragment.plan).is_none(),
+        repeatable,
+        // A long task has little fixed cost to save, and not all of it could use several threads.
+        spans_workers: repeatable && pool == PriorityPool::Quick && !attempt.caller.query.is_frugal,
         schema: Some(plan.schema()),
         holds_rows: attempt.retry_state.holds_rows(),
         broadcasts: GatewayBroadcast::cached_in(plan),
@@ -111,7 +116,7 @@ fn start_tasks(
     }
     let sorts_everything = is_ordered && Kept::as_planned(plan).fetch().is_none();
     let requests = if job.repeatable && !sorts_everything {
-        in_groups(attempt, assignments, |copies| {
+        in_groups(attempt, &job, assignments, |copies| {
             let gather = IntermediateGather { job: job.clone(), copies };
             pack_merging(plan, gather.plan(plan.schema(), Vec::new()), merge_again, functions)
         })?

@@ -17,11 +17,11 @@ use understudy_budget::plan::queries::{PLANS, SMALL_TABLES};
 use understudy_budget::{Budget, StopOnDrop};
 use understudy_council::Client;
 use understudy_dispatch::{
-    Failure, FromGateway, InPlace, KeptOnDisk, MemoryMode, Node, PriorityPool, QueryId, RetryState,
-    RowCounts, Settings, ToGateway, WhichEnded,
+    Failure, FromGateway, InPlace, KeptOnDisk, MemoryMode, Node, PriorityPool, QueryId, Resources,
+    RetryState, RowCounts, Settings, ToGateway, WhichEnded,
 };
 use understudy_host::{Host, Service};
-use understudy_operators::{Environment, Output, Restarts, Sink};
+use understudy_operators::{Environment, HashTables, Output, Restarts, Sink};
 use understudy_planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuning};
 use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
@@ -144,7 +144,9 @@ impl Engine {
         let plans = Arc::new(DistributedPlans::new(PLANS.of(settings.memory_bytes)));
         let large_messages = LargeMessages::new(settings.memory_bytes);
         let worker_bytes = settings.memory_bytes;
-        let node = Node::new(host.clone(), council, settings);
+        let resources = Resources::new(host.node, &settings, 1);
+        let hash_tables = HashTables::new(settings.memory_bytes);
+        let node = Node::new(host.clone(), council, settings, &resources);
         let depository = Arc::downgrade(&node);
         host.serve(Service::Query, move |_, request| match request {
             ToGateway::WhichEnded(WhichEnded { queries, is_short_of_memory }) => {
@@ -182,7 +184,7 @@ impl Engine {
         });
         let (tuning, sizes, admission, feedback) = Default::default();
         let gateway = Gateway {
-            environment: Environment::new(node.clone(), vec![Arc::new(OnePartition)]),
+            environment: Environment::new(node.clone(), hash_tables, vec![Arc::new(OnePartition)]),
             node,
             tuning,
             tuning_id: 0,

@@ -27,13 +27,17 @@ pub(super) fn group_size(attempt: &Attempt, workers: usize) -> Option<usize> {
     (workers > most || (workers > most / 4 && spares_network())).then(|| size.next_power_of_two())
 }
 
-/// A request for each assignment or, if they are too many, for each group of them. `instruct` is
-/// given the copies of a group's slices.
+/// A request for each assignment or process or, if they are too many, for each group of them.
+/// `instruct` is given the copies of a group's slices.
 pub(super) fn in_groups<W: Work>(
     attempt: &Attempt,
-    assignments: Vec<Assignment>,
+    work: &W,
+    mut assignments: Vec<Assignment>,
     instruct: impl Fn(Copies) -> Result<W::ForAggregator>,
 ) -> Result<Vec<TaskRequest<W>>> {
+    if work.spans_workers() {
+        assignments = attempt.retry_state.by_process(attempt.node(), assignments);
+    }
     let Some(size) = group_size(attempt, assignments.len()) else {
         return Ok(assignments.into_iter().map(TaskRequest::from).collect());
     };

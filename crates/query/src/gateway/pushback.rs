@@ -100,7 +100,8 @@ impl Pushback {
         let mut pieces =
             Vec::from_iter(scans.iter().map(|_| Vec::with_capacity(assignments.len())));
         let workers = assignments.len();
-        let (caller, requests) = (attempt.caller.clone(), in_groups(attempt, assignments, Ok)?);
+        let (caller, requests) =
+            (attempt.caller.clone(), in_groups(attempt, &self.read, assignments, Ok)?);
         let answers = Scatter::start(caller, self.read, None, requests, &attempt.retry_state);
         let mut declined = Vec::new();
         for answer in answers.try_concat().await? {

@@ -453,7 +453,8 @@ async fn start_node(host: Host, config: Config, settings: Settings) -> Started {
         NodeId::Worker(_) => {
             let worker =
                 Worker::start(host, understudy_worker::Settings::new(config)).await.unwrap();
-            Started::Worker(crate::serve(worker, settings))
+            let executor = crate::Executor::new(&worker, &settings, 1);
+            Started::Worker(crate::serve(worker, settings, executor))
         }
         _ => {
             let council = Client::new(&host, config);

@@ -21,7 +21,7 @@ use understudy_dispatch::{
     processor_time,
 };
 use understudy_host::miniature::{Shortcut, scaled};
-use understudy_operators::{Operation, Plan, Scan, nodes_of, over_rows};
+use understudy_operators::{Holders, Operation, Plan, Scan, nodes_of, over_rows};
 use understudy_storage::{Allowance, Few, TableView};
 use understudy_values::held_bytes;
 
@@ -30,6 +30,9 @@ use super::read::{BYTES_PER_ROW, MAX_TESTS};
 
 /// These take about a fifth of a millisecond, on a thread that may also carry commits.
 const MAX_ROWS: usize = 6 << 10;
+/// A task for several workers may have up to this many times as many. Its thread carries no
+/// commits.
+const MAX_SHARES: usize = 4;
 
 /// Work offers its thread every half a millisecond by the clock, which on a busy machine may only
 /// mean that the thread was preempted. To give up then would add work just when there is too much,
@@ -53,17 +56,18 @@ impl Server {
         max_bytes: usize,
     ) -> Option<Reply> {
         let is_plain = task.pool == PriorityPool::Quick && !query.is_frugal && !query.is_analyzed;
-        let template = self.templates.get()?.for_glances(packed)?;
+        let template = self.executor.templates.get()?.for_glances(packed)?;
         if !is_plain || task.slices.is_empty() || template.glances.skips_run() {
             return None;
         }
+        let holders = self.executor.holders(self.worker.id(), &task.slices).ok()?;
         let began = processor_time();
         let used = move || processor_time().saturating_sub(began);
         let budget = Budget::watched(move |_| (used() > MAX_TIME).then_some(Stopped::Abandoned));
         budget.set_owner(query.number);
         let glance = || {
             let plan = template.for_glance(packed, broadcasts)?;
-            let scanned = self.read_few(&plan, task)?;
+            let scanned = self.read_few(&plan, task, &holders)?;
             let rows_read = scanned.iter().map(|rows| rows.num_rows() as u64).sum();
             let rows = self.compute(over_rows(&plan, scanned).ok()?, max_bytes)?;
             Some((rows_read, ScannedRows::encode(rows.num_rows(), rows.columns())))
@@ -73,18 +77,19 @@ impl Server {
         let ((rows_read, rows), counts) = (outcome?, RowCounts::default());
         let count = Count { rows_read, rows_sent: rows.rows as u64 };
         counts.add([((task.fragment, self.worker.id()), count)]);
+        counts.add(holders.workers().iter().map(|it| ((task.fragment, it.id()), Count::default())));
         Shortcut::Glance.note();
         Some(Reply::Glance(rows, counts.page(Default::default(), true, used())))
     }
 
     /// The rows of each of the plan's scans.
-    fn read_few(&self, plan: &Plan, task: &Task) -> Option<Vec<RecordBatch>> {
-        let mut allowance =
-            Allowance { rows: scaled(MAX_ROWS), tests: MAX_TESTS, may_read_disk: false };
-        let mut room = scaled(MAX_ROWS) * BYTES_PER_ROW;
+    fn read_few(&self, plan: &Plan, task: &Task, holders: &Holders) -> Option<Vec<RecordBatch>> {
+        let shares = holders.workers().len().min(MAX_SHARES);
+        let (rows, tests) = (shares * scaled(MAX_ROWS), shares * MAX_TESTS);
+        let mut allowance = Allowance { rows, tests, may_read_disk: false };
+        let mut room = rows * BYTES_PER_ROW;
         let read = |(node, scan): (&Plan, &Scan)| {
-            let views =
-                scan.open_views(&self.worker, &task.view, &task.slices).now_or_never()?.ok()?;
+            let views = scan.open_views(holders, &task.view, &task.slices).now_or_never()?.ok()?;
             let Scan { projection, filter, indexed, .. } = scan;
             let few = TableView::read_few(&views, projection, filter, indexed, &mut allowance);
             let Ok(Few::Found { rows, columns }) = few else { return None };

@@ -9,50 +9,52 @@
 //! [`glance`], and the first millisecond of a task whose result is mostly cached.
 
 mod glance;
+mod process;
 mod read;
 mod sample;
 mod stages;
 
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::runtime::{Handle, RuntimeFlavor};
-use understudy_budget::plan::queries::PARTIAL_AGGREGATES;
 use understudy_dispatch::{
-    Answer, Batches, CachedBroadcast, Caller, Failure, FragmentId, Node, OpenHandle, PAGE_BYTES,
-    PriorityPool, Reply, Request, Settings, Spooled, Task, TaskHandle, TaskRegistry, answer_probe,
-    paginate,
+    Answer, Batches, CachedBroadcast, Caller, Count, Failure, FragmentId, Node, OpenHandle,
+    PAGE_BYTES, PriorityPool, Reply, Request, Settings, Spooled, Task, TaskHandle, TaskRegistry,
+    answer_probe, paginate,
 };
 use understudy_host::Service;
 use understudy_operators::{
-    CollectedKeys, Environment, IntermediateGather, Operation, PartCache, PlanTemplates,
-    RunningTask, for_this_worker, nodes_of,
+    CollectedKeys, Environment, IntermediateGather, Operation, PlanTemplates, RunningTask,
+    for_this_worker, nodes_of,
 };
 use understudy_worker::Worker;
+
+pub use self::process::Executor;
 
 /// Fragments are numbered from one, so rows that are counted under this show in no `EXPLAIN`.
 const NO_FRAGMENT: FragmentId = 0;
 
-/// Answers queries from `worker`'s rows for as long as its host lives.
-pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
-    let host = worker.host().clone();
-    let cache_bytes = PARTIAL_AGGREGATES.of(settings.memory_bytes);
-    settings.memory_bytes -= cache_bytes;
-    let node = Node::new(host.clone(), worker.council().clone(), settings);
+/// Answers queries from `worker`'s rows for as long as its host lives, and from those of the other
+/// workers that have the same `executor`.
+pub fn serve(worker: Worker, settings: Settings, executor: Arc<Executor>) -> Serving {
+    let (host, worker) = (worker.host().clone(), Arc::new(worker));
+    let (council, settings) = (worker.council().clone(), process::beside_cache(settings));
+    let node = Node::new(host.clone(), council, settings, &executor.resources);
+    executor.admit(&worker);
     let server = Arc::new(Server {
         registry: TaskRegistry::new(
             node.clone(),
             worker.council().map().layout.worker_count() as u32,
         ),
-        environment: Environment::new(node.clone(), Vec::new()),
+        environment: Environment::new(node.clone(), executor.hash_tables.clone(), Vec::new()),
         node,
         worker,
-        cache_bytes,
-        cache: OnceLock::new(),
-        templates: OnceLock::new(),
+        executor,
         context_of_glances: OnceLock::new(),
         #[cfg(test)]
         rows_allowed: OnceLock::new(),
@@ -104,11 +106,9 @@ fn or_refusal(begun: Result<BoxFuture<'static, Answer>, Failure>) -> BoxFuture<'
 struct Server {
     node: Arc<Node>,
     environment: Arc<Environment>,
-    worker: Worker,
+    worker: Arc<Worker>,
+    executor: Arc<Executor>,
     registry: Arc<TaskRegistry>,
-    cache_bytes: usize,
-    cache: OnceLock<Arc<PartCache>>,
-    templates: OnceLock<PlanTemplates>,
     context_of_glances: OnceLock<Arc<TaskContext>>,
     #[cfg(test)]
     rows_allowed: OnceLock<Arc<tokio::sync::Semaphore>>,
@@ -122,11 +122,7 @@ impl Server {
             Request::Read { read, slices } => {
                 self.node.host.note_short_request();
                 let server = self.clone();
-                Box::pin(async move {
-                    let scanned =
-                        read::own(&server.worker, &server.node.pools, read, slices).await?;
-                    Ok(Reply::Scanned(vec![scanned]))
-                })
+                async move { server.read(read, slices).await.map(Reply::Scanned) }.boxed()
             }
             Request::ReadGroup { read, query, copies } => {
                 let caller = Caller { node: self.node.clone(), query, row_counts: Arc::default() };
@@ -166,7 +162,8 @@ impl Server {
                 let rows =
                     self.registry.kept::<Spooled>(rows).ok_or(Failure::Lost(self.worker.id()));
                 let batches = async move { rows?.read(columns) }.try_flatten_stream().boxed();
-                self.start(self.registry.hold(handle), NO_FRAGMENT, pool, PAGE_BYTES, batches)
+                let (held, never) = (self.registry.hold(handle), std::future::pending());
+                self.start(held, (NO_FRAGMENT, pool), PAGE_BYTES, batches, never)
             }
             Request::Next(handle) => self.registry.next_page(handle, self.worker.id()).boxed(),
             Request::Close(handle) => {
@@ -178,7 +175,8 @@ impl Server {
                 // It has no budget, so from the quick pool it could sink to the lowest threads.
                 let pool =
                     if view.holds_locks { PriorityPool::Locking } else { PriorityPool::Quick };
-                let sampling = sample::take(self.worker.clone(), table, view, slices, with_columns);
+                let sampling =
+                    sample::take(Worker::clone(&self.worker), table, view, slices, with_columns);
                 async move { pools.run(pool, sampling).await.map(Reply::Sample) }.boxed()
             }
             Request::Ping => answer_probe(self.node.host.clone()).boxed(),
@@ -210,11 +208,19 @@ impl Server {
         // A hedge may run beside another task of its query, and its pages may be thrown away. So
         // the task has counts of its own, which go only with its own pages.
         let held = OpenHandle { row_counts: Arc::default(), ..self.registry.hold(handle) };
-        let (server, open_handle) = (self.clone(), held.clone());
+        let running = match self.running(task, broadcasts, held.clone()) {
+            Ok(running) => running,
+            Err(failure) => {
+                self.registry.close(handle);
+                return futures::future::err(failure).boxed();
+            }
+        };
+        let (server, me) = (self.clone(), self.worker.id());
+        let spans_workers = running.holders.has_others_than(me);
+        let lost = running.holders.until_one_is_lost(me);
         let batches = async move {
             let environment = &server.environment;
-            let running = server.running(task, broadcasts, open_handle);
-            let templates = server.templates.get_or_init(PlanTemplates::default);
+            let templates = server.executor.templates.get_or_init(PlanTemplates::default);
             let plan = templates.unpack(&plan, environment.functions())?;
             let is_fragment = nodes_of(&plan).all(|node| IntermediateGather::of(node).is_none());
             let plan = for_this_worker(&plan, Some(&plan).filter(|_| is_fragment), &running)?;
@@ -222,9 +228,10 @@ impl Server {
         };
         let batches = batches.try_flatten_stream().boxed();
         // On a crowded machine a worker has one thread, of the other kind, and that carries
-        // commits.
-        if !is_brief || Handle::current().runtime_flavor() != RuntimeFlavor::MultiThread {
-            return self.start(held, fragment, pool, page_bytes, batches);
+        // commits. Nor may a task wait here for another worker's disk.
+        let has_streams = Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
+        if !is_brief || !has_streams || spans_workers {
+            return self.start(held, (fragment, pool), page_bytes, batches, lost);
         }
         let OpenHandle { row_counts, budget, .. } = held;
         let pages = paginate(batches, page_bytes, row_counts, (fragment, self.worker.id())).boxed();
@@ -234,19 +241,25 @@ impl Server {
         self.registry.next_page(handle, self.worker.id()).boxed()
     }
 
-    /// Starts making pages of `batches`, and answers with the first.
+    /// Starts making pages of `batches`, and answers with the first. If `lost` resolves while a
+    /// page is awaited, its failure is the answer.
     fn start(
         &self,
         held: OpenHandle,
-        fragment: FragmentId,
-        pool: PriorityPool,
+        (fragment, pool): (FragmentId, PriorityPool),
         page_bytes: usize,
         batches: Batches,
+        lost: impl Future<Output = Failure> + Send + 'static,
     ) -> BoxFuture<'static, Answer> {
         let pages =
             paginate(batches, page_bytes, held.row_counts.clone(), (fragment, self.worker.id()));
         let start = || held.handle.query.user.run(|| self.node.pools.stream(pool, pages));
-        self.registry.keep_pages(held.handle, held.budget.run(start));
+        let (mut pages, mut lost) = (held.budget.run(start), Box::pin(lost.fuse()));
+        let pages = futures::stream::poll_fn(move |context| match pages.poll_next_unpin(context) {
+            Poll::Pending => lost.poll_unpin(context).map(|failure| Some(Err(failure))),
+            page => page,
+        });
+        self.registry.keep_pages(held.handle, pages.boxed());
         self.registry.next_page(held.handle, self.worker.id()).boxed()
     }
 
@@ -255,10 +268,14 @@ impl Server {
         task: Task,
         broadcasts: Vec<Arc<CachedBroadcast>>,
         OpenHandle { handle, row_counts, .. }: OpenHandle,
-    ) -> Arc<RunningTask> {
+    ) -> Result<Arc<RunningTask>, Failure> {
+        let (holders, cache) = self.executor.holders_with_cache(self.worker.id(), &task.slices)?;
+        // `EXPLAIN` names the workers that have a count.
+        row_counts
+            .add(holders.workers().iter().map(|it| ((task.fragment, it.id()), Count::default())));
         let caller = Caller { node: self.node.clone(), query: handle.query, row_counts };
-        let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
-        Arc::new(RunningTask {
+        Ok(Arc::new(RunningTask {
+            holders,
             caller,
             environment: self.environment.clone(),
             worker: self.worker.clone(),
@@ -267,6 +284,6 @@ impl Server {
             broadcasts,
             collected_keys: CollectedKeys::default(),
             registry: self.registry.clone(),
-        })
+        }))
     }
 }

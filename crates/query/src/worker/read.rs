@@ -6,15 +6,17 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use understudy_dispatch::{
-    Caller, Copies, Failure, PriorityPool, PriorityPools, Read, Scanned, ScannedRows, Scatter,
+    Caller, Copies, Failure, PriorityPool, Read, Scanned, ScannedRows, Scatter,
 };
 use understudy_host::codec;
-use understudy_operators::Scan;
-use understudy_placement::{Epoch, SliceId};
+use understudy_operators::{Holders, Scan};
+use understudy_placement::{Epoch, SliceId, WorkerId};
 use understudy_storage::{Allowance, Few, TableView};
 use understudy_values::held_bytes;
-use understudy_worker::Worker;
+
+use super::Server;
 
 /// This many comparisons take about a tenth of a millisecond. A scan that needs more is better run
 /// as a task, whose results for each segment can be cached.
@@ -32,49 +34,64 @@ pub(super) async fn from_group(
     Ok(Scatter::among(caller, read, copies).try_concat().await?)
 }
 
-/// Reads this worker's copies of the slices.
-pub(super) async fn own(
-    worker: &Worker,
-    pools: &Arc<PriorityPools>,
-    Read { view, scans, max_rows, .. }: Read,
-    slices: Vec<(SliceId, Epoch)>,
-) -> Result<Scanned, Failure> {
-    let scans: Vec<Scan> = codec::decode(&scans).map_err(Failure::internal)?;
-    if slices.is_empty() {
-        return Err(Failure::internal("a read names no slice"));
+impl Server {
+    /// An answer for each worker of this process that holds any of the slices.
+    pub(super) async fn read(
+        &self,
+        Read { view, scans, max_rows, .. }: Read,
+        slices: Vec<(SliceId, Epoch)>,
+    ) -> Result<Vec<Scanned>, Failure> {
+        let scans: Vec<Scan> = codec::decode(&scans).map_err(Failure::internal)?;
+        if slices.is_empty() {
+            return Err(Failure::internal("a read names no slice"));
+        }
+        let holders = self.executor.holders(self.worker.id(), &slices)?;
+        let shared = Arc::new((scans, holders));
+        let read_own = async |worker: WorkerId| {
+            let (scans, holders) = &*shared;
+            let is_own = |(slice, _): &(SliceId, Epoch)| holders.of(*slice).id() == worker;
+            let slices = Vec::from_iter(slices.iter().copied().filter(is_own));
+            let mut views = Vec::with_capacity(scans.len());
+            for scan in scans {
+                views.push(scan.open_views(holders, &view, &slices).await?);
+            }
+            let reading = Reading { shared: shared.clone(), worker, slices, views, max_rows };
+            if let Some(reply) = reading.reply(false)? {
+                return Ok(reply);
+            }
+            let from_disk = async move { reading.reply(true) };
+            let reply = self.node.pools.run(PriorityPool::Quick, from_disk).await?;
+            Ok(reply.expect("the disk has every piece"))
+        };
+        let workers = Vec::from_iter(shared.1.workers().iter().map(|worker| worker.id()));
+        tokio::select! {
+            biased;
+            answers = try_join_all(workers.into_iter().map(read_own)) => answers,
+            lost = shared.1.until_one_is_lost(self.worker.id()) => Err(lost),
+        }
     }
-    let mut opened = Vec::with_capacity(scans.len());
-    for scan in scans {
-        let views = scan.open_views(worker, &view, &slices).await?;
-        opened.push((scan, views));
-    }
-    let reading = Reading { slices, opened, max_rows };
-    if let Some(reply) = reading.reply(worker, false)? {
-        return Ok(reply);
-    }
-    let worker = worker.clone();
-    let from_disk = async move { reading.reply(&worker, true) };
-    Ok(pools.run(PriorityPool::Quick, from_disk).await?.expect("the disk has every piece"))
 }
 
+/// Of one worker's slices.
 struct Reading {
+    shared: Arc<(Vec<Scan>, Holders)>,
+    worker: WorkerId,
     slices: Vec<(SliceId, Epoch)>,
-    /// Each scan, with a view of each slice.
-    opened: Vec<(Scan, Vec<TableView>)>,
+    /// For each scan, one of each slice.
+    views: Vec<Vec<TableView>>,
     max_rows: usize,
 }
 
 impl Reading {
     /// Gives `None` if the disk is needed and may not be read.
-    fn reply(&self, worker: &Worker, may_read_disk: bool) -> Result<Option<Scanned>, Failure> {
+    fn reply(&self, may_read_disk: bool) -> Result<Option<Scanned>, Failure> {
+        let (scans, holders) = &*self.shared;
         let mut allowance = Allowance { rows: self.max_rows, tests: MAX_TESTS, may_read_disk };
-        let (mut scanned, mut bytes) = (Vec::with_capacity(self.opened.len()), 0);
-        let too_many = || Ok(Some(Scanned::TooMany(worker.id(), self.slices.clone())));
-        for (Scan { projection, filter, indexed, .. }, views) in &self.opened {
+        let (mut scanned, mut bytes) = (Vec::with_capacity(self.views.len()), 0);
+        let too_many = || Ok(Some(Scanned::TooMany(self.worker, self.slices.clone())));
+        for (Scan { projection, filter, indexed, .. }, views) in scans.iter().zip(&self.views) {
             let few = TableView::read_few(views, projection, filter, indexed, &mut allowance);
-            let failed = |(nth, error): (usize, _)| {
-                Failure::reading(worker.id(), worker.scan_failed(self.slices[nth].0, error))
-            };
+            let failed = |(nth, error): (usize, _)| holders.scan_failed(self.slices[nth].0, error);
             let (rows, columns) = match few.map_err(failed)? {
                 Few::Found { rows, columns } => (rows, columns),
                 Few::TooMany => return too_many(),
@@ -86,6 +103,6 @@ impl Reading {
             }
             scanned.push(ScannedRows::encode(rows, &columns));
         }
-        Ok(Some(Scanned::Rows(worker.id(), scanned)))
+        Ok(Some(Scanned::Rows(self.worker, scanned)))
     }
 }

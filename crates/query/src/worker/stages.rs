@@ -215,7 +215,7 @@ impl InstalledTask {
             (&self.server.environment, self.share.clone());
         let (view, pool) = (self.run.view.clone(), self.run.pool);
         let task = Task { fragment: task.stage, view, slices, leads: task.number == 0, pool };
-        let running = self.server.running(task, self.broadcasts.clone(), self.held.clone());
+        let running = self.server.running(task, self.broadcasts.clone(), self.held.clone())?;
         // The keys of a shuffle may be computed by a node that was put above the fragment.
         let has_keys = shuffle.as_ref().is_some_and(|it| it.width < plan.schema().fields().len());
         let shown = if has_keys { plan.children()[0] } else { plan };

@@ -208,6 +208,7 @@ pub(crate) fn threads_for(running: &RunningTask) -> usize {
     let layout = &node.council.map().layout;
     (node.settings.threads * running.task.slices.len() * layout.worker_count())
         .div_ceil(2 * layout.slices().len())
+        .min(node.pools.threads())
 }
 
 impl fmt::Display for Parallel {

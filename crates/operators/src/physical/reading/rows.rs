@@ -23,7 +23,7 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use understudy_budget::{catch_stop, uncounted};
-use understudy_dispatch::{Failure, MAX_EXPANDED_BYTES};
+use understudy_dispatch::MAX_EXPANDED_BYTES;
 use understudy_placement::SliceId;
 use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone};
 use understudy_values::{SqlError, held_bytes, reserve};
@@ -94,8 +94,7 @@ pub(super) fn read<T>(
     slice: SliceId,
     call: impl FnOnce() -> Result<T, StorageError>,
 ) -> Result<T> {
-    let worker = &running.worker;
-    let failure = |error| Failure::reading(worker.id(), worker.scan_failed(slice, error));
+    let failure = |error| running.holders.scan_failed(slice, error);
     let outcome = catch_stop(|| uncounted(call)).map_err(SqlError::from)?;
     Ok(outcome.map_err(failure)?)
 }

@@ -12,6 +12,7 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use understudy_dispatch::{Batches, Failure, PriorityPool};
@@ -19,9 +20,9 @@ use understudy_placement::{Epoch, SliceId};
 use understudy_rows::{ColumnId, ColumnType, Condition, Filter, TableShape, Test, Value, array_of};
 use understudy_storage::{PartView, TableView};
 use understudy_transaction::ReadView;
-use understudy_worker::Worker;
 
 use super::source::Source;
+use crate::physical::Holders;
 use crate::physical::{Operation, Plan, RunningTask, ViewGroups};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,22 +92,23 @@ impl Scan {
     /// locks, so it must not run at low priority.
     pub async fn open_views(
         &self,
-        worker: &Worker,
+        holders: &Holders,
         view: &ReadView,
         slices: &[(SliceId, Epoch)],
     ) -> Result<Vec<TableView>, Failure> {
         let open = |&(slice, epoch): &(SliceId, Epoch)| {
-            worker.open_view(slice, epoch, view.clone(), self.table.clone(), &self.filter)
+            let (worker, table) = (holders.of(slice), self.table.clone());
+            let opening = worker.open_view(slice, epoch, view.clone(), table, &self.filter);
+            opening.map_err(move |error| holders.refusal(slice, error))
         };
-        let views = try_join_all(slices.iter().map(open)).await;
-        views.map_err(|error| Failure::reading(worker.id(), error))
+        try_join_all(slices.iter().map(open)).await
     }
 
     /// The parts of the task's slices that may hold rows for this scan.
     pub async fn parts(&self, running: &Arc<RunningTask>) -> Result<Parts, Failure> {
         let (scan, owned) = (self.clone(), running.clone());
         let opening = async move {
-            scan.open_views(&owned.worker, &owned.task.view, &owned.task.slices).await
+            scan.open_views(&owned.holders, &owned.task.view, &owned.task.slices).await
         };
         let views = running.caller.node.pools.run_at_high_priority(opening).await?;
         let parts = |(&(slice, _), view): (&_, TableView)| {
