@@ -4,7 +4,7 @@
 //! Only the commands that an operator has are used: `status` for process ids and progress, and
 //! `start`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 use std::time::Duration;
 
@@ -57,7 +57,19 @@ impl<'a> Fault<'a> {
                 "--fault empty-disk takes one --victim, lest it erase both copies".into(),
             ));
         }
-        Ok(Some(Self { plan, system, victims }))
+        // A signal reaches every worker of a process, and all must be brought back.
+        let is_struck = |node: &Node| {
+            let shares =
+                |it: &Node| plan.commands.is_none() && it.pid.is_some() && it.pid == node.pid;
+            victims.iter().any(|victim| victim.name == node.name || shares(victim))
+        };
+        let struck = Vec::from_iter(nodes.iter().filter(|node| is_struck(node)).cloned());
+        let clusters = BTreeSet::from_iter(struck.iter().map(|node| node.cluster));
+        if struck.len() > victims.len() && clusters.len() < struck.len() && victims.len() > 1 {
+            let reason = "these victims' processes hold peers of each other; name one --victim";
+            return Err(BenchError::Options(reason.into()));
+        }
+        Ok(Some(Self { plan, system, victims: struck }))
     }
 
     fn signal(&self, signal: Signal) -> Result<(), BenchError> {
@@ -66,7 +78,8 @@ impl<'a> Fault<'a> {
                 .map_err(BenchError::io(format!("signal {}", node.name))),
             _ => Err(BenchError::Fault(format!("{} does not run on this machine", node.name))),
         };
-        self.victims.iter().try_for_each(send)
+        let mut seen = BTreeSet::new();
+        self.victims.iter().filter(|node| seen.insert(node.pid)).try_for_each(send)
     }
 
     /// Says what it did.

@@ -57,7 +57,8 @@ impl Target {
     pub async fn processes(&self) -> Result<Vec<i32>, BenchError> {
         Ok(match (&self.system, &self.postgres) {
             (Some(system), _) => {
-                system.status().await?.nodes.iter().filter_map(|node| node.pid).collect()
+                let pids = system.status().await?.nodes.into_iter().filter_map(|node| node.pid);
+                std::collections::BTreeSet::from_iter(pids).into_iter().collect()
             }
             (None, Some(postgres)) => postgres.postmasters(),
             (None, None) => Vec::new(),

@@ -136,6 +136,12 @@ impl System {
         parallel::blocking(move || output(&mut start)).await.map(drop)
     }
 
+    pub async fn stop(&self, nodes: &[String]) -> Result<(), BenchError> {
+        let mut stop = self.command("stop");
+        stop.args(nodes);
+        parallel::blocking(move || output(&mut stop)).await.map(drop)
+    }
+
     /// How often a copy has been left alone, as counted by the workers that are running.
     pub async fn failovers(&self) -> Result<u64, BenchError> {
         Ok(self.status().await?.nodes.iter().map(|node| node.failovers).sum())

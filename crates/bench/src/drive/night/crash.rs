@@ -40,7 +40,8 @@ async fn crash(run: &Run, system: &System, nodes: &[Node]) -> Result<f64, BenchE
     run.begin_outage();
     // All are frozen first, so that none outlives another for long enough to react.
     for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
-        for node in nodes {
+        let mut seen = std::collections::BTreeSet::new();
+        for node in nodes.iter().filter(|node| seen.insert(node.pid)) {
             let pid = node.pid.filter(|pid| *pid > 0);
             let pid =
                 pid.ok_or_else(|| BenchError::Fault(format!("{} is not running here", node.name)))?;

@@ -1,6 +1,6 @@
 //! Choosing nodes, and the few things that can be done to a process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
@@ -53,12 +53,32 @@ impl Nemesis<'_> {
             let pid = Pid::from_raw(node.pid.filter(|pid| *pid > 0).ok_or_else(|| died(node))?);
             kill(pid, signal).map(|()| pid).map_err(|_| died(node))
         };
-        self.among(names).map(send).collect()
+        let mut seen = BTreeSet::new();
+        self.among(names).filter(|node| seen.insert(node.pid)).map(send).collect()
     }
 
-    /// Returns when they are gone, so that their files can be touched.
+    /// The nodes in the process of this one, itself included.
+    fn beside(&self, name: &str) -> Vec<String> {
+        let pid = self.nodes.iter().find(|node| node.name == name).and_then(|node| node.pid);
+        self.named(|node| node.name == name || (pid.is_some() && node.pid == pid))
+    }
+
+    /// For a fault that strikes whole processes. If workers share them, the neighbours of these
+    /// could be each other's peers, so only one's process is taken.
+    pub(super) fn in_whole_processes(&self, workers: &[String]) -> Vec<String> {
+        let shared = workers.iter().map(|name| self.beside(name)).find(|all| all.len() > 1);
+        shared.unwrap_or_else(|| workers.to_vec())
+    }
+
+    /// Returns when they are gone, so that their files can be touched. A worker whose process has
+    /// others that are to go on is stopped alone.
     pub(super) async fn kill(&mut self, names: &[String]) -> Result<(), BenchError> {
-        let pids = self.signal(names, Signal::SIGKILL)?;
+        let is_whole = |name: &String| self.beside(name).iter().all(|it| names.contains(it));
+        let (whole, alone): (Vec<_>, Vec<_>) = names.iter().cloned().partition(is_whole);
+        let pids = self.signal(&whole, Signal::SIGKILL)?;
+        if !alone.is_empty() {
+            self.system.stop(&alone).await?;
+        }
         while pids.iter().any(|pid| is_running(*pid)) {
             sleep(Duration::from_millis(2)).await;
         }

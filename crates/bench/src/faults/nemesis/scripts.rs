@@ -23,12 +23,15 @@ impl Nemesis<'_> {
             (self.workers(1).concat(), self.one(|node| node.role == "gateway"));
         let follower = self.one(|node| node.leader == Some(false));
         let (severity, nodes) = match kind {
-            KillWorker | PauseWorker | RestartWorker | OldDisk | EmptyDisk | RollingReplace
-            | FlippedBit | CrashInCatchUp | CrashInUndo => (Tolerated, workers.clone()),
+            KillWorker | RestartWorker | OldDisk | EmptyDisk | RollingReplace | FlippedBit
+            | CrashInCatchUp | CrashInUndo => (Tolerated, workers.clone()),
+            PauseWorker => (Tolerated, self.in_whole_processes(&workers)),
             KillGateway | PauseGateway => (Tolerated, gateway),
             KillFollower => (Tolerated, follower),
             KillLeader | PauseLeader | CouncilDisk => (Tolerated, leader),
-            KillMachine => (Tolerated, [workers.clone(), leader, gateway].concat()),
+            KillMachine => {
+                (Tolerated, [self.in_whole_processes(&workers), leader, gateway].concat())
+            }
             KillEverything | KillEverythingInUndo => (Outage, self.named(|_| true)),
             LoseMajority => {
                 (Outage, self.named(|node| node.leader.is_some() && !follower.contains(&node.name)))
@@ -149,7 +152,9 @@ impl Nemesis<'_> {
         } else {
             self.kill(last).await?;
         }
-        self.begin(name, TwoDown, pair);
+        // Two paused processes may have both copies of other clusters' rows too.
+        let is_wider = kind == Kind::TwoPaused && self.in_whole_processes(pair) != pair;
+        self.begin(name, if is_wider { Outage } else { TwoDown }, pair);
         if kind == Kind::StaleReturn {
             self.start(returning).await?;
             // In a system of two the rows must stay refused. Otherwise a third worker has what the
