@@ -41,7 +41,7 @@ impl System {
         self.total("undo_bytes")
     }
 
-    fn log_of(&self, name: &str) -> String {
+    pub fn log_of(&self, name: &str) -> String {
         std::fs::read_to_string(self.directory.path().join(format!("logs/{name}.log"))).unwrap()
     }
 }

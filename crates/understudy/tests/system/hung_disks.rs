@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use tokio_postgres::{Client, NoTls};
 
 use crate::faults::{SUMMARY, all, load};
+use crate::shared_processes::SHARED;
 use crate::support::{System, eventually, fail, keep_to_one_core, refusal, rows, succeed};
 
 /// Blocks a kind of call to one node's files for as long as a file of that name is in `SWITCHES`.
@@ -35,7 +36,12 @@ const LIBRARY: &str = r#"
     }
     ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
         hang(file, "reads", "/worker-0/");
+        hang(file, "neighbour", "/worker-3/");
         return syscall(SYS_pread64, file, bytes, length, offset);
+    }
+    // Nothing is ever in the page cache.
+    ssize_t preadv2(int file, const void *places, int count, off_t offset, int flags) {
+        return errno = EAGAIN, -1;
     }
     ssize_t write(int file, const void *bytes, size_t length) {
         hang(file, "gateway", "/gateway-0/spill/");
@@ -67,6 +73,10 @@ impl Setup {
     }
 
     async fn with_workers(count: &str) -> Setup {
+        Setup::with(&["--workers", count]).await
+    }
+
+    async fn with(options: &[&str]) -> Setup {
         let (folder, built) = (TempDir::new().unwrap(), TempDir::new().unwrap());
         let (source, library) = (built.path().join("hang.c"), built.path().join("hang.so"));
         fs::write(&source, LIBRARY).unwrap();
@@ -74,7 +84,7 @@ impl Setup {
         let path = folder.path().display().to_string();
         let locations = format!("file_locations={path}");
         let environment = [("LD_PRELOAD", library.display().to_string()), ("SWITCHES", path)];
-        let system = System::start_in(&environment, &["--workers", count, "--set", &locations]);
+        let system = System::start_in(&environment, &[options, &["--set", &locations]].concat());
         let client = system.connect().await;
         load(&client).await;
         Setup { folder, system, client, _library: built }
@@ -214,4 +224,71 @@ async fn salvage_does_not_give_up_the_copy_of_a_worker_that_is_still_reading_its
     fs::remove_file(setup.folder.path().join("reads")).unwrap();
     system.wait_until_serving();
     assert_eq!(setup.rows(SUMMARY).await, all(1));
+}
+
+/// Worker 3 shares the process of worker 0, and is left with the only copies of some slices.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hung_disk_stalls_no_other_worker_of_its_process() {
+    // Each pool then has few threads.
+    keep_to_one_core();
+    let setup = Setup::with(&SHARED).await;
+    let system = &setup.system;
+    setup.hang_reads();
+    let pid = system.node("worker-0")["pid"].clone();
+    assert_eq!(system.node("worker-3")["pid"], pid);
+    succeed(system.command("stop").arg("worker-4"));
+    let notes = "SELECT count(*) FROM t WHERE length(note) = 32";
+    let sessions = futures::future::join_all((0..6).map(|_| system.connect())).await;
+    let asking = futures::future::join_all(sessions.iter().map(|session| rows(session, notes)));
+    assert_eq!(timeout(PATIENCE, asking).await.expect("they hang"), [["200000"]; 6]);
+    setup.hang("writes");
+    setup.rows("UPDATE t SET v = 1").await;
+    assert_eq!(setup.rows(SUMMARY).await, all(1));
+    assert_ne!(system.node("worker-0")["state"], "serving");
+
+    succeed(system.command("stop").arg("worker-0"));
+    succeed(system.command("start").args(["worker-0", "worker-4"]));
+    for calls in ["reads", "writes"] {
+        fs::remove_file(setup.folder.path().join(calls)).unwrap();
+    }
+    system.wait_until_serving();
+    assert_eq!([0, 3].map(|it| system.node(&format!("worker-{it}"))["pid"] == pid), [true; 2]);
+    system.check();
+}
+
+#[tokio::test]
+async fn a_halt_for_a_failing_disk_ends_only_that_worker_of_its_process() {
+    let setup = Setup::with(&SHARED).await;
+    let before = setup.system.processes();
+    fs::write(setup.folder.path().join("failure"), "").unwrap();
+    setup.rows("UPDATE t SET v = 1").await;
+    let log = setup.system.directory.path().join("logs/supervisor.log");
+    eventually("it has halted", || {
+        fs::read_to_string(&log).unwrap().contains("worker-0 ended with exit status: 74")
+    });
+    setup.system.wait_until_serving();
+    assert_eq!(setup.system.processes(), before);
+    assert_eq!(fs::read_to_string(&log).unwrap().matches("ended with").count(), 1);
+    assert_eq!(setup.rows(SUMMARY).await, all(1));
+}
+
+/// The task is sent to worker 0, which answers its probes and is never evicted.
+#[tokio::test]
+async fn a_task_for_a_whole_process_outlives_the_hung_disk_of_one_of_its_workers() {
+    let setup = Setup::with(&SHARED).await;
+    let system = &setup.system;
+    let notes = "SELECT count(*) FROM t WHERE length(note) = 32";
+    // A restart empties its cache.
+    succeed(system.command("stop").arg("worker-3"));
+    system.launch("worker-3");
+    system.wait_until_serving();
+    setup.hang("neighbour");
+    // Until its slices have been handed back, nothing reads its disk.
+    let began = std::time::Instant::now();
+    while system.node("worker-3")["state"] == "serving" {
+        assert!(began.elapsed() < PATIENCE, "its disk is never read");
+        assert_eq!(setup.rows(notes).await, ["200000"]);
+    }
+    assert_eq!(setup.rows(notes).await, ["200000"]);
+    assert_eq!(system.node("worker-0")["state"], "serving");
 }

@@ -59,6 +59,7 @@ mod scans;
 mod seeing;
 mod sequences;
 mod sessions;
+mod shared_processes;
 mod sharing;
 mod sick_nodes;
 mod sources;
