@@ -99,7 +99,7 @@ fn operator_with_network(
     book: AddressBook,
 ) -> Result<(Host, Arc<TcpNetwork>), OpenError> {
     let life = Life::of_whole_process(NodeId::Operator);
-    Process::of_operator(book)?.host(life, Directory::unclaimed(directory))
+    Process::of_operator(book)?.host(life, Directory::unclaimed(directory), "")
 }
 
 /// A directory by itself, for tests and benchmarks of code that needs nothing else from a host.

@@ -39,7 +39,7 @@ pub struct Peers {
 impl Peers {
     /// Tells the process at a node's address from one that used to be that node, at another.
     pub(super) fn seat_of(&self, node: NodeId) -> u32 {
-        self.addresses.get(&node).map_or(0, |address| crc32fast::hash(address.as_bytes()))
+        self.addresses.get(&node).map_or(0, |address| seat_at(address))
     }
 
     pub(super) fn machine_of(&self, node: NodeId) -> Option<&str> {
@@ -64,6 +64,10 @@ impl Peers {
         let machine = self.machine_of(node);
         self.addresses.keys().filter(|other| self.machine_of(**other) == machine).count()
     }
+}
+
+fn seat_at(address: &str) -> u32 {
+    crc32fast::hash(address.as_bytes())
 }
 
 /// A running process's [`Peers`], which change when a machine is replaced. Clones share everything.
@@ -151,13 +155,14 @@ pub struct TcpNetwork {
 }
 
 impl TcpNetwork {
-    pub fn new(life: Life, switchboard: Arc<Switchboard>) -> Arc<TcpNetwork> {
+    /// For a node that listens on `address`.
+    pub fn new(life: Life, address: &str, switchboard: Arc<Switchboard>) -> Arc<TcpNetwork> {
         let (node, (identity, circuits, handlers)) = (life.node(), Default::default());
         let network = Arc::new(TcpNetwork {
             node,
             life,
             protocol: switchboard.is_shared.then(Handle::current),
-            first_seat: switchboard.book.peers().seat_of(node),
+            first_seat: seat_at(address),
             askers: switchboard.book.peers().askers_like(node),
             switchboard,
             identity,

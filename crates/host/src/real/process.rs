@@ -82,7 +82,7 @@ impl Process {
             TcpListener::from_std(socket).map_err(cannot_listen)?
         };
         let (life, gate) = (life.clone(), Arc::downgrade(&disk.calls));
-        let (host, network) = self.host(life.clone(), disk)?;
+        let (host, network) = self.host(life.clone(), disk, address)?;
         acceptor.spawn(async move {
             life.run(listener::accept_all(socket, network.clone())).await;
             gate.upgrade().inspect(|gate| gate.unlock_if_vacated());
@@ -100,13 +100,14 @@ impl Process {
         &self,
         life: Life,
         disk: Directory,
+        address: &str,
     ) -> Result<(Host, Arc<TcpNetwork>), OpenError> {
         let node = life.node();
         let beside = self.switchboard.book.peers().nodes_beside(node);
         let tasks =
             Threads::start(life.clone(), self.threads.clone(), self.bulk_cpus.clone(), beside);
         let tasks = Arc::new(tasks.map_err(OpenError::Threads)?);
-        let network = TcpNetwork::new(life, self.switchboard.clone());
+        let network = TcpNetwork::new(life, address, self.switchboard.clone());
         let host = Host::new(node, Arc::new(disk), network.clone(), tasks, rand::random());
         let (watches, self_check) = (self.watches.clone(), self.self_check.clone());
         Ok((Host { watches, self_check, ..host }, network))
