@@ -25,7 +25,7 @@ pub struct Executor {
 
 #[derive(Default)]
 struct Residents {
-    /// These include the ones that have ended, so that a task for their slices can name them.
+    /// The latest of each cluster, even if it has ended, so that a task for its slices can name it.
     workers: HashMap<WorkerId, Weak<Worker>>,
     /// A part's name means something only within one life of its worker. So each arrival begins a
     /// new cache, which no task of an earlier life can get.
@@ -54,6 +54,8 @@ impl Executor {
 
     pub(super) fn admit(&self, worker: &Arc<Worker>) {
         let mut residents = self.residents.write();
+        let cluster = self.layout.cluster_of(worker.id());
+        residents.workers.retain(|&former, _| self.layout.cluster_of(former) != cluster);
         residents.workers.insert(worker.id(), Arc::downgrade(worker));
         let _outdated = residents.cache.take();
         drop(residents);
