@@ -322,9 +322,13 @@ async fn a_gateways_sockets_follow_the_processes_and_its_plans_still_name_the_wo
     load(&client).await;
     for query in ["SELECT sum(v) FROM t", "SELECT k FROM t WHERE note < '0001'"] {
         // A plan that recurs is answered in other ways.
-        for _ in 0..5 {
+        let (mut unhedged, began) = (0, std::time::Instant::now());
+        while unhedged < 5 {
             let plan = rows(&client, &format!("EXPLAIN ANALYZE {query}")).await.join("\n");
-            assert!(plan.contains("from 32 workers"), "{plan}");
+            // If one process is late, the other answers for all the slices.
+            let is_hedged = plan.contains("from 16 workers") && began.elapsed().as_secs() < 120;
+            assert!(is_hedged || plan.contains("from 32 workers"), "{plan}");
+            unhedged += usize::from(!is_hedged);
         }
     }
     // Alone, each worker would have three of the gateway's connections by now.
