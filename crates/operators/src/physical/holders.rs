@@ -51,11 +51,25 @@ impl Holders {
     }
 
     /// Whatever a worker says once it has ended is only about that.
-    pub fn refusal(&self, slice: SliceId, error: TransactionError) -> Failure {
+    fn refusal(&self, slice: SliceId, error: TransactionError) -> Failure {
         match self.of(slice) {
             worker if worker.host().has_ended() => Failure::Lost(worker.id()),
             worker => Failure::reading(worker.id(), error),
         }
+    }
+
+    /// Takes what came of opening a view. One that its worker gave after it ended is not used,
+    /// since a panic may have left the slice half changed.
+    pub fn opened<T>(
+        &self,
+        slice: SliceId,
+        outcome: Result<T, TransactionError>,
+    ) -> Result<T, Failure> {
+        let worker = self.of(slice);
+        if worker.host().has_ended() {
+            return Err(Failure::Lost(worker.id()));
+        }
+        outcome.map_err(|error| self.refusal(slice, error))
     }
 
     /// See [`Worker::scan_failed`].

@@ -12,7 +12,7 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use futures::TryFutureExt;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use understudy_dispatch::{Batches, Failure, PriorityPool};
@@ -99,7 +99,7 @@ impl Scan {
         let open = |&(slice, epoch): &(SliceId, Epoch)| {
             let (worker, table) = (holders.of(slice), self.table.clone());
             let opening = worker.open_view(slice, epoch, view.clone(), table, &self.filter);
-            opening.map_err(move |error| holders.refusal(slice, error))
+            opening.map(move |outcome| holders.opened(slice, outcome))
         };
         try_join_all(slices.iter().map(open)).await
     }
