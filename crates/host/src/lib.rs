@@ -217,8 +217,11 @@ impl Host {
     /// Ends the node because it cannot safely go on, as after a failed fsync. Its peers take over,
     /// and its next incarnation believes only what it finds on disk.
     pub async fn halt<T>(&self, reason: impl std::fmt::Display) -> T {
-        tracing::error!(node = %self.node, %reason, "halting");
-        self.tasks.halt(false);
+        // A node that has been stopped finds that every call to its disk fails.
+        if !self.has_ended() {
+            tracing::error!(node = %self.node, %reason, "halting");
+            self.tasks.halt(false);
+        }
         std::future::pending().await
     }
 

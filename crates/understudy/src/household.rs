@@ -206,7 +206,7 @@ impl Household {
         if self.system.stop_mark(node).exists() {
             return Err(Error::Stopped(node));
         }
-        let exit = Exit::new(node, on_end);
+        let exit = Exit::new(node, !self.is_shared, on_end);
         state.residents.insert(exit.life.id(), Resident { exit: exit.clone(), _name });
         Ok(exit)
     }

@@ -48,20 +48,28 @@ pub enum Ending {
 #[derive(Clone)]
 pub struct Exit {
     pub life: Life,
+    /// The life then lasts until the process does. Its tasks would otherwise be torn down during
+    /// `exec`, when no thread can be started.
+    is_alone: bool,
     on_end: Arc<dyn Fn(LifeId, Ending) + Send + Sync>,
 }
 
 impl Exit {
-    /// `on_end` is called once, on any thread.
-    pub fn new(node: NodeId, on_end: impl Fn(LifeId, Ending) + Send + Sync + 'static) -> Exit {
+    /// `on_end` is called on any thread. If the node `is_alone`, it must end the process.
+    /// Otherwise it is called once.
+    pub fn new(
+        node: NodeId,
+        is_alone: bool,
+        on_end: impl Fn(LifeId, Ending) + Send + Sync + 'static,
+    ) -> Exit {
         let on_end = Arc::new(on_end);
         let on_halt = on_end.clone();
         let life = Life::new(node, move |life, status| on_halt(life, Ending::Halted(status)));
-        Exit { life, on_end }
+        Exit { life, is_alone, on_end }
     }
 
     pub fn end(&self, ending: Ending) {
-        if self.life.end() {
+        if self.is_alone || self.life.end() {
             (self.on_end)(self.life.id(), ending);
         }
     }

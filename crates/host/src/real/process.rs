@@ -84,6 +84,10 @@ impl Process {
         let (life, gate) = (life.clone(), Arc::downgrade(&disk.calls));
         let (host, network) = self.host(life.clone(), disk, address)?;
         acceptor.spawn(async move {
+            // A lone node's port is closed by the death of its process, and is proof of that.
+            if !network.switchboard.is_shared {
+                return listener::accept_all(socket, network).await;
+            }
             life.run(listener::accept_all(socket, network.clone())).await;
             gate.upgrade().inspect(|gate| gate.unlock_if_vacated());
             network.close();
