@@ -25,16 +25,11 @@ thread_local! {
 pub struct BulkCpuSet {
     began: Instant,
     wanted_until_micros: AtomicU64,
-    turn: Mutex<()>,
 }
 
 impl BulkCpuSet {
     pub fn new() -> BulkCpuSet {
-        BulkCpuSet {
-            began: Instant::now(),
-            wanted_until_micros: AtomicU64::new(0),
-            turn: Mutex::new(()),
-        }
+        BulkCpuSet { began: Instant::now(), wanted_until_micros: AtomicU64::new(0) }
     }
 
     pub fn note_short_request(&self) {
@@ -43,10 +38,11 @@ impl BulkCpuSet {
     }
 
     /// In the bulk CPU set, steps take turns. Side by side they would all end together, and their
-    /// files would reach the network and the disk at once.
-    pub fn run(&self, step: impl FnOnce()) {
+    /// files would reach the network and the disk at once. A step may wait for its node's disk, so
+    /// each node has a `turn` of its own.
+    pub fn run(&self, turn: &Mutex<()>, step: impl FnOnce()) {
         self.make_way();
-        let _turn = IS_CORNERED.get().then(|| self.turn.lock());
+        let _turn = IS_CORNERED.get().then(|| turn.lock());
         step();
     }
 

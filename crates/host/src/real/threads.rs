@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
@@ -117,6 +118,7 @@ pub struct Threads {
     /// Likewise.
     bulk: Option<Runtime>,
     bulk_cpus: Arc<BulkCpuSet>,
+    bulk_turn: Arc<Mutex<()>>,
 }
 
 impl Threads {
@@ -133,7 +135,8 @@ impl Threads {
         let (threads, id) = ((COMPUTE_THREADS_ON_A_MACHINE / sharers).clamp(1, cores), life.id());
         let pool = |kind: ThreadKind| kind.runtime(0, Some(threads), move || id.adopt()).map(Some);
         let (compute, bulk) = (pool(ThreadKind::Compute)?, pool(ThreadKind::Bulk)?);
-        Ok(Threads { life, process, protocol: Handle::current(), compute, bulk, bulk_cpus })
+        let (protocol, bulk_turn) = (Handle::current(), Arc::default());
+        Ok(Threads { life, process, protocol, compute, bulk, bulk_cpus, bulk_turn })
     }
 
     fn run_in(&self, kind: ThreadKind, work: impl FnOnce() + Send + 'static) {
@@ -170,8 +173,8 @@ impl Tasks for Threads {
     }
 
     fn compute_in_bulk(&self, work: Box<dyn FnOnce() + Send>) {
-        let bulk_cpus = self.bulk_cpus.clone();
-        self.run_in(ThreadKind::Bulk, move || bulk_cpus.run(work));
+        let (bulk_cpus, turn) = (self.bulk_cpus.clone(), self.bulk_turn.clone());
+        self.run_in(ThreadKind::Bulk, move || bulk_cpus.run(&turn, work));
     }
 
     fn note_short_request(&self) {
