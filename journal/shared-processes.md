@@ -100,6 +100,9 @@ and a part's name is only known to be unique within one life of a worker.
   So every test of answers passed. Random SQL found it, beside workers that were stopped one after
   another, as `58000` for rows that were there. A scan now follows each part to its store, an
   assertion holds that, and a test looks for reports of damage.
+- **The turn of large writes became the process's.** One worker's step held it in a hung read, and a
+  bulk `UPDATE` then waited for as long as the disk did. A review found that. Each worker has its own
+  turn again, which no test guards yet.
 
 ## What is left
 
@@ -123,3 +126,5 @@ and a part's name is only known to be unique within one life of a worker.
 9. **A task takes its neighbours' locks on slices.** If a thread ever waited for the disk while it
    held one, a hung disk would stall the tasks for its whole process. No test has shown that, and no
    assertion rules it out.
+10. **An offer of a worker to a process has no time limit.** So `start` waits for a paused process of
+    that worker's group, and the supervisor tries no other.
