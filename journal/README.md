@@ -131,6 +131,7 @@ the chosen option was built, so that no measurement decided it.
 | [What memory escaped the pool?](memory-of-queries.md) | Count or bound each case that was found | A worker at 20 GB before, 550 MB after | In part: the next row counts all memory |
 | [How is any statement stopped, and its memory counted?](statement-budgets.md) | Checkpoints, and an allocator that tags each block with its owner | An allocation: about 5 ns uncounted, 12 to 14 counted | Yes |
 | [Which large query runs next, and which is refused?](admission-by-cost.md) | The cheapest first, with a quarter of the work for the oldest, and `53000` for what could not finish in time | In a deep overload, dashboard p99 from 465 ms to between 17 and 183, with settings near those that were built | Yes |
+| [Should a machine's workers share a process?](shared-processes.md) | Yes, by a setting: one connection and one short task for each process | At 128 workers, dashboards took half the processor time, and the gateway a quarter of the sockets | Yes; off by default, and not yet run on real machines |
 
 ## SQL
 

@@ -101,13 +101,13 @@ and a part's name is only known to be unique within one life of a worker.
   another, as `58000` for rows that were there. A scan now follows each part to its store, an
   assertion holds that, and a test looks for reports of damage.
 - **The turn of large writes became the process's.** One worker's step held it in a hung read, and a
-  bulk `UPDATE` then waited for as long as the disk did. A review found that. Each worker has its own
-  turn again, which no test guards yet.
+  bulk `UPDATE` then waited for as long as the disk did. A review found that. Each worker has its
+  own turn again, which no test guards yet.
 
 ## What is left
 
-1. **It has not run on real machines.** `plan` writes the setting for several machines on the
-   strength of the figures above. The bench's profiles do not set it.
+1. **It has not run on real machines.** Neither `plan` nor the bench's profiles set it, until it
+   has, and the check of the promises has passed with it.
 2. **A gateway still pings each worker of a late process,** and each worker still asks a gateway
    about its own transactions and queries. They share a connection, but the health budget divides by
    workers where it could divide by processes.
@@ -126,5 +126,5 @@ and a part's name is only known to be unique within one life of a worker.
 9. **A task takes its neighbours' locks on slices.** If a thread ever waited for the disk while it
    held one, a hung disk would stall the tasks for its whole process. No test has shown that, and no
    assertion rules it out.
-10. **An offer of a worker to a process has no time limit.** So `start` waits for a paused process of
-    that worker's group, and the supervisor tries no other.
+10. **An offer of a worker to a process has no time limit.** So `start` waits for a paused process
+    of that worker's group, and the supervisor tries no other.

@@ -272,10 +272,6 @@ impl Settings {
         self.workers_per_process.map_or(1, |most| most.get() as usize)
     }
 
-    pub fn set_workers_per_process(&mut self, most: u32) {
-        self.workers_per_process = NonZeroU32::new(most).filter(|most| most.get() > 1);
-    }
-
     /// Whether the operator has given a process of so many such nodes so little that keeping to it
     /// matters more than speed.
     pub fn has_little_memory(&self, node: NodeId, sharers: usize) -> bool {

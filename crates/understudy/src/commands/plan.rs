@@ -160,11 +160,6 @@ fn machines_for(options: &Options) -> Topology {
     for place in choose_apart(&topology.sites(|_| 1), gateways_for(options) as usize) {
         topology.machines[place].gateways += 1;
     }
-    // With its peers elsewhere, the crash of a shared process costs no more than that of a machine.
-    let on_each = options.workers.div_ceil(options.machines);
-    if options.machines > 1 {
-        topology.settings.set_workers_per_process(on_each);
-    }
     Topology { credentials: Some("/etc/understudy/credentials".into()), ..topology }
 }
 

@@ -339,16 +339,6 @@ async fn a_gateways_sockets_follow_the_processes_and_its_plans_still_name_the_wo
 }
 
 #[test]
-fn a_plan_for_several_machines_gives_each_one_process() {
-    let plan = |machines| {
-        let shape = ["plan", "--machines", machines, "--workers", "40", "--data", "1TB"];
-        succeed(understudy().args(shape))
-    };
-    assert!(plan("5").contains("workers_per_process = 8"));
-    assert!(!plan("40").contains("workers_per_process"));
-}
-
-#[test]
 fn the_record_of_clients_keeps_every_promise_under_faults_of_workers_and_of_processes() {
     let faults = "--faults=kill-machine,pause-worker,old-disk,crash-in-undo,kill-everything";
     let bench = ["bench", "faults", "--seed=1", "--duration=0s", "--clients=2", faults];
