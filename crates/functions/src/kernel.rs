@@ -192,7 +192,7 @@ impl Kernel {
         };
         reserve(2 * call.arguments.iter().map(text_bytes).sum::<usize>())?;
         let results = understudy_budget::catch_stop(|| (self.run)(call));
-        super::patterns::end_batch();
+        super::compiled_patterns::end_batch();
         let results = results??;
         checkpoint().map(|()| results)
     }

@@ -55,6 +55,7 @@ mod array_parts;
 mod arrays;
 mod casts;
 mod columns;
+mod compiled_patterns;
 mod copies;
 mod decimals;
 mod distinct_values;
