@@ -211,5 +211,6 @@ These four entries were written after the fact.
 | [What happened on fifty machines?](fifty-machines.md) | A record, and not a decision | The batch of 4 billion rows in 35 s on 3,200 workers | [In short](../docs/scale.md) |
 | [What did `bench day` measure before the council decided commits?](earlier-benchmarks.md) | A record, and not a decision | Dashboard p99 of 40 to 66 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [How is the query engine divided?](query-crates.md) | Into `dispatch`, `operators`, `planner` and `query` | Reasoned | Yes |
+| [What did reviews find in the latest work?](reviews-after-f17cbbe9.md) | A reader and a tester for each fix and redesign | About twenty bugs, most of them made by the changes | A record |
 
 [Work that is kept as patches](unmerged-trials.md) lists what was built and is not in the product.

@@ -1,0 +1,31 @@
+# What reviews found in the work after `f17cbbe9`
+
+Each fix and each redesign was read and tried by a model that had not written it. As before, most of
+what they found came from the fixes themselves.
+
+| work | found | state |
+| --- | --- | --- |
+| the small fixes and the safe defaults | "Write, `REFRESH`, read the view" got `40001` beside a feed in 8 of 12 jobs that used to commit. Root was asked for a password if it took the last descriptor. An export's unanswered attempt could land after its repeat. | fixed |
+| the same | No system could start on loopback addresses that are routed between namespaces, as the check of the promises has them. | fixed |
+| history | Workers under 600 MiB kept fewer replaced tables than before the fix. An old `undo_budget` cut history, as an old retention had. | fixed from 256 MiB up |
+| the rewind | `AS OF` changed for a writer that waited across a salvage. A fill could be backdated to before a rewind. A table that had been copied, dropped and renamed was emptied. A third worker dropped the lost commits. | fixed |
+| health traffic | With the shares of 3,200 workers, a turn to seek a proxy came after its attempt had ended, so a partial partition stalled statements for 30 s. A gateway's late answer was dropped while its wait counted as silence. | fixed; the second has no test of its own |
+| the same, by reading | A paused worker can hold its machine's one search for a proxy for 3 s. A ping's answer vouches for up to 2 s among 3,200 workers. | open |
+| pipelines | Nothing, in about 1,900 random batches and thirty scenarios beside PostgreSQL. Two batches differed by one serial number beside concurrent DDL, which was not traced. | |
+| admission | A quick query got `53000` on an idle system, after slow runs of its shape. | fixed |
+| plans | [A scratch table's window](row-ids-in-windows.md) left tables uneven. These changes were only read, and fuzzed by their author. | not taken |
+| shared processes | A lone node could panic as it restarted. One worker's hung read held up its neighbours' bulk writes. A task could use a view of a worker that had ended. A moved worker could take its successor's seat. | fixed, without tests of their own |
+
+## The first run of all the tests
+
+The branches had each run only the tests that they could reach. Together, on a machine with a load
+of up to 270, 9 of 1,769 failed.
+
+| test | cause |
+| --- | --- |
+| three sweeps of the simulator | Its check of cached tables took a statement that changed no row for a change. The check was mended, and read by another. |
+| very slow disks | Overlapped appends queued at a slow follower, and a failover took 22 s of the 21 allowed. Nothing overlaps there now. |
+| a machine that can call nobody | With the shares of 3,200 workers, one seed waited 3.4 s of the 3 allowed. [The entry on health traffic](health-traffic.md) has the cause. |
+| a restore; the bench's costs | They expected the old exit status, and the old number of styles of feed. |
+| the last descriptor | The new test did not allow for the gateway's closing of silent clients. |
+| the layers | Two modules imported each other. |
