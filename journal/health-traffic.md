@@ -100,6 +100,17 @@ batch that has an obstacle. Whether 200 real machines now start in 30 s is not k
 - **So did asking strictly by turns.** A gateway that can call nobody took 4.17 s to be found out.
   A new transaction or a new waiter now skips the turn, unless the gateway's last answer was late.
   The tests of stalls run with both sizes of share.
+- **That was not enough, and the test's eight seeds hid it.** With the large shares, 7 of 79 seeds
+  took over 3 s, and up to 3.4 s, when the leader's machine could call nobody. The gateway began to
+  test the members at the first question after it was overdue, which could be 1.6 s away. It then
+  tested each worker for 0.9 s from that worker's first question, which came only with a waiter.
+  - Letting the first worker's result stand for the others, after one ping, cut each further wait
+    from 1.2 s to 0.3 s. A seed still took 3.13 s, so the gateway now also begins the test itself.
+  - Withdrawing the result when any worker answered its ping left 2 seeds at 3.4 and 3.6 s. The
+    gateway could still reach one worker.
+  - A held-back answer to a watch counted as reaching the council, up to 1.5 s after the fault. Not
+    counting it cut the first wait for an idle gateway from 2.9 s to 1.9 s.
+  - With all three, the longest of 400 runs, 100 seeds of each fault, took 2.68 s.
 - **The council gives a gateway up after 10 s,** which made every worker's orphan urgent at once:
   382 questions were passed on among 64 workers. The workers now take turns.
 - **A gateway watched every caller** when the council was overdue, as after any pause of its own.
