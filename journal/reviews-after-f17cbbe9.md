@@ -29,3 +29,6 @@ of up to 270, 9 of 1,769 failed.
 | a restore; the bench's costs | They expected the old exit status, and the old number of styles of feed. |
 | the last descriptor | The new test did not allow for the gateway's closing of silent clients. |
 | the layers | Two modules imported each other. |
+
+Two later runs each failed one test. One found another cycle of modules. The other was a new test of
+shared processes, which allowed for the hedge of a whole process and not of one worker.

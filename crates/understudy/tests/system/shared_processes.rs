@@ -325,8 +325,9 @@ async fn a_gateways_sockets_follow_the_processes_and_its_plans_still_name_the_wo
         let (mut unhedged, began) = (0, std::time::Instant::now());
         while unhedged < 5 {
             let plan = rows(&client, &format!("EXPLAIN ANALYZE {query}")).await.join("\n");
-            // If one process is late, the other answers for all the slices.
-            let is_hedged = plan.contains("from 16 workers") && began.elapsed().as_secs() < 120;
+            // A late task's slices are read by their other copies, be it one worker's or sixteen's.
+            let is_hedged = (16..32).any(|it| plan.contains(&format!("from {it} workers")))
+                && began.elapsed().as_secs() < 120;
             assert!(is_hedged || plan.contains("from 32 workers"), "{plan}");
             unhedged += usize::from(!is_hedged);
         }
