@@ -101,7 +101,7 @@ impl Answering<'_> {
     }
 
     /// Closes the circuits from nodes that have moved, and to those that have left this process.
-    /// Returns when that leaves none.
+    /// Returns when that leaves none, and no other can come.
     async fn close_outdated(&self) {
         let mut book = self.switchboard.book.subscribe();
         let mut departures = self.switchboard.departures.subscribe();
@@ -109,12 +109,14 @@ impl Answering<'_> {
             let is_outdated = |_: &CircuitId, it: &mut Circuit| {
                 it.caller.has_moved() || self.switchboard.resident(it.greeting.to).is_none()
             };
-            let closed =
-                Vec::from_iter(self.circuits.lock().extract_if(is_outdated).map(|it| it.0));
-            if !closed.is_empty() && self.circuits.lock().is_empty() {
+            let closed = Vec::from_iter(self.circuits.lock().extract_if(is_outdated));
+            // The greeting of a circuit to a neighbour may be on its way.
+            let expects_no_other = closed.iter().any(|(_, it)| it.caller.has_moved())
+                || (!closed.is_empty() && self.switchboard.residents().is_empty());
+            if expects_no_other && self.circuits.lock().is_empty() {
                 return;
             }
-            for id in closed {
+            for id in Vec::from_iter(closed.into_iter().map(|(id, _)| id)) {
                 self.replies.queue(self.replies.reserve().await, Frame::gone(id.call()));
             }
             tokio::select! {
