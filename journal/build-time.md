@@ -76,3 +76,27 @@ single-threaded front ends: 82 s for `physical-plan`, 75 for `catalog`, 29 for `
 --profile timing` took 21 s after a change to one constant in `query`, and 25 s after one in
 `storage`. A change to a widely used type will take longer. On an overloaded machine, three builds
 that each followed many commits took 9 to 14 minutes.
+
+## A third try: one walk, smaller crates and one pool of tests
+
+- Syntax trees are walked through one function. About 35 closures and visitors had each compiled
+  `sqlparser`'s whole walk again.
+- The program is a library with a small entry point, so it starts before `sql` is wholly compiled.
+- `sql` gave up `syntax`, `catalog` and `compiler`, and [`query` became four
+  crates](query-crates.md).
+- The Rust tests run in one pool, and the other suites side by side after it.
+
+These are cold runs of `cargo build --release` after `cargo fetch`, on an otherwise idle virtual
+machine of 32 cores, one each. The changes were not measured apart, and the code also grew.
+
+| code | by the clock | processor time |
+| --- | --- | --- |
+| `f17cbbe9` | 595 s | 5,924 s |
+| with these changes | 442 s | 5,735 s |
+
+**The aim of 360 s was missed.** About 300 s pass before DataFusion's umbrella crate is ready, and
+`rewrite`, the planner and the operators all wait for it. Owning the physical plan would end that.
+
+Once built, all the checks take 617 s, of which the pool takes 500. The pool is bound by the
+processor, so its order matters little. With a cold build that is still about 20 minutes, against an
+aim of 15. The time from an edit to an optimised program was not measured again.

@@ -32,3 +32,37 @@ of up to 270, 9 of 1,769 failed.
 
 Two later runs each failed one test. One found another cycle of modules. The other was a new test of
 shared processes, which allowed for the hedge of a whole process and not of one worker.
+
+A third failed a test of shared processes, for a real race: a connection was closed with its last
+circuit while a neighbour's greeting was on its way. That test had failed in 60 of 600 runs.
+
+## The day, beside `f17cbbe9`
+
+These are release builds, run alternately on a virtual machine of 32 cores, with `bench day
+--profile box --duration 20s --patience 10s`. The new code lacked only the last few fixes. Waits are
+p50; p99, in ms. No answer was wrong, and no request failed.
+
+| seed | code | seconds that the cores waited for their host | dashboard | report | ad hoc | basket |
+| --- | --- | --- | --- | --- | --- | --- |
+| 131 | old | 19 | 3.5; 18.5 | 21; 131 | 150; 803 | 8.8; 32 |
+| 131 | new | 545 | 18.6; 275 | 104; 1,725 | 561; 4,671 | 72; 11,527 |
+| 132 | old | 55 | 5.2; 31.7 | 24; 152 | 219; 1,127 | 14; 1,399 |
+| 132 | new | 160 | 8.4; 100 | 44; 288 | 293; 1,637 | 23; 2,329 |
+| 133 | old | 1 | 3.2; 16.5 | 21; 213 | 154; 932 | 8.5; 30 |
+| 133 | new | 1 | 4.2; 20.2 | 25; 479 | 188; 1,133 | 10; 36 |
+
+**The new code was slower in every pair.** Only the last pair had a quiet host, and there every
+class's median was 18 to 31% higher. The cause has not been sought. The host's waits include those
+of the other days below, which ran in the same turns.
+
+With `--duration 40s --fault kill` and seed 131, neither code gave a wrong answer or failed a
+request. The dashboards' p99 was 26 ms before and 129 after, in the turn in which the host was
+busiest.
+
+**The wide day is still not held,** with `--set workers_per_process=8`. No answer was wrong.
+
+| seed | feed | failed; unsent | queries a second | dashboard | basket |
+| --- | --- | --- | --- | --- | --- |
+| 131, on a busy host | in turn | 2,228; 1,443 | 172 | 53; over 10 s | 2,513; 25,249 |
+| 132, likewise | in turn | 1,789; 0 | 188 | 378; over 10 s | 241; 18,586 |
+| 133 | pipelined | 150; 0 | 294 | 25; 3,343 | 49; 9,658 |
