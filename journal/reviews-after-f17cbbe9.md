@@ -34,7 +34,8 @@ Two later runs each failed one test. One found another cycle of modules. The oth
 shared processes, which allowed for the hedge of a whole process and not of one worker.
 
 A third failed a test of shared processes, for a real race: a connection was closed with its last
-circuit while a neighbour's greeting was on its way. That test had failed in 60 of 600 runs.
+circuit while a neighbour's greeting was on its way. That test had failed in 60 of 600 runs. The
+same run met [an older hang](bugs/nextval-waits-for-its-own-thread.md).
 
 ## The day, beside `f17cbbe9`
 

@@ -640,6 +640,7 @@ issues](../../docs/known-issues.md).
 | [A worker that was cut off told a client that the council was down](worker-passes-on-its-own-outage.md) |
 | [A fill gets `40001` when a paused member wakes](late-request-fails-a-fill.md) |
 | [A regular expression that varied by row was compiled for every row](patterns-compiled-for-each-row.md) |
+| [`nextval` hung for ever beside a read of its sequence](nextval-waits-for-its-own-thread.md) |
 
 ## Tests that could not fail
 

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -399,7 +400,12 @@ async fn try_set(
 /// commits.
 pub fn wait_for<T>(counting: impl Future<Output = T>) -> T {
     // The calling thread may be in the middle of a task, which cannot yield here.
-    futures::executor::block_on(tokio::task::unconstrained(counting))
+    let mut counting = std::pin::pin!(tokio::task::unconstrained(counting));
+    counting.as_mut().now_or_never().unwrap_or_else(|| {
+        // The counter's holder may be a task that is due to run next on this very thread.
+        understudy_budget::threads::detach();
+        futures::executor::block_on(counting)
+    })
 }
 
 impl Origin {
@@ -446,5 +452,21 @@ impl Sequence {
     fn gone(&self) -> SqlError {
         SqlState::UNDEFINED_TABLE
             .error(format!("sequence \"{}\" was dropped or restarted", self.name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_thread_that_waits_for_a_counter_lets_its_holder_run() {
+        let drawing = tokio::spawn(async {
+            let lease = Arc::new(tokio::sync::Mutex::new(0));
+            let mut held = lease.clone().lock_owned().await;
+            tokio::spawn(async move { *held += 1 });
+            *wait_for(lease.lock_owned())
+        });
+        assert_eq!(drawing.await.unwrap(), 1);
     }
 }
