@@ -111,6 +111,11 @@ batch that has an obstacle. Whether 200 real machines now start in 30 s is not k
   - A held-back answer to a watch counted as reaching the council, up to 1.5 s after the fault. Not
     counting it cut the first wait for an idle gateway from 2.9 s to 1.9 s.
   - With all three, the longest of 400 runs, 100 seeds of each fault, took 2.68 s.
+  - **That fix was taken out again, so the bug is open.** A gateway that is wholly cut off then
+    tried about 60 more connections, and the capped link's `jumbo-cut` passed its bound of 384 in
+    two runs of six. Without the fix it opens 304 and 316. [The
+    patch](trials/gateway-tests-itself.patch) has two scenarios that need no luck. The gateway
+    should test itself only in a large system, and without proxies.
 - **The council gives a gateway up after 10 s,** which made every worker's orphan urgent at once:
   382 questions were passed on among 64 workers. The workers now take turns.
 - **A gateway watched every caller** when the council was overdue, as after any pause of its own.

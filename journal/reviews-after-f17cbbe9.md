@@ -25,7 +25,7 @@ of up to 270, 9 of 1,769 failed.
 | --- | --- |
 | three sweeps of the simulator | Its check of cached tables took a statement that changed no row for a change. The check was mended, and read by another. |
 | very slow disks | Overlapped appends queued at a slow follower, and a failover took 22 s of the 21 allowed. Nothing overlaps there now. |
-| a machine that can call nobody | With the shares of 3,200 workers, one seed waited 3.4 s of the 3 allowed. [The entry on health traffic](health-traffic.md) has the cause. |
+| a machine that can call nobody | With the shares of 3,200 workers, one seed waited 3.4 s of the 3 allowed. [The entry on health traffic](health-traffic.md) has the cause. It is still open, though the test's own seeds no longer reach it. |
 | a restore; the bench's costs | They expected the old exit status, and the old number of styles of feed. |
 | the last descriptor | The new test did not allow for the gateway's closing of silent clients. |
 | the layers | Two modules imported each other. |
