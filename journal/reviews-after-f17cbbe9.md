@@ -56,6 +56,24 @@ p50; p99, in ms. No answer was wrong, and no request failed.
 class's median was 18 to 31% higher. The cause has not been sought. The host's waits include those
 of the other days below, which ran in the same turns.
 
+A second comparison, on a quiet host, confirmed it:
+
+| seed | code | the run's processor time, s | dashboard | report | ad hoc | basket |
+| --- | --- | --- | --- | --- | --- | --- |
+| 141 | old | 833 | 3.4; 18.1 | 20; 148 | 168; 905 | 8.9; 33 |
+| 141 | new | 797 | 4.1; 22.9 | 25; 284 | 220; 1,260 | 10.7; 49 |
+| 142 | old | 716 | 3.4; 15.1 | 19; 177 | 137; 745 | 8.4; 28 |
+| 142 | new | 765 | 3.6; 18.7 | 21; 319 | 157; 924 | 9.5; 34 |
+| 143 | old | 742 | 3.5; 16.4 | 21; 209 | 175; 1,200 | 8.6; 33 |
+| 143 | new | 795 | 4.1; 22.0 | 24; 432 | 209; 1,800 | 10.0; 39 |
+| 144 | old | 756 | 3.7; 19.0 | 23; 176 | 250; 1,230 | 9.4; 35 |
+| 144 | new | 796 | 4.2; 20.9 | 29; 456 | 286; 1,930 | 10.1; 38 |
+
+The reports' p99 has doubled, which suggests admission's limit on costly queries. The medians of all
+classes rose with about 6% more processor time. That suggests the circuits of shared processes, the
+overlapping calls to the council, or calls that are no longer inlined across crates. None of these
+has been tested.
+
 With `--duration 40s --fault kill` and seed 131, neither code gave a wrong answer or failed a
 request. The dashboards' p99 was 26 ms before and 129 after, in the turn in which the host was
 busiest.
