@@ -54,6 +54,7 @@ pub use transport::{
     Destination, EncodedStage, FragmentId, FromGateway, Installation, Lane, Lanes, Machines,
     PAGE_BYTES, ProbeTurn, Pull, QueryId, Read, Replace, Reply, Request, RowCounts, Sample,
     Scanned, ScannedRows, Shuffle, Skew, Sources, Stage, StageRun, StageTask, StageWork, StepCount,
-    StepCounts, StepId, Task, TaskHandle, TaskLocation, TaskShare, ToGateway, WORKERS_PER_MACHINE,
-    WhichEnded, Wiring, answer_probe, decode_batches, encode_batches, paginate, plan_bytes,
+    StepCounts, StepId, Tally, Task, TaskHandle, TaskLocation, TaskShare, ToGateway,
+    WORKERS_PER_MACHINE, WhichEnded, Wiring, answer_probe, decode_batches, encode_batches,
+    paginate, plan_bytes,
 };

@@ -10,9 +10,9 @@
 mod planning;
 
 pub use planning::{
-    BoundPlan, BroadcastRows, CacheDependency, DistributedPlans, Estimator, Executor, GenericPlan,
-    IncrementalView, Join, Materializations, OnePartition, PlanContext, PlanKey, ReusablePlan,
-    StoredTable, TableCache, TableSize, Tuning, Views, arrange, distribute, exchanges_repeat,
-    extrapolate, filter_of, merge_again, origin, placing_row_id, reads, with_materializations,
-    with_views,
+    BoundPlan, BroadcastRows, CacheDependency, DistributedPlans, ENOUGH_SAMPLED, Estimator,
+    Executor, GenericPlan, IncrementalView, Join, Materializations, OnePartition, PlanContext,
+    PlanKey, ReusablePlan, StoredTable, TableCache, TableSize, Tuning, Views, arrange, distribute,
+    exchanges_repeat, extrapolate, filter_of, merge_again, origin, placing_row_id, reads,
+    with_materializations, with_views,
 };

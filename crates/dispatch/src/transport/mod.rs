@@ -14,6 +14,7 @@ pub mod plan_bytes;
 mod protocol;
 mod scanned;
 mod stages;
+mod tally;
 
 pub(crate) use broadcast_cache::{BroadcastCache, Pinned};
 pub use broadcast_cache::{BroadcastHash, CachedBroadcast};
@@ -26,3 +27,4 @@ pub use peers::{ProbeTurn, answer_probe};
 pub use protocol::*;
 pub use scanned::ScannedRows;
 pub use stages::*;
+pub use tally::Tally;

@@ -337,8 +337,8 @@ pub struct ColumnSample {
     /// The values that fill most whole segments, each with those segments' share of the rows.
     pub filling: Vec<(Value, f64)>,
     pub sampled: usize,
-    /// How many different values there were among those sampled.
-    pub different: usize,
+    /// Of the values sampled, other than null.
+    pub tally: super::Tally,
     /// How many of those sampled were null.
     pub nulls: usize,
     /// How many had the most common value other than null.

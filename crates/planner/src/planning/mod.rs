@@ -75,7 +75,7 @@ pub use generic::{BoundPlan, GenericPlan};
 pub use lineage::{Join, origin};
 pub use materialized::{Materializations, with_materializations};
 pub use repeatability::{exchanges_repeat, placing_row_id};
-pub use statistics::{TableSize, extrapolate};
+pub use statistics::{ENOUGH_SAMPLED, TableSize, extrapolate};
 
 pub use table::{StoredTable, reads};
 pub use table_cache::{BroadcastRows, CacheDependency, TableCache};

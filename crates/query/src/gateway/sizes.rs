@@ -14,9 +14,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use understudy_dispatch::{Assignment, Node, Reply, Request, RetryState};
+use understudy_dispatch::{Assignment, Node, Reply, Request, RetryState, Sample};
 use understudy_placement::{Hashing, Layout, SliceId};
-use understudy_planner::{TableSize, extrapolate};
+use understudy_planner::{ENOUGH_SAMPLED, TableSize, extrapolate};
 use understudy_rows::{Filter, TableId, TableShape};
 use understudy_transaction::ReadView;
 
@@ -26,18 +26,39 @@ const SAMPLE_WAIT: Duration = Duration::from_millis(250);
 const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 const WORKERS_COUNTED: usize = 16;
 const CLUSTERS_COUNTED: usize = 64;
-const WORKERS_SAMPLED: usize = 2;
+const MIN_WORKERS_SAMPLED: usize = 2;
+/// Columns are sampled again only after this time, or once the rows have changed by this share.
+const RESAMPLE_AFTER: Duration = Duration::from_secs(30);
+const NOTABLE_CHANGE: f64 = 0.02;
 const TABLES_KEPT: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Sizes(Mutex<HashMap<TableId, Entry>>);
 
-type Coming = Shared<BoxFuture<'static, Option<Arc<TableSize>>>>;
+type Coming = Shared<BoxFuture<'static, Option<Measured>>>;
 
 struct Entry {
     asked_at: Instant,
     latest: Coming,
-    before: Option<Arc<TableSize>>,
+    before: Option<Measured>,
+}
+
+#[derive(Clone)]
+struct Measured {
+    size: Arc<TableSize>,
+    sampled_at: Instant,
+}
+
+impl Measured {
+    /// Whether it is still good for a table whose rows have just been `counted`.
+    fn stands(&self, table: &TableShape, counted: &TableSize) -> bool {
+        let is_near = |old: f64, new: f64| (new - old).abs() <= old * NOTABLE_CHANGE;
+        let size = &self.size;
+        self.sampled_at.elapsed() < RESAMPLE_AFTER
+            && is_near(size.rows, counted.rows)
+            && is_near(size.live_rows, counted.live_rows)
+            && table.columns.iter().all(|column| size.columns.contains_key(&column.id))
+    }
 }
 
 impl Sizes {
@@ -62,20 +83,25 @@ impl Sizes {
                     .filter(|entry| entry.asked_at.elapsed() < EXPIRES_AFTER);
                 let before = trusted
                     .and_then(|entry| entry.latest.peek().cloned().flatten().or(entry.before));
-                let latest = measure(node.clone(), table.clone(), view).boxed().shared();
+                let latest = measure(node.clone(), table.clone(), view, before.clone());
+                let latest = latest.boxed().shared();
                 node.host.spawn(latest.clone().map(drop));
                 entries.insert(table.id, Entry { asked_at: Instant::now(), latest, before });
             }
             (entries[&table.id].latest.clone(), entries[&table.id].before.clone())
         };
-        if before.is_some() { latest.peek().cloned().flatten().or(before) } else { latest.await }
+        let measured = match before {
+            Some(_) => latest.peek().cloned().flatten().or(before),
+            None => latest.await,
+        };
+        measured.map(|it| it.size)
     }
 
     /// What was last measured, however long ago.
     pub fn known(&self, table: TableId) -> Option<Arc<TableSize>> {
         let entries = self.0.lock();
         let entry = entries.get(&table)?;
-        entry.latest.peek().cloned().flatten().or_else(|| entry.before.clone())
+        entry.latest.peek().cloned().flatten().or_else(|| entry.before.clone()).map(|it| it.size)
     }
 
     pub fn forget(&self, table: TableId) {
@@ -88,7 +114,8 @@ async fn measure(
     node: Arc<Node>,
     table: Arc<TableShape>,
     view: ReadView,
-) -> Option<Arc<TableSize>> {
+    before: Option<Measured>,
+) -> Option<Measured> {
     let (map, began) = (node.council.map(), Instant::now());
     let ask = async |assignments: Vec<Assignment>, with_columns| {
         let call = |assignment: Assignment| {
@@ -112,24 +139,45 @@ async fn measure(
         samples.into_iter().unzip::<_, _, Vec<_>, Vec<_>>()
     };
     let all = map.layout.slices_for_filter(&table, &Filter::default());
-    let counted = counted_slices(&map.layout, Hashing::of(&table), &all);
+    let counted = counted_slices(&map.layout, Hashing::of(&table), &all, table.id);
     let counted = avoiding(counted, &node.host.slices_that_seem_down(&map));
     let (mut fullest, counts) =
         ask(RetryState::default().assign(&node, &map, counted), false).await;
-    fullest.truncate(WORKERS_SAMPLED);
+    let size_by = |samples: &[Sample]| {
+        extrapolate(&table, &counts, samples, all.len(), map.layout.worker_count())
+    };
+    if let Some(before) = before.filter(|it| it.stands(&table, &size_by(&[]))) {
+        return Some(before);
+    }
+    fullest.truncate(workers_to_sample(&counts));
     let (_, samples) = ask(fullest, true).await;
     // Without columns every condition would seem to leave one row, and the gateway would be sent a
     // large table. The same would happen if all of its rows were in clusters that were not counted.
     let may_have_missed = matches!(Hashing::of(&table), Hashing::TwoLevel(_))
         && map.layout.clusters().len() > CLUSTERS_COUNTED
         && counts.iter().all(|count| count.rows == 0);
-    (!samples.is_empty() && !may_have_missed).then(|| {
-        Arc::new(extrapolate(&table, &counts, &samples, all.len(), map.layout.worker_count()))
-    })
+    (!samples.is_empty() && !may_have_missed)
+        .then(|| Measured { size: Arc::new(size_by(&samples)), sampled_at: began })
 }
 
-/// The slices that speak for `all` those of a table.
-fn counted_slices(layout: &Layout, hashing: Hashing, all: &[SliceId]) -> Vec<SliceId> {
+/// How many of these, which come fullest first, have enough rows between them.
+fn workers_to_sample(counts: &[Sample]) -> usize {
+    let mut rows = 0;
+    let is_needed = |count: &&Sample| {
+        rows += count.rows;
+        count.rows > 0 && rows - count.rows < ENOUGH_SAMPLED
+    };
+    counts.iter().take_while(is_needed).count().max(MIN_WORKERS_SAMPLED)
+}
+
+/// The slices that speak for `all` those of a table. Their workers are far apart, and differ
+/// between tables, so that no machine is asked about everything by every gateway.
+fn counted_slices(
+    layout: &Layout,
+    hashing: Hashing,
+    all: &[SliceId],
+    table: TableId,
+) -> Vec<SliceId> {
     let led_by = |worker| layout.slices_on(worker).filter(move |slice| slice.primary == worker);
     let workers: Vec<_> = match hashing {
         Hashing::Narrow { .. } => return all.iter().copied().take(WORKERS_COUNTED).collect(),
@@ -137,7 +185,11 @@ fn counted_slices(layout: &Layout, hashing: Hashing, all: &[SliceId]) -> Vec<Sli
         Hashing::TwoLevel(_) if layout.clusters().len() * 2 > WORKERS_COUNTED => {
             layout.clusters().iter().take(CLUSTERS_COUNTED).map(|members| members[0]).collect()
         }
-        _ => layout.workers().take(WORKERS_COUNTED).collect(),
+        _ => {
+            let step = (layout.worker_count() / WORKERS_COUNTED).max(1);
+            let first = (table.0 as usize).wrapping_mul(WORKERS_COUNTED + 1) % step;
+            layout.workers().skip(first).step_by(step).take(WORKERS_COUNTED).collect()
+        }
     };
     workers.into_iter().flat_map(led_by).map(|slice| slice.id).collect()
 }
@@ -162,7 +214,10 @@ mod tests {
         let clusters =
             (0..16).rev().map(|first| (0..4).map(|nth| WorkerId(first + 16 * nth)).collect());
         let layout = Layout::try_from(clusters.collect::<Vec<Vec<_>>>()).unwrap();
-        assert_eq!(counted_slices(&layout, Hashing::OneLevel, &[]).len(), WORKERS_COUNTED * 3);
+        assert_eq!(
+            counted_slices(&layout, Hashing::OneLevel, &[], TableId(7)).len(),
+            WORKERS_COUNTED * 3
+        );
     }
 
     #[test]

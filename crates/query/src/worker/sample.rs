@@ -3,19 +3,19 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
-use understudy_dispatch::{ColumnSample, Failure, Sample};
+use understudy_dispatch::{ColumnSample, Failure, Sample, Tally};
 use understudy_placement::{Epoch, SliceId};
 use understudy_rows::{ColumnId, Condition, Filter, TableShape, Test, Value, value_at};
 use understudy_storage::PartView;
 use understudy_transaction::ReadView;
 use understudy_worker::Worker;
 
-const PARTS_SAMPLED: usize = 6;
+const DRAWS: usize = 8;
+const ROWS_PER_DRAW: usize = 384;
 const MAX_FILLING: usize = 32;
-const ROWS_PER_PART: usize = 512;
 const MAX_POPULAR: usize = 16;
 const MAX_POPULAR_BYTES: usize = 128;
 
@@ -69,7 +69,7 @@ impl Sampled {
     fn of(value: Value) -> Sampled {
         match value.heap_bytes() {
             ..MAX_POPULAR_BYTES => Sampled::Short(value),
-            _ => Sampled::Long(BuildHasherDefault::<DefaultHasher>::new().hash_one(value)),
+            _ => Sampled::Long(hash_of(value)),
         }
     }
 
@@ -82,16 +82,35 @@ impl Sampled {
     }
 }
 
+/// It is the same on every worker.
+fn hash_of(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+/// How many rows to take from each of the parts that have so many. A part is drawn in proportion to
+/// its rows, since a few small ones, such as the latest load's, can be quite unlike the table.
+fn quotas(rows: &[usize]) -> Vec<usize> {
+    let all: usize = rows.iter().sum();
+    let draws_within = |rows: usize| (rows * DRAWS + all / 2) / all.max(1);
+    let mut before = 0;
+    let quota = |&rows: &usize| {
+        before += rows;
+        ((draws_within(before) - draws_within(before - rows)) * ROWS_PER_DRAW).min(rows)
+    };
+    rows.iter().map(quota).collect()
+}
+
 async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
+    let quotas = quotas(&Vec::from_iter(parts.iter().map(PartView::stored_rows)));
     let mut samples = Vec::with_capacity(table.columns.len());
     for (position, column) in table.columns.iter().enumerate() {
         let (mut values, mut heap_bytes) = (Vec::new(), 0);
-        for part in parts.iter().step_by(parts.len().div_ceil(PARTS_SAMPLED).max(1)) {
+        for (part, &quota) in parts.iter().zip(&quotas).filter(|(_, quota)| **quota > 0) {
             // A damaged part is for a real query to report.
             let Some(Ok(batch)) = part.scan(&[position], &Filter::default()).next() else {
                 continue;
             };
-            let rows = (0..batch.num_rows()).step_by(batch.num_rows().div_ceil(ROWS_PER_PART));
+            let rows = (0..batch.num_rows()).step_by(batch.num_rows().div_ceil(quota).max(1));
             let found = rows.filter_map(|row| value_at(batch.column(0), row).ok());
             values.extend(found.inspect(|it| heap_bytes += it.heap_bytes()).map(Sampled::of));
             drop(batch);
@@ -107,12 +126,16 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
         counts.sort_unstable_by_key(|&(_, count)| Reverse(count));
         let repeated = counts.iter().take(MAX_POPULAR).filter(|(_, count)| *count > 1);
         let popular = repeated.filter_map(|&(it, count)| Some((it.value()?.clone(), count)));
+        let mut tally = Tally::default();
+        for &(value, count) in counts.iter().filter(|(it, _)| !it.is_null()) {
+            tally.add(hash_of(value) as u32, count as u32);
+        }
         samples.push(ColumnSample {
             column: column.id,
             range: known.clone().min().cloned().zip(known.max().cloned()),
             filling: filling(parts, column.id),
             sampled: values.len(),
-            different: counts.len(),
+            tally,
             nulls: values.iter().filter(|it| it.is_null()).count(),
             commonest: counts.iter().find(|(it, _)| !it.is_null()).map_or(0, |&(_, count)| count),
             heap_bytes,
@@ -120,4 +143,18 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
         });
     }
     samples
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_are_sampled_in_proportion_to_their_rows() {
+        let half = DRAWS * ROWS_PER_DRAW / 2;
+        assert_eq!(quotas(&[900, 300_000, 900, 900, 300_000, 900]), [0, half, 0, 0, half, 0]);
+        assert_eq!(quotas(&[2, 0, 3, 1]), [2, 0, 3, 1]);
+        assert_eq!(quotas(&[1000; 500]).iter().sum::<usize>(), 2 * half);
+        assert_eq!(quotas(&[0, 0]), [0, 0]);
+    }
 }
