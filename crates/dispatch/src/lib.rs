@@ -48,7 +48,7 @@ pub use pools::{
 pub use spill::KeptOnDisk;
 pub use spool::{Spool, Spooled};
 pub use task_registry::{OpenHandle, TaskRegistry};
-pub use tasks::{Assignment, Caller, Job, RetryState, Scatter, TaskRequest, Work};
+pub use tasks::{Assignment, Caller, Division, Job, RetryState, Scatter, TaskRequest, Work};
 pub use transport::{
     Answer, Bounds, BroadcastHash, CachedBroadcast, ColumnSample, Copies, Count, Counts,
     Destination, EncodedStage, FragmentId, FromGateway, Installation, Lane, Lanes, Machines,

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use datafusion_execution::disk_manager::DiskManagerBuilder;
 use datafusion_execution::memory_pool::MemoryPool;
 use datafusion_execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use futures::future::try_join_all;
 use understudy_budget::plan::queries::BROADCASTS;
 use understudy_council::Client;
 use understudy_host::Host;
@@ -18,7 +19,7 @@ use crate::memory::QueryMemory;
 use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::spill::Spills;
 use crate::transport::{
-    BroadcastCache, CachedBroadcast, HedgeBudget, Peers, Pinned, QueryId, TaskHandle,
+    BroadcastCache, CachedBroadcast, Handouts, HedgeBudget, Peers, Pinned, QueryId, TaskHandle,
 };
 
 /// A sort merges at most so many spilled runs at once, or it would take all the memory that it can.
@@ -72,6 +73,7 @@ pub struct Node {
     pub peers: Arc<Peers>,
     pub hedge_budget: HedgeBudget,
     pub broadcast_cache: Arc<BroadcastCache>,
+    handouts: Handouts,
     memory: Arc<QueryMemory>,
     /// Only a gateway has any.
     pub deposits: Deposits,
@@ -98,6 +100,7 @@ impl Node {
             settings,
             pools: shared.pools.clone(),
             spills,
+            handouts: Handouts::default(),
             hedge_budget: HedgeBudget::default(),
             deposits: Deposits::default(),
             is_patient: AtomicBool::new(false),
@@ -105,15 +108,16 @@ impl Node {
         })
     }
 
-    /// Sends a worker those of a task's broadcasts that it lacks, and has it hold them all.
+    /// Gets a worker those of a task's broadcasts that it lacks, and has it hold them all.
     pub async fn pin_broadcasts(
         &self,
         query: QueryId,
         worker: WorkerId,
         broadcasts: &[Arc<CachedBroadcast>],
     ) -> Result<Vec<Pinned>, Failure> {
-        let new_handle = || TaskHandle { query, number: self.host.random() };
-        self.broadcast_cache.pin(&self.peers, worker, broadcasts, new_handle).await
+        let handle = || TaskHandle { query, number: self.host.random() };
+        let pins = broadcasts.iter().map(|it| self.handouts.pin(&self.peers, worker, it, handle()));
+        try_join_all(Vec::from_iter(pins)).await
     }
 
     pub fn memory_in_use(&self) -> usize {

@@ -112,7 +112,8 @@ impl Inlet {
     async fn copy(self, mut location: TaskLocation, lane: Lane) -> Result<Pages> {
         let mut lost_runs = 0;
         loop {
-            let mut shelf = Shelf::new(&self.caller.node, SPOOLED_LANE_SHARE);
+            let node = &self.caller.node;
+            let mut shelf = Shelf::new(node, node.settings.memory_bytes / SPOOLED_LANE_SHARE);
             let copying = self.read(location, lane, ProbeTurn::ALONE).map(|it| shelf.put(it?));
             match copying.try_collect::<Vec<_>>().await.map_err(Failure::from) {
                 Ok(pages) => return Ok(stream::iter(pages).map(|page| page.read()).boxed()),

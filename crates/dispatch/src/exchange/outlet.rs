@@ -31,7 +31,7 @@ use crate::transport::Bounds;
 /// How many pages may wait for each open lane, on average, before the task stops.
 const PAGES_AHEAD: usize = 2;
 
-/// The pages of one task stay in memory up to this fraction of the node's memory for queries.
+/// The pages of one task stay in memory up to this fraction of its workers' memory for queries.
 const PIPELINED_SHARE: usize = 16;
 /// The same if they are kept until the query ends, or it is short of memory.
 const SPARING_SHARE: usize = 256;
@@ -188,9 +188,16 @@ pub struct OutletWriter<'o> {
 }
 
 impl<'o> OutletWriter<'o> {
-    pub fn new(outlet: &'o Outlet, node: &Node, is_frugal: bool, page_bytes: usize) -> Self {
+    /// For a task that stands for so many `workers`.
+    pub fn new(
+        outlet: &'o Outlet,
+        (node, workers): (&Node, usize),
+        is_frugal: bool,
+        page_bytes: usize,
+    ) -> Self {
         let is_sparing = outlet.spools || is_frugal;
-        let shelf = Shelf::new(node, if is_sparing { SPARING_SHARE } else { PIPELINED_SHARE });
+        let share = if is_sparing { SPARING_SHARE } else { PIPELINED_SHARE };
+        let shelf = Shelf::new(node, node.settings.memory_bytes * workers / share);
         let filling = vec![Vec::new(); outlet.lanes.groups() + 1];
         OutletWriter { outlet, shelf, page_bytes, filling, filled: Vec::new() }
     }

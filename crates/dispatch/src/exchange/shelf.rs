@@ -29,12 +29,11 @@ pub(super) enum Shelved {
 }
 
 impl Shelf {
-    /// It keeps at most one part in `share` of the node's memory for queries.
-    pub fn new(node: &Node, share: usize) -> Shelf {
+    pub fn new(node: &Node, max_bytes_in_memory: usize) -> Shelf {
         let pool = &node.runtime().memory_pool;
         Shelf {
             reservation: MemoryConsumer::new("Exchange").with_can_spill(true).register(pool).into(),
-            max_bytes_in_memory: node.settings.memory_bytes / share,
+            max_bytes_in_memory,
             spills: node.spills.clone(),
             file: None,
         }

@@ -13,8 +13,8 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::transport::{
-    Answer, FromGateway, Page, QueryId, Reply, Request, RowCounts, ScannedRows, TaskHandle,
-    ToGateway, decode_batches,
+    Answer, Count, FragmentId, FromGateway, Page, QueryId, Reply, Request, RowCounts, ScannedRows,
+    TaskHandle, ToGateway, decode_batches,
 };
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
@@ -52,6 +52,13 @@ impl Caller {
                 Ok(answer) => return answer,
                 Err(_) => tokio::time::sleep(RESEND_PAUSE).await,
             }
+        }
+    }
+
+    /// Has `EXPLAIN ANALYZE` name these workers, whose rows are counted under another's name.
+    pub fn name_workers(&self, fragment: FragmentId, workers: impl IntoIterator<Item = WorkerId>) {
+        if self.query.is_analyzed {
+            self.row_counts.add(workers.into_iter().map(|it| ((fragment, it), Count::default())));
         }
     }
 

@@ -7,11 +7,11 @@ use crate::transport::{Copies, Read, Reply, Request, Scanned};
 impl Work for Read {
     type ForAggregator = Copies;
 
-    /// One for each worker whose slices were asked for.
+    /// One for each process that was asked.
     type Answer = Vec<Scanned>;
 
     fn tasks(&self) -> usize {
-        self.workers
+        self.tasks
     }
 
     fn is_repeatable(&self) -> bool {

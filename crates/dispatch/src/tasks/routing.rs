@@ -1,16 +1,17 @@
 //! Which worker runs which task, and when to stop trying.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_host::{DOUBTFUL_AFTER, MAX_CRASHES, Obstacle, Retry, Setback};
-use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
+use understudy_placement::{Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
 use understudy_values::SqlState;
 
+use super::division::{Assignment, Division, divide};
 use crate::failure::Failure;
 use crate::memory::MemoryMode;
 use crate::node::Node;
@@ -25,10 +26,6 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// About as many rows as a gateway can deposit and hand out again in a minute.
 const ROWS_FOR_ONE_GATEWAY: f64 = 50e6;
-
-/// A worker, and the slices that its task reads, each with the epoch in which it was routed. They
-/// may be those of [others in its process](RetryState::by_process).
-pub type Assignment = (WorkerId, Vec<(SliceId, Epoch)>);
 
 /// The workers that have failed one query, or one task of it.
 #[derive(Clone, Default)]
@@ -65,50 +62,75 @@ impl RetryState {
     }
 
     /// Gives each slice to a current copy: the one that has failed least, then one that is not
-    /// suspect, then the acting primary, whose cache is warm.
+    /// suspect, then one that is no laggard, then the acting primary, whose cache is warm.
+    ///
+    /// A worker that has failed or is suspect keeps a task to itself, where it can hold up no
+    /// other's. Tasks for single workers may be writes, which would gain nothing by avoiding a
+    /// laggard.
     pub fn choose_copies<'r>(
         &self,
         node: &Node,
         slices: impl Iterator<Item = (SliceId, &'r Roles)>,
+        division: Division,
     ) -> Vec<Assignment> {
-        assign_by(slices, |worker| self.routing_cost(node, worker))
+        let (laggards, most_tasks) = match division {
+            Division::ByWorker => (Vec::new(), 0),
+            Division::ByProcess { most_tasks } => (node.peers.laggards.current(), most_tasks),
+        };
+        let cost = |worker| {
+            let process = (!laggards.is_empty()).then(|| node.peers.process_of(worker)).flatten();
+            let lags = process.is_some_and(|it| laggards.binary_search(&it).is_ok());
+            (self.routing_cost(node, worker), lags)
+        };
+        // A worker's slices mostly come one after another.
+        let mut faultless = None;
+        let choose = |(slice, roles): (SliceId, &Roles)| {
+            let mut best = roles.acting.worker;
+            if faultless == Some(best) || cost(best) == Default::default() {
+                faultless = Some(best);
+            } else if let Some(standby) = roles.standby.filter(|it| cost(it.worker) < cost(best)) {
+                best = standby.worker;
+            }
+            (best, (slice, roles.epoch))
+        };
+        let shared_process = |worker| {
+            let may_share = division != Division::ByWorker;
+            let is_sound = may_share && self.routing_cost(node, worker) == (0, false);
+            is_sound.then(|| node.peers.process_of(worker)).flatten()
+        };
+        divide(slices.map(choose), shared_process, most_tasks)
     }
 
+    pub fn divide(
+        &self,
+        node: &Node,
+        map: &Map,
+        slices: impl IntoIterator<Item = SliceId>,
+        division: Division,
+    ) -> Vec<Assignment> {
+        let slices = slices.into_iter().map(|slice| (slice, map.roles(slice)));
+        self.choose_copies(node, slices, division)
+    }
+
+    /// A task for each worker.
     pub fn assign(
         &self,
         node: &Node,
         map: &Map,
         slices: impl IntoIterator<Item = SliceId>,
     ) -> Vec<Assignment> {
-        self.choose_copies(node, slices.into_iter().map(|slice| (slice, map.roles(slice))))
-    }
-
-    /// Gives the first worker of each process the slices of all. One that has failed or is suspect
-    /// keeps a task to itself, where it can hold up no other's.
-    pub fn by_process(&self, node: &Node, assignments: Vec<Assignment>) -> Vec<Assignment> {
-        let (mut places, mut merged) = (HashMap::new(), Vec::<Assignment>::new());
-        for (worker, slices) in assignments {
-            let may_merge = !slices.is_empty() && self.routing_cost(node, worker) == (0, false);
-            let process = node.peers.process_of(worker).filter(|_| may_merge);
-            let place = process.map(|process| *places.entry(process).or_insert(merged.len()));
-            match place.and_then(|place| merged.get_mut(place)) {
-                Some((first, all)) if *first != worker => all.extend(slices),
-                _ => merged.push((worker, slices)),
-            }
-        }
-        merged
+        self.divide(node, map, slices, Division::ByWorker)
     }
 
     /// Workers for up to `count` tasks that read no slice, from a random start so that queries
-    /// share the load.
-    pub fn pick(&self, node: &Node, map: &Map, count: usize) -> Vec<WorkerId> {
-        let assignments = self.assign(node, map, map.layout.slices().iter().map(|slice| slice.id));
-        let mut workers: Vec<_> = assignments
-            .into_iter()
-            .map(|(worker, _)| (self.routing_cost(node, worker), worker))
-            .collect();
+    /// share the load. None has two, unless more are wanted than there are workers.
+    pub fn pick(&self, node: &Node, map: &Map, count: usize, division: Division) -> Vec<WorkerId> {
+        let all = map.layout.slices().iter().map(|slice| slice.id);
+        let tasks = self.divide(node, map, all, division).into_iter();
+        let mut workers = Vec::from_iter(tasks.map(|(it, _)| (self.routing_cost(node, it), it)));
         let best = workers.iter().map(|(routing_cost, _)| *routing_cost).min();
         workers.retain(|(routing_cost, _)| Some(*routing_cost) == best);
+        let count = count.min(workers.len() * count.div_ceil(map.layout.worker_count()));
         let start = node.host.random() as usize % workers.len();
         workers.iter().cycle().skip(start).take(count).map(|(_, worker)| *worker).collect()
     }
@@ -131,6 +153,10 @@ impl RetryState {
 
     pub fn has_failures(&self) -> bool {
         !self.failures.is_empty()
+    }
+
+    pub fn has_lacked_disk(&self) -> bool {
+        !self.without_disk.is_empty()
     }
 
     /// Whether to use disks so that further failures cost less. A single one is not worth that.
@@ -180,6 +206,9 @@ impl RetryState {
         }
         tracing::debug!(%failure, "a query goes on without a worker");
         self.avoid(failed_worker);
+        if matches!(failure, Failure::Lost(_)) {
+            node.peers.suspect_neighbours_of(failed_worker);
+        }
         self.retry.note_loss(&node.council.map(), failed_worker, Instant::now());
         let attempts = self.attempts.lock().clone();
         if matches!(failure, Failure::Lost(_))
@@ -254,19 +283,4 @@ async fn await_copies(
         }
         sleep(PAUSE).await;
     }
-}
-
-/// Gives each slice to its copy of least `cost`, or at equal cost to the acting primary.
-fn assign_by<'r, Cost: Ord>(
-    slices: impl Iterator<Item = (SliceId, &'r Roles)>,
-    cost: impl Fn(WorkerId) -> Cost,
-) -> Vec<Assignment> {
-    let mut assignments: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for (slice, roles) in slices {
-        let copies = roles.copies().map(|copy| copy.worker);
-        let best =
-            copies.min_by_key(|&worker| cost(worker)).expect("a slice has an acting primary");
-        assignments.entry(best).or_default().push((slice, roles.epoch));
-    }
-    assignments.into_iter().collect()
 }

@@ -1,14 +1,15 @@
 //! Scatter-gather with retries and hedged requests.
 //!
-//! A [`Job`] is a fragment whose tasks talk only to whoever started them. Each worker gets one
-//! message, and for a short query sends one reply. If workers share a process, one of them gets a
-//! short task for all.
+//! A [`Job`] is a fragment whose tasks talk only to whoever started them. Each task is one message,
+//! and for a short query one reply.
 //!
 //! Until its first page is used, a task can be replaced by tasks on the other copies of its slices.
 //! That is done when it fails. It is also done as a *hedge* when the task is merely late, and then
-//! whichever answers first wins. A task is late if its worker does not answer a probe, or if it has
-//! taken eight times as long as most of the others. So a paused worker costs a dashboard some
-//! milliseconds, and not the second or two that it takes to be sure that the worker has failed.
+//! whichever answers first wins. A task is late if its worker does not answer a probe, or if it
+//! *straggles*, by taking much longer than most of the others. So a paused worker costs a dashboard
+//! some milliseconds, and not the second or two that it takes to be sure that the worker has
+//! failed. Among several machines a task straggles much sooner, since its other copies have other
+//! cores, and several of them share its work.
 //!
 //! A probe costs about as much as a short task, so probing every worker of a slow system would make
 //! it slower still. None is sent while answers are still pouring in, nor to a worker that has
@@ -43,11 +44,12 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until};
 use understudy_placement::{Roles, SliceId, WorkerId};
 use understudy_transaction::ReadView;
 
-use super::{Assignment, Caller, RetryState};
+use super::{Assignment, Caller, Division, RetryState};
 use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::pools::PriorityPool;
@@ -66,6 +68,9 @@ const MIN_PROBE_DELAY: Duration = Duration::from_millis(4);
 
 /// A task is a straggler when it has taken this many times as long as most of the others did.
 const STRAGGLING: u32 = 8;
+/// The same among several machines, and the least by which it must then be later.
+const STRAGGLING_APART: f64 = 1.5;
+const MIN_LATENESS: Duration = Duration::from_millis(3);
 
 /// What all the tasks of a fragment have in common.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,13 +215,19 @@ pub struct Scatter<W> {
     /// An intermediate aggregator is told the copies of its slices. A gateway follows the map.
     given: Option<BTreeMap<SliceId, Roles>>,
     requests: usize,
+    /// Whether the workers are on several machines.
+    is_apart: bool,
     answered: AtomicUsize,
     started: Instant,
     latest_answer: Mutex<Instant>,
     /// How long half of the requests took to answer, once they have.
     median: OnceLock<Duration>,
     /// The same for three quarters.
-    usual: OnceLock<Duration>,
+    usual: SetOnce<Duration>,
+}
+
+fn division_for(work: &impl Work) -> Division {
+    if work.spans_workers() { Division::ONE_FOR_EACH_PROCESS } else { Division::ByWorker }
 }
 
 type Opening<'f, W> = BoxFuture<'f, Result<Vec<<W as Work>::Answer>, Failure>>;
@@ -232,6 +243,7 @@ impl<W: Work> Scatter<W> {
     ) -> BoxStream<'static, Result<W::Answer>> {
         caller.node.hedge_budget.earn(requests.len());
         let scatter = Arc::new(Scatter {
+            is_apart: !caller.node.peers.machines().is_single(),
             caller,
             job,
             given,
@@ -240,7 +252,7 @@ impl<W: Work> Scatter<W> {
             started: Instant::now(),
             latest_answer: Mutex::new(Instant::now()),
             median: OnceLock::new(),
-            usual: OnceLock::new(),
+            usual: SetOnce::new(),
         });
         let run_with_failover =
             |request| scatter.clone().run_with_failover(request, retry_state.clone());
@@ -259,10 +271,7 @@ impl<W: Work> Scatter<W> {
     pub fn among(caller: Caller, job: W, copies: Copies) -> BoxStream<'static, Result<W::Answer>> {
         let retry_state = RetryState::knowing(&copies);
         let slices = copies.roles.iter().map(|(&slice, roles)| (slice, roles));
-        let mut assignments = retry_state.choose_copies(&caller.node, slices);
-        if job.spans_workers() {
-            assignments = retry_state.by_process(&caller.node, assignments);
-        }
+        let assignments = retry_state.choose_copies(&caller.node, slices, division_for(&job));
         Scatter::start(caller, job, Some(copies.roles), assignments, &retry_state)
     }
 
@@ -294,10 +303,11 @@ impl<W: Work> Scatter<W> {
     }
 
     fn requests_for(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<TaskRequest<W>> {
-        let mut assignments = self.assign(slices, retry_state);
-        if self.job.spans_workers() {
-            assignments = retry_state.by_process(&self.caller.node, assignments);
-        }
+        let (node, map) = (&self.caller.node, self.caller.node.council.map());
+        let roles =
+            |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
+        let assignments =
+            retry_state.choose_copies(node, slices.iter().map(roles), division_for(&self.job));
         assignments.into_iter().map(TaskRequest::from).collect()
     }
 
@@ -309,11 +319,14 @@ impl<W: Work> Scatter<W> {
         copies.filter(|&other| other != worker && node.peers.are_together(worker, other)).collect()
     }
 
-    fn assign(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<Assignment> {
-        let map = self.caller.node.council.map();
-        let roles =
-            |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
-        retry_state.choose_copies(&self.caller.node, slices.iter().map(roles))
+    /// On one machine no process has slower cores than another.
+    fn note_race(&self, worker: WorkerId, was_outrun: bool) {
+        let peers = &self.caller.node.peers;
+        match self.is_apart.then(|| peers.process_of(worker)).flatten() {
+            Some(process) if was_outrun => peers.laggards.note_outrun(process),
+            Some(process) => peers.laggards.note_prompt(process),
+            None => {}
+        }
     }
 
     /// Sends a request, and hedges if it is late. It may itself be a hedge for the `late` workers.
@@ -330,7 +343,7 @@ impl<W: Work> Scatter<W> {
             let hedge = self.hedge_when_due((worker, is_aggregator), slices, retry_state, late);
             let (elsewhere, avoiding) = tokio::select! {
                 biased;
-                outcome = &mut original => return outcome,
+                outcome = &mut original => return outcome.inspect(|_| self.note_race(worker, false)),
                 hedge = hedge, if self.caller.node.bypasses_late_workers() => hedge,
             };
             let (avoiding, late) = (&avoiding, &[late, &[worker]].concat());
@@ -339,8 +352,11 @@ impl<W: Work> Scatter<W> {
                 self.run_with_hedges(request, &slices, avoiding, late).await
             };
             let hedges = try_join_all(elsewhere.into_iter().map(run));
-            let hedges = hedges.map_ok(|answers| answers.into_iter().flatten().collect());
-            select_ok([original.boxed(), hedges.boxed()]).await.map(|(answers, _)| answers)
+            let hedges = hedges.map_ok(|answers| (answers.into_iter().flatten().collect(), true));
+            let original = original.map_ok(|answers| (answers, false));
+            let ((answers, was_outrun), _) = select_ok([original.boxed(), hedges.boxed()]).await?;
+            self.note_race(worker, was_outrun && !is_aggregator);
+            Ok(answers)
         }
         .boxed()
     }
@@ -356,47 +372,68 @@ impl<W: Work> Scatter<W> {
         late: &[WorkerId],
     ) -> (Vec<TaskRequest<W>>, RetryState) {
         let (node, sent) = (&self.caller.node, Instant::now());
-        let mut max_wait = MIN_PROBE_DELAY;
-        sleep(max_wait).await;
-        while max_wait < self.probe_delay() {
-            max_wait = self.probe_delay().min(max_wait * 2);
-            sleep_until(sent + max_wait).await;
-        }
-        self.until_answers_pause().await;
-        let (mut max_wait, mut looked_at) = (max_wait.max(MIN_HEDGE_DELAY), sent);
-        loop {
-            let has_replied = node.peers.has_replied_since(worker, looked_at);
-            looked_at = Instant::now();
-            let is_straggling = self.is_straggling(sent.elapsed());
-            if is_straggling || !(has_replied || node.peers.answers_within(worker, max_wait).await)
-            {
-                let mut avoiding = retry_state.clone();
-                avoiding.avoid(worker);
-                for neighbour in self.neighbours(worker, slices) {
-                    avoiding.avoid(neighbour);
-                    if !is_straggling {
-                        node.peers.doubt(neighbour);
-                    }
-                }
-                if is_aggregator && !is_straggling {
-                    node.peers
-                        .probe_machine_of(worker)
-                        .into_iter()
-                        .for_each(|it| avoiding.avoid(it));
-                }
-                let elsewhere = self.requests_for(slices, &avoiding);
-                let is_late = |other| {
-                    let is_its = |&it: &WorkerId| it == other || node.peers.are_together(it, other);
-                    is_its(&worker) || late.iter().any(is_its)
-                };
-                if !elsewhere.iter().any(|request| is_late(request.assignment.0))
-                    && node.hedge_budget.spend(elsewhere.len())
-                {
-                    return (elsewhere, avoiding);
+        // Most tasks have answered by now, and so cost only this one timer.
+        sleep(MIN_LATENESS).await;
+        let hedge = |is_silent: bool| {
+            let mut avoiding = retry_state.clone();
+            avoiding.avoid(worker);
+            for neighbour in self.neighbours(worker, slices) {
+                avoiding.avoid(neighbour);
+                if is_silent {
+                    node.peers.doubt(neighbour);
                 }
             }
-            max_wait = (max_wait * 2).min(MAX_HEDGE_DELAY);
-            sleep(max_wait).await;
+            if is_aggregator && is_silent {
+                node.peers.probe_machine_of(worker).into_iter().for_each(|it| avoiding.avoid(it));
+            }
+            let elsewhere = self.requests_for(slices, &avoiding);
+            let is_late = |other| {
+                let is_its = |&it: &WorkerId| it == other || node.peers.are_together(it, other);
+                is_its(&worker) || late.iter().any(is_its)
+            };
+            let helps = !elsewhere.iter().any(|request| is_late(request.assignment.0));
+            (helps && node.hedge_budget.spend(elsewhere.len())).then_some((elsewhere, avoiding))
+        };
+        // An aggregator hedges the stragglers of its own group.
+        let is_eager = self.is_apart && !is_aggregator;
+        let straggling = async {
+            let usual = *self.usual.wait().await;
+            let mut limit = match is_eager {
+                true => usual.mul_f64(STRAGGLING_APART).max(usual + MIN_LATENESS),
+                false => usual.max(MIN_HEDGE_DELAY) * STRAGGLING,
+            };
+            loop {
+                sleep_until(sent + limit).await;
+                match hedge(false) {
+                    Some(hedge) => return hedge,
+                    None => limit = sent.elapsed() + limit.min(MAX_HEDGE_DELAY),
+                }
+            }
+        };
+        let silent = async {
+            let mut max_wait = MIN_PROBE_DELAY;
+            sleep_until(sent + max_wait).await;
+            while max_wait < self.probe_delay() {
+                max_wait = self.probe_delay().min(max_wait * 2);
+                sleep_until(sent + max_wait).await;
+            }
+            self.until_answers_pause().await;
+            let (mut max_wait, mut looked_at) = (max_wait.max(MIN_HEDGE_DELAY), sent);
+            loop {
+                let has_replied = node.peers.has_replied_since(worker, looked_at);
+                looked_at = Instant::now();
+                if !(has_replied || node.peers.answers_within(worker, max_wait).await)
+                    && let Some(hedge) = hedge(true)
+                {
+                    return hedge;
+                }
+                max_wait = (max_wait * 2).min(MAX_HEDGE_DELAY);
+                sleep(max_wait).await;
+            }
+        };
+        tokio::select! {
+            hedge = straggling => hedge,
+            hedge = silent => hedge,
         }
     }
 
@@ -417,14 +454,11 @@ impl<W: Work> Scatter<W> {
     fn note_answer(&self) {
         *self.latest_answer.lock() = Instant::now();
         let answered = self.answered.fetch_add(1, Ordering::Relaxed) + 1;
-        for (quarters, time) in [(2, &self.median), (3, &self.usual)] {
-            if answered * 4 >= self.requests * quarters {
-                time.get_or_init(|| self.started.elapsed());
-            }
+        if answered * 2 >= self.requests {
+            self.median.get_or_init(|| self.started.elapsed());
         }
-    }
-
-    fn is_straggling(&self, waited: Duration) -> bool {
-        self.usual.get().is_some_and(|&usual| waited > usual.max(MIN_HEDGE_DELAY) * STRAGGLING)
+        if answered * 4 >= self.requests * 3 && !self.usual.initialized() {
+            _ = self.usual.set(self.started.elapsed());
+        }
     }
 }

@@ -3,7 +3,8 @@
 //!
 //! The cache is content-addressed: an entry is named by a hash of its bytes, so it can never be
 //! stale. A task lists the hashes that it needs, and a worker that lacks one refuses the task. Its
-//! sender, which is the gateway or an intermediate aggregator, then sends the rows and tries again.
+//! sender, which is the gateway or an intermediate aggregator, then [hands it
+//! out](super::handout) and tries again.
 //!
 //! The cache never passes its budget, so it may drop a broadcast before its task has arrived. The
 //! sender therefore *pins* it under a handle of its query, until the task has begun.
@@ -18,18 +19,11 @@ use arrow::ipc::reader::StreamDecoder;
 use bytes::Bytes;
 use datafusion_common::Result;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use understudy_host::miniature::Shortcut;
-use understudy_placement::WorkerId;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Peers, Request, TaskHandle};
 use crate::failure::Failure;
-
-/// A probe waits behind a cached broadcast on its connection, so each must get enough of the
-/// network to pass quickly.
-const SENT_AT_ONCE: usize = 2;
 
 pub type BroadcastHash = u128;
 
@@ -61,11 +55,10 @@ impl CachedBroadcast {
     }
 }
 
-/// The broadcasts that one node has received, and a limit on how many it sends at once.
+/// The broadcasts that one process has received.
 pub struct BroadcastCache {
     budget_bytes: usize,
     known: Mutex<HashMap<BroadcastHash, Known>>,
-    turns: Semaphore,
 }
 
 struct Known {
@@ -75,26 +68,9 @@ struct Known {
     used: Instant,
 }
 
-/// Has a worker hold a broadcast until this is dropped, or its query ends.
-pub struct Pinned {
-    peers: Arc<Peers>,
-    worker: WorkerId,
-    handle: TaskHandle,
-}
-
-impl Drop for Pinned {
-    fn drop(&mut self) {
-        self.peers.tell(self.worker, &Request::Close(self.handle));
-    }
-}
-
 impl BroadcastCache {
     pub fn new(budget_bytes: usize) -> BroadcastCache {
-        BroadcastCache {
-            budget_bytes,
-            known: Mutex::default(),
-            turns: Semaphore::new(SENT_AT_ONCE),
-        }
+        BroadcastCache { budget_bytes, known: Mutex::default() }
     }
 
     pub fn get(&self, name: BroadcastHash) -> Result<Arc<CachedBroadcast>, Failure> {
@@ -121,30 +97,6 @@ impl BroadcastCache {
             room -= known.kept.as_ref().map_or(0, |it| it.encoded.len());
         }
         all.retain(|_, known| known.broadcast.strong_count() > 0);
-    }
-
-    /// Pins each of `broadcasts` on a worker under a `new_handle`, and sends those that it lacks.
-    pub async fn pin(
-        &self,
-        peers: &Arc<Peers>,
-        worker: WorkerId,
-        broadcasts: &[Arc<CachedBroadcast>],
-        new_handle: impl Fn() -> TaskHandle,
-    ) -> Result<Vec<Pinned>, Failure> {
-        let mut pins = Vec::new();
-        for broadcast in broadcasts {
-            let (_turn, handle) = (self.turns.acquire().await, new_handle());
-            pins.push(Pinned { peers: peers.clone(), worker, handle });
-            // Another query may have sent it while this one waited.
-            match peers.call(worker, &Request::PinBroadcast(handle, broadcast.name)).await {
-                Err(Failure::BroadcastMissing) => {
-                    let rows = Request::CacheBroadcast(handle, broadcast.encoded.clone());
-                    peers.call(worker, &rows).await?
-                }
-                answer => answer?,
-            };
-        }
-        Ok(pins)
     }
 }
 

@@ -5,7 +5,7 @@ use understudy_placement::MAX_CLUSTER_SIZE;
 
 /// Each task sent earns a part of a hedge, so that when everything is late hedging adds little to
 /// the load.
-const TASKS_PER_HEDGE: usize = 20;
+const TASKS_PER_HEDGE: usize = 10;
 
 const MAX_HEDGES_SAVED: usize = 100;
 

@@ -16,8 +16,8 @@ pub struct Machines {
     places: Vec<usize>,
     /// How many places a machine has, up to [`WORKERS_PER_MACHINE`].
     pub size: usize,
-    /// Whether all the workers are on one.
-    pub is_single: bool,
+    /// How many machines there really are.
+    count: usize,
 }
 
 impl Machines {
@@ -30,7 +30,24 @@ impl Machines {
             places.extend(start..start + workers);
             (end, largest) = (start + size, size.max(largest));
         }
-        Machines { places, is_single: end == largest, size: largest.min(WORKERS_PER_MACHINE) }
+        let count = machines.chunk_by(PartialEq::eq).count();
+        Machines { places, count, size: largest.min(WORKERS_PER_MACHINE) }
+    }
+
+    pub fn is_single(&self) -> bool {
+        self.count == 1
+    }
+
+    /// Whether a gateway should reach so many tasks through one in each group. On a single machine
+    /// it asks up to `most` itself. Where groups keep most messages off the network, they pay much
+    /// sooner. Where they would only add a second crossing, they pay much later.
+    pub fn needs_groups(&self, tasks: usize, most: usize) -> bool {
+        const MUCH: usize = 4;
+        match self.count {
+            1 => tasks > most,
+            machines if tasks >= MUCH * machines => tasks > most / MUCH,
+            _ => tasks > most * MUCH,
+        }
     }
 
     /// The workers of this one's machine, itself included.

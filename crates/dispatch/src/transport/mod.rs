@@ -5,8 +5,11 @@
 //! conversation.
 
 mod broadcast_cache;
+mod census;
 mod columns;
+mod handout;
 mod hedge_budget;
+mod laggards;
 mod machines;
 mod pages;
 mod peers;
@@ -15,9 +18,10 @@ mod protocol;
 mod scanned;
 mod stages;
 
-pub(crate) use broadcast_cache::{BroadcastCache, Pinned};
+pub(crate) use broadcast_cache::BroadcastCache;
 pub use broadcast_cache::{BroadcastHash, CachedBroadcast};
 pub(crate) use columns::{ColumnWriter, Run, read_runs};
+pub(crate) use handout::{Handouts, Pinned};
 pub(crate) use hedge_budget::HedgeBudget;
 pub use machines::{Machines, WORKERS_PER_MACHINE};
 pub use pages::{PAGE_BYTES, decode_batches, encode_batches, paginate};

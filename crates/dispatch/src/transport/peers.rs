@@ -7,8 +7,8 @@
 //! It is *lost* only once the council has given it up, or it has no heartbeat either. Until then it
 //! may merely be busy, and running its tasks again would make everybody busier.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -22,20 +22,22 @@ use understudy_host::{DISK_STALL, Host, LOST_AFTER, ProcessId, Service};
 use understudy_placement::{NodeId, WorkerId};
 use understudy_values::SqlState;
 
+use super::census::Census;
+use super::laggards::Laggards;
 use super::{Answer, Machines, Reply, Request};
 use crate::failure::Failure;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Keeps a node that waits for thousands of calls from spending itself on probes.
 const PROBE_INTERVAL_PER_CALL: Duration = Duration::from_micros(200);
-/// In an exchange every worker waits for another, and their probes together must stay few.
-const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(400);
+/// In an exchange every process waits for another, and their probes together must stay few.
+const PROBE_INTERVAL_PER_PROCESS: Duration = Duration::from_micros(400);
 /// Those whose turns come first may have had their answers already.
 const MAX_WAIT_FOR_TURN: Duration = Duration::from_millis(1400);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
 const JUDGED_EVERY: Duration = Duration::from_millis(300);
-/// Among thousands of workers one is always late, and losing it may cost the work of all.
-const TIMEOUT_PER_WORKER: Duration = Duration::from_millis(4);
+/// Among thousands of processes one is always late, and losing it may cost the work of all.
+const TIMEOUT_PER_PROCESS: Duration = Duration::from_millis(4);
 const MAX_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// By now the council has taken a dead worker off the map, so nothing is routed to it anyway.
@@ -43,6 +45,10 @@ const PROBE_LIMIT: Duration = Duration::from_secs(10);
 
 /// A worker may move to another machine. Groups that are out of date cost only time.
 const MACHINES_KEPT_FOR: Duration = Duration::from_secs(10);
+
+const CENSUS_PERIOD: Duration = Duration::from_secs(1);
+/// With no more workers than this, the first query may as well call them all.
+const MAX_UNSURVEYED_WORKERS: usize = 32;
 
 /// A plan may take this fraction of a worker's memory. The worker holds it several times over, and
 /// cannot refuse a message before it has read it.
@@ -55,7 +61,10 @@ pub struct Peers {
     council: Client,
     /// Has a holder for each call that has kept us waiting.
     waiting: Arc<()>,
-    probes: Mutex<HashMap<WorkerId, Probe>>,
+    probes: Mutex<BTreeMap<WorkerId, Probe>>,
+    /// Only a gateway takes one.
+    census: Mutex<Arc<Census>>,
+    pub(crate) laggards: Laggards,
     max_plan_bytes: AtomicUsize,
     /// When each worker last answered a probe.
     answered_at: Mutex<HashMap<WorkerId, Instant>>,
@@ -91,6 +100,8 @@ impl Peers {
             council,
             waiting: Arc::default(),
             probes: Mutex::default(),
+            census: Mutex::default(),
+            laggards: Laggards::default(),
             max_plan_bytes: usize::MAX.into(),
             answered_at: Mutex::default(),
             replied_at: Mutex::default(),
@@ -111,6 +122,48 @@ impl Peers {
             *self.machines.lock() = Some((machines.clone(), Instant::now()));
             machines
         })
+    }
+
+    /// For a gateway: keeps learning who shares a process, for as long as this exists.
+    pub fn keep_census(self: &Arc<Self>) {
+        let peers = Arc::downgrade(self);
+        self.host.spawn(async move {
+            while peers.upgrade().map(|peers| peers.take_census()).is_some() {
+                sleep(CENSUS_PERIOD).await;
+            }
+        });
+    }
+
+    fn take_census(&self) {
+        let (map, earlier) = (self.council.map(), self.census.lock().clone());
+        let census = earlier.updated(map.layout.workers().map(|it| self.process_of(it)));
+        if map.layout.worker_count() > MAX_UNSURVEYED_WORKERS {
+            let is_up = |worker| {
+                let mut copies =
+                    map.layout.slices_on(worker).flat_map(|it| map.roles(it.id).copies());
+                copies.any(|copy| copy.worker == worker && copy.incarnation.0 > 0)
+            };
+            let strangers = census.strangers(&self.machines(), is_up);
+            strangers.into_iter().for_each(|worker| self.tell(worker, &Request::Ping));
+        }
+        *self.census.lock() = Arc::new(census);
+    }
+
+    /// About how many processes the workers have. A worker takes the others to be like its own.
+    pub fn processes(&self) -> usize {
+        let counted = self.census.lock().processes;
+        let workers = || self.council.map().layout.worker_count();
+        counted.unwrap_or_else(|| workers().div_ceil(understudy_budget::sharers()))
+    }
+
+    /// For a worker that has been lost. Its whole process may have been, and a query must not find
+    /// that out with one attempt for each of its workers.
+    pub fn suspect_neighbours_of(self: &Arc<Self>, worker: WorkerId) {
+        let census = self.census.lock().clone();
+        census
+            .neighbours_of(worker)
+            .into_iter()
+            .for_each(|it| drop(self.probe(it, Duration::ZERO)));
     }
 
     /// Gives the workers that share this one's machine. Those that are silent too will soon be
@@ -188,10 +241,10 @@ impl Peers {
     }
 
     async fn until_lost(self: &Arc<Self>, worker: WorkerId, ProbeTurn { own, among }: ProbeTurn) {
-        let workers = self.council.map().layout.worker_count() as u32;
-        let alone = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_WORKER * workers);
+        sleep(PROBE_INTERVAL).await;
+        let alone = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_PROCESS * self.processes() as u32);
         let interval = (alone * among as u32).min(alone + MAX_WAIT_FOR_TURN);
-        sleep(alone + (interval - alone) * own as u32 / among as u32).await;
+        sleep(alone - PROBE_INTERVAL + (interval - alone) * own as u32 / among as u32).await;
         let waiting = self.waiting.clone();
         while self.has_answered_within(worker, alone)
             || self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err()
@@ -202,8 +255,8 @@ impl Peers {
 
     /// For a worker that is leaving a probe unanswered.
     async fn until_given_up(&self, worker: WorkerId) {
-        let workers = self.council.map().layout.worker_count() as u32;
-        let max_wait = (TIMEOUT_PER_WORKER * workers).clamp(LOST_AFTER, MAX_TIMEOUT);
+        let max_wait =
+            (TIMEOUT_PER_PROCESS * self.processes() as u32).clamp(LOST_AFTER, MAX_TIMEOUT);
         loop {
             sleep(JUDGED_EVERY.max(max_wait / 8)).await;
             if self.host.silence_of(worker.into()) >= max_wait || self.is_evicted(worker).await {

@@ -68,17 +68,18 @@ pub struct Read {
     pub view: ReadView,
     /// The fragment's scans, encoded.
     pub scans: Bytes,
-    /// The most that one worker may send, for all the scans together.
+    /// The most that may be sent for each worker whose slices are read, for all the scans together.
     pub max_rows: usize,
-    pub workers: usize,
+    /// How many are asked in all.
+    pub tasks: usize,
 }
 
-/// One worker's answer to a [`Read`].
+/// One process's answer to a [`Read`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Scanned {
-    /// The rows of each scan.
-    Rows(WorkerId, Vec<ScannedRows>),
-    /// It must be sent the plan, for these slices.
+    /// The workers whose slices were read, and the rows of each scan.
+    Rows(Vec<WorkerId>, Vec<ScannedRows>),
+    /// This worker must be sent the plan, for these slices.
     TooMany(WorkerId, Vec<(SliceId, Epoch)>),
 }
 
@@ -129,6 +130,12 @@ pub enum Request {
     PinBroadcast(TaskHandle, BroadcastHash),
     /// The same for one that the worker lacks.
     CacheBroadcast(TaskHandle, Bytes),
+    /// Has the worker send its own copy to another, as `CacheBroadcast`.
+    PassBroadcast {
+        handle: TaskHandle,
+        name: BroadcastHash,
+        to: WorkerId,
+    },
     Next(TaskHandle),
     Close(TaskHandle),
     Sample {

@@ -56,6 +56,11 @@ impl RunningTask {
         self.caller.row_counts.add([((self.task.fragment, self.worker.id()), count)]);
     }
 
+    /// The memory for queries of all the workers for which it stands.
+    pub fn memory_bytes(&self) -> usize {
+        self.caller.node.settings.memory_bytes * self.holders.workers().len().max(1)
+    }
+
     /// Keeps rows on this worker until the query ends, under the number that this gives.
     pub fn keep_materialized(&self, rows: Spooled) -> u64 {
         let number = self.caller.node.host.random();

@@ -48,7 +48,7 @@ pub use control::barrier::Barrier;
 pub use control::concat::Concat;
 pub use control::in_turn::InTurn;
 pub use exchanges::intermediate::IntermediateGather;
-pub use holders::Holders;
+pub use holders::{Holders, until_lost};
 pub use shipping::codec::{Codec, Outline};
 pub use writing::restarts::Restarts;
 
@@ -74,7 +74,7 @@ pub use lightness::is_light;
 pub use measured::{Steps, measured, step_for, steps_of};
 pub use order::is_sorted;
 pub use reading::labelling::lookup_keys;
-pub use reading::parallel::probes;
+pub use reading::parallel::{probes, suits_threads};
 pub use reading::scan::{ConditionOfRows, Restriction, Scan, ScanOrigin};
 pub use shipping::kept::{Kept, pack, pack_merging};
 pub use shipping::round_trip::check_stage;

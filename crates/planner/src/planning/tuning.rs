@@ -7,6 +7,8 @@ use understudy_host::miniature::scaled;
 const WORKERS_PER_ALLOWANCE: f64 = 16.0;
 const MAX_CACHED_ALLOWANCE: f64 = 4.0;
 
+const MAX_EXCHANGING_TASKS: usize = 400;
+
 /// The sizes at which plans change their shape. They decide only speed and the use of memory, and
 /// tests lower them to reach every shape with few rows.
 #[derive(Clone, Debug)]
@@ -97,6 +99,12 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// How many may be on each side of an exchange of so many rows, with a stream for each pair.
+    pub fn max_exchanging_tasks(&self, rows: f64) -> usize {
+        let streams = (rows / self.rows_per_stream) as usize;
+        streams.max(self.min_streams).isqrt().min(MAX_EXCHANGING_TASKS)
+    }
+
     /// The most that may go to so many workers as a cached broadcast, if it may be used only once.
     pub(super) fn cached_broadcast_bytes(&self, workers: usize) -> f64 {
         let allowance = workers as f64 / WORKERS_PER_ALLOWANCE;

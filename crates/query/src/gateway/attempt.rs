@@ -12,8 +12,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use understudy_budget::Budget;
 use understudy_dispatch::{
-    Assignment, Batches, Caller, FragmentId, MemoryMode, Node, PriorityPool, QueryId, RetryState,
-    RowCounts, Savings, StepId, leave_caller, take_processor_time,
+    Batches, Caller, FragmentId, MemoryMode, Node, PriorityPool, QueryId, RetryState, RowCounts,
+    Savings, StepId, leave_caller, take_processor_time,
 };
 use understudy_operators::{
     Environment, Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, Steps,
@@ -198,11 +198,9 @@ impl Attempt {
     /// Tasks that are sure to outlast the quick pool stay out of it. There they would all start at
     /// once, and for some milliseconds take every core from the commits and the short queries.
     pub(super) fn first_pool(&self, fragment: &Fragment) -> PriorityPool {
-        let layout = &self.context.layout;
-        let workers = || fragment.slices(layout).len().clamp(1, layout.worker_count());
         // Most fragments would be short even on one worker, and their slices need not be listed.
         let tasks_kept_busy = fragment.rows / ROWS_TO_OUTLAST_QUICK;
-        if tasks_kept_busy >= 1.0 && tasks_kept_busy >= workers() as f64 {
+        if tasks_kept_busy >= 1.0 && tasks_kept_busy >= self.workers_for(fragment) as f64 {
             PriorityPool::Steady
         } else {
             PriorityPool::Quick
@@ -293,36 +291,6 @@ impl Attempt {
     /// Whether the fragment reads from no other worker, and so can be sent straight to its workers.
     pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {
         fragment.exchanges().next().is_none() && !self.context.tuning.always_staged
-    }
-
-    /// A fragment's tasks. Between them they hold each of its slices once.
-    pub(super) fn route(&self, fragment: &Fragment, staged: bool) -> Vec<Assignment> {
-        let (node, map) = (self.node(), self.node().council.map());
-        let most = match self.caller.query.is_frugal {
-            // A shuffle has buffers for each pair of tasks.
-            true => self.context.layout.worker_count(),
-            false => self.context.tasks_for(fragment.rows, staged),
-        };
-        let slices = fragment.slices(&self.context.layout);
-        if slices.is_empty() {
-            let count =
-                ((fragment.rows / self.context.tuning.rows_per_task) as usize).clamp(1, most);
-            return self
-                .retry_state
-                .pick(node, &map, count)
-                .into_iter()
-                .map(|worker| (worker, Vec::new()))
-                .collect();
-        }
-        let assignments = self.retry_state.assign(node, &map, slices);
-        let split = |(worker, slices): Assignment| {
-            slices.into_iter().map(move |slice| (worker, vec![slice]))
-        };
-        if most > self.context.layout.worker_count() {
-            assignments.into_iter().flat_map(split).collect()
-        } else {
-            assignments
-        }
     }
 }
 

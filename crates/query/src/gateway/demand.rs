@@ -18,7 +18,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use futures::future::FusedFuture;
 use futures::{FutureExt, TryStreamExt};
-use understudy_dispatch::{MemoryMode, PriorityPool, Read, Scanned, Scatter};
+use understudy_dispatch::{Division, MemoryMode, PriorityPool, Read, Scanned, Scatter};
 use understudy_host::codec;
 use understudy_operators::{
     Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, Scan, is_light, nodes_of,
@@ -169,10 +169,11 @@ impl Attempt {
         let scans = nodes_of(&fragment.plan).filter_map(Scan::of);
         let scans = Vec::from_iter(scans.map(|it| Scan { projection: Vec::new(), ..it.clone() }));
         let scans = Some(codec::encode(&scans)).filter(|it| it.len() <= MAX_SCAN_BYTES)?;
-        let assignments = self.retry_state.assign(self.node(), &self.node().council.map(), slices);
+        let (node, division) = (self.node(), Division::ONE_FOR_EACH_PROCESS);
+        let assignments = self.retry_state.divide(node, &node.council.map(), slices, division);
         let (view, max_rows) = (self.view.clone(), STEADY_WORK as usize);
-        let read = Read { view, scans, max_rows, workers: assignments.len() };
-        let requests = in_groups(self, &read, assignments, Ok).ok()?;
+        let read = Read { view, scans, max_rows, tasks: assignments.len() };
+        let requests = in_groups::<Read>(self, assignments, Ok).ok()?;
         let answers = Scatter::start(self.caller.clone(), read, None, requests, &self.retry_state);
         let scanned = answers.try_concat().await.ok()?.into_iter().map(|answer| match answer {
             Scanned::Rows(_, scans) => Some(scans.iter().map(|scan| scan.rows).sum::<usize>()),

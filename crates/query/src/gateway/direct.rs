@@ -13,9 +13,7 @@ use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use understudy_dispatch::{
-    Assignment, Batches, Job, PAGE_BYTES, PriorityPool, Scatter, TaskRequest,
-};
+use understudy_dispatch::{Assignment, Batches, Job, PAGE_BYTES, Scatter, TaskRequest};
 use understudy_host::miniature::scaled;
 use understudy_operators::{
     Fragment, GatewayBroadcast, Gather, IntermediateGather, Kept, Operation, Sink, is_light,
@@ -41,15 +39,18 @@ pub(super) fn gather(
 ) -> Result<Batches> {
     let gather =
         Gather { fragment: attempt.as_expected(&gather.fragment), order: gather.order.clone() };
-    let assignments = attempt.route(&gather.fragment, false);
-    if !small_tables::suit(attempt, &gather.fragment, assignments.len()) {
-        return from_workers(attempt, &gather, assignments, context);
+    let workers = attempt.workers_for(&gather.fragment);
+    let ask = |attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<TaskContext>| {
+        from_workers(attempt, gather, attempt.route(&gather.fragment, false), context)
+    };
+    if !small_tables::suit(attempt, &gather.fragment, workers) {
+        return ask(attempt, &gather, context);
     }
     let (attempt, context) = (attempt.clone(), context.clone());
     let starting = async move {
-        match small_tables::run(&attempt, &gather.fragment, assignments.len(), &context).await? {
+        match small_tables::run(&attempt, &gather.fragment, workers, &context).await? {
             Some(batches) => Ok(batches),
-            None => from_workers(&attempt, &gather, assignments, &context),
+            None => ask(&attempt, &gather, &context),
         }
     };
     Ok(starting.try_flatten_stream().boxed())
@@ -104,8 +105,7 @@ fn start_tasks(
             && nodes_of(plan).all(|node| is_light(node) && Sink::of(node).is_none()),
         tasks: assignments.len(),
         repeatable,
-        // A long task has little fixed cost to save, and not all of it could use several threads.
-        spans_workers: repeatable && pool == PriorityPool::Quick && !attempt.caller.query.is_frugal,
+        spans_workers: repeatable && attempt.may_span_workers(),
         schema: Some(plan.schema()),
         holds_rows: attempt.retry_state.holds_rows(),
         broadcasts: GatewayBroadcast::cached_in(plan),
@@ -116,7 +116,7 @@ fn start_tasks(
     }
     let sorts_everything = is_ordered && Kept::as_planned(plan).fetch().is_none();
     let requests = if job.repeatable && !sorts_everything {
-        in_groups(attempt, &job, assignments, |copies| {
+        in_groups(attempt, assignments, |copies| {
             let gather = IntermediateGather { job: job.clone(), copies };
             pack_merging(plan, gather.plan(plan.schema(), Vec::new()), merge_again, functions)
         })?

@@ -147,6 +147,7 @@ impl Engine {
         let resources = Resources::new(host.node, &settings, 1);
         let hash_tables = HashTables::new(settings.memory_bytes);
         let node = Node::new(host.clone(), council, settings, &resources);
+        node.peers.keep_census();
         let depository = Arc::downgrade(&node);
         host.serve(Service::Query, move |_, request| match request {
             ToGateway::WhichEnded(WhichEnded { queries, is_short_of_memory }) => {

@@ -1,6 +1,6 @@
 //! Reaching very many workers through a few of them.
 //!
-//! With many machines, a message to each worker is too much for a gateway. It then asks one worker
+//! With very many processes, a message to each is too much for a gateway. It then asks one worker
 //! of each machine, which acts as an *intermediate aggregator*: it asks its group of workers, and
 //! combines what they return. If an aggregator fails, the gateway asks that group itself.
 
@@ -14,30 +14,21 @@ use super::Attempt;
 const MAX_GROUPS: usize = 64;
 
 /// The size of the [groups](understudy_dispatch::Machines) through which the gateway reaches so
-/// many workers, unless it asks each of them itself.
-pub(super) fn group_size(attempt: &Attempt, workers: usize) -> Option<usize> {
-    let most = attempt.context.tuning.max_direct_tasks;
-    // Where groups keep most messages off the network, they pay much sooner.
-    let spares_network = || {
-        let machines = attempt.node().peers.machines();
-        !machines.is_single && machines.size >= WORKERS_PER_MACHINE / 2
-    };
-    let all = attempt.context.layout.worker_count();
+/// many tasks, unless it asks each of them itself.
+pub(super) fn group_size(attempt: &Attempt, tasks: usize) -> Option<usize> {
+    let (all, tuning) = (attempt.context.layout.worker_count(), &attempt.context.tuning);
     let size = all.isqrt().clamp(2, WORKERS_PER_MACHINE).max(all.div_ceil(MAX_GROUPS));
-    (workers > most || (workers > most / 4 && spares_network())).then(|| size.next_power_of_two())
+    let needs_groups = attempt.node().peers.machines().needs_groups(tasks, tuning.max_direct_tasks);
+    needs_groups.then(|| size.next_power_of_two())
 }
 
-/// A request for each assignment or process or, if they are too many, for each group of them.
-/// `instruct` is given the copies of a group's slices.
+/// A request for each assignment or, if they are too many, for each group of them. `instruct` is
+/// given the copies of a group's slices.
 pub(super) fn in_groups<W: Work>(
     attempt: &Attempt,
-    work: &W,
-    mut assignments: Vec<Assignment>,
+    assignments: Vec<Assignment>,
     instruct: impl Fn(Copies) -> Result<W::ForAggregator>,
 ) -> Result<Vec<TaskRequest<W>>> {
-    if work.spans_workers() {
-        assignments = attempt.retry_state.by_process(attempt.node(), assignments);
-    }
     let Some(size) = group_size(attempt, assignments.len()) else {
         return Ok(assignments.into_iter().map(TaskRequest::from).collect());
     };

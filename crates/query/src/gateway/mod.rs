@@ -37,6 +37,7 @@ mod large_messages;
 mod pushback;
 mod query;
 mod redo;
+mod routing;
 mod sizes;
 mod small_tables;
 mod stages;

@@ -48,7 +48,7 @@ const SMALLEST_SHARE: usize = 32;
 /// than it expects.
 const OVERESTIMATE: f64 = 32.0;
 
-/// Pushback is not tried again for the same scans if one worker in this many declines.
+/// Pushback is not tried again for the same scans if one task in this many declines.
 const MAX_DECLINING: usize = 4;
 
 /// Longer lists of values are not worth sending twice.
@@ -64,12 +64,13 @@ pub(super) struct Pushback {
 impl Pushback {
     pub fn of(attempt: &Attempt, fragment: &Fragment, tasks: usize) -> Option<Pushback> {
         let tuning = &attempt.context.tuning;
+        let workers = tasks.max(attempt.workers_for(fragment));
         let max_rows = tuning.pushback_rows * FULL_SHARES
-            / tasks.clamp(FULL_SHARES, FULL_SHARES * SMALLEST_SHARE);
+            / workers.clamp(FULL_SHARES, FULL_SHARES * SMALLEST_SHARE);
         // The gateway cannot know in advance whether it will stand for the task that leads.
         let has_one_producer = |node| GatewayBroadcast::of(node).is_some_and(|it| it.once);
         let is_promising = max_rows > 0
-            && fragment.rows <= (tasks * max_rows) as f64 * OVERESTIMATE
+            && fragment.rows <= (workers * max_rows) as f64 * OVERESTIMATE
             && attempt.expected_pool() <= PriorityPool::Steady
             && nodes_of(&fragment.plan)
                 .all(|node| suits_gateway(node) && is_light(node) && !has_one_producer(node));
@@ -79,7 +80,7 @@ impl Pushback {
             return None;
         }
         let (view, scans) = (attempt.view.clone(), codec::encode(&scans));
-        let read = Read { view, scans, max_rows, workers: tasks };
+        let read = Read { view, scans, max_rows, tasks };
         let fingerprint = xxh3_64(&read.scans);
         let is_hopeless = read.scans.len() > MAX_SCAN_BYTES
             || attempt.gateway.feedback.were_too_many(fingerprint)
@@ -99,14 +100,14 @@ impl Pushback {
         let scans = Vec::from_iter(nodes_of(&fragment.plan).filter(|it| Scan::of(it).is_some()));
         let mut pieces =
             Vec::from_iter(scans.iter().map(|_| Vec::with_capacity(assignments.len())));
-        let workers = assignments.len();
+        let tasks = assignments.len();
         let (caller, requests) =
-            (attempt.caller.clone(), in_groups(attempt, &self.read, assignments, Ok)?);
+            (attempt.caller.clone(), in_groups::<Read>(attempt, assignments, Ok)?);
         let answers = Scatter::start(caller, self.read, None, requests, &attempt.retry_state);
         let mut declined = Vec::new();
         for answer in answers.try_concat().await? {
-            let (worker, scanned) = match answer {
-                Scanned::Rows(worker, scanned) => (worker, scanned),
+            let (workers, scanned) = match answer {
+                Scanned::Rows(workers, scanned) => (workers, scanned),
                 Scanned::TooMany(worker, slices) => {
                     declined.push((worker, slices));
                     continue;
@@ -115,12 +116,13 @@ impl Pushback {
             assert_eq!(scanned.len(), scans.len(), "a worker answers for every scan");
             let rows = scanned.iter().map(|piece| piece.rows as u64).sum();
             let count = Count { rows_read: rows, rows_sent: rows };
-            attempt.caller.row_counts.add([((fragment.id, worker), count)]);
+            attempt.caller.row_counts.add([((fragment.id, workers[0]), count)]);
+            attempt.caller.name_workers(fragment.id, workers);
             pieces.iter_mut().zip(scanned).for_each(|(pieces, piece)| pieces.push(piece));
         }
         // Groups are formed from workers in order.
         declined.sort_unstable_by_key(|(worker, _)| *worker);
-        let has_failed = declined.len() * MAX_DECLINING >= workers;
+        let has_failed = declined.len() * MAX_DECLINING >= tasks;
         Kept::pushback_of(&fragment.plan).inspect(|lately| lately.note(has_failed));
         if has_failed {
             attempt.gateway.feedback.note_too_many(self.fingerprint);

@@ -22,7 +22,7 @@ async fn pages_and_files(abandoned: &[usize]) -> (usize, usize) {
     parcel.extend(vec![0; PAGE_BYTES]);
     let mut pages = 0;
     let parcels = std::iter::repeat_n(Bytes::from(parcel), 10).inspect(|_| pages += 1);
-    let mut writer = OutletWriter::new(&outlet, node, true, PAGE_BYTES);
+    let mut writer = OutletWriter::new(&outlet, (node, 1), true, PAGE_BYTES);
     writer.write(stream::iter(parcels.map(Ok))).now_or_never().transpose().unwrap();
     (pages, std::fs::read_dir(&node.settings.spill_directory).map_or(0, Iterator::count))
 }

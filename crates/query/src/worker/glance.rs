@@ -77,7 +77,6 @@ impl Server {
         let ((rows_read, rows), counts) = (outcome?, RowCounts::default());
         let count = Count { rows_read, rows_sent: rows.rows as u64 };
         counts.add([((task.fragment, self.worker.id()), count)]);
-        counts.add(holders.workers().iter().map(|it| ((task.fragment, it.id()), Count::default())));
         Shortcut::Glance.note();
         Some(Reply::Glance(rows, counts.page(Default::default(), true, used())))
     }

@@ -23,9 +23,9 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use understudy_dispatch::{
-    Answer, Batches, CachedBroadcast, Caller, Count, Failure, FragmentId, Node, OpenHandle,
-    PAGE_BYTES, PriorityPool, Reply, Request, Settings, Spooled, Task, TaskHandle, TaskRegistry,
-    answer_probe, paginate,
+    Answer, Batches, CachedBroadcast, Caller, Failure, FragmentId, Node, OpenHandle, PAGE_BYTES,
+    PriorityPool, Reply, Request, Settings, Spooled, Task, TaskHandle, TaskRegistry, answer_probe,
+    paginate,
 };
 use understudy_host::Service;
 use understudy_operators::{
@@ -45,7 +45,6 @@ pub fn serve(worker: Worker, settings: Settings, executor: Arc<Executor>) -> Ser
     let (host, worker) = (worker.host().clone(), Arc::new(worker));
     let (council, settings) = (worker.council().clone(), process::beside_cache(settings));
     let node = Node::new(host.clone(), council, settings, &executor.resources);
-    executor.admit(&worker);
     let server = Arc::new(Server {
         registry: TaskRegistry::new(
             node.clone(),
@@ -59,6 +58,7 @@ pub fn serve(worker: Worker, settings: Settings, executor: Arc<Executor>) -> Ser
         #[cfg(test)]
         rows_allowed: OnceLock::new(),
     });
+    server.executor.admit(&server);
     let serving = Serving {
         environment: server.environment.clone(),
         #[cfg(test)]
@@ -122,7 +122,7 @@ impl Server {
             Request::Read { read, slices } => {
                 self.node.host.note_short_request();
                 let server = self.clone();
-                async move { server.read(read, slices).await.map(Reply::Scanned) }.boxed()
+                async move { Ok(Reply::Scanned(vec![server.read(read, slices).await?])) }.boxed()
             }
             Request::ReadGroup { read, query, copies } => {
                 let caller = Caller { node: self.node.clone(), query, row_counts: Arc::default() };
@@ -143,6 +143,13 @@ impl Server {
                 let broadcast = CachedBroadcast::new(encoded);
                 self.node.broadcast_cache.insert(&broadcast);
                 self.pin(handle, broadcast)
+            }
+            Request::PassBroadcast { handle, name, to } => {
+                or_refusal(self.node.broadcast_cache.get(name).map(|rows| {
+                    self.node
+                        .peers
+                        .call(to, &Request::CacheBroadcast(handle, rows.encoded().clone()))
+                }))
             }
             Request::Install(installation) => or_refusal(self.install(installation)),
             Request::Pull(pull) => or_refusal(self.pull(pull)),
@@ -270,10 +277,8 @@ impl Server {
         OpenHandle { handle, row_counts, .. }: OpenHandle,
     ) -> Result<Arc<RunningTask>, Failure> {
         let (holders, cache) = self.executor.holders_with_cache(self.worker.id(), &task.slices)?;
-        // `EXPLAIN` names the workers that have a count.
-        row_counts
-            .add(holders.workers().iter().map(|it| ((task.fragment, it.id()), Count::default())));
         let caller = Caller { node: self.node.clone(), query: handle.query, row_counts };
+        caller.name_workers(task.fragment, holders.workers().iter().map(|it| it.id()));
         Ok(Arc::new(RunningTask {
             holders,
             caller,

@@ -3,7 +3,7 @@
 //! Threads, memory, plans, broadcasts and hash tables are kept once. Each worker has its own tasks
 //! and temporary files, which end with it.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::RwLock;
@@ -12,6 +12,8 @@ use understudy_dispatch::{Failure, Resources, Settings};
 use understudy_operators::{HashTables, Holders, PartCache, PlanTemplates};
 use understudy_placement::{Epoch, Layout, SliceId, WorkerId};
 use understudy_worker::Worker;
+
+use super::Server;
 
 /// The query engine of a process that has workers.
 pub struct Executor {
@@ -26,10 +28,16 @@ pub struct Executor {
 #[derive(Default)]
 struct Residents {
     /// The latest of each cluster, even if it has ended, so that a task for its slices can name it.
-    workers: HashMap<WorkerId, Weak<Worker>>,
+    workers: BTreeMap<WorkerId, Weak<Server>>,
     /// A part's name means something only within one life of its worker. So each arrival begins a
     /// new cache, which no task of an earlier life can get.
     cache: OnceLock<Arc<PartCache>>,
+}
+
+impl Residents {
+    fn running(&self, worker: WorkerId) -> Option<Arc<Server>> {
+        self.workers.get(&worker)?.upgrade().filter(|server| !server.node.host.has_ended())
+    }
 }
 
 /// A worker's settings, less the memory that its cache of partial aggregates takes.
@@ -52,13 +60,18 @@ impl Executor {
         })
     }
 
-    pub(super) fn admit(&self, worker: &Arc<Worker>) {
-        let mut residents = self.residents.write();
+    pub(super) fn admit(&self, server: &Arc<Server>) {
+        let (mut residents, worker) = (self.residents.write(), &server.worker);
         let cluster = self.layout.cluster_of(worker.id());
         residents.workers.retain(|&former, _| self.layout.cluster_of(former) != cluster);
-        residents.workers.insert(worker.id(), Arc::downgrade(worker));
+        residents.workers.insert(worker.id(), Arc::downgrade(server));
         let _outdated = residents.cache.take();
         drop(residents);
+    }
+
+    /// The server of a worker that runs in this process.
+    pub(super) fn resident(&self, worker: WorkerId) -> Option<Arc<Server>> {
+        self.residents.read().running(worker)
     }
 
     /// The workers that hold these slices, for a request that was sent to `runner`.
@@ -83,16 +96,16 @@ impl Executor {
 
     fn holders_among(
         &self,
-        Residents { workers, .. }: &Residents,
+        residents: &Residents,
         runner: WorkerId,
         slices: &[(SliceId, Epoch)],
     ) -> Result<Holders, Failure> {
-        let running = |id| workers.get(&id)?.upgrade().filter(|it| !it.host().has_ended());
+        let running = |id| residents.running(id).map(|server| server.worker.clone());
         let find = |slice: SliceId| {
             let slice = self.layout.slices().get(slice.0 as usize);
             let slice = slice.ok_or_else(|| Failure::internal("there is no such slice"))?;
             let copies = [slice.primary, slice.fallback];
-            let former = || copies.into_iter().find(|id| workers.contains_key(id));
+            let former = || copies.into_iter().find(|id| residents.workers.contains_key(id));
             let lost = || Failure::Lost(former().unwrap_or(runner));
             copies.into_iter().find_map(running).ok_or_else(lost)
         };

@@ -3,10 +3,7 @@
 //! A read is small and keeps no state, so it has no handle, no budget and nothing to cancel. It
 //! runs on the thread that received it. Only if it needs the disk does it move to the quick pool.
 
-use std::sync::Arc;
-
 use futures::TryStreamExt;
-use futures::future::try_join_all;
 use understudy_dispatch::{
     Caller, Copies, Failure, PriorityPool, Read, Scanned, ScannedRows, Scatter,
 };
@@ -35,27 +32,24 @@ pub(super) async fn from_group(
 }
 
 impl Server {
-    /// An answer for each worker of this process that holds any of the slices.
     pub(super) async fn read(
         &self,
         Read { view, scans, max_rows, .. }: Read,
         slices: Vec<(SliceId, Epoch)>,
-    ) -> Result<Vec<Scanned>, Failure> {
+    ) -> Result<Scanned, Failure> {
         let scans: Vec<Scan> = codec::decode(&scans).map_err(Failure::internal)?;
         if slices.is_empty() {
             return Err(Failure::internal("a read names no slice"));
         }
-        let holders = self.executor.holders(self.worker.id(), &slices)?;
-        let shared = Arc::new((scans, holders));
-        let read_own = async |worker: WorkerId| {
-            let (scans, holders) = &*shared;
-            let is_own = |(slice, _): &(SliceId, Epoch)| holders.of(*slice).id() == worker;
-            let slices = Vec::from_iter(slices.iter().copied().filter(is_own));
+        let runner = self.worker.id();
+        let holders = self.executor.holders(runner, &slices)?;
+        let lost = holders.until_one_is_lost(runner);
+        let reading = async {
             let mut views = Vec::with_capacity(scans.len());
-            for scan in scans {
-                views.push(scan.open_views(holders, &view, &slices).await?);
+            for scan in &scans {
+                views.push(scan.open_views(&holders, &view, &slices).await?);
             }
-            let reading = Reading { shared: shared.clone(), worker, slices, views, max_rows };
+            let reading = Reading { scans, holders, runner, slices, views, max_rows };
             if let Some(reply) = reading.reply(false)? {
                 return Ok(reply);
             }
@@ -63,32 +57,35 @@ impl Server {
             let reply = self.node.pools.run(PriorityPool::Quick, from_disk).await?;
             Ok(reply.expect("the disk has every piece"))
         };
-        let workers = Vec::from_iter(shared.1.workers().iter().map(|worker| worker.id()));
         tokio::select! {
             biased;
-            answers = try_join_all(workers.into_iter().map(read_own)) => answers,
-            lost = shared.1.until_one_is_lost(self.worker.id()) => Err(lost),
+            answer = reading => answer,
+            lost = lost => Err(lost),
         }
     }
 }
 
-/// Of one worker's slices.
 struct Reading {
-    shared: Arc<(Vec<Scan>, Holders)>,
-    worker: WorkerId,
+    scans: Vec<Scan>,
+    holders: Holders,
+    runner: WorkerId,
     slices: Vec<(SliceId, Epoch)>,
     /// For each scan, one of each slice.
     views: Vec<Vec<TableView>>,
+    /// For each of the holders.
     max_rows: usize,
 }
 
 impl Reading {
     /// Gives `None` if the disk is needed and may not be read.
     fn reply(&self, may_read_disk: bool) -> Result<Option<Scanned>, Failure> {
-        let (scans, holders) = &*self.shared;
-        let mut allowance = Allowance { rows: self.max_rows, tests: MAX_TESTS, may_read_disk };
+        let Reading { scans, holders, .. } = self;
+        let workers = holders.workers();
+        let max_rows = self.max_rows.saturating_mul(workers.len());
+        let tests = MAX_TESTS * workers.len();
+        let mut allowance = Allowance { rows: max_rows, tests, may_read_disk };
         let (mut scanned, mut bytes) = (Vec::with_capacity(self.views.len()), 0);
-        let too_many = || Ok(Some(Scanned::TooMany(self.worker, self.slices.clone())));
+        let too_many = || Ok(Some(Scanned::TooMany(self.runner, self.slices.clone())));
         for (Scan { projection, filter, indexed, .. }, views) in scans.iter().zip(&self.views) {
             let few = TableView::read_few(views, projection, filter, indexed, &mut allowance);
             let failed = |(nth, error): (usize, _)| holders.scan_failed(self.slices[nth].0, error);
@@ -98,11 +95,11 @@ impl Reading {
                 Few::Cold => return Ok(None),
             };
             bytes += columns.iter().map(|column| held_bytes(column)).sum::<usize>();
-            if bytes > self.max_rows.saturating_mul(BYTES_PER_ROW) {
+            if bytes > max_rows.saturating_mul(BYTES_PER_ROW) {
                 return too_many();
             }
             scanned.push(ScannedRows::encode(rows, &columns));
         }
-        Ok(Some(Scanned::Rows(self.worker, scanned)))
+        Ok(Some(Scanned::Rows(workers.iter().map(|it| it.id()).collect(), scanned)))
     }
 }

@@ -21,7 +21,9 @@ use understudy_dispatch::{
     take_processor_time, yielding,
 };
 use understudy_host::codec;
-use understudy_operators::{Codec, Operation, Plan, Receive, RenewedGrant, for_this_worker};
+use understudy_operators::{
+    Codec, Operation, Plan, Receive, RenewedGrant, for_this_worker, until_lost,
+};
 use understudy_placement::WorkerId;
 use understudy_rows::split_batch;
 use understudy_values::held_bytes;
@@ -108,7 +110,10 @@ impl Server {
             .ok_or(Failure::Lost(self.worker.id()))?;
         let task = slot.task.clone();
         let start = || self.node.pools.spawn(task.run.pool, task.clone().run());
-        slot.work.get_or_init(|| task.held.budget.run(|| pull.handle.query.user.run(start)));
+        slot.work.get_or_init(|| {
+            task.watch_holders();
+            task.held.budget.run(|| pull.handle.query.user.run(start))
+        });
         Ok(Box::pin(async move {
             let OpenHandle { open, row_counts, budget, .. } = &task.held;
             let place = (pull.lane.number, pull.position);
@@ -144,6 +149,22 @@ impl InstalledTask {
     fn caller(&self) -> Caller {
         let (node, row_counts) = (self.server.node.clone(), self.held.row_counts.clone());
         Caller { node, query: self.held.handle.query, row_counts }
+    }
+
+    /// Its readers watch only the worker that runs it. The watch is a task apart, since this one's
+    /// thread may be waiting for the very disk that has stalled.
+    fn watch_holders(self: &Arc<Self>) {
+        let (server, me) = (&self.server, self.server.worker.id());
+        let holders = server.executor.holders(me, &self.share.slices).ok();
+        let Some(holders) = holders.filter(|it| it.has_others_than(me)) else { return };
+        let (task, mut open) = (Arc::downgrade(self), self.held.open.clone());
+        let lost = holders.until_one_is_lost(me);
+        server.node.host.spawn(async move {
+            tokio::select! {
+                failure = lost => task.upgrade().iter().for_each(|it| it.outlet.fail(failure.clone())),
+                _ = open.changed() => {}
+            }
+        });
     }
 
     /// Says whether that was its last reader.
@@ -196,7 +217,9 @@ impl InstalledTask {
         #[cfg(test)]
         let parcels = rationed(parcels, self.server.rows_allowed.get().cloned());
         let is_frugal = self.run.handle.query.is_frugal;
-        let mut writer = OutletWriter::new(&self.outlet, &self.server.node, is_frugal, page_bytes);
+        let holders = self.server.executor.holders(self.server.worker.id(), &self.share.slices);
+        let stands_for = (&*self.server.node, holders?.workers().len().max(1));
+        let mut writer = OutletWriter::new(&self.outlet, stands_for, is_frugal, page_bytes);
         writer.write(yielding(parcels)).await?;
         sources.iter().for_each(|sources| self.abandon_unopened(sources));
         // The last pages may leave before this poll has been charged.
@@ -251,10 +274,21 @@ impl Producers for InstalledTask {
         if pull.position == 0 {
             self.opened.lock().insert(pull.lane.task);
         }
-        match worker == self.server.worker.id() {
-            true => super::or_refusal(self.server.pull(pull)),
-            false => self.server.node.peers.call_in_turn(worker, &Request::Pull(pull), turn),
+        if worker == self.server.worker.id() {
+            return super::or_refusal(self.server.pull(pull));
         }
+        let Some(neighbour) = self.server.executor.resident(worker) else {
+            return self.server.node.peers.call_in_turn(worker, &Request::Pull(pull), turn);
+        };
+        let (page, lost) =
+            (super::or_refusal(neighbour.pull(pull)), until_lost(vec![neighbour.worker.clone()]));
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                page = page => page,
+                lost = lost => Err(lost),
+            }
+        })
     }
 
     fn abandon(&self, TaskLocation { worker, handle }: TaskLocation, lane: Lane) {

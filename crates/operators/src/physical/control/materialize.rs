@@ -90,7 +90,11 @@ impl Materialize {
 
     /// Keeps rows on this node, gateway or worker.
     pub async fn hold(node: &Node, batches: Batches) -> Result<Spooled> {
-        Spool::new(node.runtime()).hold(batches, node.settings.memory_bytes / MEMORY_SHARE).await
+        Materialize::hold_within(node, batches, node.settings.memory_bytes).await
+    }
+
+    async fn hold_within(node: &Node, batches: Batches, memory_bytes: usize) -> Result<Spooled> {
+        Spool::new(node.runtime()).hold(batches, memory_bytes / MEMORY_SHARE).await
     }
 }
 
@@ -106,7 +110,9 @@ impl Operation for Materialize {
         let running = provided::<RunningTask>(&context)?;
         let batches = inputs[0].execute(0, context)?.boxed();
         let kept = async move {
-            let spooled = Materialize::hold(&running.caller.node, batches).await?;
+            let spooled =
+                Materialize::hold_within(&running.caller.node, batches, running.memory_bytes())
+                    .await?;
             if spooled.rows == 0 {
                 return Ok(RecordBatch::new_empty(schema));
             }

@@ -41,11 +41,15 @@ impl Fragment {
     pub fn slices(&self, layout: &Layout) -> Vec<SliceId> {
         let scanned =
             nodes_of(&self.plan).filter_map(Scan::of).map(|scan| (&scan.table, &scan.filter));
-        let slices = scanned.flat_map(|(table, filter)| layout.slices_for_filter(table, filter));
+        let mut slices = Vec::new();
+        scanned.for_each(|(table, filter)| slices.extend(layout.slices_for_filter(table, filter)));
         let materialized = nodes_of(&self.plan)
             .filter_map(MaterializedScan::of)
             .flat_map(MaterializedScan::slices);
-        slices.chain(materialized).collect::<BTreeSet<_>>().into_iter().collect()
+        slices.extend(materialized);
+        slices.sort();
+        slices.dedup();
+        slices
     }
 
     /// The slices that it or any fragment beneath it visits.

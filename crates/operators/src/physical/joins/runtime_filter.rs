@@ -80,7 +80,7 @@ impl Operation for CollectKeys {
         Shortcut::RuntimeFilter.note();
         let (running, mut batches) =
             (provided::<RunningTask>(&context)?, inputs[0].execute(0, context)?);
-        let mut room = running.caller.node.settings.memory_bytes / BYTES_PER_COLLECTED_ROW;
+        let mut room = running.memory_bytes() / BYTES_PER_COLLECTED_ROW;
         let mut seen = Some(vec![Vec::new(); self.0.len()]);
         let collecting = futures::stream::poll_fn(move |context| {
             let next = ready!(batches.poll_next_unpin(context));

@@ -31,8 +31,8 @@ use super::queue::Shared;
 use super::steps::OnBlocks;
 use crate::environment::provided;
 use crate::physical::{
-    Indexing, Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling,
-    with_like_inputs,
+    Indexing, Kept, Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling,
+    nodes_of, with_like_inputs,
 };
 
 /// A scan is judged by its pace only once it has run for this long.
@@ -76,9 +76,7 @@ fn arrange(plan: &Plan, place: Place) -> Result<Plan> {
         let best = best.in_place_of(input, vec![input.clone()]);
         return with_like_inputs(plan, vec![arrange(&best, place)?]);
     }
-    let is_partial =
-        plan.downcast_ref::<AggregateExec>().is_some_and(|it| *it.mode() == AggregateMode::Partial);
-    let top = if is_partial || Best::of(plan).is_some() { plan.children()[0] } else { plan };
+    let top = if is_partial(plan) || Best::of(plan).is_some() { plan.children()[0] } else { plan };
     if place == Place::Free
         && plan.output_ordering().is_none()
         && let Some(scan) = scan_beneath(top).cloned()
@@ -98,6 +96,19 @@ fn arrange(plan: &Plan, place: Place) -> Result<Plan> {
     let new = new.collect::<Result<Vec<_>>>()?;
     let is_unchanged = old.iter().zip(&new).all(|(old, new)| Arc::ptr_eq(old, new));
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, new) }
+}
+
+/// Whether nearly all of a fragment's work is in one pipeline that leaves few rows, so that threads
+/// serve it as well as further tasks would.
+pub fn suits_threads(fragment: &Plan) -> bool {
+    let top = Kept::as_planned(fragment);
+    let has_one_scan = || nodes_of(top).filter_map(Scan::of).count() == 1;
+    PerPart::of(top).is_some()
+        || (is_partial(top) && scan_beneath(top.children()[0]).is_some() && has_one_scan())
+}
+
+fn is_partial(plan: &Plan) -> bool {
+    plan.downcast_ref::<AggregateExec>().is_some_and(|it| *it.mode() == AggregateMode::Partial)
 }
 
 /// Whether the join's rows for each row of its right side depend on no other such row.

@@ -64,15 +64,18 @@ impl Distributor<'_> {
         let groups = aggregate.group_expr().input_exprs();
         let rows = self.estimator.of(below).rows;
         let Tuning { max_direct_tasks, gather_rows, .. } = self.context.tuning;
-        if self.estimator.workers > max_direct_tasks
+        // The gateway gets each group once from each process, or from each intermediate aggregator.
+        let peers = &self.context.environment.node.peers;
+        let tasks = peers.processes();
+        let has_aggregators = peers.machines().needs_groups(tasks, max_direct_tasks);
+        let senders = if has_aggregators { tasks.isqrt() } else { tasks };
+        if senders < self.estimator.workers
             && states.is_on_workers()
             && !states.keeps_together(&groups)
         {
-            // Intermediate aggregators merge their groups' states, so the gateway gets each group
-            // once from each of them.
             let merges = merge_again(&states.plan, states.plan.clone())
                 .is_ok_and(|merged| merged.is::<AggregateExec>());
-            let merged = self.estimator.of(node).rows * (self.estimator.workers as f64).sqrt();
+            let merged = self.estimator.of(node).rows * senders as f64;
             if merges && merged <= gather_rows {
                 self.context.expect_work(rows);
                 return self.gather(states, None).under(node);

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use datafusion::physical_plan::coop::CooperativeExec;
-use understudy_dispatch::{Counts, StepCount, StepCounts};
+use understudy_dispatch::{Counts, Division, StepCount, StepCounts};
 use understudy_operators::{
     Exchange, Fragment, GatewayBroadcast, Gather, Operation, PerPart, Plan, RuntimeFilter, Scan,
     Steps, step_for, steps_of,
@@ -121,7 +121,8 @@ impl<'a> Writer<'a> {
             Some(counts) => counts.map(|((_, worker), _)| *worker).collect(),
             None => {
                 let staged = is_exchange || fragment.exchanges().next().is_some();
-                self.attempt.route(fragment, staged).into_iter().map(|(worker, _)| worker).collect()
+                let tasks = self.attempt.route_by(fragment, staged, Division::ByWorker);
+                tasks.into_iter().map(|(worker, _)| worker).collect()
             }
         };
         let named = workers.iter().filter(|_| workers.len() <= MAX_WORKERS_NAMED);

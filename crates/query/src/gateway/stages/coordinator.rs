@@ -26,7 +26,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use understudy_dispatch::{
-    Answer, Assignment, CachedBroadcast, EncodedStage, Failure, Installation, Lane, Node,
+    Answer, Assignment, CachedBroadcast, Division, EncodedStage, Failure, Installation, Lane, Node,
     ProbeTurn, Producers, Pull, Replace, Request, RetryState, StageRun, StageTask, TaskHandle,
     TaskLocation, TaskShare, install, install_each,
 };
@@ -160,8 +160,9 @@ impl Coordinator {
                 grant = Some(restarts.ask(slices.clone()).await.ok_or(cancelled)?);
             }
             let map = node.council.map();
+            let any = || retry_state.pick(node, &map, 1, Division::ByWorker);
             let (worker, slices) = (retry_state.assign(node, &map, slices.clone()).pop())
-                .unwrap_or_else(|| (retry_state.pick(node, &map, 1)[0], Vec::new()));
+                .unwrap_or_else(|| (any()[0], Vec::new()));
             let handle = TaskHandle { number: node.host.random(), ..self.whole.handle };
             let location = TaskLocation { worker, handle };
             self.replacements.lock().push(location);

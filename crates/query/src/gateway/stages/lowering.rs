@@ -8,8 +8,8 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_dispatch::{
-    Assignment, Bounds, CachedBroadcast, EncodedStage, FragmentId, Lanes, PAGE_BYTES, Shuffle,
-    Sources, Stage, StageWork, Wiring,
+    Assignment, Bounds, CachedBroadcast, Division, EncodedStage, FragmentId, Lanes, PAGE_BYTES,
+    Shuffle, Sources, Stage, StageWork, Wiring,
 };
 use understudy_host::codec;
 use understudy_operators::{
@@ -27,6 +27,8 @@ use crate::gateway::groups::group_size;
 
 /// About how much waits at one end of an exchange, in a page for each of its lanes.
 const BYTES_IN_FLIGHT: usize = 2 << 20;
+/// Tasks that stand for several workers have the shares of up to so many.
+const MAX_SHARES_IN_FLIGHT: usize = 8;
 /// A query that is short of memory has pages of this fraction of the size.
 const FRUGAL_FRACTION: usize = 8;
 
@@ -118,6 +120,7 @@ impl<'a> Lowering<'a> {
                     BTreeSet::from_iter(fragment.slices(layout).into_iter().chain(written));
                 attempt.retry_state.assign(attempt.node(), &attempt.node().council.map(), slices)
             }
+            _ if self.spools => attempt.route_by(fragment, true, Division::ByWorker),
             _ => attempt.route(fragment, true),
         };
         if !self.spools {
@@ -218,7 +221,11 @@ impl<'a> Lowering<'a> {
         most_lanes: usize,
     ) -> Sources {
         assert!(self.stages.iter().all(|it| it.encoded.id != id), "a fragment has one reader");
-        let mut page_bytes = (BYTES_IN_FLIGHT / most_lanes).clamp(PAGE_BYTES / 16, PAGE_BYTES);
+        let layout = &self.attempt.context.layout;
+        let slices_each = tasks.iter().map(|(_, slices)| slices.len()).sum::<usize>() / tasks.len();
+        let shares = slices_each * layout.worker_count() / layout.slices().len();
+        let in_flight = BYTES_IN_FLIGHT * shares.clamp(1, MAX_SHARES_IN_FLIGHT);
+        let mut page_bytes = (in_flight / most_lanes).clamp(PAGE_BYTES / 16, PAGE_BYTES);
         if self.attempt.caller.query.is_frugal {
             page_bytes /= FRUGAL_FRACTION;
         }

@@ -19,7 +19,9 @@
 use understudy_dispatch::{Assignment, Bounds, Machines};
 use understudy_planner::Tuning;
 
-const MAX_RELAYS: usize = 400;
+/// Relays between machines send each row over the network twice more. So tasks that are not many
+/// to a machine do without them until their streams have this fraction of the usual rows.
+const THINNEST_STREAMS: f64 = 8.0;
 
 /// The groups that share a relay on each side of an exchange, if that side has relays.
 pub(super) struct Relays {
@@ -35,8 +37,16 @@ impl Relays {
         machines: &Machines,
         tuning: &Tuning,
     ) -> Relays {
-        let lanes = (rows / tuning.rows_per_stream) as usize;
-        let most = lanes.clamp(tuning.min_streams, MAX_RELAYS * MAX_RELAYS).isqrt();
+        let most = tuning.max_exchanging_tasks(rows);
+        let is_spread =
+            |tasks: &[Assignment]| 2 * machines.groups(machines.size, tasks).count() > tasks.len();
+        if !machines.is_single()
+            && [producers, consumers].into_iter().all(is_spread)
+            && producers.len() * consumers.len()
+                <= tuning.max_exchanging_tasks(rows * THINNEST_STREAMS).pow(2)
+        {
+            return Relays { producers: None, consumers: None };
+        }
         let grouped = |tasks: &[Assignment], others: usize| {
             // Beside a single task, relays only add lanes.
             if tasks.len() <= if others > 1 { most } else { most.max(tuning.max_direct_tasks) } {
@@ -84,5 +94,16 @@ mod tests {
         assert_eq!(crossing(128, 128, 1e8), 16 * 16);
         assert_eq!(crossing(400, 400, 1e9), 50 * 50);
         assert_eq!(crossing(3200, 3200, 4e9), 400 * 400);
+    }
+
+    #[test]
+    fn a_task_on_each_machine_needs_relays_only_for_few_rows() {
+        let machines = Machines::new(&Vec::from_iter((0..3200).map(|it| MachineId(it / 16))));
+        let tasks = Vec::from_iter((0..200).map(|it| (WorkerId(16 * it), Vec::new())));
+        let has_relays = |consumers: usize, rows| {
+            let sides = [&tasks[..], &tasks[..consumers]];
+            Relays::between(sides, rows, &machines, &Tuning::default()).producers.is_some()
+        };
+        assert!(!has_relays(200, 2e8) && !has_relays(4, 2e5) && has_relays(200, 1e6));
     }
 }
