@@ -55,10 +55,12 @@ impl Caller {
         }
     }
 
-    /// Has `EXPLAIN ANALYZE` name these workers, whose rows are counted under another's name.
-    pub fn name_workers(&self, fragment: FragmentId, workers: impl IntoIterator<Item = WorkerId>) {
+    /// Tells `EXPLAIN ANALYZE` of a task that reads the slices of these workers.
+    pub fn note_task(&self, fragment: FragmentId, workers: impl IntoIterator<Item = WorkerId>) {
         if self.query.is_analyzed {
-            self.row_counts.add(workers.into_iter().map(|it| ((fragment, it), Count::default())));
+            let count = |nth| Count { tasks: u64::from(nth == 0), ..Count::default() };
+            let workers = workers.into_iter().enumerate();
+            self.row_counts.add(workers.map(|(nth, worker)| ((fragment, worker), count(nth))));
         }
     }
 

@@ -236,6 +236,8 @@ pub struct Page {
 pub struct Count {
     pub rows_read: u64,
     pub rows_sent: u64,
+    /// Those that read slices. They are counted only for `EXPLAIN ANALYZE`.
+    pub tasks: u64,
 }
 
 pub type Counts = BTreeMap<(FragmentId, WorkerId), Count>;
@@ -298,6 +300,7 @@ impl RowCounts {
             let total = totals.entry(key).or_default();
             total.rows_read += count.rows_read;
             total.rows_sent += count.rows_sent;
+            total.tasks += count.tasks;
         }
     }
 

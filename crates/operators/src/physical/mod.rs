@@ -78,7 +78,7 @@ pub use reading::parallel::{probes, suits_threads};
 pub use reading::scan::{ConditionOfRows, Restriction, Scan, ScanOrigin};
 pub use shipping::kept::{Kept, pack, pack_merging};
 pub use shipping::round_trip::check_stage;
-pub use shipping::template::PlanTemplates;
+pub use shipping::template::{DecodedTemplate, PlanTemplates};
 use understudy_dispatch::{Batches, in_safe_batches, yielding};
 pub use windows::foremost::Foremost;
 pub use writing::export::ToFiles;

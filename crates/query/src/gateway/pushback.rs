@@ -76,7 +76,13 @@ impl Pushback {
                 .all(|node| suits_gateway(node) && is_light(node) && !has_one_producer(node));
         let scans = Vec::from_iter(nodes_of(&fragment.plan).filter_map(Scan::of));
         // Workers would look at the rows, which are far more than the groups that were estimated.
-        if !is_promising || scans.is_empty() || scans.iter().any(|it| it.groups.is_some()) {
+        // A glance costs a process little more, once for all its workers, and is never declined.
+        let suits_glances = || workers > tasks && Kept::is_wholly_compiled(&fragment.plan);
+        if !is_promising
+            || suits_glances()
+            || scans.is_empty()
+            || scans.iter().any(|it| it.groups.is_some())
+        {
             return None;
         }
         let (view, scans) = (attempt.view.clone(), codec::encode(&scans));
@@ -115,9 +121,9 @@ impl Pushback {
             };
             assert_eq!(scanned.len(), scans.len(), "a worker answers for every scan");
             let rows = scanned.iter().map(|piece| piece.rows as u64).sum();
-            let count = Count { rows_read: rows, rows_sent: rows };
+            let count = Count { rows_read: rows, rows_sent: rows, ..Count::default() };
             attempt.caller.row_counts.add([((fragment.id, workers[0]), count)]);
-            attempt.caller.name_workers(fragment.id, workers);
+            attempt.caller.note_task(fragment.id, workers);
             pieces.iter_mut().zip(scanned).for_each(|(pieces, piece)| pieces.push(piece));
         }
         // Groups are formed from workers in order.

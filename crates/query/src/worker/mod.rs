@@ -5,8 +5,8 @@
 //! request.
 //!
 //! Handlers run on the threads that carry messages, so they only start work in a pool and wait for
-//! it. The exceptions take less time than handing them over would: a `Read` of a few rows, a
-//! [`glance`], and the first millisecond of a task whose result is mostly cached.
+//! it. The exceptions take less time than handing them over would: a `Read` or a [`glance`] for one
+//! or two workers, and the first millisecond of a task whose result is mostly cached.
 
 mod glance;
 mod process;
@@ -34,6 +34,7 @@ use understudy_operators::{
 };
 use understudy_worker::Worker;
 
+use self::glance::Glance;
 pub use self::process::Executor;
 
 /// Fragments are numbered from one, so rows that are counted under this show in no `EXPLAIN`.
@@ -103,6 +104,15 @@ fn or_refusal(begun: Result<BoxFuture<'static, Answer>, Failure>) -> BoxFuture<'
     begun.unwrap_or_else(|failure| futures::future::err(failure).boxed())
 }
 
+/// What a `Run` request asks for.
+#[derive(Clone)]
+struct Order {
+    task: Task,
+    plan: Bytes,
+    broadcasts: Vec<Arc<CachedBroadcast>>,
+    page_bytes: usize,
+}
+
 struct Server {
     node: Arc<Node>,
     environment: Arc<Environment>,
@@ -131,7 +141,7 @@ impl Server {
             Request::Run { handle, task, plan, broadcasts, page_bytes, is_brief } => {
                 match self.node.broadcast_cache.get_all(&broadcasts) {
                     Ok(broadcasts) => {
-                        self.run(handle, task, plan, broadcasts, page_bytes, is_brief)
+                        self.run(handle, Order { task, plan, broadcasts, page_bytes }, is_brief)
                     }
                     Err(missing) => futures::future::err(missing).boxed(),
                 }
@@ -199,22 +209,53 @@ impl Server {
     fn run(
         self: &Arc<Self>,
         handle: TaskHandle,
-        task: Task,
-        plan: Bytes,
-        broadcasts: Vec<Arc<CachedBroadcast>>,
-        page_bytes: usize,
+        order: Order,
         is_brief: bool,
     ) -> BoxFuture<'static, Answer> {
-        let (fragment, pool) = (task.fragment, task.pool);
-        if pool == PriorityPool::Quick {
+        if order.task.pool == PriorityPool::Quick {
             self.node.host.note_short_request();
         }
-        if let Some(reply) = self.glance(handle.query, &task, &plan, &broadcasts, page_bytes) {
-            return futures::future::ok(reply).boxed();
+        let order = Arc::new(order);
+        let glance = match Glance::at(self, handle.query, &order) {
+            Some(glance) if read::leaves_receiver(&glance.holders) => glance,
+            glance => {
+                return match glance.and_then(Glance::in_place) {
+                    Some(reply) => futures::future::ok(reply).boxed(),
+                    None => self.run_plan(self.registry.hold(handle), order, is_brief),
+                };
+            }
+        };
+        let (server, mut held, me) = (self.clone(), self.registry.hold(handle), self.worker.id());
+        let lost = glance.holders.until_one_is_lost(me);
+        async move {
+            let outcome = tokio::select! {
+                biased;
+                reply = server.node.pools.run(PriorityPool::Quick, glance.in_pool().map(Ok)) => reply,
+                lost = lost => Err(lost),
+                _ = held.open.changed() => Err(Failure::Lost(me)),
+            };
+            match outcome.transpose() {
+                None => server.run_plan(held, order, is_brief).await,
+                Some(answer) => {
+                    server.registry.close(handle);
+                    answer
+                }
+            }
         }
+        .boxed()
+    }
+
+    fn run_plan(
+        self: &Arc<Self>,
+        held: OpenHandle,
+        order: Arc<Order>,
+        is_brief: bool,
+    ) -> BoxFuture<'static, Answer> {
+        let Order { task, plan, broadcasts, page_bytes } = Arc::unwrap_or_clone(order);
+        let (handle, fragment, pool) = (held.handle, task.fragment, task.pool);
         // A hedge may run beside another task of its query, and its pages may be thrown away. So
         // the task has counts of its own, which go only with its own pages.
-        let held = OpenHandle { row_counts: Arc::default(), ..self.registry.hold(handle) };
+        let held = OpenHandle { row_counts: Arc::default(), ..held };
         let running = match self.running(task, broadcasts, held.clone()) {
             Ok(running) => running,
             Err(failure) => {
@@ -278,7 +319,7 @@ impl Server {
     ) -> Result<Arc<RunningTask>, Failure> {
         let (holders, cache) = self.executor.holders_with_cache(self.worker.id(), &task.slices)?;
         let caller = Caller { node: self.node.clone(), query: handle.query, row_counts };
-        caller.name_workers(task.fragment, holders.workers().iter().map(|it| it.id()));
+        caller.note_task(task.fragment, holders.workers().iter().map(|it| it.id()));
         Ok(Arc::new(RunningTask {
             holders,
             caller,

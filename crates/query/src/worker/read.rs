@@ -1,7 +1,8 @@
 //! The worker's half of pushback: reading a few rows, and running no plan.
 //!
 //! A read is small and keeps no state, so it has no handle, no budget and nothing to cancel. It
-//! runs on the thread that received it. Only if it needs the disk does it move to the quick pool.
+//! runs on the thread that received it. It moves to the quick pool if it needs the disk, or is for
+//! many workers.
 
 use futures::TryStreamExt;
 use understudy_dispatch::{
@@ -21,6 +22,11 @@ pub(super) const MAX_TESTS: usize = 512 << 10;
 
 /// Wide rows count as several.
 pub(super) const BYTES_PER_ROW: usize = 64;
+
+/// Whether a read is for so many workers that other messages would wait long for its thread.
+pub(super) fn leaves_receiver(holders: &Holders) -> bool {
+    holders.workers().len() > 2
+}
 
 /// As an intermediate aggregator, collects the answers of a group of workers.
 pub(super) async fn from_group(
@@ -50,11 +56,13 @@ impl Server {
                 views.push(scan.open_views(&holders, &view, &slices).await?);
             }
             let reading = Reading { scans, holders, runner, slices, views, max_rows };
-            if let Some(reply) = reading.reply(false)? {
+            if !leaves_receiver(&reading.holders)
+                && let Some(reply) = reading.reply(false)?
+            {
                 return Ok(reply);
             }
-            let from_disk = async move { reading.reply(true) };
-            let reply = self.node.pools.run(PriorityPool::Quick, from_disk).await?;
+            let in_pool = async move { reading.reply(true) };
+            let reply = self.node.pools.run(PriorityPool::Quick, in_pool).await?;
             Ok(reply.expect("the disk has every piece"))
         };
         tokio::select! {

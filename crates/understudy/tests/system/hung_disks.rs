@@ -272,12 +272,22 @@ async fn a_halt_for_a_failing_disk_ends_only_that_worker_of_its_process() {
     assert_eq!(setup.rows(SUMMARY).await, all(1));
 }
 
-/// The task is sent to worker 0, which answers its probes and is never evicted.
 #[tokio::test]
 async fn a_task_for_a_whole_process_outlives_the_hung_disk_of_one_of_its_workers() {
+    outlives_a_neighbours_disk("SELECT count(*) FROM t WHERE length(note) = 32").await;
+}
+
+#[tokio::test]
+async fn a_stage_for_a_whole_process_outlives_the_hung_disk_of_one_of_its_workers() {
+    let notes = "SET force_plan_shape = exchanging;
+        SELECT sum(n) FROM (SELECT length(note), count(*) n FROM t GROUP BY 1 LIMIT 5) s";
+    outlives_a_neighbours_disk(notes).await;
+}
+
+/// The task is sent to worker 0, which answers its probes and is never evicted.
+async fn outlives_a_neighbours_disk(notes: &str) {
     let setup = Setup::with(&SHARED).await;
     let system = &setup.system;
-    let notes = "SELECT count(*) FROM t WHERE length(note) = 32";
     // A restart empties its cache.
     succeed(system.command("stop").arg("worker-3"));
     system.launch("worker-3");

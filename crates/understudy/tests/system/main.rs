@@ -72,6 +72,7 @@ mod stopping;
 mod store_faults;
 mod stored_sql;
 mod support;
+mod tasks_of_processes;
 mod temporary_files;
 mod third_copy;
 mod topologies;

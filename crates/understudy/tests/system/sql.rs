@@ -133,6 +133,9 @@ async fn run_all(files: Vec<PathBuf>, run: impl AsyncFn(PathBuf) -> Option<Strin
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
+const IN_THREE_PROCESSES: &[&str] =
+    &["--workers=12", "--cluster-size=3", "--set=workers_per_process=4"];
+
 /// `parameters` are added to the URL.
 async fn run_on_understudy(options: &'static [&str], dead: &'static [&str], parameters: &str) {
     run_all(files(), async |file| {
@@ -175,6 +178,18 @@ async fn on_33_workers() {
 async fn on_33_workers_that_relay_all_rows() {
     let relaying = "?options=-c%20force_plan_shape%3Drelaying";
     run_on_understudy(&["--workers", "33", "--cluster-size", "3"], &[], relaying).await;
+}
+
+/// Each task then reads the slices of four workers, and exchanges rows with two other processes.
+#[tokio::test]
+async fn in_shared_processes_that_exchange_all_rows() {
+    let exchanging = "?options=-c%20force_plan_shape%3Dexchanging";
+    run_on_understudy(IN_THREE_PROCESSES, &[], exchanging).await;
+}
+
+#[tokio::test]
+async fn in_shared_processes_with_plans_reused() {
+    run_on_understudy(IN_THREE_PROCESSES, &[], GENERIC_PLANS).await;
 }
 
 /// As a query runs once it has lost two attempts.

@@ -10,7 +10,7 @@ use datafusion::execution::TaskContext;
 use understudy_dispatch::Batches;
 
 use super::template::Template;
-use crate::physical::compiled::{Values, compile};
+use crate::physical::compiled::{Values, compile, is_ready};
 use crate::physical::streak::Streak;
 use crate::physical::{Operation, Plan};
 
@@ -48,6 +48,11 @@ impl Kept {
     /// of another run.
     pub fn as_planned(fragment: &Plan) -> &Plan {
         Kept::of(fragment).map_or(fragment, |kept| &kept.fragment.planned)
+    }
+
+    /// Whether a fragment is kept, and needs none of its operators to run.
+    pub fn is_wholly_compiled(fragment: &Plan) -> bool {
+        Kept::of(fragment).is_some() && is_ready(fragment.children()[0])
     }
 
     /// How pushback has lately gone for a fragment, if that is kept.

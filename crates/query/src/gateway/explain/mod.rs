@@ -126,9 +126,11 @@ impl<'a> Writer<'a> {
             }
         };
         let named = workers.iter().filter(|_| workers.len() <= MAX_WORKERS_NAMED);
+        let tasks = counts.clone().map(|counts| counts.map(|(_, it)| it.tasks).sum());
         Edge {
             workers: workers.len(),
             names: named.map(ToString::to_string).collect(),
+            tasks: tasks.filter(|tasks| (1..workers.len() as u64).contains(tasks)),
             rows_read: counts.clone().map(|counts| counts.map(|(_, it)| it.rows_read).sum()),
             rows_moved: counts.map(|counts| counts.map(|(_, it)| it.rows_sent).sum()),
         }

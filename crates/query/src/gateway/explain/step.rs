@@ -63,6 +63,9 @@ pub struct Edge {
     /// Empty if they are many.
     #[serde(rename = "Worker Names", skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<String>,
+    /// Present if tasks stood for several workers.
+    #[serde(rename = "Tasks", skip_serializing_if = "Option::is_none")]
+    pub tasks: Option<u64>,
     #[serde(rename = "Rows Read", skip_serializing_if = "Option::is_none")]
     pub rows_read: Option<u64>,
     #[serde(rename = "Rows Moved", skip_serializing_if = "Option::is_none")]
@@ -118,9 +121,10 @@ impl Step {
         line.extend((!self.detail.is_empty()).then(|| format!(" {}", self.detail)));
         if self.edge.as_ref().is_some_and(|edge| edge.workers == 0) {
             line += " from no worker";
-        } else if let Some(Edge { workers, names, rows_read, rows_moved }) = &self.edge {
+        } else if let Some(Edge { workers, names, tasks, rows_read, rows_moved }) = &self.edge {
             line += &format!(" from {workers} worker{}", if *workers == 1 { "" } else { "s" });
             line.extend((!names.is_empty()).then(|| format!(" ({})", names.join(", "))));
+            line.extend(tasks.map(|it| format!(" in {it} task{}", if it == 1 { "" } else { "s" })));
             let counts = rows_read.zip(*rows_moved);
             line.extend(
                 counts.map(|(read, moved)| format!(": {read} rows read, {moved} rows moved")),
