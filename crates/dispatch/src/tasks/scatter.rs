@@ -343,7 +343,9 @@ impl<W: Work> Scatter<W> {
             let hedge = self.hedge_when_due((worker, is_aggregator), slices, retry_state, late);
             let (elsewhere, avoiding) = tokio::select! {
                 biased;
-                outcome = &mut original => return outcome.inspect(|_| self.note_race(worker, false)),
+                outcome = &mut original => {
+                    return outcome.inspect(|_| self.note_race(worker, false));
+                }
                 hedge = hedge, if self.caller.node.bypasses_late_workers() => hedge,
             };
             let (avoiding, late) = (&avoiding, &[late, &[worker]].concat());

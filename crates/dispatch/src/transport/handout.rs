@@ -83,6 +83,7 @@ impl Handouts {
         let bytes = broadcast.encoded().len().min(BYTES_AT_ONCE / 2) as u32;
         let mut may_be_helped = true;
         loop {
+            let idle = async { handout.idle.lock().await.recv().await };
             let helper = tokio::select! {
                 biased;
                 _room = self.room.acquire_many(bytes) => {
@@ -90,9 +91,7 @@ impl Handouts {
                     call(worker, &rows).await?;
                     break;
                 }
-                Some(helper) = async { handout.idle.lock().await.recv().await }, if may_be_helped => {
-                    helper
-                }
+                Some(helper) = idle, if may_be_helped => helper,
             };
             match call(helper, &Request::PassBroadcast { handle, name, to: worker }).await {
                 Ok(_) => {

@@ -19,9 +19,10 @@ const LATEST_WEIGHT: f64 = 0.1;
 const LAGGARDS_SHARE: f64 = 0.22;
 const FORGOTTEN_SHARE: f64 = 0.01;
 
-/// A laggard gets no tasks by which to clear its name, so it is tried again after this long. One
-/// more task that is outrun then renews the time.
+/// A laggard gets no tasks by which to clear its name, so it is tried again after this long. If it
+/// is then soon outrun once more, the time doubles: a machine is often slow for minutes.
 const AVOIDED_FOR: Duration = Duration::from_secs(2);
+const MAX_AVOIDED_FOR: Duration = Duration::from_secs(32);
 /// A process that has had no task for so long may have ended.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 
@@ -31,17 +32,33 @@ pub struct Laggards(Mutex<BTreeMap<ProcessId, Record>>);
 struct Record {
     outrun_share: f64,
     outrun_at: Instant,
-    is_laggard: bool,
+    /// From `outrun_at`. It is zero unless the process is a laggard.
+    avoided_for: Duration,
+}
+
+impl Record {
+    fn is_avoided(&self) -> bool {
+        !self.avoided_for.is_zero() && self.outrun_at.elapsed() < self.avoided_for
+    }
 }
 
 impl Laggards {
     pub fn note_outrun(&self, process: ProcessId) {
         let (mut records, now) = (self.0.lock(), Instant::now());
         records.retain(|_, record| now - record.outrun_at < KEPT_FOR);
-        let before = records.get(&process).map_or(0.0, |record| record.outrun_share);
+        let earlier = records.get(&process);
+        // A task that was sent before then says nothing new.
+        if earlier.is_some_and(Record::is_avoided) {
+            return;
+        }
+        let (before, avoided_for) =
+            earlier.map(|it| (it.outrun_share, it.avoided_for)).unwrap_or_default();
         let outrun_share = before + LATEST_WEIGHT * (1.0 - before);
-        let is_laggard = outrun_share >= LAGGARDS_SHARE;
-        records.insert(process, Record { outrun_share, outrun_at: now, is_laggard });
+        let avoided_for = match outrun_share >= LAGGARDS_SHARE {
+            true => (avoided_for * 2).clamp(AVOIDED_FOR, MAX_AVOIDED_FOR),
+            false => Duration::ZERO,
+        };
+        records.insert(process, Record { outrun_share, outrun_at: now, avoided_for });
     }
 
     /// Notes a task that was not outrun.
@@ -56,8 +73,12 @@ impl Laggards {
 
     /// In order.
     pub fn current(&self) -> Vec<ProcessId> {
-        let is_avoided = |it: &Record| it.is_laggard && it.outrun_at.elapsed() < AVOIDED_FOR;
-        self.0.lock().iter().filter(|(_, it)| is_avoided(it)).map(|(process, _)| *process).collect()
+        self.0
+            .lock()
+            .iter()
+            .filter(|(_, it)| it.is_avoided())
+            .map(|(process, _)| *process)
+            .collect()
     }
 }
 
@@ -77,6 +98,7 @@ mod tests {
         tokio::time::advance(AVOIDED_FOR).await;
         assert_eq!(laggards.current(), []);
         laggards.note_outrun(slow);
+        tokio::time::advance(AVOIDED_FOR).await;
         assert_eq!(laggards.current(), [slow]);
 
         tokio::time::advance(AVOIDED_FOR).await;

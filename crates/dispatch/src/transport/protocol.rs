@@ -68,7 +68,7 @@ pub struct Read {
     pub view: ReadView,
     /// The fragment's scans, encoded.
     pub scans: Bytes,
-    /// The most that may be sent for each worker whose slices are read, for all the scans together.
+    /// The most that one answer may have, for all the scans together.
     pub max_rows: usize,
     /// How many are asked in all.
     pub tasks: usize,

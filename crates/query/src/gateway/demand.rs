@@ -171,7 +171,8 @@ impl Attempt {
         let scans = Some(codec::encode(&scans)).filter(|it| it.len() <= MAX_SCAN_BYTES)?;
         let (node, division) = (self.node(), Division::ONE_FOR_EACH_PROCESS);
         let assignments = self.retry_state.divide(node, &node.council.map(), slices, division);
-        let (view, max_rows) = (self.view.clone(), STEADY_WORK as usize);
+        let workers_each = self.workers_for(fragment).div_ceil(assignments.len());
+        let (view, max_rows) = (self.view.clone(), STEADY_WORK as usize * workers_each);
         let read = Read { view, scans, max_rows, tasks: assignments.len() };
         let requests = in_groups::<Read>(self, assignments, Ok).ok()?;
         let answers = Scatter::start(self.caller.clone(), read, None, requests, &self.retry_state);

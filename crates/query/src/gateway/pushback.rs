@@ -39,7 +39,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Attempt;
 use super::groups::in_groups;
 
-/// Among more workers than this each may send fewer rows, so that the gateway gets no more in all.
+/// Among more tasks than this each may send fewer rows, so that the gateway gets no more in all.
 const FULL_SHARES: usize = 16;
 /// A share is cut no further than to this fraction, since a few workers may hold all the rows.
 const SMALLEST_SHARE: usize = 32;
@@ -64,20 +64,21 @@ pub(super) struct Pushback {
 impl Pushback {
     pub fn of(attempt: &Attempt, fragment: &Fragment, tasks: usize) -> Option<Pushback> {
         let tuning = &attempt.context.tuning;
-        let workers = tasks.max(attempt.workers_for(fragment));
         let max_rows = tuning.pushback_rows * FULL_SHARES
-            / workers.clamp(FULL_SHARES, FULL_SHARES * SMALLEST_SHARE);
+            / tasks.clamp(FULL_SHARES, FULL_SHARES * SMALLEST_SHARE);
         // The gateway cannot know in advance whether it will stand for the task that leads.
         let has_one_producer = |node| GatewayBroadcast::of(node).is_some_and(|it| it.once);
         let is_promising = max_rows > 0
-            && fragment.rows <= (workers * max_rows) as f64 * OVERESTIMATE
+            && fragment.rows <= (tasks * max_rows) as f64 * OVERESTIMATE
             && attempt.expected_pool() <= PriorityPool::Steady
             && nodes_of(&fragment.plan)
                 .all(|node| suits_gateway(node) && is_light(node) && !has_one_producer(node));
         let scans = Vec::from_iter(nodes_of(&fragment.plan).filter_map(Scan::of));
         // Workers would look at the rows, which are far more than the groups that were estimated.
         // A glance costs a process little more, once for all its workers, and is never declined.
-        let suits_glances = || workers > tasks && Kept::is_wholly_compiled(&fragment.plan);
+        let suits_glances = || {
+            Kept::is_wholly_compiled(&fragment.plan) && attempt.workers_for(fragment) > 2 * tasks
+        };
         if !is_promising
             || suits_glances()
             || scans.is_empty()

@@ -227,10 +227,11 @@ impl Server {
         };
         let (server, mut held, me) = (self.clone(), self.registry.hold(handle), self.worker.id());
         let lost = glance.holders.until_one_is_lost(me);
+        let looking = glance.in_pool().map(Ok);
         async move {
             let outcome = tokio::select! {
                 biased;
-                reply = server.node.pools.run(PriorityPool::Quick, glance.in_pool().map(Ok)) => reply,
+                reply = server.node.pools.run(PriorityPool::Quick, looking) => reply,
                 lost = lost => Err(lost),
                 _ = held.open.changed() => Err(Failure::Lost(me)),
             };

@@ -80,16 +80,14 @@ struct Reading {
     slices: Vec<(SliceId, Epoch)>,
     /// For each scan, one of each slice.
     views: Vec<Vec<TableView>>,
-    /// For each of the holders.
     max_rows: usize,
 }
 
 impl Reading {
     /// Gives `None` if the disk is needed and may not be read.
     fn reply(&self, may_read_disk: bool) -> Result<Option<Scanned>, Failure> {
-        let Reading { scans, holders, .. } = self;
+        let Reading { ref scans, ref holders, max_rows, .. } = *self;
         let workers = holders.workers();
-        let max_rows = self.max_rows.saturating_mul(workers.len());
         let tests = MAX_TESTS * workers.len();
         let mut allowance = Allowance { rows: max_rows, tests, may_read_disk };
         let (mut scanned, mut bytes) = (Vec::with_capacity(self.views.len()), 0);

@@ -161,7 +161,9 @@ impl InstalledTask {
         let lost = holders.until_one_is_lost(me);
         server.node.host.spawn(async move {
             tokio::select! {
-                failure = lost => task.upgrade().iter().for_each(|it| it.outlet.fail(failure.clone())),
+                failure = lost => if let Some(task) = task.upgrade() {
+                    task.outlet.fail(failure);
+                },
                 _ = open.changed() => {}
             }
         });

@@ -70,7 +70,7 @@ async fn a_large_table_of_labels_reaches_every_machine() {
          INSERT INTO label SELECT n, md5((n % 7)::text) FROM generate_series(1, 40000) n;
          CREATE TABLE fact AS SELECT n % 40000 + 1 AS id FROM generate_series(1, 1400000) n",
     );
-    let query = "SELECT count(*) FROM (SELECT name FROM fact JOIN label USING (id) GROUP BY 1) s";
+    let query = "SELECT count(*) FROM fact JOIN label USING (id) WHERE name <> fact.id::text";
     assert!(fleet.psql(&format!("EXPLAIN {query}")).contains("Cached broadcast"));
-    assert_eq!(fleet.psql(query).trim(), "7");
+    assert_eq!(fleet.psql(query).trim(), "1400000");
 }

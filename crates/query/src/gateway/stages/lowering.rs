@@ -112,13 +112,23 @@ impl<'a> Lowering<'a> {
         let (attempt, layout) = (self.attempt, &self.attempt.context.layout);
         let is_large =
             fragment.rows >= attempt.context.tuning.rows_per_task * layout.worker_count() as f64;
-        let tasks = match Sink::of(&fragment.plan).filter(|sink| sink.restarts.is_some()) {
+        let sink = Sink::of(&fragment.plan).filter(|sink| sink.restarts.is_some());
+        let written = sink.map(|it| layout.slices_for_filter(&it.grant.table, &Filter::default()));
+        let (node, scanned) = (attempt.node(), fragment.slices(layout));
+        let tasks = match written {
             // Each task then writes to its own slices, and to no other task's.
-            Some(sink) if self.spools || is_large => {
-                let written = layout.slices_for_filter(&sink.grant.table, &Filter::default());
-                let slices =
-                    BTreeSet::from_iter(fragment.slices(layout).into_iter().chain(written));
-                attempt.retry_state.assign(attempt.node(), &attempt.node().council.map(), slices)
+            Some(written) if self.spools || is_large => {
+                let slices = BTreeSet::from_iter(scanned.into_iter().chain(written));
+                attempt.retry_state.assign(node, &node.council.map(), slices)
+            }
+            // The same, where a few tasks would each have to call hundreds of workers.
+            Some(written)
+                if scanned.is_empty()
+                    && fragment.rows >= written.len() as f64
+                    && node.peers.processes() < layout.worker_count() =>
+            {
+                let division = Division::ONE_FOR_EACH_PROCESS;
+                attempt.retry_state.divide(node, &node.council.map(), written, division)
             }
             _ if self.spools => attempt.route_by(fragment, true, Division::ByWorker),
             _ => attempt.route(fragment, true),
@@ -147,7 +157,9 @@ impl<'a> Lowering<'a> {
                 (plan, Some(Shuffle { keys, hashing: *hashing, ranges, width, skew: skew.clone() }))
             }
         };
-        let mut producer = self.producer(fragment, plan, shuffle)?;
+        // A join may give far more rows than it takes in.
+        let fragment = Fragment { rows: fragment.rows.max(*rows), ..fragment.clone() };
+        let mut producer = self.producer(&fragment, plan, shuffle)?;
         let (machines, tuning) = (attempt.node().peers.machines(), &attempt.context.tuning);
         let relays = Relays::between([&producer.tasks, readers], *rows, &machines, tuning);
         if let Some(groups) = relays.producers {
@@ -221,9 +233,8 @@ impl<'a> Lowering<'a> {
         most_lanes: usize,
     ) -> Sources {
         assert!(self.stages.iter().all(|it| it.encoded.id != id), "a fragment has one reader");
-        let layout = &self.attempt.context.layout;
-        let slices_each = tasks.iter().map(|(_, slices)| slices.len()).sum::<usize>() / tasks.len();
-        let shares = slices_each * layout.worker_count() / layout.slices().len();
+        let spread = self.attempt.node().peers.processes().max(tasks.len());
+        let shares = self.attempt.context.layout.worker_count() / spread;
         let in_flight = BYTES_IN_FLIGHT * shares.clamp(1, MAX_SHARES_IN_FLIGHT);
         let mut page_bytes = (in_flight / most_lanes).clamp(PAGE_BYTES / 16, PAGE_BYTES);
         if self.attempt.caller.query.is_frugal {
