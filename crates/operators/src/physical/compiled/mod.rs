@@ -157,7 +157,7 @@ impl Compiled {
 pub(super) fn expanded_over_large_scans(plan: &Plan) -> Result<Plan> {
     fn reads_many(plan: &Plan) -> bool {
         Scan::of(plan).is_some_and(|scan| scan.is_large)
-            || (PerPart::of(plan).is_none() && plan.children().into_iter().any(reads_many))
+            || (!chooses_later(plan) && plan.children().into_iter().any(reads_many))
     }
     expanded_where(plan, |node, compiled| reads_many(node) || compiled.program.streak.skips_run())
 }
@@ -167,10 +167,16 @@ pub(super) fn for_many_rows(plan: &Plan) -> Result<Plan> {
     if is_ready(plan) { for_running(&expanded_where(plan, |_, _| true)?) } else { Ok(plan.clone()) }
 }
 
-/// It stops at a cached aggregate, which alone knows how many rows are left to read.
+/// Whether it is a cached aggregate that will choose [its own operators](for_many_rows), once it
+/// knows how many rows are left to read. It cannot if any must be rewritten before that, such as a
+/// runtime filter.
+fn chooses_later(plan: &Plan) -> bool {
+    PerPart::of(plan).is_some() && is_ready(plan)
+}
+
 fn expanded_where(plan: &Plan, is_chosen: fn(&Plan, &Compiled) -> bool) -> Result<Plan> {
     let old = plan.children();
-    if old.is_empty() || PerPart::of(plan).is_some() {
+    if old.is_empty() || chooses_later(plan) {
         return Ok(plan.clone());
     }
     let inputs = old.iter().map(|input| expanded_where(input, is_chosen));
