@@ -21,7 +21,8 @@ The profile showed a third fault. Every gateway sampled every table each 2 s, al
   rows find 1, 10 or 100 values within a factor of 1.6.
 - Segments are drawn in proportion to their rows.
 - The workers that are counted lie far apart, and differ between tables. Columns are sampled again
-  only when the count has moved by 2%, or after 30 s.
+  only when the count has changed, or after 30 s. Allowing a change of 2% would have left the range
+  of a column of times 30 s behind the feed.
 
 **Not chosen.** These were reasoned, and not built.
 

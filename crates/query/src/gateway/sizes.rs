@@ -27,9 +27,8 @@ const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 const WORKERS_COUNTED: usize = 16;
 const CLUSTERS_COUNTED: usize = 64;
 const MIN_WORKERS_SAMPLED: usize = 2;
-/// Columns are sampled again only after this time, or once the rows have changed by this share.
+/// Columns are sampled again only after this time, or once the counts of the rows have changed.
 const RESAMPLE_AFTER: Duration = Duration::from_secs(30);
-const NOTABLE_CHANGE: f64 = 0.02;
 const TABLES_KEPT: usize = 4096;
 
 #[derive(Default)]
@@ -52,11 +51,9 @@ struct Measured {
 impl Measured {
     /// Whether it is still good for a table whose rows have just been `counted`.
     fn stands(&self, table: &TableShape, counted: &TableSize) -> bool {
-        let is_near = |old: f64, new: f64| (new - old).abs() <= old * NOTABLE_CHANGE;
         let size = &self.size;
         self.sampled_at.elapsed() < RESAMPLE_AFTER
-            && is_near(size.rows, counted.rows)
-            && is_near(size.live_rows, counted.live_rows)
+            && (size.rows, size.live_rows) == (counted.rows, counted.live_rows)
             && table.columns.iter().all(|column| size.columns.contains_key(&column.id))
     }
 }
@@ -185,6 +182,7 @@ fn counted_slices(
         Hashing::TwoLevel(_) if layout.clusters().len() * 2 > WORKERS_COUNTED => {
             layout.clusters().iter().take(CLUSTERS_COUNTED).map(|members| members[0]).collect()
         }
+        Hashing::TwoLevel(_) => layout.workers().take(WORKERS_COUNTED).collect(),
         _ => {
             let step = (layout.worker_count() / WORKERS_COUNTED).max(1);
             let first = (table.0 as usize).wrapping_mul(WORKERS_COUNTED + 1) % step;

@@ -101,7 +101,10 @@ fn quotas(rows: &[usize]) -> Vec<usize> {
 }
 
 async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
-    let quotas = quotas(&Vec::from_iter(parts.iter().map(PartView::stored_rows)));
+    // A table that a transaction is still filling has no live rows.
+    let is_filling = parts.iter().all(|part| part.live_rows() == 0);
+    let rows = if is_filling { PartView::stored_rows } else { PartView::live_rows };
+    let quotas = quotas(&Vec::from_iter(parts.iter().map(rows)));
     let mut samples = Vec::with_capacity(table.columns.len());
     for (position, column) in table.columns.iter().enumerate() {
         let (mut values, mut heap_bytes) = (Vec::new(), 0);
