@@ -6,7 +6,8 @@
 //!
 //! 1. A sender has one question of a kind outstanding. TCP loses none without saying so.
 //! 2. It asks no more often than its *share* allows. That is the receiver's budget, divided among
-//!    all the processes that may be asking the same.
+//!    all who may be asking the same: the processes, for what a process does once for all its
+//!    nodes, and otherwise the nodes.
 //! 3. Each question that fails doubles the pause before the next. That is a [`Backoff`].
 //!
 //! Gateways and members are few, so their shares are far shorter than any timeout. Only workers are
@@ -34,10 +35,16 @@ pub(crate) fn share_among(askers: usize) -> Duration {
 impl Host {
     /// The least time between two of this node's questions to one receiver.
     pub fn health_share(&self) -> Duration {
-        if self.planted(Bug::IgnoreHealthBudget) {
-            return Duration::ZERO;
-        }
-        share_among(self.network.askers())
+        self.share_among(self.network.askers())
+    }
+
+    /// The same for the questions that this process asks for all its nodes.
+    pub(crate) fn process_share(&self) -> Duration {
+        self.share_among(self.network.asking_processes())
+    }
+
+    fn share_among(&self, askers: usize) -> Duration {
+        if self.planted(Bug::IgnoreHealthBudget) { Duration::ZERO } else { share_among(askers) }
     }
 
     /// Pauses that begin at `first`, or at this node's share if that is longer.

@@ -8,6 +8,7 @@ mod coarse_time;
 pub mod codec;
 mod disk;
 mod health_budget;
+mod in_step;
 mod inquiries;
 mod latency;
 mod links;
@@ -40,7 +41,7 @@ pub use inquiries::Crash;
 pub use latency::{SLOW_ROUND_TRIP, allowance_for, sleep_out};
 pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};
-pub use network::{Handler, MachineId, Network, NetworkError, ProcessId, Service, SystemId};
+pub use network::{Handler, MachineId, Network, NetworkError, Pong, ProcessId, Service, SystemId};
 pub use retry::{MAX_CRASHES, Obstacle, Retry, Setback};
 pub use testing::{Bug, note_probe};
 pub use timing::*;
@@ -52,6 +53,12 @@ pub trait Tasks: Send + Sync {
     /// For a task that only sends pings, and must not queue behind the node's work. Nor do their
     /// answers.
     fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        self.spawn(task)
+    }
+
+    /// For a task that only waits for the council. If the node has neighbours, it runs where
+    /// theirs do, and their questions leave together. It must not wait for the node's disk.
+    fn spawn_routine(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
         self.spawn(task)
     }
 
@@ -91,6 +98,7 @@ pub struct Host {
     watches: liveness::Watches,
     latencies: latency::Latencies,
     self_check: self_check::SelfCheck,
+    beat: Arc<in_step::Beat>,
     bulk_steps: Arc<Semaphore>,
     planted: Option<Bug>,
 }
@@ -105,7 +113,7 @@ impl Host {
     ) -> Host {
         let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
         let bulk_steps = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
-        let (watches, latencies, self_check) = Default::default();
+        let (watches, latencies, self_check, beat) = Default::default();
         Host {
             node,
             disk,
@@ -115,6 +123,7 @@ impl Host {
             watches,
             latencies,
             self_check,
+            beat,
             bulk_steps,
             planted: None,
         }
@@ -128,6 +137,11 @@ impl Host {
     /// See [`Tasks::spawn_heartbeats`].
     pub fn spawn_heartbeats(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
         self.tasks.spawn_heartbeats(Box::pin(task))
+    }
+
+    /// See [`Tasks::spawn_routine`].
+    pub fn spawn_routine(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        self.tasks.spawn_routine(Box::pin(task))
     }
 
     /// For a check whose findings all the nodes of this process use. If this node ends first,

@@ -3,7 +3,8 @@
 //! A slow answer says nothing, since either end may be short of the processor. So whoever has been
 //! kept waiting asks here, and the node is *watched*: pinged from the heartbeats' thread to the
 //! heartbeats' thread, where no work queues. Nothing is watched until somebody asks, and all who
-//! ask about one node share one watch, as do the nodes of one process. It keeps to the
+//! ask about one node share one watch, as do the nodes of one process. The watches on the nodes of
+//! one process share [their pings](crate::Network::ping). They keep to the
 //! [budget](crate::health_budget).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,15 +12,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId, WorkerId};
 
 use crate::{
-    DOUBTFUL_AFTER, DOWN_AFTER, HUNG_AFTER, Host, LOST_AFTER, MachineId, NetworkError, REFUSAL_DUE,
-    STALL, Service, TAKEOVER_TIMEOUT, codec,
+    Backoff, DOUBTFUL_AFTER, DOWN_AFTER, HUNG_AFTER, Host, LOST_AFTER, MachineId, NetworkError,
+    REFUSAL_DUE, STALL, Service, TAKEOVER_TIMEOUT, codec,
 };
 
 /// A worker that has been silent for this long is avoided where there is a choice.
@@ -256,7 +256,7 @@ impl Host {
     }
 
     async fn keep_watch(self, node: NodeId, machine: MachineId) {
-        let mut retries = self.backoff(WAIT);
+        let mut retries = Backoff::new(WAIT.max(self.process_share()));
         let count = self.network.replies_from(node);
         let mut others = OtherReplies { count, are_signs_of_life: true };
         // No heartbeats measure such a link.
@@ -264,16 +264,16 @@ impl Host {
             matches!((self.node, node), (NodeId::Gateway(_), NodeId::Gateway(_)));
         let mut began = Instant::now();
         loop {
-            let (sent, ping) =
-                (Instant::now(), self.network.call(node, Service::Ping, Bytes::new()));
+            let (sent, ping) = (Instant::now(), self.network.ping(node, REST));
             let mut kept_for = REMEMBERED;
             match self.count_silence(node, &mut others, ping).await {
                 Some(Ok(answer)) => {
                     if sent.elapsed() >= STALL {
                         self.note_late_answer(node);
                     }
-                    let reply: PingReply = codec::decode(&answer).unwrap_or_default();
-                    let rest = self.rest_from_pinging(node, machine);
+                    let reply: PingReply = codec::decode(&answer.reply).unwrap_or_default();
+                    let rest = self.rest_from_pinging(node, machine, answer.nodes);
+                    let rest = rest.saturating_sub(answer.age);
                     // News must not be lost between one asking and the next.
                     if reply.taking_over.is_empty() && !reply.has_stalled_disk {
                         kept_for = rest;
@@ -311,11 +311,12 @@ impl Host {
     }
 
     /// The nodes of another machine are usually late together, and have one budget between them.
-    fn rest_from_pinging(&self, node: NodeId, machine: MachineId) -> Duration {
+    /// One ping serves `together` of them.
+    fn rest_from_pinging(&self, node: NodeId, machine: MachineId, together: u32) -> Duration {
         let least = if matches!(node, NodeId::Council(_)) { COUNCIL_REST } else { REST };
         let sharers = if self.is_remote(node) { self.watches.1.lock()[&machine] } else { 1 };
-        let own_limit = REST_PER_WATCH * self.watches.0.lock().len() as u32;
-        least.max(own_limit).max(MAX_REST.min(self.health_share() * sharers))
+        let own_limit = REST_PER_WATCH * self.watches.0.lock().len() as u32 / together;
+        least.max(own_limit).max(MAX_REST.min(self.process_share() * sharers.div_ceil(together)))
     }
 
     /// Holds the time that `waiting` takes against `node`, or gives up once nobody asks about it.

@@ -7,6 +7,7 @@
 
 use std::future::Future;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -50,6 +51,8 @@ pub enum Service {
     Backup,
     /// Clients' cancel requests, from the gateway that they reached to their sessions'.
     Cancel,
+    /// A ping of all the nodes of one process. The network answers it itself.
+    RollCall,
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
@@ -81,7 +84,7 @@ impl Channel {
 impl Service {
     pub(crate) fn channel_to(self, node: NodeId) -> Channel {
         match self {
-            Service::Ping => Channel::Heartbeats,
+            Service::Ping | Service::RollCall => Channel::Heartbeats,
             Service::Council => Channel::Council,
             // Every worker calls a gateway, and none with anything urgent.
             Service::Coordinator if matches!(node, NodeId::Gateway(_)) => Channel::Queries,
@@ -150,6 +153,23 @@ impl Channel {
     }
 }
 
+/// A node's answer to a ping, which may have come with those of its neighbours.
+pub struct Pong {
+    pub reply: Bytes,
+    /// How long ago it came.
+    pub age: Duration,
+    /// How many nodes answered the one ping.
+    pub nodes: u32,
+}
+
+impl Pong {
+    pub(crate) fn of_ping(
+        call: BoxFuture<'static, Result<Bytes, NetworkError>>,
+    ) -> BoxFuture<'static, Result<Pong, NetworkError>> {
+        Box::pin(async { Ok(Pong { reply: call.await?, age: Duration::ZERO, nodes: 1 }) })
+    }
+}
+
 pub trait Network: Send + Sync {
     /// Queues the request before returning: it is sent whether or not the reply is awaited.
     fn call(
@@ -160,6 +180,16 @@ pub trait Network: Send + Sync {
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
 
     fn serve(&self, service: Service, handler: Handler);
+
+    /// An empty call of [`Service::Ping`]. If `node` shares its process, the answer may be one that
+    /// the whole process has given up to `max_age` ago.
+    fn ping(
+        &self,
+        node: NodeId,
+        _max_age: Duration,
+    ) -> BoxFuture<'static, Result<Pong, NetworkError>> {
+        Pong::of_ping(self.call(node, Service::Ping, Bytes::new()))
+    }
 
     /// From now on this node greets others as part of `system`, and refuses those that greet it as
     /// part of another. Only the first call counts.
@@ -172,9 +202,14 @@ pub trait Network: Send + Sync {
     /// Rises with every reply that `node` gives to any of this node's calls.
     fn replies_from(&self, node: NodeId) -> u64;
 
-    /// How many processes of this one's kind the system has. They all may have the same question
-    /// for one node. A command counts as one of a kind that every machine has.
+    /// How many nodes of this one's kind the system has. They all may have the same question for
+    /// one node. A command counts as one of a kind that every machine has.
     fn askers(&self) -> usize;
+
+    /// About how many processes those are in.
+    fn asking_processes(&self) -> usize {
+        self.askers()
+    }
 
     /// The system's council members, gateways and workers, in order.
     fn nodes(&self) -> Vec<NodeId>;

@@ -97,7 +97,7 @@ impl Host {
     }
 
     fn check_period(&self) -> Duration {
-        CHECK_PERIOD.max(self.health_share())
+        CHECK_PERIOD.max(self.process_share())
     }
 
     fn start_checking(&self, findings: &mut Findings) {

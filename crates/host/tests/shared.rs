@@ -1,15 +1,15 @@
 //! What nodes that share a process can rely on, and those who call them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
-use understudy_host::real::{self, Carriers, Life, OpenError, Peers, Process};
+use understudy_host::real::{self, AddressBook, Carriers, Life, OpenError, Peers, Process};
 use understudy_host::{Host, NetworkError, Service};
 use understudy_placement::{NodeId, WorkerId};
 
@@ -83,14 +83,32 @@ impl Machine {
 
     /// How many connections the workers' ports have accepted, that are open at both ends.
     fn connections(&self) -> usize {
+        self.sockets().iter().filter(|(is_local, state)| *is_local && state == "01").count()
+    }
+
+    /// How many connections have lately been opened to them. The end that closes first lingers.
+    fn connections_ever(&self) -> usize {
+        self.sockets().iter().filter(|(is_local, state)| !is_local || state == "06").count()
+    }
+
+    /// For each socket that has a worker's address, whether that is its own, and its state.
+    fn sockets(&self) -> Vec<(bool, String)> {
         let in_hex = |address: &String| {
             let address: std::net::SocketAddrV4 = address.parse().unwrap();
             format!("{:08X}:{:04X}", u32::from_le_bytes(address.ip().octets()), address.port())
         };
         let own = Vec::from_iter(self.peers.addresses.values().map(in_hex));
+        let is_own = |address: &str| own.iter().any(|it| it == address);
         let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
         let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
-        rows.filter(|row| own.iter().any(|it| it == row[1]) && row[3] == "01").count()
+        // The table may list a socket twice if it changes while it is read.
+        let rows = BTreeMap::from_iter(rows.map(|row| ((row[1], row[2]), row[3])));
+        let rows = rows.into_iter().filter(|((local, remote), _)| is_own(local) || is_own(remote));
+        rows.map(|((local, _), state)| (is_own(local), state.to_owned())).collect()
+    }
+
+    fn caller_that_expects_sharing(&self) -> Host {
+        real::operator(self.folder.path(), AddressBook::new(self.peers.clone(), 8)).unwrap()
     }
 }
 
@@ -235,4 +253,142 @@ async fn neighbours_share_a_watch_and_it_outlives_the_one_that_began_it() {
     assert!(!found.is_zero(), "a watch of its own would have only just begun");
     residents[0].life.end();
     finds_silent(&residents[1], found + Duration::from_secs(1)).await;
+}
+
+/// The clock of this runtime stands still for as long as the result is kept.
+fn stop_the_clock() -> std::sync::mpsc::Sender<()> {
+    let (holder, held) = std::sync::mpsc::channel::<()>();
+    tokio::time::pause();
+    tokio::task::spawn_blocking(move || held.recv());
+    holder
+}
+
+#[tokio::test]
+async fn a_cold_caller_opens_one_connection_to_each_process_and_its_calls_keep_their_order() {
+    let machine = Machine::new();
+    let processes = [machine.start_all(0..5).await, machine.start_all(5..8).await];
+    let (caller, _stopped) = (machine.caller_that_expects_sharing(), stop_the_clock());
+    for (to, number) in (0..WORKERS).flat_map(|to| [(to, 0), (to, 1)]) {
+        drop(echo(&caller, to, number));
+    }
+    assert_eq!(join_all((0..WORKERS).map(|to| echo(&caller, to, 2))).await, vec![Ok(2); 8]);
+    for resident in processes.iter().flat_map(|(_, residents)| residents) {
+        assert!(resident.seen.lock().iter().map(|it| it.1).eq(0..3));
+    }
+    assert!(machine.connections_ever() <= 2, "{:?}", machine.sockets());
+}
+
+#[tokio::test]
+async fn a_scout_that_is_refused_or_never_answered_stops_no_other_call() {
+    let machine = Machine::new();
+    let _running = machine.start_all(2..4).await;
+    let _paused = std::net::TcpListener::bind(&machine.peers.addresses[&node(1)]).unwrap();
+    let caller = machine.caller_that_expects_sharing();
+    let answers = join_all([0, 2, 4].map(|to| echo(&caller, to, 7))).await;
+    let refused = |number| Err(NetworkError::Refused(node(number)));
+    assert_eq!(answers, [refused(0), Ok(7), refused(4)]);
+
+    let caller = machine.caller_that_expects_sharing();
+    let _unanswered = echo(&caller, 1, 7);
+    assert_eq!(echo(&caller, 3, 7).await, Ok(7));
+}
+
+#[tokio::test]
+async fn a_late_process_gets_one_ping_however_many_of_its_nodes_are_watched() {
+    let machine = Machine::new();
+    let (_process, residents) = machine.start_all(0..WORKERS).await;
+    let pings = Arc::new(AtomicUsize::new(0));
+    for (resident, service) in
+        residents.iter().flat_map(|it| [(it, Service::Ping), (it, Service::RollCall)])
+    {
+        let pings = pings.clone();
+        resident.host.serve(service, move |_, ()| {
+            pings.fetch_add(1, Relaxed);
+            std::future::pending::<()>()
+        });
+    }
+    let caller = machine.caller_that_expects_sharing();
+    assert_eq!(echo(&caller, 0, 1).await, Ok(1));
+    let _stopped = stop_the_clock();
+    for _ in 0..20 {
+        (0..WORKERS).for_each(|number| _ = caller.silence_of(node(number)));
+        while pings.load(Relaxed) == 0 {
+            tokio::task::yield_now().await;
+        }
+        tokio::time::advance(Duration::from_millis(101)).await;
+    }
+    assert!((0..WORKERS).all(|number| caller.silence_of(node(number)) > Duration::from_secs(1)));
+    // This is answered after all that has been sent on its connection.
+    residents[0].host.answer_pings();
+    caller.call::<_, ()>(node(0), Service::Ping, &()).await.unwrap();
+    assert_eq!(pings.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn one_ping_of_a_process_tells_each_nodes_own_state() {
+    let machine = Machine::new();
+    let (_process, residents) = machine.start_all(0..5).await;
+    for (number, resident) in (0_u8..3).zip(&residents) {
+        resident.host.serve(Service::Ping, move |_, ()| async move { number });
+    }
+    residents[3].host.network.serve(Service::Ping, Arc::new(|_, _| Box::pin(async { None })));
+    let caller = machine.caller_that_expects_sharing();
+    assert_eq!(echo(&caller, 0, 1).await, Ok(1));
+    let ping = async |number| {
+        let pong = caller.network.ping(node(number), Duration::ZERO).await;
+        pong.map(|it| (it.reply[0], it.nodes))
+    };
+    let (hangs, starts) = (NetworkError::Garbled(node(3)), NetworkError::Starting(node(4)));
+    let pongs = join_all((0..5).map(ping)).await;
+    assert_eq!(pongs, [Ok((0, 4)), Ok((1, 4)), Ok((2, 4)), Err(hangs), Err(starts)]);
+
+    // It is the one to which the roll call is sent.
+    residents[0].life.end();
+    until(async || {
+        let pongs = join_all((0..3).map(ping)).await;
+        assert_eq!(pongs[1..], [Ok((1, 3)), Ok((2, 3))]);
+        (pongs[0].as_ref().unwrap_err() == &NetworkError::Refused(node(0))).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_large_write_that_waits_for_its_disk_holds_up_no_neighbours() {
+    let machine = Machine::new();
+    let (_process, residents) = machine.start_all(0..2).await;
+    let ((release, released), (begin, begun)) =
+        (std::sync::mpsc::channel::<()>(), oneshot::channel());
+    // Steps take turns only while short requests are arriving.
+    let step = |resident: &Resident, work: Box<dyn FnOnce() + Send>| {
+        let host = resident.host.clone();
+        host.note_short_request();
+        tokio::spawn(async move { host.compute_in_bulk(work).await })
+    };
+    let hung = step(&residents[0], Box::new(move || _ = (begin.send(()), released.recv())));
+    begun.await.unwrap();
+    let other = step(&residents[1], Box::new(|| ()));
+    until(async || other.is_finished().then_some(())).await;
+    assert!(!hung.is_finished());
+    release.send(()).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_has_been_moved_cannot_pass_for_its_successor() {
+    let machine = Machine::new();
+    let books = [(); 2].map(|()| AddressBook::from(machine.peers.clone()));
+    let [old, other] =
+        books.clone().map(|book| Process::start(book, Carriers::Shared { cores: 1 }));
+    let (old, other) = (Arc::new(old.unwrap()), Arc::new(other.unwrap()));
+    let (moved, neighbour) = (machine.start(&old, 0).await, machine.start(&old, 1).await);
+    let callee = machine.start(&other, 2).await;
+    // A neighbour has heard of the move, and has told the whole process.
+    let mut peers = machine.peers.clone();
+    let elsewhere = Machine::new().peers.addresses[&node(0)].clone();
+    Arc::make_mut(&mut peers.addresses).insert(node(0), elsewhere);
+    books.iter().for_each(|book| book.replace(peers.clone()));
+    assert_eq!(echo(&neighbour.host, 2, 1).await, Ok(1));
+    for _ in 0..2 {
+        assert_eq!(echo(&moved.host, 2, 2).await, Err(NetworkError::Broken(node(2))));
+    }
+    assert_eq!(*callee.seen.lock(), [(node(1), 1)]);
 }

@@ -118,23 +118,18 @@ impl Household {
         for exit in exits.iter().filter(|it| self.system.stop_mark(it.life.node()).exists()) {
             exit.end(Ending::Stopped);
         }
-        let entries = fs::read_dir(self.system.directory.join("run")).into_iter().flatten();
-        for entry in entries.flatten() {
-            let name = entry.file_name();
-            let node = name.to_str().and_then(|it| it.strip_suffix(".join")?.parse().ok());
-            let is_ours =
-                || fs::read_to_string(entry.path()).ok() == Some(format!("{}\n", getpid()));
-            if let Some(node) = node.filter(|_| is_ours()) {
-                // It may have been seated here since the process started.
-                let latest = System::open(&self.system.directory);
-                // A worker that ends at once may be offered again at once, so this goes first.
-                _ = fs::remove_file(entry.path());
-                match latest {
-                    Ok(latest) if !self.has_room_for(node, &latest) => {
-                        self.report(node, REFUSED_STATUS)
-                    }
-                    latest => self.take_in(latest, node, commons, endings),
-                }
+        for (node, process) in self.system.offers().into_iter().filter(|it| it.1 == getpid()) {
+            // It may have been seated here since the process started.
+            let latest = System::open(&self.system.directory);
+            let has_room = latest.as_ref().is_ok_and(|latest| self.has_room_for(node, latest));
+            // The offer may have been withdrawn meanwhile. And a worker that ends at once may be
+            // offered again at once, so this goes before it starts.
+            if fs::remove_file(self.system.offer_of(node, process)).is_err() {
+                continue;
+            }
+            match latest {
+                Ok(_) if !has_room => self.report(node, REFUSED_STATUS),
+                latest => self.take_in(latest, node, commons, endings),
             }
         }
     }

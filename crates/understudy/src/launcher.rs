@@ -2,7 +2,7 @@
 //!
 //! A worker is offered to the processes of those with whom it
 //! [should share](System::worker_processes). Each decides for itself, so no mistake here can put
-//! two peers together.
+//! two peers together. An offer that is left lying is withdrawn, and counts as refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -15,11 +15,13 @@ use nix::unistd::Pid;
 use understudy_placement::NodeId;
 
 use crate::error::{Context, Error, Result};
-use crate::system::{LOOK, REFUSED_STATUS, System};
+use crate::system::{LOOK, REFUSED_STATUS, System, is_paused};
 use crate::waiting::within;
 
 /// A shared process that has not stopped its workers by now may be paused.
 const ASKING_LIMIT: Duration = Duration::from_secs(1);
+/// For a process that has stopped without being seen to, as in a frozen control group.
+const OFFER_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Launcher {
@@ -34,6 +36,8 @@ pub struct Launcher {
 struct Home {
     process: Pid,
     is_shared: bool,
+    /// Until the process is known to have taken the offer.
+    offered_at: Option<Instant>,
 }
 
 pub enum Outcome {
@@ -50,6 +54,7 @@ impl Launcher {
         if let Ok(saved) = System::open(&system.directory) {
             system.topology.settings = saved.topology.settings;
         }
+        withdraw_offers(&system, nodes);
         let mut groups = Vec::new();
         // A worker that cannot read the layout says so itself.
         if nodes.iter().any(|&node| system.shares_process(node)) {
@@ -82,21 +87,21 @@ impl Launcher {
         let Some(process) = others.filter_map(process_of).find(|it| !has_refused(it)) else {
             return false;
         };
-        if fs::write(system.join_request(node), format!("{process}\n")).is_err() {
+        if fs::write(system.offer_of(node, process), "").is_err() {
             return false;
         }
         _ = kill(process, LOOK);
-        self.homes.insert(node, Home { process, is_shared: true });
+        self.homes
+            .insert(node, Home { process, is_shared: true, offered_at: Some(Instant::now()) });
         true
     }
 
     fn spawn(&mut self, system: &System, nodes: &[NodeId]) -> Result<()> {
         let Some(&first) = nodes.first() else { return Ok(()) };
-        nodes.iter().for_each(|&node| _ = fs::remove_file(system.join_request(node)));
         let child = system.node_command(nodes)?.spawn().doing(format!("launch {first}"))?;
         let process = Pid::from_raw(child.id() as i32);
         self.children.insert(process, child);
-        let home = Home { process, is_shared: system.shares_process(first) };
+        let home = Home { process, is_shared: system.shares_process(first), offered_at: None };
         self.homes.extend(nodes.iter().map(|&node| (node, home)));
         Ok(())
     }
@@ -104,6 +109,11 @@ impl Launcher {
     /// Whether the node has been launched, and is not known to have ended.
     pub fn has(&self, node: NodeId) -> bool {
         self.homes.contains_key(&node)
+    }
+
+    /// Whether an offer may yet have to be withdrawn, which no signal would announce.
+    pub fn has_open_offers(&self) -> bool {
+        self.homes.values().any(|home| home.offered_at.is_some())
     }
 
     /// What has become of the nodes that no longer run. Each is reported once.
@@ -114,7 +124,12 @@ impl Launcher {
             exit.inspect(|&exit| _ = exits.insert(process, exit)).is_none()
         });
         let mut outcomes = BTreeMap::new();
-        for (&node, home) in &self.homes {
+        for (&node, home) in &mut self.homes {
+            let offer = system.offer_of(node, home.process);
+            home.offered_at.take_if(|_| !offer.exists());
+            let is_unheeded = home
+                .offered_at
+                .is_some_and(|at| is_paused(home.process) || at.elapsed() > OFFER_LIMIT);
             // Only its parent can learn how a process has ended.
             let is_gone = !self.children.contains_key(&home.process)
                 && !system.is_shared_process(home.process);
@@ -123,8 +138,10 @@ impl Launcher {
             let outcome = match home.is_shared.then(|| take_report(system, node)).flatten() {
                 Some(REFUSED_STATUS) => Outcome::Refused,
                 Some(status) => Outcome::Ended(ExitStatus::from_raw(status << 8)),
+                None if (exit.is_some() || is_unheeded) && fs::remove_file(offer).is_ok() => {
+                    Outcome::Refused
+                }
                 None if exit.is_none() => continue,
-                None if fs::remove_file(system.join_request(node)).is_ok() => Outcome::Refused,
                 None => Outcome::Ended(exit.unwrap_or_default()),
             };
             match outcome {
@@ -140,7 +157,7 @@ impl Launcher {
 
     /// Ends a node that must not run here, and if need be its whole process. It is not reported.
     pub async fn evict(&mut self, system: &System, node: NodeId, limit: Duration) {
-        _ = fs::remove_file(system.join_request(node));
+        withdraw_offers(system, &[node]);
         // It may not have got as far as to take its name.
         if let Some(Home { process, .. }) = self.homes.remove(&node)
             && self.homes.values().all(|home| home.process != process)
@@ -162,6 +179,12 @@ impl Launcher {
     }
 }
 
+fn withdraw_offers(system: &System, nodes: &[NodeId]) {
+    for (node, process) in system.offers().into_iter().filter(|(node, _)| nodes.contains(node)) {
+        _ = fs::remove_file(system.offer_of(node, process));
+    }
+}
+
 fn take_report(system: &System, node: NodeId) -> Option<i32> {
     let path = system.end_report(node);
     let status = fs::read_to_string(&path).ok()?.strip_suffix('\n')?.parse().ok()?;
@@ -170,24 +193,27 @@ fn take_report(system: &System, node: NodeId) -> Option<i32> {
 }
 
 /// Marks the nodes as stopped, and ends them and no others. Gives whether all had ended within
-/// `limit`. A paused process ends its own once it runs again.
+/// `limit`. A paused process that has others too is not waited for, and ends its own once it runs
+/// again.
 pub async fn stop(system: &System, nodes: &[NodeId], limit: Duration) -> Result<bool> {
     for mark in nodes.iter().map(|&node| system.stop_mark(node)) {
         fs::write(&mark, "").doing(format!("write {}", mark.display()))?;
     }
     let began = Instant::now();
-    let all_gone = || {
+    let is_settled = || {
         let processes = BTreeSet::from_iter(nodes.iter().filter_map(|&node| system.pid_of(node)));
         let has_others = |process| {
             let others = system.local_nodes().into_iter().filter(|it| !nodes.contains(it));
             others.filter_map(|node| system.pid_of(node)).any(|it| it == process)
         };
-        for &process in &processes {
-            let is_asked = system.is_shared_process(process)
-                && (began.elapsed() < ASKING_LIMIT || has_others(process));
+        let (is_early, mut is_any_ending) = (began.elapsed() < ASKING_LIMIT, false);
+        for process in processes {
+            let is_asked = system.is_shared_process(process) && (is_early || has_others(process));
             _ = kill(process, if is_asked { LOOK } else { SIGKILL });
+            is_any_ending |= is_early || !is_asked || !is_paused(process);
         }
-        processes.is_empty()
+        !is_any_ending
     };
-    Ok(within(limit, all_gone).await)
+    within(limit, is_settled).await;
+    Ok(nodes.iter().all(|&node| system.pid_of(node).is_none()))
 }

@@ -86,7 +86,7 @@ pub struct Addresses {
 
 impl Addresses {
     pub fn of(system: &System) -> Result<Addresses> {
-        Ok(Addresses { book: system.peers()?.into(), seats: Arc::new(system.seats.clone().into()) })
+        Ok(Addresses { book: system.address_book()?, seats: Arc::new(system.seats.clone().into()) })
     }
 
     fn take_from(&self, system: &System) -> Result<()> {
@@ -284,4 +284,23 @@ fn members_of(system: &System) -> Vec<MemberAddress> {
 /// Only a member has a use for it.
 fn fleet_for(node: NodeId, system: &System) -> Arc<Fleet> {
     Arc::new(if matches!(node, NodeId::Council(_)) { system.fleet() } else { Fleet::default() })
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::WorkerId;
+
+    use super::*;
+
+    /// Tasks that were torn down during `exec` would try to start threads, and panic.
+    #[test]
+    fn only_a_life_that_has_neighbours_ends_before_its_process() {
+        for is_alone in [true, false] {
+            let (ended, endings) = std::sync::mpsc::channel();
+            let exit = Exit::new(WorkerId(0).into(), is_alone, move |_, it| _ = ended.send(it));
+            exit.end(Ending::Restarting);
+            assert!(matches!(endings.try_recv(), Ok(Ending::Restarting)));
+            assert_eq!(exit.life.has_ended(), !is_alone);
+        }
+    }
 }

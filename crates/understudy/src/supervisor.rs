@@ -87,7 +87,7 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
         if !restart && have_all_died(&system, &children, &launcher).await? {
             return Ok(());
         }
-        let is_any_due = children.iter().any(|supervised| supervised.due.is_some());
+        let is_any_due = launcher.has_open_offers() || children.iter().any(|it| it.due.is_some());
         tokio::select! {
             _ = interrupt.recv() => break,
             _ = terminate.recv() => break,

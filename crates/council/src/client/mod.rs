@@ -134,7 +134,7 @@ impl Client {
         self.link.has_registered.store(true, Ordering::Relaxed);
         let link = self.link.clone();
         host.spawn(async move { link.seen.keep_saving().await });
-        host.spawn(self.clone().follow_updates());
+        host.spawn_routine(self.clone().follow_updates());
         match host.node {
             NodeId::Gateway(gateway) => {
                 _ = self.gateway.set((gateway, incarnation));
@@ -527,7 +527,8 @@ impl Client {
         };
         let hold = WATCH_HOLD.max(HOLD_PER_WATCHER * watchers as u32);
         loop {
-            let known = self.cache.cursor(subscription);
+            let (known, hold) =
+                (self.cache.cursor(subscription), self.link.host.wait_in_step(hold));
             let update = self.link.ask(Question::Watch { subscription, known, hold }).await;
             self.cache.learn(subscription, update);
         }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::select_all;
 use tokio::time::{Instant, timeout, timeout_at};
 use understudy_host::{DISK_STALL, NetworkError, PingReply, STALL, Service, coarsely, codec};
 use understudy_placement::{Member, WorkerId};
@@ -250,15 +251,20 @@ impl Node {
 
     /// Once nearly half of the wait is over, any other heartbeat's answer ends it too. So all those
     /// of a cluster fall into step, even from opposite phases, and each worker wakes once for them.
+    /// So do those of all the workers of a process.
     async fn linger(&self, limit: Duration) {
         let began = Instant::now();
         let deadline = coarsely(began + limit);
-        while timeout_at(deadline, self.heartbeat_answered.notified()).await.is_ok() {
+        let other = || {
+            let notices = [&self.heartbeat_answered, self.host.linger_ended()];
+            select_all(notices.map(|it| Box::pin(it.notified())))
+        };
+        while timeout_at(deadline, other()).await.is_ok() {
             if began.elapsed() >= limit * 2 / 5 {
                 return;
             }
         }
-        self.heartbeat_answered.notify_waiters();
+        self.host.linger_ended().notify_waiters();
     }
 
     pub fn serve_heartbeats(self: &Arc<Node>) {

@@ -57,7 +57,7 @@ pub struct Node {
     /// The slices that have no standby, and for which no third worker is to be had.
     pub stranded: Mutex<BTreeSet<SliceId>>,
     pub timers: AlignedTimers,
-    /// A heartbeat that had lingered has been answered, by this worker or to it.
+    /// One of this worker's heartbeats has been answered.
     pub heartbeat_answered: Notify,
     /// When the first of the heartbeats that each worker has left unanswered was due its answer.
     pub heartbeats_due: Mutex<BTreeMap<WorkerId, Instant>>,

@@ -19,8 +19,8 @@ pub struct AlignedTimers {
 }
 
 impl AlignedTimers {
-    pub fn starting_now() -> AlignedTimers {
-        AlignedTimers { origin: Instant::now(), log: Mutex::new((0, Instant::now())) }
+    pub fn counting_from(origin: Instant) -> AlignedTimers {
+        AlignedTimers { origin, log: Mutex::new((0, Instant::now())) }
     }
 
     /// Ends about on the first multiple of `period` that is more than `min_wait` away.
@@ -46,7 +46,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn tasks_wake_together_and_one_record_ends_idleness() {
-        let (timers, ms) = (AlignedTimers::starting_now(), Duration::from_millis);
+        let (timers, ms) = (AlignedTimers::counting_from(Instant::now()), Duration::from_millis);
         timers.sleep_aligned(ms(130), ms(0)).await;
         assert_eq!(
             timers.sleep_aligned(ms(200), ms(100)).deadline(),

@@ -82,7 +82,7 @@ impl<M: Machine> Fallback<M> {
             takeovers: Default::default(),
             stranded: Default::default(),
             rebuild: Default::default(),
-            timers: AlignedTimers::starting_now(),
+            timers: AlignedTimers::counting_from(host.origin_of_periods()),
             host,
             me,
             settings,

@@ -72,7 +72,7 @@ pub async fn serve(
     (greeting, caller): (Greeting, Destination),
     switchboard: &Switchboard,
 ) -> io::Result<()> {
-    let (channel, replies) = (greeting.channel, Arc::new(Outbox::new()));
+    let (channel, replies) = (greeting.channel, Arc::new(switchboard.outbox(greeting.channel)));
     let (circuits, inboxes) = Default::default();
     let answering = Answering { switchboard, channel, replies, circuits, inboxes };
     answering.open(CircuitId::FIRST, greeting, caller);

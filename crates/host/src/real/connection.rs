@@ -94,16 +94,20 @@ impl Connection {
         way: Arc<Way>,
     ) -> (Arc<Connection>, impl Future<Output = ()> + use<>) {
         let connection = Arc::new_cyclic(|owner| {
+            let outbox = switchboard.outbox(greeting.channel);
             let (owner, switchboard) = (owner.clone(), Arc::downgrade(switchboard));
             Connection(Arc::new(Shared {
                 callee,
                 owner,
                 switchboard,
+                outbox,
                 ..Shared::new(greeting, way)
             }))
         });
         let (shared, book, to) = (connection.0.clone(), switchboard.book.clone(), greeting.to);
+        let counted = switchboard.outgoing.clone();
         let running = async move {
+            let _counted = counted;
             let ending = match shared.run(&book).await {
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                     shared.switchboard.upgrade().inspect(|it| it.note_refusal(to));
@@ -115,6 +119,7 @@ impl Connection {
                 }
             };
             shared.calls.lock().circuits.end(ending);
+            shared.switchboard.upgrade().inspect(|it| it.note_end(&shared.owner, &shared.way));
         };
         (connection, running)
     }
@@ -156,7 +161,7 @@ impl Shared {
             callee,
             owner,
             switchboard,
-            outbox: Outbox::new(),
+            outbox: Outbox::new(None),
             calls,
             called,
             way,
@@ -412,7 +417,7 @@ impl Shared {
             return false;
         };
         self.calls.lock().is_welcomed = true;
-        switchboard.note_welcome(&self.owner, (self.callee, &self.greeting), welcome)
+        switchboard.note_welcome(&self.owner, (self.callee, &self.greeting, &self.way), welcome)
     }
 
     fn turned_away(&self, circuit: CircuitId, reason: &str) {

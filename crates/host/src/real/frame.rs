@@ -83,6 +83,16 @@ pub struct Greeting {
     pub channel: Channel,
 }
 
+/// What the receiver of a connection's greeting is asked to do.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Answer = 0,
+    /// Be a proxy.
+    Relay = 1,
+    /// Send the next frame back, and then answer.
+    Echo = 2,
+}
+
 /// What a process sends before its first reply on a connection.
 #[derive(Serialize, Deserialize)]
 pub struct Welcome {
@@ -176,10 +186,10 @@ impl Greeting {
         }
     }
 
-    /// In place of a call's number, it says whether the receiver is asked to be a proxy.
-    pub fn frame(&self, to_relay: bool) -> Frame {
+    /// It has its purpose in place of a call's number.
+    pub fn frame(&self, purpose: Purpose) -> Frame {
         let body = seal_as(MESSAGE_FORMAT, &(Format::CURRENT, self));
-        Frame { call: to_relay.into(), status: Status::Ok, body }
+        Frame { call: purpose as u64, status: Status::Ok, body }
     }
 
     pub fn frame_for(&self, circuit: CircuitId) -> Frame {
@@ -197,10 +207,19 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         FrameReader { source, buffer: BytesMut::new() }
     }
 
-    /// Also gives whether it is to be relayed.
-    pub async fn greeting(&mut self) -> io::Result<(Result<Greeting, String>, bool)> {
+    pub async fn greeting(&mut self) -> io::Result<(Result<Greeting, String>, Purpose)> {
         let frame = self.frame_within(MAX_GREETING_BYTES).await?;
-        Ok((Greeting::read(&frame.body), frame.call != 0))
+        let purpose = match frame.call {
+            0 => Purpose::Answer,
+            1 => Purpose::Relay,
+            _ => Purpose::Echo,
+        };
+        Ok((Greeting::read(&frame.body), purpose))
+    }
+
+    /// The size of a frame that [tests](Frame::test) the connection.
+    pub async fn test(&mut self) -> io::Result<usize> {
+        Ok(self.frame_within(FILLING.len()).await?.body.len())
     }
 
     pub fn into_source(self) -> R {

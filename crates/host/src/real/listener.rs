@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use understudy_placement::NodeId;
 
 use super::Peers;
-use super::frame::{self, Frame, FrameReader, NO_CALL, Status, UNREADABLE_GREETING};
+use super::frame::{self, Frame, FrameReader, NO_CALL, Purpose, Status, UNREADABLE_GREETING};
 use super::local_users::{self, Stranger};
 use super::log_ration::LogRation;
 use super::movable::Movable;
@@ -126,9 +126,10 @@ async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Re
         }
         None => Either::Right(socket),
     };
-    let (source, sink) = tokio::io::split(stream);
+    let (source, mut sink) = tokio::io::split(stream);
     let mut requests = FrameReader::new(source);
-    let (greeting, to_relay) = timeout(GREETING_LIMIT, requests.greeting()).await??;
+    let (greeting, purpose) = timeout(GREETING_LIMIT, requests.greeting()).await??;
+    let to_relay = purpose == Purpose::Relay;
     let greeting = match greeting {
         Ok(greeting) => greeting,
         Err(error) => return turn_away(sink, format!("{UNREADABLE_GREETING}{error}")).await,
@@ -153,6 +154,11 @@ async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Re
         // Were a machine that has been replaced to come back, the council would have two members
         // with one vote.
         return turn_away(sink, format!("the topology has {from} at another address")).await;
+    }
+    // Here no work queues that the handshake has not waited for too.
+    if purpose == Purpose::Echo {
+        let bytes = timeout(GREETING_LIMIT, requests.test()).await??;
+        frame::write_one(&mut sink, Frame::test(bytes)).await?;
     }
     Ok(Admitted { requests, sink, greeting })
 }

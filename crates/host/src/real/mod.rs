@@ -23,6 +23,8 @@ mod priority;
 pub mod privacy;
 mod process;
 mod proxy;
+mod roll_call;
+mod scouts;
 mod sockets;
 mod switchboard;
 mod thread_table;

@@ -4,25 +4,27 @@
 //! A gateway of thousands of workers could use up its file descriptors, so idle connections are
 //! closed once it has opened half of them, or has three quarters with those that others opened.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::discriminant;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use understudy_placement::NodeId;
 
 use super::Life;
 use super::circuit::{Approach, Circuit};
 use super::frame::Greeting;
+use super::scouts::Scouting;
 use super::switchboard::Switchboard;
 use crate::network::Channel;
-use crate::{Handler, MachineId, Network, NetworkError, ProcessId, Service, SystemId};
+use crate::{Handler, MachineId, Network, NetworkError, Pong, ProcessId, Service, SystemId};
 
 const OPENED_BETWEEN_CLOSINGS: usize = 16;
 
@@ -59,6 +61,14 @@ impl Peers {
         }
     }
 
+    /// How many processes the workers have, if each has as many of a machine's as it may.
+    fn processes_of_workers(&self, most: usize) -> usize {
+        let mut by_machine = HashMap::<_, usize>::new();
+        let workers = self.addresses.keys().filter(|it| matches!(it, NodeId::Worker(_)));
+        workers.for_each(|it| *by_machine.entry(self.machine_of(*it)).or_default() += 1);
+        by_machine.values().map(|workers| workers.div_ceil(most)).sum()
+    }
+
     /// How many nodes its machine has.
     pub(super) fn nodes_beside(&self, node: NodeId) -> usize {
         let machine = self.machine_of(node);
@@ -72,26 +82,34 @@ fn seat_at(address: &str) -> u32 {
 
 /// A running process's [`Peers`], which change when a machine is replaced. Clones share everything.
 #[derive(Clone)]
-pub struct AddressBook(watch::Sender<Peers>);
+pub struct AddressBook {
+    peers: watch::Sender<Peers>,
+    /// How many workers are expected to share a process. A wrong number costs only time.
+    pub(super) workers_per_process: usize,
+}
 
 impl From<Peers> for AddressBook {
     fn from(peers: Peers) -> AddressBook {
-        AddressBook(watch::Sender::new(peers))
+        AddressBook::new(peers, 1)
     }
 }
 
 impl AddressBook {
+    pub fn new(peers: Peers, workers_per_process: usize) -> AddressBook {
+        AddressBook { peers: watch::Sender::new(peers), workers_per_process }
+    }
+
     /// Ends the connections to and from every node whose address this changes.
     pub fn replace(&self, peers: Peers) {
-        self.0.send_replace(peers);
+        self.peers.send_replace(peers);
     }
 
     pub(super) fn peers(&self) -> Peers {
-        self.0.borrow().clone()
+        self.peers.borrow().clone()
     }
 
     pub(super) fn subscribe(&self) -> watch::Receiver<Peers> {
-        self.0.subscribe()
+        self.peers.subscribe()
     }
 
     pub(super) fn destination(&self, node: NodeId) -> Destination {
@@ -137,10 +155,20 @@ impl Tls {
     pub const NAME: &str = "node.understudy";
 }
 
-type Circuits = foldhash::HashMap<(NodeId, Channel), Arc<Circuit>>;
+type Key = (NodeId, Channel);
+type Answer = BoxFuture<'static, Result<Bytes, NetworkError>>;
+
+/// No key is in both.
+#[derive(Default)]
+struct Circuits {
+    open: foldhash::HashMap<Key, Arc<Circuit>>,
+    /// The calls, in order, for each circuit that waits for a [scout](super::scouts).
+    deferred: foldhash::HashMap<Key, Vec<(Service, Bytes, oneshot::Sender<Answer>)>>,
+}
 
 /// One life of one node.
 pub struct TcpNetwork {
+    me: Weak<TcpNetwork>,
     pub node: NodeId,
     pub life: Life,
     pub switchboard: Arc<Switchboard>,
@@ -151,6 +179,7 @@ pub struct TcpNetwork {
     circuits: RwLock<Circuits>,
     max_files: usize,
     askers: usize,
+    asking_processes: usize,
     handlers: RwLock<foldhash::HashMap<Service, Handler>>,
 }
 
@@ -158,18 +187,27 @@ impl TcpNetwork {
     /// For a node that listens on `address`.
     pub fn new(life: Life, address: &str, switchboard: Arc<Switchboard>) -> Arc<TcpNetwork> {
         let (node, (identity, circuits, handlers)) = (life.node(), Default::default());
-        let network = Arc::new(TcpNetwork {
+        let (peers, is_shared) = (switchboard.book.peers(), switchboard.is_shared);
+        let askers = peers.askers_like(node);
+        let asking_processes = match is_shared {
+            true => peers.processes_of_workers(switchboard.book.workers_per_process),
+            false => askers,
+        };
+        let network = Arc::new_cyclic(|me| TcpNetwork {
+            me: me.clone(),
             node,
             life,
-            protocol: switchboard.is_shared.then(Handle::current),
+            protocol: is_shared.then(Handle::current),
             first_seat: seat_at(address),
-            askers: switchboard.book.peers().askers_like(node),
+            askers,
+            asking_processes,
             switchboard,
             identity,
             circuits,
             max_files: getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize),
             handlers,
         });
+        network.answer_roll_calls();
         network.switchboard.admit(&network);
         network
     }
@@ -205,59 +243,128 @@ impl TcpNetwork {
         greeting.system != self.switchboard.book.peers().system || self.is_foreign(greeting)
     }
 
-    /// Opens a circuit, unless another thread has just done so, or the node has ended.
-    fn connect(&self, key @ (to, channel): (NodeId, Channel)) -> Option<Arc<Circuit>> {
+    /// For a call that has found no circuit. Another thread may just have opened one.
+    fn connect_and_call(&self, key: Key, service: Service, request: Bytes) -> Answer {
         let mut circuits = self.circuits.write();
-        if self.life.has_ended() {
-            return None;
+        let (sender, answer) = oneshot::channel();
+        let is_first = !circuits.deferred.contains_key(&key);
+        circuits.deferred.entry(key).or_default().push((service, request, sender));
+        if is_first
+            && let Err(scouting) = self.send_deferred(circuits, key, true)
+            && let Some(network) = self.me.upgrade()
+        {
+            self.switchboard.runtimes.of(key.1).spawn(network.outwait(scouting, key));
         }
-        let approach = match circuits.get(&key).map(|it| (it, it.successor())) {
-            Some((open, None)) => return Some(open.clone()),
+        Box::pin(async {
+            match answer.await {
+                Ok(answer) => answer.await,
+                // This node has ended. An error would have it act on that, or spin, for as long as
+                // its threads last.
+                Err(_) => std::future::pending().await,
+            }
+        })
+    }
+
+    async fn outwait(self: Arc<Self>, mut scouting: Scouting, key: Key) {
+        let deadline = scouting.deadline;
+        loop {
+            // The machine may have further processes, each of which needs a scout.
+            let may_wait = scouting.until_welcomed(deadline).await;
+            match self.send_deferred(self.circuits.write(), key, may_wait) {
+                Ok(()) => return,
+                Err(next) => scouting = next,
+            }
+        }
+    }
+
+    /// Sends the calls that wait for this circuit, and opens it if need be.
+    fn send_deferred(
+        &self,
+        mut circuits: RwLockWriteGuard<'_, Circuits>,
+        key: Key,
+        may_wait: bool,
+    ) -> Result<(), Scouting> {
+        let (mut openings, mut outcome) = (Vec::new(), Ok(()));
+        let mut calls = VecDeque::from(circuits.deferred.remove(&key).unwrap_or_default());
+        while let Some((service, request, caller)) = calls.pop_front() {
+            if self.life.has_ended() {
+                break;
+            }
+            match self.usable_circuit(&mut circuits, key, may_wait) {
+                Ok((circuit, opening)) => {
+                    openings.extend(opening);
+                    match circuit.call(service, request) {
+                        Ok(answer) => drop(caller.send(Box::pin(answer))),
+                        Err(unsent) => calls.push_front((service, unsent, caller)),
+                    }
+                }
+                Err(scouting) => {
+                    calls.push_front((service, request, caller));
+                    circuits.deferred.insert(key, calls.into());
+                    outcome = Err(scouting);
+                    break;
+                }
+            }
+        }
+        // The woken thread preempts this one, and the heartbeats would then wait for the lock.
+        drop(circuits);
+        openings.into_iter().for_each(|it| drop(self.switchboard.runtimes.of(key.1).spawn(it)));
+        outcome
+    }
+
+    /// It may come with the future that opens its connection.
+    fn usable_circuit(
+        &self,
+        Circuits { open, .. }: &mut Circuits,
+        key @ (to, channel): Key,
+        may_wait: bool,
+    ) -> Result<(Arc<Circuit>, Option<impl Future<Output = ()> + use<>>), Scouting> {
+        let approach = match open.get(&key).map(|it| (it, it.successor())) {
+            Some((open, None)) => return Ok((open.clone(), None)),
             Some((_, Some(approach))) => approach,
             None => Approach::ByProcess,
         };
-        circuits.remove(&key);
+        open.remove(&key);
         let most = most_outgoing(self.max_files, Arc::strong_count(&self.switchboard.incoming) - 1);
         // Only now and then, in case all are busy.
-        if circuits.len() >= most && circuits.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS) {
-            close_idlest(&mut circuits, most - most / 8);
+        if open.len() >= most
+            && open.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS)
+            && Arc::strong_count(&self.switchboard.outgoing) > most
+        {
+            close_idlest(open, most - most / 8);
         }
         let (system, identity) =
             (self.switchboard.book.peers().system, self.identity.get().copied());
         let greeting =
             Greeting { system, identity, from: self.node, seat: self.seat(), to, channel };
-        let way = self.switchboard.way_to(to, self.machine_of(to), self.askers);
-        let (opened, running) = self.switchboard.connect(greeting, approach, way);
-        circuits.insert(key, opened.clone());
-        // The woken thread preempts this one, and the heartbeats would then wait for the lock.
-        drop(circuits);
-        if let Some(running) = running {
-            self.switchboard.runtimes.of(channel).spawn(running);
-        }
-        Some(opened)
+        let way = self.switchboard.way_to(to, self.machine_of(to), self.asking_processes);
+        let (circuit, opening) = self.switchboard.connect(greeting, approach, way, may_wait)?;
+        open.insert(key, circuit.clone());
+        Ok((circuit, opening))
     }
 }
 
 impl Network for TcpNetwork {
-    fn call(
-        &self,
-        to: NodeId,
-        service: Service,
-        mut request: Bytes,
-    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+    fn call(&self, to: NodeId, service: Service, request: Bytes) -> Answer {
         let key = (to, service.channel_to(to));
         let is_usable = |it: &&Arc<Circuit>| it.successor().is_none() && !self.life.has_ended();
-        loop {
-            let open = self.circuits.read().get(&key).filter(is_usable).cloned();
-            // An error would have the node act on it, or spin, for as long as its threads last.
-            let Some(circuit) = open.or_else(|| self.connect(key)) else {
-                return Box::pin(std::future::pending());
-            };
-            match circuit.call(service, request) {
-                Ok(reply) => return Box::pin(reply),
-                Err(unsent) => request = unsent,
-            }
+        let open = self.circuits.read().open.get(&key).filter(is_usable).cloned();
+        let sent = match open {
+            Some(circuit) => circuit.call(service, request),
+            None => Err(request),
+        };
+        match sent {
+            Ok(answer) => Box::pin(answer),
+            Err(unsent) => self.connect_and_call(key, service, unsent),
         }
+    }
+
+    fn ping(
+        &self,
+        node: NodeId,
+        max_age: Duration,
+    ) -> BoxFuture<'static, Result<Pong, NetworkError>> {
+        Box::pin(self.me.upgrade().expect("it is in use").ping_by_process(node, max_age))
     }
 
     fn serve(&self, service: Service, handler: Handler) {
@@ -270,7 +377,7 @@ impl Network for TcpNetwork {
     fn join(&self, system: SystemId) {
         if self.identity.set(system).is_ok() {
             // These began with a greeting that had no identity. Their calls are still answered.
-            self.circuits.write().retain(|(_, channel), _| *channel == Channel::Council);
+            self.circuits.write().open.retain(|(_, channel), _| *channel == Channel::Council);
         }
     }
 
@@ -288,6 +395,10 @@ impl Network for TcpNetwork {
 
     fn askers(&self) -> usize {
         self.askers
+    }
+
+    fn asking_processes(&self) -> usize {
+        self.asking_processes
     }
 
     fn nodes(&self) -> Vec<NodeId> {
@@ -309,7 +420,7 @@ fn most_outgoing(max_files: usize, incoming: usize) -> usize {
     (max_files / 4 * 3).saturating_sub(incoming).clamp(max_files / 8, max_files / 2)
 }
 
-fn close_idlest(circuits: &mut Circuits, keep: usize) {
+fn close_idlest(circuits: &mut foldhash::HashMap<Key, Arc<Circuit>>, keep: usize) {
     let mut idle: Vec<_> =
         circuits.iter().filter_map(|(key, it)| Some((it.idle_since()?, *key))).collect();
     idle.sort_unstable_by_key(|(since, _)| *since);

@@ -4,6 +4,10 @@
 //! But waking that task may mean waking a thread, which costs more than the write itself. So a
 //! caller that finds the connection idle writes its own frame.
 //!
+//! The routine calls of a shared process are the exception. Its nodes make them [in
+//! step](crate::in_step), on the connection's own runtime. So the task lets all others that are
+//! ready run first, and one packet takes the frames of them all.
+//!
 //! # Invariants
 //!
 //! - Whoever is writing holds the sink, and nobody else can write meanwhile.
@@ -20,6 +24,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::runtime::{self, Handle};
 use tokio::sync::Semaphore;
 
 use super::frame::{Frame, GATHER_BYTES};
@@ -38,6 +43,8 @@ pub type Sink = Box<dyn AsyncWrite + Send + Unpin>;
 pub struct Outbox {
     room: Semaphore,
     state: Mutex<State>,
+    /// The runtime of the connection's task, if it carries a shared process's routine calls.
+    gathers_on: Option<runtime::Id>,
 }
 
 /// Room for one frame.
@@ -76,8 +83,8 @@ impl Queue {
 }
 
 impl Outbox {
-    pub fn new() -> Outbox {
-        Outbox { room: Semaphore::new(MAX_FRAMES), state: Mutex::default() }
+    pub fn new(gathers_on: Option<runtime::Id>) -> Outbox {
+        Outbox { room: Semaphore::new(MAX_FRAMES), state: Mutex::default(), gathers_on }
     }
 
     pub async fn reserve(&self) -> Reservation {
@@ -108,7 +115,10 @@ impl Outbox {
             let mut state = self.state.lock();
             if state.queue.frames == 0 { state.sink.take() } else { None }
         };
-        let is_worthwhile = frame.bytes() <= GATHER_BYTES && is_early_in_burst();
+        let is_routine = self.gathers_on.is_some_and(|runtime| {
+            Handle::try_current().is_ok_and(|current| current.id() == runtime)
+        });
+        let is_worthwhile = !is_routine && frame.bytes() <= GATHER_BYTES && is_early_in_burst();
         let Some(mut sink) = is_worthwhile.then(idle_sink).flatten() else {
             return self.queue(reservation, frame);
         };
@@ -149,10 +159,14 @@ impl Outbox {
         let _owns_sink = DropSink(self);
         loop {
             self.state.lock().sink = Some(sink);
-            let Some((taken, queue)) = std::future::poll_fn(|it| self.take_queue(it)).await? else {
+            let Some(taken) = std::future::poll_fn(|it| self.take_sink(it)).await? else {
                 return Ok(());
             };
             sink = taken;
+            if self.gathers_on.is_some() {
+                tokio::task::yield_now().await;
+            }
+            let queue = std::mem::take(&mut self.state.lock().queue);
             for piece in &queue.pieces {
                 sink.write_all(piece).await?;
             }
@@ -163,14 +177,14 @@ impl Outbox {
     }
 
     /// Gives `None` when the outbox is closed and empty.
-    fn take_queue(&self, context: &Context<'_>) -> Poll<io::Result<Option<(Sink, Queue)>>> {
+    fn take_sink(&self, context: &Context<'_>) -> Poll<io::Result<Option<Sink>>> {
         let state = &mut *self.state.lock();
         if let Some(failure) = state.failure.take() {
             return Poll::Ready(Err(failure));
         }
         match state.sink.take_if(|_| state.queue.frames > 0 || state.is_closed) {
             Some(_) if state.queue.frames == 0 => Poll::Ready(Ok(None)),
-            Some(sink) => Poll::Ready(Ok(Some((sink, std::mem::take(&mut state.queue))))),
+            Some(sink) => Poll::Ready(Ok(Some(sink))),
             None => {
                 state.writer.get_or_insert_with(|| context.waker().clone());
                 Poll::Pending
@@ -219,7 +233,7 @@ mod tests {
     #[tokio::test]
     async fn frames_that_do_not_fit_a_full_socket_still_leave_whole_and_in_order() {
         let (sink, source) = tokio::io::duplex(100);
-        let (outbox, mut frames) = (Arc::new(Outbox::new()), FrameReader::new(source));
+        let (outbox, mut frames) = (Arc::new(Outbox::new(None)), FrameReader::new(source));
         let writer = outbox.clone();
         let writing = tokio::spawn(async move { writer.write_to(Box::new(sink)).await });
         let sizes = [0, 87, 88, 10, 500, GATHER_BYTES, 3, 2 * GATHER_BYTES, 40, 40, 40];

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use nix::sys::socket::{Backlog, listen};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use understudy_placement::NodeId;
 
 use super::bulk_cpus::BulkCpuSet;
@@ -16,6 +17,7 @@ use super::switchboard::Switchboard;
 use super::threads::{Carriers, ProcessThreads, Threads};
 use super::{AddressBook, Life, OpenError, listener};
 use crate::Host;
+use crate::in_step::Beat;
 use crate::liveness::Watches;
 use crate::network::Channel;
 use crate::self_check::SelfCheck;
@@ -27,6 +29,7 @@ pub struct Process {
     bulk_cpus: Arc<BulkCpuSet>,
     watches: Watches,
     self_check: SelfCheck,
+    beat: Arc<Beat>,
     /// Whether a node's own runtime serves only its commits.
     is_divided: bool,
 }
@@ -51,7 +54,8 @@ impl Process {
         let switchboard = Switchboard::new(book, threads.handles.clone(), is_shared);
         let is_divided = !matches!(carriers, Carriers::Undivided);
         let (bulk_cpus, (watches, self_check)) = (Arc::new(BulkCpuSet::new()), Default::default());
-        Ok(Process { threads, switchboard, bulk_cpus, watches, self_check, is_divided })
+        let beat = Arc::new(Beat { origin: is_shared.then(Instant::now), ..Beat::default() });
+        Ok(Process { threads, switchboard, bulk_cpus, watches, self_check, beat, is_divided })
     }
 
     /// The host of a node that owns `directory` and listens on `address`, until its `life` ends.
@@ -114,6 +118,6 @@ impl Process {
         let network = TcpNetwork::new(life, address, self.switchboard.clone());
         let host = Host::new(node, Arc::new(disk), network.clone(), tasks, rand::random());
         let (watches, self_check) = (self.watches.clone(), self.self_check.clone());
-        Ok((Host { watches, self_check, ..host }, network))
+        Ok((Host { watches, self_check, beat: self.beat.clone(), ..host }, network))
     }
 }

@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use understudy_placement::NodeId;
 
-use super::frame::{self, Frame, FrameReader, Greeting};
+use super::frame::{self, Frame, FrameReader, Greeting, Purpose};
 use super::outbox::Sink;
 use super::sockets::{self, Tuning};
 use super::way::{DIRECT_RETRY, PROXIES_ASKED_ABOUT_A_REFUSAL, PROXIES_TRIED, Way};
@@ -124,11 +124,13 @@ pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<O
         Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
             return despite_refusal(peers, greeting, way).await.ok_or(error);
         }
-        socket => socket?,
+        Ok(Direct::Tested(opened)) => return Ok(opened),
+        Ok(Direct::Unused(socket)) => socket,
+        Err(error) => return Err(error),
     };
     let limit =
         if greeting.channel == Channel::Heartbeats { CONNECT_LIMIT } else { HANDSHAKE_LIMIT };
-    let opened = timeout(limit, shake_hands(socket, peers, greeting.to, greeting)).await;
+    let opened = timeout(limit, shake_hands(socket, peers, greeting, Purpose::Answer)).await;
     opened.unwrap_or_else(|elapsed| Err(elapsed.into())).inspect_err(|error| {
         if error.kind() == io::ErrorKind::TimedOut {
             way.put_off_openings();
@@ -136,28 +138,32 @@ pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<O
     })
 }
 
-/// Gives a socket that has yet to be used, since the test uses one up.
+enum Direct {
+    Unused(TcpStream),
+    Tested(Opened),
+}
+
 async fn test_if_in_doubt(
-    mut socket: TcpStream,
+    socket: TcpStream,
     peers: &Peers,
     greeting: &Greeting,
     way: &Way,
-) -> io::Result<TcpStream> {
+) -> io::Result<Direct> {
     if way.is_in_doubt()
         && sockets::slow_round_trip(&socket) < Some(EXPLAINS_A_TIMEOUT)
         && elsewhere(peers, greeting).next().is_some()
     {
         while way.is_in_doubt() {
             if way.path.take_full_packet_turn(Duration::ZERO) {
-                let test = pass_full_packets(socket, peers, greeting, way);
-                ((), socket) = tokio::try_join!(test, connect(peers, greeting.to))?;
-                break;
+                let opened = pass_full_packets(socket, peers, greeting, way).await?;
+                way.note_direct_connection();
+                return Ok(Direct::Tested(opened));
             }
             sleep(TEST_WAIT).await;
         }
     }
     way.note_direct_connection();
-    Ok(socket)
+    Ok(Direct::Unused(socket))
 }
 
 /// While the path carries data it is only slow, unless it has already failed this node's calls.
@@ -262,7 +268,10 @@ pub async fn direct_way_reopens(peers: &Peers, greeting: &Greeting, way: &Way) {
         // A firewall may still keep this one node's port closed.
         let test = async {
             let socket = connect(peers, greeting.to).await?;
-            if has_passed { Ok(()) } else { pass_full_packets(socket, peers, greeting, way).await }
+            if !has_passed {
+                pass_full_packets(socket, peers, greeting, way).await?;
+            }
+            io::Result::Ok(())
         };
         if let Ok(Ok(())) = timeout(CONNECT_LIMIT, test).await {
             return way.note_direct_connection();
@@ -270,21 +279,19 @@ pub async fn direct_way_reopens(peers: &Peers, greeting: &Greeting, way: &Way) {
     }
 }
 
-/// Sends a full packet directly, and waits for the one that answers it. They go to the heartbeats'
-/// thread, where no work queues.
+/// Sends a full packet directly, and waits for the one that answers it.
 async fn pass_full_packets(
     socket: TcpStream,
     peers: &Peers,
     greeting: &Greeting,
     way: &Way,
-) -> io::Result<()> {
-    let greeting = Greeting { channel: Channel::Heartbeats, ..*greeting };
-    let Opened { mut stream, packet_bytes, .. } =
-        shake_hands(socket, peers, greeting.to, &greeting).await?;
-    frame::write_one(&mut stream, Frame::test(packet_bytes)).await?;
-    FrameReader::new(stream).frame().await?;
+) -> io::Result<Opened> {
+    let mut opened = shake_hands(socket, peers, greeting, Purpose::Echo).await?;
+    frame::write_one(&mut opened.stream, Frame::test(opened.packet_bytes)).await?;
+    // Nothing else comes before the first call, so the reader keeps no bytes.
+    FrameReader::new(&mut opened.stream).frame().await?;
     way.path.note_echo(true);
-    Ok(())
+    Ok(opened)
 }
 
 /// On a proxy, for a caller whose greeting is for another node.
@@ -344,7 +351,8 @@ fn is_unreachable(error: &io::Error) -> bool {
 }
 
 pub(super) async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> io::Result<Opened> {
-    shake_hands(connect(peers, node).await?, peers, node, greeting).await
+    let purpose = if node == greeting.to { Purpose::Answer } else { Purpose::Relay };
+    shake_hands(connect(peers, node).await?, peers, greeting, purpose).await
 }
 
 async fn connect(peers: &Peers, node: NodeId) -> io::Result<TcpStream> {
@@ -359,8 +367,8 @@ async fn connect(peers: &Peers, node: NodeId) -> io::Result<TcpStream> {
 async fn shake_hands(
     socket: TcpStream,
     peers: &Peers,
-    node: NodeId,
     greeting: &Greeting,
+    purpose: Purpose,
 ) -> io::Result<Opened> {
     let _tuning = sockets::tune(&socket, greeting.channel.is_urgent())?;
     let packet_bytes = sockets::packet_bytes(&socket)?;
@@ -369,6 +377,6 @@ async fn shake_hands(
         Some(tls) => Box::new(TlsConnector::from(tls.client.clone()).connect(name, socket).await?),
         None => Box::new(socket),
     };
-    frame::write_one(&mut stream, greeting.frame(node != greeting.to)).await?;
+    frame::write_one(&mut stream, greeting.frame(purpose)).await?;
     Ok(Opened { stream, packet_bytes, proxy: None, _tuning })
 }

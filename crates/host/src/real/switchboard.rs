@@ -7,6 +7,9 @@
 //! address, and its process answers with a [`Welcome`] that lists all of its nodes. That knowledge
 //! is only a hint. A circuit to a node that has left is closed by the other end, and the next one
 //! goes to the node's own address again. So it is always a node's own port that refuses its calls.
+//!
+//! Where workers are expected to share, the first call to a machine [scouts](super::scouts) for the
+//! others.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
@@ -20,6 +23,9 @@ use super::connection::Connection;
 use super::frame::{Greeting, Welcome};
 use super::listener::Strangers;
 use super::network::{AddressBook, TcpNetwork};
+use super::outbox::Outbox;
+use super::roll_call::RollCalls;
+use super::scouts::{Scouting, Scouts};
 use super::threads::RuntimeHandles;
 use super::way::{Path, Way};
 use crate::health_budget::share_among;
@@ -46,17 +52,27 @@ pub struct Switchboard {
     /// Changes whenever a node leaves this process.
     pub departures: watch::Sender<()>,
     routes: RwLock<Routes>,
+    pub roll_calls: RollCalls,
     ways: Mutex<HashMap<NodeId, Arc<Way>>>,
     paths: Mutex<BTreeMap<MachineId, Arc<Path>>>,
     /// Each connection that another process has opened holds a clone.
     pub incoming: Arc<()>,
+    /// Likewise each that this one has.
+    pub outgoing: Arc<()>,
     callers: Mutex<HashMap<NodeId, Arc<()>>>,
+}
+
+/// Where a node was when its process last said so.
+struct Home {
+    process: ProcessId,
+    seat: u32,
+    has_neighbours: bool,
 }
 
 #[derive(Default)]
 struct Routes {
-    /// Each node's process, and the seat that it has there.
-    homes: foldhash::HashMap<NodeId, (ProcessId, u32)>,
+    homes: foldhash::HashMap<NodeId, Home>,
+    scouts: Scouts,
     /// Those that take new circuits. A connection closes with the last of its circuits.
     connections: foldhash::HashMap<(Callee, Channel), Weak<Connection>>,
 }
@@ -73,9 +89,9 @@ impl Routes {
     /// For a node that is not where it was thought to be. Unless that process is still answering,
     /// it has probably died, and its other nodes are not there either.
     fn evict(&mut self, node: NodeId) {
-        let Some((process, _)) = self.homes.remove(&node) else { return };
+        let Some(Home { process, .. }) = self.homes.remove(&node) else { return };
         if Channel::ALL.iter().all(|&channel| self.confirmed(process, channel).is_none()) {
-            self.homes.retain(|_, (home, _)| *home != process);
+            self.homes.retain(|_, home| home.process != process);
             self.connections.retain(|(callee, _), _| *callee != Callee::Process(process));
         }
     }
@@ -94,9 +110,11 @@ impl Switchboard {
             residents,
             departures,
             routes,
+            roll_calls: RollCalls::default(),
             ways,
             paths,
             incoming,
+            outgoing: Arc::default(),
             callers,
         })
     }
@@ -130,7 +148,18 @@ impl Switchboard {
     }
 
     pub fn process_of(&self, node: NodeId) -> Option<ProcessId> {
-        self.routes.read().homes.get(&node).map(|(process, _)| *process)
+        self.routes.read().homes.get(&node).map(|home| home.process)
+    }
+
+    /// The same, if that process had other nodes too.
+    pub fn shared_process_of(&self, node: NodeId) -> Option<ProcessId> {
+        self.routes.read().homes.get(&node).filter(|it| it.has_neighbours).map(|it| it.process)
+    }
+
+    /// For either end of a connection.
+    pub fn outbox(&self, channel: Channel) -> Outbox {
+        let is_routine = matches!(channel, Channel::Heartbeats | Channel::Council);
+        Outbox::new((self.is_shared && is_routine).then(|| self.runtimes.of(channel).id()))
     }
 
     /// A node that has moved to another machine gets a new one.
@@ -150,18 +179,20 @@ impl Switchboard {
     }
 
     /// A circuit, on a connection that is open already if there is one. Otherwise it comes with the
-    /// future that opens one, which is for the runtime of its channel.
+    /// future that opens one, which is for the runtime of its channel. If the caller `may_wait`, it
+    /// may be told to do so, and then to ask again.
     pub fn connect(
         self: &Arc<Self>,
         greeting: Greeting,
         approach: Approach,
         way: Arc<Way>,
-    ) -> (Arc<Circuit>, Option<impl Future<Output = ()> + use<>>) {
+        may_wait: bool,
+    ) -> Result<(Arc<Circuit>, Option<impl Future<Output = ()> + use<>>), Scouting> {
         let (Greeting { to, channel, .. }, mut routes) = (greeting, self.routes.write());
         let destination = self.book.destination(to);
-        let home = routes.homes.get(&to).filter(|(_, seat)| *seat == destination.seat);
+        let home = routes.homes.get(&to).filter(|home| home.seat == destination.seat);
         let callee = match (approach, home) {
-            (Approach::ByProcess, Some(&(process, _))) => Some(Callee::Process(process)),
+            (Approach::ByProcess, Some(home)) => Some(Callee::Process(home.process)),
             (Approach::ByProcess | Approach::ByAddress, _) => Some(Callee::At(to)),
             (Approach::Alone, _) => None,
         };
@@ -169,11 +200,27 @@ impl Switchboard {
         if let Some(circuit) =
             open.and_then(|it| Circuit::beside(it, &greeting, &destination, &way))
         {
-            return (circuit, None);
+            return Ok((circuit, None));
+        }
+        let may_have_neighbours = self.book.workers_per_process > 1
+            && matches!(
+                (approach, callee),
+                (Approach::ByProcess, Some(Callee::At(NodeId::Worker(_))))
+            );
+        // A heartbeat's wait would be held against its node.
+        if may_have_neighbours
+            && may_wait
+            && channel != Channel::Heartbeats
+            && let Some(scouting) = routes.scouts.wait_for(way.path.machine)
+        {
+            return Err(scouting);
         }
         let (connection, running) = Connection::new(self, greeting, callee, way.clone());
+        if may_have_neighbours {
+            routes.scouts.note_opening(way.path.machine, Arc::downgrade(&connection));
+        }
         routes.connections.extend(callee.map(|it| ((it, channel), Arc::downgrade(&connection))));
-        (Circuit::first(connection, destination, way), Some(running))
+        Ok((Circuit::first(connection, destination, way), Some(running)))
     }
 
     /// Takes note of the answer to a connection that was opened for `callee`, at the address of the
@@ -182,7 +229,7 @@ impl Switchboard {
     pub fn note_welcome(
         &self,
         connection: &Weak<Connection>,
-        (callee, greeting): (Option<Callee>, &Greeting),
+        (callee, greeting, way): (Option<Callee>, &Greeting, &Way),
         Welcome { process, nodes }: Welcome,
     ) -> bool {
         let (mut routes, channel) = (self.routes.write(), greeting.channel);
@@ -191,15 +238,22 @@ impl Switchboard {
         {
             routes.connections.remove(&key);
         }
-        if routes.homes.get(&greeting.to).is_some_and(|(home, _)| *home != process) {
+        if routes.homes.get(&greeting.to).is_some_and(|home| home.process != process) {
             routes.evict(greeting.to);
         }
-        routes.homes.extend(nodes.into_iter().map(|(node, seat)| (node, (process, seat))));
+        let has_neighbours = nodes.len() > 1;
+        let home = |(node, seat)| (node, Home { process, seat, has_neighbours });
+        routes.homes.extend(nodes.into_iter().map(home));
+        routes.scouts.note_welcome(way.path.machine);
         let is_redundant = routes.confirmed(process, channel).is_some();
         if !is_redundant {
             routes.connections.insert((Callee::Process(process), channel), connection.clone());
         }
         is_redundant
+    }
+
+    pub fn note_end(&self, connection: &Weak<Connection>, way: &Way) {
+        self.routes.write().scouts.note_end(way.path.machine, connection);
     }
 
     pub fn note_refusal(&self, node: NodeId) {

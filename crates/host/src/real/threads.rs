@@ -25,6 +25,7 @@ use crate::network::Channel;
 
 /// Linux may allow only 32,768 threads in all.
 const COMPUTE_THREADS_ON_A_MACHINE: usize = 1024;
+const BULK_THREADS_PER_CORE: usize = 4;
 
 /// Which threads carry a process's messages. Heartbeats always have one to themselves.
 pub enum Carriers {
@@ -133,8 +134,12 @@ impl Threads {
         let is_worker = matches!(life.node(), NodeId::Worker(_));
         let sharers = if is_worker { nodes_on_machine.max(1) } else { 1 };
         let (threads, id) = ((COMPUTE_THREADS_ON_A_MACHINE / sharers).clamp(1, cores), life.id());
-        let pool = |kind: ThreadKind| kind.runtime(0, Some(threads), move || id.adopt()).map(Some);
-        let (compute, bulk) = (pool(ThreadKind::Compute)?, pool(ThreadKind::Bulk)?);
+        let pool = |kind: ThreadKind, most| kind.runtime(0, Some(most), move || id.adopt());
+        // A large write keeps all the workers busy at once, and the allocator keeps megabytes for
+        // each thread.
+        let for_bulk = (BULK_THREADS_PER_CORE * cores).div_ceil(sharers).max(2).min(threads);
+        let compute = Some(pool(ThreadKind::Compute, threads)?);
+        let bulk = Some(pool(ThreadKind::Bulk, for_bulk)?);
         let (protocol, bulk_turn) = (Handle::current(), Arc::default());
         Ok(Threads { life, process, protocol, compute, bulk, bulk_cpus, bulk_turn })
     }
@@ -166,6 +171,10 @@ impl Tasks for Threads {
 
     fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
         self.process.handles.heartbeats.spawn(self.guarded(task)).abort_handle()
+    }
+
+    fn spawn_routine(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        self.process.handles.of(Channel::Council).spawn(self.guarded(task)).abort_handle()
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {

@@ -34,12 +34,12 @@ use nix::unistd::Pid;
 use understudy_council::Seats;
 use understudy_formats::Format;
 use understudy_host::real::privacy;
-use understudy_host::real::{self, Peers};
+use understudy_host::real::{self, AddressBook, Peers};
 use understudy_host::{Host, SystemId};
 use understudy_placement::NodeId;
 
 pub use self::contents::Contents;
-pub use self::processes::{LOOK, REFUSED_STATUS, shared_process_name};
+pub use self::processes::{LOOK, REFUSED_STATUS, is_paused, shared_process_name};
 pub use self::replacements::{LaterEdits, ruling_roster};
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
@@ -270,6 +270,10 @@ impl System {
         Ok(Peers { system, addresses: Arc::new(self.addresses()), tls })
     }
 
+    pub fn address_book(&self) -> Result<AddressBook> {
+        Ok(AddressBook::new(self.peers()?, self.topology.settings.workers_per_process()))
+    }
+
     pub fn council_config(&self) -> Result<understudy_council::Config> {
         Ok(understudy_council::Config {
             members: self.topology.council_size(),
@@ -279,7 +283,7 @@ impl System {
 
     /// A host from which a command can call the nodes.
     pub fn operator(&self) -> Result<Host> {
-        Ok(real::operator(&self.directory, self.peers()?)?)
+        Ok(real::operator(&self.directory, self.address_book()?)?)
     }
 
     pub fn run_file(&self, name: &str) -> PathBuf {

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! run/process-PID    locked by a process that workers may share
-//! run/NODE.join      holds the pid of the process that is asked to run the node
+//! run/NODE.join-PID  asks that process to run the node; whoever removes it decides if it does
 //! run/NODE.ended     holds the exit status of a node whose process may have outlived it
 //! run/NODE.stopped   exists from `understudy stop` until `understudy start`
 //! ```
@@ -53,8 +53,18 @@ impl System {
         self.pid_of(shared_process_name(process)) == Some(process)
     }
 
-    pub fn join_request(&self, node: NodeId) -> PathBuf {
-        self.run_file(&format!("{node}.join"))
+    pub fn offer_of(&self, node: NodeId, process: Pid) -> PathBuf {
+        self.run_file(&format!("{node}.join-{process}"))
+    }
+
+    /// The nodes that have been offered to any process, and neither taken nor withdrawn.
+    pub fn offers(&self) -> Vec<(NodeId, Pid)> {
+        let offer = |name: &str| {
+            let (node, process) = name.split_once(".join-")?;
+            Some((node.parse().ok()?, Pid::from_raw(process.parse().ok()?)))
+        };
+        let entries = std::fs::read_dir(self.directory.join("run")).into_iter().flatten().flatten();
+        entries.filter_map(|entry| offer(entry.file_name().to_str()?)).collect()
     }
 
     pub fn end_report(&self, node: NodeId) -> PathBuf {
@@ -75,6 +85,12 @@ impl System {
         let named = entries.filter(|it| it.file_name().to_string_lossy().starts_with("process-"));
         named.for_each(|entry| _ = std::fs::remove_file(entry.path()));
     }
+}
+
+/// Whether a signal or a debugger has stopped it.
+pub fn is_paused(process: Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap_or_default();
+    status.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with(['T', 't']))
 }
 
 pub fn shared_process_name(process: Pid) -> String {

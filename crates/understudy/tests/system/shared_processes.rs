@@ -36,6 +36,13 @@ impl System {
         self.node(name)["pid"].as_i64().unwrap()
     }
 
+    fn kill_supervisor(&self) {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.pid_of("worker-0"))).unwrap();
+        let parent = status.lines().find_map(|it| it.strip_prefix("PPid:")).unwrap().trim();
+        kill(Pid::from_raw(parent.parse().unwrap()), Signal::SIGKILL).unwrap();
+    }
+
     fn stop(&self, name: &str) {
         succeed(self.command("stop").arg(name));
         let node = self.node(name);
@@ -190,6 +197,30 @@ async fn a_paused_process_costs_only_time() {
     traffic.finish(&system).await;
 }
 
+#[test]
+fn neither_start_nor_stop_waits_for_a_paused_process() {
+    for has_supervisor in [true, false] {
+        let system = System::start(&SHARED);
+        if !has_supervisor {
+            system.kill_supervisor();
+        }
+        system.stop("worker-0");
+        let paused = system.pid_of("worker-3");
+        system.signal("worker-3", Signal::SIGSTOP);
+        succeed(system.command("start").arg("worker-0"));
+        assert_ne!(system.pid_of("worker-0"), paused);
+        let complaint = fail(system.command("stop").arg("worker-6"));
+        assert!(complaint.contains("If their process is paused"), "{complaint}");
+
+        system.signal("worker-3", Signal::SIGCONT);
+        eventually("it has stopped", || system.node("worker-6")["pid"].is_null());
+        succeed(system.command("start").arg("worker-6"));
+        system.wait_until_serving();
+        assert_eq!(system.pid_of("worker-3"), paused);
+        assert!(!system.log_of("worker-0").contains("error:"), "the withdrawn offer was taken");
+    }
+}
+
 #[tokio::test]
 async fn the_setting_changes_in_both_directions_when_the_system_is_reopened() {
     let system = System::start(&SHARED[..2]);
@@ -230,9 +261,7 @@ async fn workers_stop_drain_and_start_without_a_supervisor() {
     let system = System::start(&SHARED);
     let (client, before) = (system.connect().await, system.processes());
     load(&client).await;
-    let status = fs::read_to_string(format!("/proc/{}/status", system.pid_of("worker-0"))).unwrap();
-    let parent = status.lines().find_map(|it| it.strip_prefix("PPid:")).unwrap().trim();
-    kill(Pid::from_raw(parent.parse().unwrap()), Signal::SIGKILL).unwrap();
+    system.kill_supervisor();
     system.stop("worker-3");
     succeed(system.command("drain").arg("worker-0"));
     rows(&client, "UPDATE t SET v = 1").await;
