@@ -54,6 +54,7 @@ def run_scenario(options, name, seed, free_cores):
                 name,
                 seed,
                 options.pace,
+                options.workers_per_process or "",
                 folder,
             ]
             command += options.workloads or SCENARIOS[name][0].workloads.split()
@@ -138,6 +139,9 @@ def main():
         "--seeds", nargs="+", type=int, default=[1], help="a seed fixes choices, but not timing"
     )
     parser.add_argument("--pace", type=float, default=1, help="2 halves the clients' pauses")
+    parser.add_argument(
+        "--workers-per-process", type=int, metavar="N", help="in place of each scenario's own"
+    )
     parser.add_argument(
         "--jobs",
         type=int,

@@ -100,6 +100,12 @@ class Director:
     def one_in_each_cluster(self):
         return [self.rng.choice(cluster) for cluster in self.system.clusters]
 
+    def workers_to_signal(self):
+        """No two are in one cluster, and their processes have no others."""
+        if self.system.shape.workers_per_process == 1:
+            return self.one_in_each_cluster()
+        return self.system.process_with(self.one_in_each_cluster()[0])
+
     def two_in_a_cluster(self):
         return self.rng.sample(self.rng.choice(self.system.clusters), 2)
 
@@ -143,7 +149,7 @@ class Director:
         assert min(stored) > memory_bytes, f"the workers store only {stored} bytes"
 
     def pause_workers(self):
-        with self.fault("pause workers", workers := self.one_in_each_cluster(), SILENT):
+        with self.fault("pause workers", workers := self.workers_to_signal(), SILENT):
             self.system.pause(*workers)
             self.rest(0.5, 7)
             self.system.resume(*workers)
@@ -184,7 +190,7 @@ class Director:
         and a gateway."""
         leader, machine = self.machine(leader=True), self.machine()
         nodes = [
-            *self.one_in_each_cluster(),
+            *(self.one_in_each_cluster() if how == "kill" else self.workers_to_signal()),
             leader.council,
             self.machine(leader=False).council,
             machine.gateway,

@@ -1,8 +1,9 @@
 """A system of several machines, and the ways to break them.
 
-Each machine has a network namespace and an ext4 disk of its own, and each node is a process. The
-caller is on the switch between them, where no partition reaches it. It must be alone in its own
-network, mount and process namespaces, so that nothing here touches the host or outlives the run."""
+Each machine has a network namespace and an ext4 disk of its own. Each node is a process, unless the
+shape has workers share them. The caller is on the switch between the machines, where no partition
+reaches it. It must be alone in its own network, mount and process namespaces, so that nothing here
+touches the host or outlives the run."""
 
 import contextlib
 import dataclasses
@@ -19,6 +20,7 @@ from pathlib import Path
 
 DISK_BYTES = 4 << 30
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+FLOCK = struct.Struct("hhqqi4x")
 NO_LOOPBACK_ROUTE = (
     "ip link set lo up; ip address del 127.0.0.1/8 dev lo; ip address add 127.0.0.1/32 dev lo"
 )
@@ -40,6 +42,7 @@ class Shape:
     cluster_size: int = 4
     members: int = 5  # Up to this many machines have a member of the council.
     settings: tuple = ()
+    workers_per_process: int = 1
     pace: float = 1  # Of the clients, so that six cores are enough.
     workloads: str = EVERYDAY
     secure: bool = False  # Off the loopback interface, and so with credentials.
@@ -59,6 +62,10 @@ def wait_until(condition, seconds, pause=0.05):
     while not (value := condition()) and time.monotonic() < deadline:
         time.sleep(pause)
     return value
+
+
+def is_paused(*pids):
+    return any(Path(f"/proc/{pid}/stat").read_text().rsplit(") ")[-1][0] == "T" for pid in pids)
 
 
 class Machine:
@@ -169,6 +176,8 @@ class Machine:
 
     def pids(self, node=None):
         """One node's process, or all of the machine's."""
+        if self.system.may_share(node):
+            return self._holders(node)
         found = []
         for pid in filter(str.isdigit, os.listdir("/proc")):
             with contextlib.suppress(OSError):
@@ -178,6 +187,14 @@ class Machine:
                 ):
                     found.append(int(pid))
         return found
+
+    def _holders(self, node):
+        """A process that workers come to and leave holds a lock on the name of each."""
+        with contextlib.suppress(OSError), open(self.disk / "run" / node) as name:
+            wanted = FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+            kind, *_, pid = FLOCK.unpack(fcntl.fcntl(name, fcntl.F_GETLK, wanted))
+            return [pid] * (kind != fcntl.F_UNLCK)
+        return []
 
     def filter(self, senders, rule):
         hosts = ", ".join(sender.host for sender in senders)
@@ -297,8 +314,12 @@ class System:
         for node in nodes:
             # The node has mapped the file, which must therefore not be truncated.
             descriptor = os.open(self.root / "switches" / node, os.O_WRONLY | os.O_CREAT)
-            os.write(descriptor, struct.pack("iii", clock_error, reads_hang, writes_hang))
+            os.write(descriptor, struct.pack("iiii", clock_error, reads_hang, writes_hang, 0))
             os.close(descriptor)
+
+    def hung_calls(self, node):
+        """How many calls to its disk have hung since its switches were last set."""
+        return struct.unpack("iiii", (self.root / "switches" / node).read_bytes())[-1]
 
     def write_topology(self):
         """Gives it to every machine that is in it, and returns one of the files."""
@@ -314,6 +335,8 @@ class System:
         }
         lines = ['name = "check"', f"cluster_size = {self.shape.cluster_size}"]
         lines += [f'credentials = "{credentials}"'] * bool(credentials) + ["[settings]"]
+        if self.shape.workers_per_process > 1:
+            lines += [f"workers_per_process = {self.shape.workers_per_process}"]
         lines += [
             f'{key} = "{value}"' for key, value in (settings | dict(self.shape.settings)).items()
         ]
@@ -387,6 +410,15 @@ class System:
     def pids(self, *nodes):
         return [pid for node in nodes for pid in self.machine_of(node).pids(node)]
 
+    def may_share(self, node):
+        return self.shape.workers_per_process > 1 and str(node).startswith("worker")
+
+    def process_with(self, node):
+        """The nodes that a signal for this one would reach."""
+        pids = self.pids(node)
+        others = self.machine_of(node).workers if pids and self.may_share(node) else []
+        return sorted({node, *(other for other in others if self.pids(other) == pids)})
+
     @staticmethod
     def signal(number, pids):
         for pid in pids:
@@ -395,6 +427,12 @@ class System:
         return pids
 
     def kill(self, *nodes):
+        """It spares the other workers of their processes, unless those are paused."""
+        sharing = [node for node in nodes if not set(self.process_with(node)) <= set(nodes)]
+        for machine in self.machines:
+            if stopped := [node for node in sharing if node in machine.nodes]:
+                status, output = self.command("stop", *stopped, directory=machine.disk)
+                assert not status or is_paused(*self.pids(*stopped)), output
         self.signal(signal.SIGKILL, self.pids(*nodes))
         wait_until(lambda: not self.pids(*nodes), 30)
 

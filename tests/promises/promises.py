@@ -375,4 +375,10 @@ PROMISES = [
         WRONG | ERRORS | {"backup-failed"},
         "series",
     ),
+    Promise(
+        "P352",
+        "A worker of a shared process fails alone, and a whole process costs no request",
+        WRONG | ERRORS | STUCK | {"bystander-restarted", "neighbour-struck", "hang", "crash"},
+        "shared shared-disks shared-storm shared-riot",
+    ),
 ]

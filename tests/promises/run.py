@@ -1,6 +1,7 @@
 """Runs one scenario and writes its record. `check.py` starts this in namespaces of its own."""
 
 import concurrent.futures
+import dataclasses
 import multiprocessing
 import random
 import shutil
@@ -11,7 +12,7 @@ from pathlib import Path
 import scenarios
 from machines import System, wait_until
 from record import Client, Writer, now
-from storms import Director
+from sharing import Director
 from suite import WORKLOADS
 
 RESTORED = """
@@ -85,9 +86,11 @@ def read_backup(director, names, path, began, ended, *options):
     shutil.rmtree(directory)
 
 
-def main(binary, old, scenario, seed, pace, out, *names):
-    seed, out = int(seed), Path(out)
-    with System(binary, old, scenarios.SCENARIOS[scenario][0], out) as system:
+def main(binary, old, scenario, seed, pace, workers_per_process, out, *names):
+    seed, out, shape = int(seed), Path(out), scenarios.SCENARIOS[scenario][0]
+    if workers_per_process:
+        shape = dataclasses.replace(shape, workers_per_process=int(workers_per_process))
+    with System(binary, old, shape, out) as system:
         ready, stop = multiprocessing.Barrier(len(names) + 1, timeout=120), multiprocessing.Event()
         drivers = [
             multiprocessing.Process(

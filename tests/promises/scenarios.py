@@ -21,6 +21,9 @@ WIDE = Shape(
 )  # Plans differ above 32 workers.
 HEALING = Shape(members=3, settings=(("heal_after", "5s"),))
 RESIZING, STEPS = Shape((2, 2, 2, 2, 0)), ("copy", "switch", "catch-up", "deletion")
+SHARED = Shape(
+    (4, 3, 3, 3, 3), settings=(("worker_memory", "256MiB"),), workers_per_process=4, pace=0.6
+)
 TWIN = Shape(workloads="probe twin")
 SMALL = replace(TWIN, workers=(1, 1, 1), cluster_size=3)
 SCENARIOS = {
@@ -341,6 +344,24 @@ SCENARIOS = {
     ),
     "rot": scenario(*[("rot", how) for how in ("flip", "delete", "shorten", "flip")], shape=TWIN),
     "exhausted": scenario(*["exhaust_descriptors", "exhaust_inodes"] * 2, shape=TWIN),
+    "shared": scenario(
+        "stop_one",
+        "kill_process",
+        ("hang_one_disk", "writes"),
+        "pause_workers",
+        ("stop_one", "empty"),
+        ("cut_off", "both ways", False, (4, 6)),
+        "start_beside_a_pause",
+        shape=replace(SHARED, rigged=True),
+    ),
+    "shared-disks": scenario(
+        *[("hang_one_disk", calls, stop) for stop in (False, True) for calls in ("reads", "writes")],
+        ("kill_workers", "old"),
+        "flip_bits",
+        shape=replace(SHARED, rigged=True),
+    ),
+    "shared-storm": scenario(("storm", 50), shape=replace(SHARED, workloads=TWIN.workloads)),
+    "shared-riot": scenario(("torment", 25), ("rest", 4, 4), ("riot", 25), shape=SHARED),
     "lossy-in-turn": scenario(*[("lose_packets", it) for it in (5, 15, 30, 15)], shape=TWIN),
 }
 MIXABLE = (

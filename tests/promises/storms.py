@@ -19,7 +19,8 @@ class Director(series.Director):
         """A worker of each cluster fails as soon as the last serves. A statement meets several."""
         end = now() + seconds
         while now() < end:
-            way, workers = self.rng.choice(ways), self.one_in_each_cluster()
+            way = self.rng.choice(ways)
+            workers = self.workers_to_signal() if way == "pause" else self.one_in_each_cluster()
             with self.fault(f"storm, {way}", workers, SILENT if way == "pause" else KILLED):
                 if way == "pause":
                     self.system.pause(*workers)
@@ -80,7 +81,7 @@ class Director(series.Director):
             self.system.heal()
 
     def stutter(self, stopped, running):
-        workers, end = self.one_in_each_cluster(), now() + 14
+        workers, end = self.workers_to_signal(), now() + 14
         with self.fault(f"stutter {stopped}/{running}", workers):
             pids = self.system.pids(*workers)
             while now() < end:
@@ -126,7 +127,7 @@ class Director(series.Director):
         self._repair()
 
     def exhaust_descriptors(self):
-        workers = self.one_in_each_cluster()
+        workers = self.workers_to_signal()
         with self.fault("no file descriptors", workers):
             limits = {
                 pid: resource.prlimit(pid, resource.RLIMIT_NOFILE)
