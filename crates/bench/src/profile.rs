@@ -10,6 +10,8 @@ use crate::grocery::Size;
 pub struct Profile {
     pub size: Size,
     pub workers: u32,
+    /// That setting of a temporary system, if not its default.
+    pub workers_per_process: Option<u32>,
     pub analysts: u32,
     pub queries_per_second: u32,
     pub changes_per_second: u32,
@@ -29,6 +31,7 @@ impl Profile {
     pub const SMALL: Self = Self {
         size: Size::new(100, 2_000, 1_000_000),
         workers: 8,
+        workers_per_process: None,
         analysts: 50,
         queries_per_second: 20,
         changes_per_second: 2_000,
@@ -66,6 +69,7 @@ impl Profile {
     pub const WIDE: Self = Self {
         size: Size { stores: 20_000, products: 200_000, carried: Some(1_000), ..Self::BOX.size },
         workers: 128,
+        workers_per_process: Some(32),
         ..Self::BOX
     };
 
@@ -73,6 +77,7 @@ impl Profile {
     pub const FULL: Self = Self {
         size: Size { districts: 400, ..Size::new(20_000, 200_000, 3_200_000_000) },
         workers: 3_200,
+        workers_per_process: Some(16),
         feeders: 256,
         loaders: 8,
         ..Self::BOX

@@ -272,6 +272,11 @@ impl Settings {
         self.workers_per_process.map_or(1, |most| most.get() as usize)
     }
 
+    /// Lets so many workers share a process.
+    pub fn share_processes(&mut self, workers: u32) {
+        self.workers_per_process = NonZeroU32::new(workers);
+    }
+
     /// Whether the operator has given a process of so many such nodes so little that keeping to it
     /// matters more than speed.
     pub fn has_little_memory(&self, node: NodeId, sharers: usize) -> bool {

@@ -161,9 +161,13 @@ impl Options {
     pub async fn open_target(&self, plan: &Plan, say: impl Fn(&str)) -> Result<Target, BenchError> {
         let connections = plan.connections() + self.loaders();
         let mut target = self.target.clone();
-        // A later setting overrides this one.
-        let memory = self.profile().worker_memory.filter(|_| !target.postgres);
-        target.set.splice(..0, memory.map(|size| format!("worker_memory={size}")));
+        let Profile { worker_memory, workers_per_process, .. } = self.profile();
+        let settings = [
+            worker_memory.map(|size| format!("worker_memory={size}")),
+            workers_per_process.map(|most| format!("workers_per_process={most}")),
+        ];
+        // A later setting overrides these.
+        target.set.splice(..0, settings.into_iter().flatten().filter(|_| !self.target.postgres));
         Target::sized(&target, self.profile().workers, self.size()?, connections, say).await
     }
 

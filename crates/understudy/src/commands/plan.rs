@@ -160,6 +160,7 @@ fn machines_for(options: &Options) -> Topology {
     for place in choose_apart(&topology.sites(|_| 1), gateways_for(options) as usize) {
         topology.machines[place].gateways += 1;
     }
+    topology.settings.share_processes(options.workers.div_ceil(options.machines));
     Topology { credentials: Some("/etc/understudy/credentials".into()), ..topology }
 }
 

@@ -90,6 +90,13 @@ fn a_plan_has_gateways_on_only_some_of_many_machines() {
     }
 }
 
+#[test]
+fn a_plan_gives_the_workers_of_each_machine_one_process() {
+    let shape = ["--machines", "6", "--workers", "40", "--data", "1TB"];
+    let plan = succeed(understudy().arg("plan").args(shape));
+    assert!(plan.contains("\nworkers_per_process = 7\n"), "{plan}");
+}
+
 /// Once the file `SLOW_IF` exists, a worker takes 12 s to reach its `main`.
 const SLOW_START: &str = r#"
     #include <stdlib.h>
