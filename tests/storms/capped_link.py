@@ -29,7 +29,6 @@ CASES = {
     "jumbo": ("pause", 9000, "5mbit"),
     "thin": ("pause", 1500, "1mbit"),
     "jumbo-cut": ("cut", 9000, "5mbit"),
-    # This grows calm too, but still opens more connections than are allowed. See the journal.
     "thin-cut": ("cut", 1500, "1mbit"),
 }
 
@@ -162,8 +161,7 @@ def run(system, fault, rate):
     settling = system.count("settling", SETTLING_SECONDS)
     after = system.count("after", WINDOW_SECONDS)
 
-    # A pause breaks no connection. A cut breaks those that were in use, and each is opened again
-    # beside one that tests the path.
+    # A pause breaks no connection. A cut breaks those that were in use, and each is opened again.
     opened = silent.connections + settling.connections
     most_opened = WORKERS // 2 if fault == "pause" else 6 * WORKERS
     findings = {
@@ -187,7 +185,7 @@ def run(system, fault, rate):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=["jumbo", "thin", "jumbo-cut"])
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     binary = arguments.binary.resolve()

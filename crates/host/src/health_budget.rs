@@ -43,6 +43,11 @@ impl Host {
         self.share_among(self.network.asking_processes())
     }
 
+    /// The [share](Self::health_share) of each worker, whatever this node is.
+    pub fn share_of_workers(&self) -> Duration {
+        self.share_among(self.network.workers())
+    }
+
     fn share_among(&self, askers: usize) -> Duration {
         if self.planted(Bug::IgnoreHealthBudget) { Duration::ZERO } else { share_among(askers) }
     }

@@ -206,7 +206,12 @@ pub trait Network: Send + Sync {
     /// one node. A command counts as one of a kind that every machine has.
     fn askers(&self) -> usize;
 
-    /// About how many processes those are in.
+    /// What that is for a worker.
+    fn workers(&self) -> usize {
+        self.nodes().iter().filter(|it| matches!(it, NodeId::Worker(_))).count()
+    }
+
+    /// About how many processes the askers are in.
     fn asking_processes(&self) -> usize {
         self.askers()
     }

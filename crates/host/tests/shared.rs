@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 use understudy_host::real::{self, AddressBook, Carriers, Life, OpenError, Peers, Process};
-use understudy_host::{Host, NetworkError, Service};
+use understudy_host::{DOUBTFUL_AFTER, Host, NetworkError, Service};
 use understudy_placement::{NodeId, WorkerId};
 
 const WORKERS: u32 = 8;
@@ -310,14 +310,15 @@ async fn a_late_process_gets_one_ping_however_many_of_its_nodes_are_watched() {
     let caller = machine.caller_that_expects_sharing();
     assert_eq!(echo(&caller, 0, 1).await, Ok(1));
     let _stopped = stop_the_clock();
-    for _ in 0..20 {
+    // After a second of silence, the caller would also check its own network.
+    for _ in 0..9 {
         (0..WORKERS).for_each(|number| _ = caller.silence_of(node(number)));
         while pings.load(Relaxed) == 0 {
             tokio::task::yield_now().await;
         }
         tokio::time::advance(Duration::from_millis(101)).await;
     }
-    assert!((0..WORKERS).all(|number| caller.silence_of(node(number)) > Duration::from_secs(1)));
+    assert!((0..WORKERS).all(|number| caller.silence_of(node(number)) >= DOUBTFUL_AFTER));
     // This is answered after all that has been sent on its connection.
     residents[0].host.answer_pings();
     caller.call::<_, ()>(node(0), Service::Ping, &()).await.unwrap();

@@ -42,6 +42,14 @@ const CUT_OFF_AFTER: Duration = Duration::from_millis(1_200);
 const WATCH_CALLER_AFTER: Duration = Duration::from_millis(100);
 /// It may be a sweep later by then.
 const CALLER_CUT_OFF_AFTER: Duration = Duration::from_millis(900);
+/// For this long after one worker has been found out of reach, the others get only a brief test.
+/// Otherwise a write that meets the gateway's locks on several workers would wait for each test.
+const CUT_OFF_STANDS: Duration = Duration::from_secs(2);
+/// The caller must not take the answer for late, or it would rest before it asks again.
+const BRIEF_TEST: Duration = Duration::from_millis(50);
+const OWN_TEST_STEP: Duration = Duration::from_millis(100);
+/// Whoever begins to wait after this has the time for a full test.
+const OWN_TEST_UNTIL: Duration = Duration::from_secs(3);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(300);
 const ASK_PEERS_AFTER: Duration = Duration::from_millis(600);
 const PEER_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -72,6 +80,13 @@ struct Route {
     /// Until then a peer is asked at once, since one has lately been quicker than any member.
     through_peers_until: Instant,
     answered_at: Instant,
+    /// Like `answered_at`, but without answers that were held back. Their questions may have got
+    /// through long before.
+    reached_at: Instant,
+    /// When a full test last found both the council and a caller out of reach, since then.
+    cut_off_at: Option<Instant>,
+    /// For a gateway, the workers of other machines that last asked it before it was overdue.
+    last_callers: [Option<NodeId>; 2],
 }
 
 impl Link {
@@ -83,6 +98,9 @@ impl Link {
             rerouted_until: now,
             through_peers_until: now,
             answered_at: now,
+            reached_at: now,
+            cut_off_at: None,
+            last_callers: [None; 2],
         };
         let cluster = layout
             .clusters()
@@ -221,6 +239,10 @@ impl Link {
                 match reply {
                     Some(Ok(reply @ Reply::Answer { leader, .. })) => {
                         self.note_answer(member, leader, unheard.contains(&leader));
+                        if !matches!(question, Question::Watch { .. }) {
+                            let mut route = self.route.lock();
+                            (route.reached_at, route.cut_off_at) = (Instant::now(), None);
+                        }
                         return (witness, reply);
                     }
                     Some(Ok(reply @ Reply::Refused(_))) => return (witness, reply),
@@ -292,22 +314,66 @@ impl Link {
     }
 
     /// See [`Client::can_call_nobody`](super::Client::can_call_nobody).
-    pub fn can_call_nobody(&self, caller: NodeId) -> bool {
+    pub async fn can_call_nobody(&self, caller: NodeId) -> bool {
         // This spares a gateway that is well from pinging all who call it.
-        let unanswered_for = self.route.lock().answered_at.elapsed();
-        if unanswered_for < OVERDUE_AFTER {
+        if self.unanswered_for() < OVERDUE_AFTER {
+            self.note_caller(caller);
             return false;
         }
+        if self.fails_full_test(caller) {
+            return true;
+        }
+        let is_cut_off =
+            self.route.lock().cut_off_at.is_some_and(|at| at.elapsed() < CUT_OFF_STANDS);
+        is_cut_off
+            && self.host.round_trip(caller, BRIEF_TEST + self.host.allowance()).await.is_err()
+    }
+
+    fn note_caller(&self, caller: NodeId) {
+        if matches!(caller, NodeId::Worker(_)) && self.host.is_remote(caller) {
+            let callers = &mut self.route.lock().last_callers;
+            if callers[0] != Some(caller) {
+                *callers = [Some(caller), callers[0]];
+            }
+        }
+    }
+
+    /// The workers of a large system ask too seldom to begin the full test in time. So a gateway
+    /// begins it by itself, with the last two that asked.
+    pub async fn test_whenever_overdue(self: Arc<Link>) {
+        // In a small one it would only cost a gateway that is cut off more connections.
+        if self.host.share_of_workers() <= OWN_TEST_STEP {
+            return;
+        }
+        loop {
+            sleep(OVERDUE_AFTER.saturating_sub(self.unanswered_for()).max(OWN_TEST_STEP)).await;
+            if (OVERDUE_AFTER..OWN_TEST_UNTIL).contains(&self.unanswered_for()) {
+                let callers = self.route.lock().last_callers;
+                callers.into_iter().flatten().for_each(|it| _ = self.fails_full_test(it));
+            }
+        }
+    }
+
+    fn unanswered_for(&self) -> Duration {
+        self.route.lock().reached_at.elapsed()
+    }
+
+    /// Whether `node` and most members have been silent for long enough. It notes if they have.
+    fn fails_full_test(&self, node: NodeId) -> bool {
         let silences = (0..self.members).map(|it| self.host.silence_of(CouncilId(it).into()));
         let mut silences = Vec::from_iter(silences);
         silences.sort_unstable();
         let of_majority = silences[(silences.len() - 1) / 2];
         // A gateway that was only late hears the members at once, and must not ping thousands.
-        of_majority >= WATCH_CALLER_AFTER
-            && self.host.silence_of(caller) >= CALLER_CUT_OFF_AFTER
+        let fails = of_majority >= WATCH_CALLER_AFTER
+            && self.host.silence_of(node) >= CALLER_CUT_OFF_AFTER
             && of_majority >= CUT_OFF_AFTER
             // On a slow network every ping is silent for that long, but answers keep coming.
-            && unanswered_for >= OVERDUE_AFTER + CUT_OFF_AFTER
+            && self.unanswered_for() >= OVERDUE_AFTER + CUT_OFF_AFTER;
+        if fails {
+            self.route.lock().cut_off_at = Some(Instant::now());
+        }
+        fails
     }
 
     /// A member answers pings only once it can vote.

@@ -139,6 +139,7 @@ impl Client {
             NodeId::Gateway(gateway) => {
                 _ = self.gateway.set((gateway, incarnation));
                 host.spawn(self.clone().keep_reporting(gateway, incarnation));
+                host.spawn(self.link.clone().test_whenever_overdue());
             }
             _ => self.link.forward_for_peers(),
         }
@@ -460,9 +461,10 @@ impl Client {
     }
 
     /// Whether this gateway, which `caller` has just called, can itself call neither that node nor
-    /// most of the council. Like silence, it counts from the first asking.
-    pub fn can_call_nobody(&self, caller: NodeId) -> bool {
-        self.link.can_call_nobody(caller)
+    /// most of the council. What has just been found for one worker needs only a brief test for
+    /// the next.
+    pub async fn can_call_nobody(&self, caller: NodeId) -> bool {
+        self.link.can_call_nobody(caller).await
     }
 
     /// The error to give if no majority has answered pings for some seconds, counted from the first

@@ -140,6 +140,12 @@ impl Network for SimulatedNetwork {
         }
     }
 
+    fn workers(&self) -> usize {
+        let state = self.world.state.lock();
+        let workers = state.processes.keys().filter(|it| matches!(it, NodeId::Worker(_)));
+        state.supposed_workers.max(workers.count())
+    }
+
     fn nodes(&self) -> Vec<NodeId> {
         self.world
             .state

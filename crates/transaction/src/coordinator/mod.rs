@@ -183,7 +183,7 @@ impl Coordinator {
                 codec::encode(&())
             }
             GatewayRequest::Knows(transactions) => {
-                let can_work = !self.council().can_call_nobody(from);
+                let can_work = !self.council().can_call_nobody(from).await;
                 let registry = self.registry();
                 let known = Vec::from_iter(transactions.iter().map(|&it| registry.knows(it)));
                 codec::encode(&can_work.then_some(known))

@@ -7,7 +7,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use understudy_host::simulated::{Firewall, World};
 use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
 use understudy_transaction::Transaction;
@@ -152,6 +152,58 @@ fn a_machine_can_be_called_but_can_call_nobody() {
             block_calls(world, &nodes, &all_but(world, &nodes), how);
         });
     }
+}
+
+/// A transaction of gateway 0, and the row that it has locked on each of three workers.
+async fn lock_on_three_workers(system: &System) -> (Transaction, [i64; 3]) {
+    system.open(0..100).await;
+    let row_on = |n| (0..100).find(|&id| system.slice_of(id).primary == WorkerId(n)).unwrap();
+    let (mut holder, rows) = (system.begin(0).await, [0, 1, 2].map(row_on));
+    holder.lock(&accounts(), &rows.map(key)).await.unwrap();
+    sleep(Duration::from_millis(500)).await;
+    (holder, rows)
+}
+
+#[test]
+fn a_gateway_that_can_call_nobody_is_not_found_out_anew_for_each_waiter() {
+    // A sweep, a brief test and the abort, which is less than a full test alone.
+    const ONCE_FOUND_OUT: Duration = Duration::from_millis(500);
+    for (how, delay) in [Firewall::Drops, Firewall::Refuses]
+        .into_iter()
+        .flat_map(|it| [(it, Duration::ZERO), (it, AFTER_SILENCE)])
+    {
+        transcript_with(Options { supposed_workers: 3_200, ..spread() }, async |system| {
+            let (_holder, rows) = lock_on_three_workers(&system).await;
+            let (gateway, blocked_at) = ([GatewayId(0).into()], Instant::now());
+            block_calls(&system.world, &gateway, &all_but(&system.world, &gateway), how);
+            sleep(delay).await;
+            let mut waiter = system.begin(1).await;
+            for (nth, row) in rows.into_iter().enumerate() {
+                let began = Instant::now();
+                waiter.lock(&accounts(), &[key(row)]).await.unwrap();
+                let is_first = nth == 0 && delay.is_zero();
+                let limit = if is_first { AFTER_SILENCE } else { ONCE_FOUND_OUT };
+                assert!(began.elapsed() < limit, "{:?} for row {nth}", began.elapsed());
+                assert!(blocked_at.elapsed() > Duration::from_secs(1), "the row was not locked");
+            }
+            system.world.heal();
+        });
+    }
+}
+
+#[test]
+fn a_gateway_without_the_council_keeps_its_locks_on_the_workers_that_it_can_call() {
+    transcript_with(Options { supposed_workers: 3_200, ..spread() }, async |system| {
+        let (_holder, [lost, kept, _]) = lock_on_three_workers(&system).await;
+        let mut blocked = Vec::from([0, 1, 2].map(|it| NodeId::from(CouncilId(it))));
+        blocked.push(system.slice_of(lost).primary.into());
+        block_calls(&system.world, &[GatewayId(0).into()], &blocked, Firewall::Drops);
+        let mut waiter = system.begin(1).await;
+        waiter.lock(&accounts(), &[key(lost)]).await.unwrap();
+        let waited = timeout(AFTER_SILENCE, waiter.lock(&accounts(), &[key(kept)])).await;
+        assert!(waited.is_err(), "the lock is lost");
+        system.world.heal();
+    });
 }
 
 #[test]
