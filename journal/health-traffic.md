@@ -42,10 +42,10 @@ run, or two where it has two figures.
 | | the budget alone | 25,247 | 863 | 2.6 | calm; commits |
 | | and sparing searches | 20,141; 18,284 | 342; 421 | 1.8; 1.8 | calm; commits |
 
-**The last case still fails the test's bound** of 384 connections, which counts those tried during
-the cut too. It has 455 and 547. Each worker opens two, since the test of the path uses one up, and
-on so thin a link some then time out. Sending the full packet on the connection itself should halve
-that, and has not been tried.
+**The last case still failed the test's bound** of 384 connections, which counts those tried during
+the cut too. It had 455 and 547. Each worker opened two, since the test of the path used one up, and
+on so thin a link some then timed out. The full packet now goes on the connection itself, and is
+sent back by the thread that shook hands. That case then had 360 and 347.
 
 In the simulator, among 2,048 workers with a transaction on nearly all, a gateway that is paused for
 6 s gets 3,721 questions in that time and the next 2 s. No question is passed on, and the whole
@@ -68,7 +68,7 @@ Not every change was built alone, so this says what the runs can tell apart.
 | One full packet in flight | A paused node gets one, where the old timer sent 4 a second on each connection that was in use. |
 | One search for a machine | 54 unreachable nodes cost a proxy at most 2 connections, where each had its own search. |
 | A worker tries 2 proxies and not 6, waits longer for its test, and a proxy stops when its caller leaves | Together, 863 connections became 342 and 421. |
-| X25519 | Not measured. P-384 had 37 of the 83 samples in handshakes, in a profile of a real machine. |
+| X25519 | [None at first](counting-by-process.md#handshakes). P-384 had 37 of the 83 samples in handshakes, in a profile of a real machine. |
 | Self-checks, grants, incoming connections | Not measured alone. By its constants, a check on a sound network is 25 pings, and was up to 200. |
 
 ## The slow start
@@ -111,11 +111,9 @@ batch that has an obstacle. Whether 200 real machines now start in 30 s is not k
   - A held-back answer to a watch counted as reaching the council, up to 1.5 s after the fault. Not
     counting it cut the first wait for an idle gateway from 2.9 s to 1.9 s.
   - With all three, the longest of 400 runs, 100 seeds of each fault, took 2.68 s.
-  - **That fix was taken out again, so the bug is open.** A gateway that is wholly cut off then
-    tried about 60 more connections, and the capped link's `jumbo-cut` passed its bound of 384 in
-    two runs of six. Without the fix it opens 304 and 316. [The
-    patch](trials/gateway-tests-itself.patch) has two scenarios that need no luck. The gateway
-    should test itself only in a large system, and without proxies.
+  - That fix was then taken out for a while. A gateway that is wholly cut off tried about 60 more
+    connections, and the capped link's `jumbo-cut` passed its bound of 384 in two runs of six. It is
+    back, but only a gateway of over 200 workers begins the test itself.
 - **The council gives a gateway up after 10 s,** which made every worker's orphan urgent at once:
   382 questions were passed on among 64 workers. The workers now take turns.
 - **A gateway watched every caller** when the council was overdue, as after any pause of its own.

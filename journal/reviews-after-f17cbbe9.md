@@ -14,7 +14,7 @@ what they found came from the fixes themselves.
 | pipelines | Nothing, in about 1,900 random batches and thirty scenarios beside PostgreSQL. Two batches differed by one serial number beside concurrent DDL, which was not traced. | |
 | admission | A quick query got `53000` on an idle system, after slow runs of its shape. | fixed |
 | plans | [A scratch table's window](row-ids-in-windows.md) left tables uneven. These changes were only read, and fuzzed by their author. | not taken |
-| shared processes | A lone node could panic as it restarted. One worker's hung read held up its neighbours' bulk writes. A task could use a view of a worker that had ended. A moved worker could take its successor's seat. | fixed, without tests of their own |
+| shared processes | A lone node could panic as it restarted. One worker's hung read held up its neighbours' bulk writes. A task could use a view of a worker that had ended. A moved worker could take its successor's seat. | fixed; the third has no test of its own |
 
 ## The first run of all the tests
 
@@ -25,7 +25,7 @@ of up to 270, 9 of 1,769 failed.
 | --- | --- |
 | three sweeps of the simulator | Its check of cached tables took a statement that changed no row for a change. The check was mended, and read by another. |
 | very slow disks | Overlapped appends queued at a slow follower, and a failover took 22 s of the 21 allowed. Nothing overlaps there now. |
-| a machine that can call nobody | With the shares of 3,200 workers, one seed waited 3.4 s of the 3 allowed. [The entry on health traffic](health-traffic.md) has the cause. It is still open, though the test's own seeds no longer reach it. |
+| a machine that can call nobody | With the shares of 3,200 workers, one seed waited 3.4 s of the 3 allowed. [The entry on health traffic](health-traffic.md) has the cause. It has since been fixed. |
 | a restore; the bench's costs | They expected the old exit status, and the old number of styles of feed. |
 | the last descriptor | The new test did not allow for the gateway's closing of silent clients. |
 | the layers | Two modules imported each other. |

@@ -56,7 +56,7 @@ time. No run had a wrong answer.
 topology and the setting. But those differ between machines during a restart, a worker that is moved
 may find no room, and the layout is only a guess before founding. A gateway that was wrong would
 then find both copies of a slice missing. So the callee says whom it has, and a wrong belief costs
-one broken call. The price is a cold gateway, which still opens a connection to each worker once.
+one broken call. The price was a cold gateway, which opened a connection to each worker once.
 
 **A circuit for each pair of nodes, and not both ends in every frame.** The greeting has the
 caller's seat and its system's identity, which can differ between two workers of one process. With a
@@ -102,29 +102,18 @@ and a part's name is only known to be unique within one life of a worker.
   assertion holds that, and a test looks for reports of damage.
 - **The turn of large writes became the process's.** One worker's step held it in a hung read, and a
   bulk `UPDATE` then waited for as long as the disk did. A review found that. Each worker has its
-  own turn again, which no test guards yet.
+  own turn again, and a test guards that.
 
 ## What is left
 
-1. **It has not run on real machines.** Neither `plan` nor the bench's profiles set it, until it
-   has, and the check of the promises has passed with it.
-2. **A gateway still pings each worker of a late process,** and each worker still asks a gateway
-   about its own transactions and queries. They share a connection, but the health budget divides by
-   workers where it could divide by processes.
-3. **Stages, long tasks and writes have a task for each worker,** and relays still work within a
-   process. Its workers call each other through a socket.
-4. **A task opens a table once for each slice, and pushback answers once for each worker.** A
-   dashboard's visit still costs about 0.1 ms for each worker.
-5. **Each worker has its own timers, heartbeats and client of the council,** so an idle one is
-   little cheaper than before.
-6. **The simulator has no shared processes.** It runs none of the real host, and already kills
-   several workers at once. Circuits are covered only by tests with real sockets.
-7. **The check in `tests/promises` finds workers by their command lines,** and so needs a process
-   for each. `bench faults` works with either kind.
-8. A process's pools and caches are sized when its first worker starts. One that later takes in more
+[Counting by process](counting-by-process.md) has what was done next, and explains the memory above.
+
+1. **The simulator has no shared processes.** It runs none of the real host, and already kills
+   several workers at once. Circuits are covered by tests with real sockets, and by the scenarios
+   `shared` and `shared-*` of the check of the promises.
+2. A process's pools and caches are sized when its first worker starts. One that later takes in more
    than was planned gets only a higher limit on its heap.
-9. **A task takes its neighbours' locks on slices.** If a thread ever waited for the disk while it
-   held one, a hung disk would stall the tasks for its whole process. No test has shown that, and no
-   assertion rules it out.
-10. **An offer of a worker to a process has no time limit.** So `start` waits for a paused process
-    of that worker's group, and the supervisor tries no other.
+3. **A task takes its neighbours' locks on slices.** If a thread ever waited for the disk while it
+   held one, a hung disk would stall the tasks for its whole process. `shared-disks` has not shown
+   that, and no assertion rules it out.
+4. A task uses no view that its worker opened after it had ended. No test reaches that race.
