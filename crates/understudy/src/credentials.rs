@@ -17,7 +17,9 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm,
 };
-use rustls::crypto::CryptoProvider;
+use rustls::client::Resumption;
+use rustls::crypto::ring::kx_group;
+use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -92,21 +94,26 @@ impl Credentials {
             .try_for_each(|certificate| authorities.add(certificate))?;
         let authorities = Arc::new(authorities);
         let (chain, key) = (self.certificates("node.pem")?, self.key("node.key")?);
-        let client = ClientConfig::builder_with_provider(provider())
+        // A server insists on P-384 if the caller has it, whatever the order of either's list. That
+        // costs many times as much, and a process may have hundreds of callers at once.
+        let provider = provider(vec![kx_group::X25519]);
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(authorities.clone());
-        let server = server()?.with_client_cert_verifier(
-            WebPkiClientVerifier::builder_with_provider(authorities, provider()).build()?,
-        );
-        Ok(Tls {
-            client: Arc::new(client.with_client_auth_cert(chain.clone(), key.clone_key())?),
-            server: Arc::new(server.with_single_cert(chain, key)?),
-        })
+            .with_root_certificates(authorities.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(authorities, provider.clone());
+        let mut server = server(provider)?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(chain, key)?;
+        // All nodes have one name, so a ticket would nearly always be shown to the wrong one.
+        (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
+        Ok(Tls { client: Arc::new(client), server: Arc::new(server) })
     }
 
     pub fn for_clients(&self) -> Result<Arc<ServerConfig>> {
         let (chain, key) = (self.certificates("gateway.pem")?, self.key("gateway.key")?);
-        Ok(Arc::new(server()?.with_no_client_auth().with_single_cert(chain, key)?))
+        let provider = provider(vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1]);
+        Ok(Arc::new(server(provider)?.with_no_client_auth().with_single_cert(chain, key)?))
     }
 
     pub fn password(&self) -> Result<String> {
@@ -136,24 +143,48 @@ impl Credentials {
     }
 }
 
-/// The library would agree keys by P-384, which costs many times what the others do.
 #[expect(
     deprecated,
     reason = "`ring` has no post-quantum key exchange, but is the provider that `pgwire` is built \
               with"
 )]
-fn provider() -> Arc<CryptoProvider> {
-    use rustls::crypto::ring::{default_provider, kx_group};
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
+fn provider(kx_groups: Vec<&'static dyn SupportedKxGroup>) -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
 }
 
-fn server() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>> {
-    Ok(ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?)
+fn server(provider: Arc<CryptoProvider>) -> Result<ConfigBuilder<ServerConfig, WantsVerifier>> {
+    Ok(ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?)
 }
 
 fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams> {
     let mut certificate = CertificateParams::new(hosts)?;
     certificate.distinguished_name.push(DnType::CommonName, name);
     Ok(certificate)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{ClientConnection, HandshakeKind, NamedGroup, ServerConnection};
+
+    use super::*;
+
+    #[test]
+    fn nodes_agree_their_keys_cheaply_and_at_the_first_attempt() {
+        let folder = tempfile::tempdir().unwrap();
+        Credentials::create(folder.path(), vec!["localhost".into()]).unwrap();
+        let tls = Credentials(folder.path().to_owned()).between_nodes().unwrap();
+        let mut client = ClientConnection::new(tls.client, Tls::NAME.try_into().unwrap()).unwrap();
+        let mut server = ServerConnection::new(tls.server).unwrap();
+        while server.is_handshaking() {
+            let (mut request, mut reply) = (Vec::new(), Vec::new());
+            client.write_tls(&mut request).unwrap();
+            server.read_tls(&mut &request[..]).unwrap();
+            server.process_new_packets().unwrap();
+            server.write_tls(&mut reply).unwrap();
+            client.read_tls(&mut &reply[..]).unwrap();
+            client.process_new_packets().unwrap();
+        }
+        assert_eq!(server.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        assert_eq!(server.handshake_kind(), Some(HandshakeKind::Full));
+    }
 }
