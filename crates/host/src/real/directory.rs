@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use nix::fcntl::{AT_FDCWD, OFlag, OpenHow, ResolveFlag, openat2};
+use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use parking_lot::Mutex;
 
 use super::disk_gate::{DiskGate, Tenancy};
@@ -28,6 +30,8 @@ const MAX_BYTES_IN_PLACE: usize = 256 << 10;
 pub struct Directory {
     root: PathBuf,
     pub may_sync_in_place: bool,
+    /// Its file system has no device to wait for.
+    is_in_memory: bool,
     /// The average time of the log's recent syncs.
     sync_time: Arc<Mutex<Duration>>,
     pub calls: Arc<DiskGate>,
@@ -48,20 +52,23 @@ impl Directory {
         }
         let mark = Arc::new(PendingMark::of(root)?);
         let calls = Arc::new(DiskGate::new(Some(Tenancy { life, lock, has_neighbours })));
-        Ok(Directory { mark, calls, ..Directory::unclaimed(root) })
+        let is_in_memory = statfs(root).is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC);
+        Ok(Directory { mark, calls, is_in_memory, ..Directory::unclaimed(root) })
     }
 
     pub fn unclaimed(root: &Path) -> Directory {
         // The device has to prove that it is fast.
         let sync_time = Arc::new(Mutex::new(2 * MAX_SYNC_IN_PLACE));
         let (root, calls) = (root.to_owned(), Arc::new(DiskGate::new(None)));
-        Directory { root, may_sync_in_place: false, sync_time, calls, mark: Arc::default() }
+        let (may_sync_in_place, is_in_memory, mark) = Default::default();
+        Directory { root, may_sync_in_place, is_in_memory, sync_time, calls, mark }
     }
 
     fn opened(&self, file: fs::File) -> Arc<dyn File> {
         let sync_time = self.may_sync_in_place.then(|| self.sync_time.clone());
         let (calls, mark) = (self.calls.clone(), self.mark.clone());
-        Arc::new(OpenFile { file: Arc::new(file), sync_time, calls, mark })
+        let is_in_memory = self.is_in_memory;
+        Arc::new(OpenFile { file: Arc::new(file), is_in_memory, sync_time, calls, mark })
     }
 }
 
@@ -108,8 +115,9 @@ impl Disk for Directory {
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let path = self.root.join(path);
-        let file = self.calls.timed(|| OpenOptions::new().read(true).write(true).open(path))?;
-        Ok(self.opened(file))
+        let open = || self.calls.timed(|| OpenOptions::new().read(true).write(true).open(&path));
+        let cached = self.calls.is_dear().then(|| open_if_cached(&path)).flatten();
+        Ok(self.opened(cached.map_or_else(open, Ok)?))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -175,6 +183,13 @@ impl Disk for Directory {
     }
 }
 
+/// Gives the file if the kernel knows it without asking the device.
+fn open_if_cached(path: &Path) -> Option<fs::File> {
+    let cached = ResolveFlag::from_bits_retain(libc::RESOLVE_CACHED);
+    let how = OpenHow::new().flags(OFlag::O_RDWR | OFlag::O_CLOEXEC).resolve(cached);
+    openat2(AT_FDCWD, path, how).ok().map(fs::File::from)
+}
+
 /// Gives whether the page cache had all the bytes. It never waits for the device.
 #[allow(unsafe_code)]
 fn read_if_cached(file: &fs::File, bytes: &mut [u8], offset: u64) -> bool {
@@ -186,10 +201,20 @@ fn read_if_cached(file: &fs::File, bytes: &mut [u8], offset: u64) -> bool {
 
 struct OpenFile {
     file: Arc<fs::File>,
+    is_in_memory: bool,
     /// `None` unless the log may be synced in place.
     sync_time: Option<Arc<Mutex<Duration>>>,
     calls: Arc<DiskGate>,
     mark: Arc<PendingMark>,
+}
+
+impl OpenFile {
+    /// Gives whether it has filled `bytes`, and so spared the thread a change.
+    fn read_at_once(&self, bytes: &mut [u8], offset: u64) -> bool {
+        self.calls.is_dear()
+            && (read_if_cached(&self.file, bytes, offset)
+                || self.is_in_memory && self.file.read_exact_at(bytes, offset).is_ok())
+    }
 }
 
 #[async_trait]
@@ -200,7 +225,7 @@ impl File for OpenFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        if !(self.calls.has_neighbours() && read_if_cached(&self.file, &mut bytes, offset)) {
+        if !self.read_at_once(&mut bytes, offset) {
             self.calls.timed(|| self.file.read_exact_at(&mut bytes, offset))?;
         }
         Ok(bytes.into())
@@ -209,6 +234,9 @@ impl File for OpenFile {
     #[cfg(target_os = "linux")]
     fn prefetch(&self, offset: u64, length: usize) {
         use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_WILLNEED, posix_fadvise};
+        if self.read_at_once(&mut [0], offset) {
+            return;
+        }
         let advise = || posix_fadvise(&*self.file, offset as _, length as _, POSIX_FADV_WILLNEED);
         _ = self.calls.timed(|| advise().map_err(io::Error::from));
     }

@@ -3,7 +3,7 @@
 //!
 //! # Invariants
 //!
-//! - No call begins once the node's life has ended.
+//! - No call that could wait or write begins once the node's life has ended.
 //! - The directory stays locked until the last call has returned. The node's next life therefore
 //!   never meets a write of this one's.
 
@@ -49,7 +49,7 @@ impl DiskGate {
     /// A thread that carries other nodes' tasks first hands them to another. Nothing can tell
     /// beforehand whether a call will hang, and nothing can take them from a thread that has.
     pub fn timed<T>(&self, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let Some(Tenancy { life, has_neighbours, .. }) = &self.tenancy else {
+        let Some(Tenancy { life, .. }) = &self.tenancy else {
             return self.calls.timed(call);
         };
         self.under_way.fetch_add(1, SeqCst);
@@ -57,8 +57,7 @@ impl DiskGate {
         if life.has_ended() {
             return Err(io::Error::other(format!("{} has been stopped", life.node())));
         }
-        let is_shared = |it: Handle| it.runtime_flavor() == RuntimeFlavor::MultiThread;
-        if *has_neighbours && Handle::try_current().is_ok_and(is_shared) {
+        if self.is_dear() {
             // That waits for the other thread, so the turn's further calls cost nothing. By itself
             // the next line would start a thread for each.
             understudy_budget::threads::detach();
@@ -68,9 +67,12 @@ impl DiskGate {
         }
     }
 
-    /// Whether [`timed`](Self::timed) may cost a change of threads.
-    pub fn has_neighbours(&self) -> bool {
-        self.tenancy.as_ref().is_some_and(|tenancy| tenancy.has_neighbours)
+    /// Whether [`timed`](Self::timed) may cost this thread a change. A call that cannot wait, and
+    /// changes nothing, may then go round it.
+    pub fn is_dear(&self) -> bool {
+        let is_shared = |it: Handle| it.runtime_flavor() == RuntimeFlavor::MultiThread;
+        self.tenancy.as_ref().is_some_and(|it| it.has_neighbours)
+            && Handle::try_current().is_ok_and(is_shared)
     }
 
     pub fn longest_wait(&self) -> Duration {
