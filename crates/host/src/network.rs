@@ -202,6 +202,11 @@ pub trait Network: Send + Sync {
     /// Rises with every reply that `node` gives to any of this node's calls.
     fn replies_from(&self, node: NodeId) -> u64;
 
+    /// The same for all the nodes of its process, none of which can be paused without the others.
+    fn replies_from_process_of(&self, node: NodeId) -> u64 {
+        self.replies_from(node)
+    }
+
     /// How many nodes of this one's kind the system has. They all may have the same question for
     /// one node. A command counts as one of a kind that every machine has.
     fn askers(&self) -> usize;

@@ -7,6 +7,9 @@
 //!
 //! An [idle](super::timers) worker lets its heartbeats linger for longer, and so may notice silence
 //! that much later. So does one whose network is slow, by its allowance for that.
+//!
+//! A saturated machine may delay or lose the few packets of heartbeats while it carries many
+//! others. So a worker whose process is answering other calls is given somewhat longer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +31,8 @@ use crate::node::health::{Fault, Health, WorkerHealth};
 const WAIT_FRACTIONS: [u32; 3] = [2, 4, 4];
 const LINGER_FRACTION: u32 = 3;
 const IDLE_LINGER_QUARTERS: u32 = 3;
+/// Other replies excuse a heartbeat until it is overdue by this many timeouts.
+const EXCUSED_TIMEOUTS: u32 = 2;
 
 impl Node {
     /// Starts heartbeats to `worker`, unless they are running.
@@ -44,7 +49,11 @@ impl Node {
 
     /// Whether the answer to a heartbeat has stalled. That is long before `worker` is suspected.
     pub fn is_overdue(&self, worker: WorkerId) -> bool {
-        self.heartbeats_due.lock().get(&worker).is_some_and(|due| due.elapsed() >= STALL)
+        self.overdue_by(worker) >= STALL
+    }
+
+    fn overdue_by(&self, worker: WorkerId) -> Duration {
+        self.heartbeats_due.lock().get(&worker).map_or(Duration::ZERO, Instant::elapsed)
     }
 
     /// Records that this incarnation of a worker exists. A new incarnation starts with no faults.
@@ -113,7 +122,8 @@ impl Node {
                 Service::Ping,
                 &heartbeat,
             ));
-            let mut waits = 0;
+            let replies = || self.host.network.replies_from_process_of(worker.into());
+            let (mut waits, mut replies_before) = (0, 0);
             let answer = loop {
                 let wait =
                     self.settings.heartbeat_timeout / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
@@ -122,7 +132,13 @@ impl Node {
                     Ok(answer) => break answer,
                     Err(_) => waits += 1,
                 }
-                if waits % WAIT_FRACTIONS.len() == 0 {
+                if waits % WAIT_FRACTIONS.len() == 1 {
+                    replies_before = replies();
+                } else if waits % WAIT_FRACTIONS.len() == 0 {
+                    let excused_for = self.settings.heartbeat_timeout * EXCUSED_TIMEOUTS;
+                    if replies() > replies_before && self.overdue_by(worker) < excused_for {
+                        continue;
+                    }
                     tokio::select! {
                         biased;
                         answer = &mut call => break answer,

@@ -393,6 +393,10 @@ impl Network for TcpNetwork {
         self.switchboard.replies_from(node)
     }
 
+    fn replies_from_process_of(&self, node: NodeId) -> u64 {
+        self.switchboard.replies_from_process_of(node)
+    }
+
     fn askers(&self) -> usize {
         self.askers
     }

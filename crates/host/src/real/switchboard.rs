@@ -66,7 +66,8 @@ pub struct Switchboard {
 struct Home {
     process: ProcessId,
     seat: u32,
-    has_neighbours: bool,
+    /// All that the process had.
+    nodes: Arc<[NodeId]>,
 }
 
 #[derive(Default)]
@@ -153,7 +154,7 @@ impl Switchboard {
 
     /// The same, if that process had other nodes too.
     pub fn shared_process_of(&self, node: NodeId) -> Option<ProcessId> {
-        self.routes.read().homes.get(&node).filter(|it| it.has_neighbours).map(|it| it.process)
+        self.routes.read().homes.get(&node).filter(|it| it.nodes.len() > 1).map(|it| it.process)
     }
 
     /// For either end of a connection.
@@ -176,6 +177,11 @@ impl Switchboard {
     /// To any node of this process.
     pub fn replies_from(&self, node: NodeId) -> u64 {
         self.ways.lock().get(&node).map_or(0, |way| way.replies())
+    }
+
+    pub fn replies_from_process_of(&self, node: NodeId) -> u64 {
+        let nodes = self.routes.read().homes.get(&node).map(|home| home.nodes.clone());
+        nodes.as_deref().unwrap_or(&[node]).iter().map(|&it| self.replies_from(it)).sum()
     }
 
     /// A circuit, on a connection that is open already if there is one. Otherwise it comes with the
@@ -241,8 +247,8 @@ impl Switchboard {
         if routes.homes.get(&greeting.to).is_some_and(|home| home.process != process) {
             routes.evict(greeting.to);
         }
-        let has_neighbours = nodes.len() > 1;
-        let home = |(node, seat)| (node, Home { process, seat, has_neighbours });
+        let all = Arc::<[_]>::from_iter(nodes.iter().map(|(node, _)| *node));
+        let home = |(node, seat)| (node, Home { process, seat, nodes: all.clone() });
         routes.homes.extend(nodes.into_iter().map(home));
         routes.scouts.note_welcome(way.path.machine);
         let is_redundant = routes.confirmed(process, channel).is_some();

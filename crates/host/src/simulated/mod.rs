@@ -94,6 +94,7 @@ struct State {
     filter: Option<CallFilter>,
     scheduling: Scheduling,
     supposed_workers: usize,
+    held_until: BTreeMap<(NodeId, Service), tokio::time::Instant>,
     planted: Option<Bug>,
     eavesdropper: Option<Eavesdropper>,
 }
@@ -147,6 +148,7 @@ impl World {
             filter: None,
             scheduling: Scheduling::default(),
             supposed_workers: 0,
+            held_until: BTreeMap::new(),
             planted: None,
             eavesdropper: None,
         };
@@ -275,6 +277,12 @@ impl World {
         passes: impl Fn(NodeId, NodeId, Service, &Bytes) -> bool + Send + 'static,
     ) {
         self.state.lock().filter = Some(Box::new(passes));
+    }
+
+    /// No call to one service of the node arrives for so long. None is lost.
+    pub fn hold_calls(&self, to: impl Into<NodeId>, service: Service, time: std::time::Duration) {
+        let until = tokio::time::Instant::now() + time;
+        self.state.lock().held_until.insert((to.into(), service), until);
     }
 
     pub fn heal(&self) {

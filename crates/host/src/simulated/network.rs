@@ -196,7 +196,8 @@ async fn carry(
     while let Some(Call { arrival, is_lost, listener, identity, request, caller }) =
         calls.recv().await
     {
-        sleep_until(arrival).await;
+        let held_until = world.state.lock().held_until.get(&(to, service)).copied();
+        sleep_until(held_until.map_or(arrival, |it| it.max(arrival))).await;
         if is_lost || !passes(&world, from, to, arrival).await {
             continue;
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use understudy_host::MachineId;
+use understudy_host::{MachineId, Service};
 use understudy_placement::{CouncilId, WorkerId};
 
 use crate::system::*;
@@ -17,6 +17,29 @@ async fn write_to_every_slice(system: &System) {
 
 fn failovers(system: &System) -> u64 {
     system.workers().iter().map(|worker| worker.status().fallback.failovers).sum()
+}
+
+#[test]
+fn late_heartbeats_evict_a_worker_only_if_it_answers_nothing_else_or_they_stay_late() {
+    for (late_ms, is_written_to, is_evicted) in
+        [(2_700, true, false), (2_700, false, true), (6_000, true, true)]
+    {
+        transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+            system.open(0..200).await;
+            sleep(Duration::from_secs(2)).await;
+            let (before, late_by) = (failovers(&system), Duration::from_millis(late_ms));
+            system.world.hold_calls(WorkerId(1), Service::Ping, late_by);
+            let end = Instant::now() + late_by + Duration::from_secs(1);
+            while Instant::now() < end {
+                if is_written_to {
+                    let amounts = Vec::from_iter((0..200).map(|id| (id, 1)));
+                    system.spawn(0, |it| add_and_commit(it, amounts)).join().await.unwrap();
+                }
+                sleep(Duration::from_millis(200)).await;
+            }
+            assert_eq!(failovers(&system) > before, is_evicted, "{late_ms} ms, {is_written_to}");
+        });
+    }
 }
 
 fn pause_a_worker_as_the_network_heals(machines: [u64; WORKERS as usize]) {
