@@ -13,8 +13,8 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::transport::{
-    Answer, FromGateway, Page, QueryId, Reply, Request, RowCounts, ScannedRows, TaskHandle,
-    ToGateway, decode_batches,
+    Answer, Count, FragmentId, FromGateway, Page, QueryId, Reply, Request, RowCounts, ScannedRows,
+    TaskHandle, ToGateway, decode_batches,
 };
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
@@ -52,6 +52,15 @@ impl Caller {
                 Ok(answer) => return answer,
                 Err(_) => tokio::time::sleep(RESEND_PAUSE).await,
             }
+        }
+    }
+
+    /// Tells `EXPLAIN ANALYZE` of a task that reads the slices of these workers.
+    pub fn note_task(&self, fragment: FragmentId, workers: impl IntoIterator<Item = WorkerId>) {
+        if self.query.is_analyzed {
+            let count = |nth| Count { tasks: u64::from(nth == 0), ..Count::default() };
+            let workers = workers.into_iter().enumerate();
+            self.row_counts.add(workers.map(|(nth, worker)| ((fragment, worker), count(nth))));
         }
     }
 
