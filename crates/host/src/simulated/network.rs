@@ -140,6 +140,12 @@ impl Network for SimulatedNetwork {
         }
     }
 
+    fn workers(&self) -> usize {
+        let state = self.world.state.lock();
+        let workers = state.processes.keys().filter(|it| matches!(it, NodeId::Worker(_)));
+        state.supposed_workers.max(workers.count())
+    }
+
     fn nodes(&self) -> Vec<NodeId> {
         self.world
             .state
@@ -190,7 +196,8 @@ async fn carry(
     while let Some(Call { arrival, is_lost, listener, identity, request, caller }) =
         calls.recv().await
     {
-        sleep_until(arrival).await;
+        let held_until = world.state.lock().held_until.get(&(to, service)).copied();
+        sleep_until(held_until.map_or(arrival, |it| it.max(arrival))).await;
         if is_lost || !passes(&world, from, to, arrival).await {
             continue;
         }
