@@ -13,6 +13,7 @@ from wire import (
     copy_data,
     describe,
     execute,
+    message,
     only,
     parse,
     query,
@@ -162,6 +163,18 @@ def a_long_pipeline_fails_at_its_own_statement(wire):
     answers = wire.ask(parse("INSERT INTO long (k) VALUES ($1)"), *inserts, SYNC)
     assert only("CE", answers) == ["INSERT 0 1"] * 2_500 + ["23505"]
     assert answer(wire, "SELECT count(*), nextval('long_id_seq') FROM long") == [[b"0", b"2502"]]
+
+
+@check
+def a_declared_cursor_is_a_portal(wire):
+    answer(wire, "BEGIN; DECLARE sales CURSOR FOR SELECT generate_series(1, 5)")
+    kinds = [kind for kind, _ in wire.ask(execute("sales", 2), SYNC)]
+    assert kinds == ["D", "D", "s", "Z"]
+    assert answer(wire, "FETCH sales") == [[b"3"]]
+    assert only("DC", wire.ask(execute("sales"), SYNC)) == [[b"4"], [b"5"], "SELECT 2"]
+    wire.ask(message(b"C", b"Psales\0"), SYNC)
+    assert answer(wire, "FETCH sales") == ["34000"]
+    answer(wire, "ROLLBACK")
 
 
 @check

@@ -24,5 +24,6 @@ impl Query {
 /// Optimizes a bound plan, and refuses one that would not keep an order that it relies on.
 pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
     let plan = understudy_rewrite::optimize(state, plan)?;
-    understudy_rewrite::check_orderings(&plan).map(|()| plan)
+    understudy_rewrite::check_orderings(&plan)?;
+    Ok(understudy_introspection::narrow_system_scans(plan)?)
 }

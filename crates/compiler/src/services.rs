@@ -19,6 +19,7 @@ use understudy_query::{Engine, IncrementalView};
 use understudy_transaction::Coordinator;
 use understudy_values::{Result, SqlError, TimeZone};
 
+use crate::directory::Directories;
 use crate::monitor::LiveSystem;
 
 /// The binder and the optimizer clone trees freely, and name each expression by printing it,
@@ -44,6 +45,7 @@ struct Shared {
     file_locations: Locations,
     meters: Meters,
     incremental_views: ViewCache,
+    directories: Directories,
 }
 
 /// What incremental views keep, by the entries of the table and the view, and the time zone.
@@ -68,6 +70,7 @@ impl Services {
         Services(Arc::new(Shared {
             meters: Meters::serve(coordinator.host()),
             incremental_views: ViewCache::new(VIEWS_REMEMBERED),
+            directories: Directories::default(),
             file_locations,
             coordinator,
             engine,
@@ -101,6 +104,10 @@ impl Services {
 
     pub fn incremental_views(&self) -> &ViewCache {
         &self.0.incremental_views
+    }
+
+    pub(crate) fn directories(&self) -> &Directories {
+        &self.0.directories
     }
 
     pub fn engine(&self) -> &Engine {

@@ -309,10 +309,15 @@ fn concatenate(call: &Call) -> Result<ArrayRef> {
     Ok(list(make_array(values.freeze()), lengths, Some(present.collect())))
 }
 
+/// A third argument has the keys by which the elements are compared, if they are not their own.
 fn without(call: &Call) -> Result<ArrayRef> {
     let ((values, range), unwanted) = (elements(call, 0), &call.arguments[1]);
-    let compare = &comparator(&unwanted.array, values)?;
-    let kept = |row| range(row).filter(move |&index| compare(unwanted.index(row), index).is_ne());
+    let (keys, key_range) = elements(call, if call.arguments.len() > 2 { 2 } else { 0 });
+    let compare = &comparator(&unwanted.array, keys)?;
+    let kept = |row| {
+        let is_kept = move |&(_, key): &(usize, usize)| compare(unwanted.index(row), key).is_ne();
+        range(row).zip(key_range(row)).filter(is_kept).map(|(index, _)| index)
+    };
     let indices: UInt32Array = (0..call.length).flat_map(kept).map(|index| index as u32).collect();
     let present = (0..call.length).map(|row| !call.arguments[0].is_null(row)).collect();
     Ok(list(

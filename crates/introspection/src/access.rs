@@ -1,9 +1,6 @@
 //! What the SQL layer tells this crate of roles, owners, privileges and policies.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use understudy_values::Result;
 
 use crate::{Deferred, Oid};
 
@@ -42,7 +39,8 @@ pub struct RoleVariables {
     pub assignments: Vec<String>,
 }
 
-/// Who owns what, and who may do what with it.
+/// The roles, and who may do what with the database and its schemas.
+#[derive(Default)]
 pub struct Access {
     /// Every role, starting with [`Role::OWNER`].
     pub roles: Vec<Role>,
@@ -50,17 +48,7 @@ pub struct Access {
     pub database: ObjectAccess,
     /// By name. Temporary schemas are left out.
     pub schemas: BTreeMap<String, ObjectAccess>,
-    pub relations: BTreeMap<Oid, ObjectAccess>,
     pub defaults: Vec<DefaultPrivileges>,
-    /// For the tables that have any.
-    pub row_security: BTreeMap<Oid, RowSecurity>,
-    pub judge: Arc<dyn Judge>,
-}
-
-/// Answers by the rules that statements are checked by, so that this crate need not know them.
-pub trait Judge: Send + Sync {
-    /// The privileges of the role with this name, or with `None` those of `PUBLIC`.
-    fn privileges(&self, role: Option<&str>, on: Subject) -> Result<Vec<Privilege>>;
 }
 
 /// A privilege's name, and whether it comes with the option to grant it.

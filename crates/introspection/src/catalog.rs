@@ -1,11 +1,11 @@
 //! The system tables that one statement can name, each bound to the inventory that it will read.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_binder::Relation;
+use understudy_values::Result;
 
-use crate::inventory::{Inventory, TableName};
+use crate::inventory::{Inventory, SystemTables};
 use crate::table::{Source, SystemTable};
 use crate::tables;
 use crate::{Contents, Oid};
@@ -13,16 +13,16 @@ use crate::{Contents, Oid};
 /// The system tables as one statement sees them.
 pub struct SystemCatalog {
     pub(crate) inventory: Arc<Inventory>,
-    tables: BTreeMap<TableName, Arc<dyn SystemTable>>,
+    tables: Arc<SystemTables>,
 }
 
 impl SystemCatalog {
     /// `live_tables` are added to this crate's own tables, and replace any of the same name.
     pub fn new(contents: Contents, live_tables: Vec<Arc<dyn SystemTable>>) -> Arc<SystemCatalog> {
         let all = tables::built_in_tables().iter().cloned().chain(live_tables);
-        let tables: BTreeMap<_, _> = all.map(|table| (table.name(), table)).collect();
-        let listed = tables.iter().map(|(name, table)| (*name, table.columns()));
-        Arc::new(SystemCatalog { inventory: Arc::new(Inventory::new(contents, listed)), tables })
+        let tables: Arc<SystemTables> = Arc::new(all.map(|table| (table.name(), table)).collect());
+        let inventory = Arc::new(Inventory::new(contents, tables.clone()));
+        Arc::new(SystemCatalog { inventory, tables })
     }
 
     /// The system table with this name, in the form that the planner needs.
@@ -37,13 +37,15 @@ impl SystemCatalog {
     }
 
     /// Whether the name refers to a relation of any kind, including an index.
-    pub fn has_relation(&self, name: &[String]) -> bool {
-        self.inventory.find(name).is_some()
+    pub fn has_relation(&self, name: &[String]) -> Result<bool> {
+        let found = self.inventory.find(name);
+        self.inventory.check().map(|()| found.is_some())
     }
 
     /// The answer to `SHOW CREATE`, if the oid is that of a table or a view.
-    pub fn create_statement(&self, oid: Oid) -> Option<String> {
-        self.inventory.create_statement(oid)
+    pub fn create_statement(&self, oid: Oid) -> Result<Option<String>> {
+        let statement = self.inventory.create_statement(oid);
+        self.inventory.check().map(|()| statement)
     }
 
     /// Any table that is computed on the gateway, in the form that the planner needs.

@@ -3,26 +3,50 @@
 use std::collections::BTreeMap;
 
 use understudy_binder::Returns;
-use understudy_values::SqlType;
+use understudy_values::{Result, SqlType};
 
-use crate::{Access, Deferred, Oid};
+use crate::{Access, Deferred, Directory, ObjectAccess, Oid, Privilege, RowSecurity, Subject};
 
 /// The part of the catalog that one statement can see, and the session that is looking at it.
 pub struct Contents {
     pub database: String,
     pub user: String,
-    pub access: Access,
-    /// The schemas that users have created. The inventory adds the built-in and temporary ones.
-    pub schemas: Vec<Schema>,
-    pub relations: Vec<Relation>,
-    pub functions: Vec<Function>,
+    pub describer: Box<dyn Describer>,
     /// The schemas in which an unqualified name is looked up, in order, including the implicit
     /// ones.
     pub search_path: Vec<String>,
     pub temporary_schema: String,
     pub settings: Vec<(String, String)>,
+}
+
+/// Looks things up in the statement's catalog, as they are needed.
+pub trait Describer: Send + Sync {
+    /// That of all relations and functions. `first` makes one that has only the system tables.
+    fn directory(&self, first: &dyn Fn() -> Directory) -> Result<Directory>;
+
+    /// One of those that the directory has.
+    fn describe(&self, oid: Oid) -> Result<Described>;
+
+    /// Those that users have created. The inventory adds the built-in and temporary ones.
+    fn schemas(&self) -> Result<Vec<Schema>>;
+
+    fn has_temporary_relations(&self) -> bool;
+
+    fn access(&self) -> Result<Access>;
+
+    fn roles_in_policies(&self) -> Result<Vec<Oid>>;
+
+    /// The privileges of the role with this name, or with `None` those of `PUBLIC`. It answers by
+    /// the rules that statements are checked by, so that this crate need not know them.
+    fn privileges(&self, role: Option<&str>, on: Subject) -> Result<Vec<Privilege>>;
+
     /// The bytes that each table holds, unless the workers cannot be asked.
-    pub sizes: Deferred<Option<BTreeMap<Oid, u64>>>,
+    fn sizes(&self) -> Option<BTreeMap<Oid, u64>>;
+}
+
+pub enum Described {
+    Relation(Box<Relation>),
+    Function(Box<Function>),
 }
 
 #[derive(Clone)]
@@ -48,6 +72,7 @@ pub struct Function {
     /// The relations and functions that it keeps from being dropped.
     pub uses: Vec<Oid>,
     pub comment: Option<String>,
+    pub access: ObjectAccess,
 }
 
 /// Anything that has a row in `pg_class`: a table, a view, an index or a sequence.
@@ -67,6 +92,8 @@ pub struct Relation {
     pub rows: Option<f64>,
     /// Absent unless it stores rows, and some of its own columns or a number of workers place them.
     pub layout: Option<Layout>,
+    pub access: ObjectAccess,
+    pub row_security: RowSecurity,
 }
 
 /// How a table's rows are distributed and ordered.
@@ -199,6 +226,25 @@ impl Schema {
 }
 
 impl Relation {
+    /// One that has nothing but its columns.
+    pub fn new(oid: Oid, (schema, name): (&str, &str), kind: Kind, columns: Vec<Column>) -> Self {
+        Relation {
+            oid,
+            schema: schema.to_owned(),
+            name: name.to_owned(),
+            kind,
+            columns,
+            constraints: Vec::new(),
+            indexes: Vec::new(),
+            comment: None,
+            privileges: Vec::new(),
+            rows: None,
+            layout: None,
+            access: ObjectAccess::default(),
+            row_security: RowSecurity::default(),
+        }
+    }
+
     pub fn is_table(&self) -> bool {
         matches!(self.kind, Kind::Table)
     }

@@ -4,13 +4,12 @@
 use understudy_values::{SqlType, quote_identifier};
 
 use crate::functions::constraint_text;
-use crate::inventory::Class;
 use crate::{Column, Inventory, Kind, Oid, Sequence};
 
 impl Inventory {
     /// `None` unless the oid is that of a table or a view, materialized or not.
     pub(crate) fn create_statement(&self, oid: Oid) -> Option<String> {
-        let class = self.classes.get(&oid)?;
+        let class = &*self.class(oid)?;
         let (temporary, name) = match class.is_temporary() {
             true => ("TEMPORARY ", quote_identifier(&class.name)),
             false => ("", class.full_name()),
@@ -40,7 +39,8 @@ impl Inventory {
             }
             Kind::SystemView | Kind::Index { .. } | Kind::Sequence(_) => return None,
         };
-        let mut indexes = self.classes_where(|index| is_plain_index_of(index, class));
+        let mut indexes = self.indexes_of(oid);
+        indexes.retain(|index| !class.constraint_oids.contains(&index.oid));
         indexes.sort_by(|one, other| one.name.cmp(&other.name));
         let indexes = indexes.iter().map(|index| format!("\n{};", index.index_definition(&name)));
         Some(first + &String::from_iter(indexes))
@@ -72,12 +72,6 @@ impl Inventory {
             }
         }
     }
-}
-
-/// Whether it is an index of `table` that none of its constraints makes.
-fn is_plain_index_of(index: &Class, table: &Class) -> bool {
-    matches!(index.kind, Kind::Index { table: oid, .. } if oid == table.oid)
-        && !table.constraint_oids.contains(&index.oid)
 }
 
 /// A sequence's options in parentheses, or nothing if they are all the defaults.

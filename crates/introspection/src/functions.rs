@@ -4,7 +4,6 @@
 //! The planner turns a cast between text and `regclass` into a call of `regclassin` or
 //! `regclassout`, and likewise for the other aliases of `oid`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::logical_expr::Volatility;
@@ -17,9 +16,7 @@ use understudy_values::{Result, SqlError, SqlState, quote_identifier};
 
 use crate::inventory::Class;
 use crate::privileges::default_acl;
-use crate::{
-    Arguments, Cell, Function, Inventory, Kind, Oid, Rule, SystemCatalog, function, tables,
-};
+use crate::{Arguments, Cell, Inventory, Kind, Oid, Rule, SystemCatalog, function, tables};
 
 const OID: SqlType = SqlType::Oid;
 
@@ -48,7 +45,7 @@ const DEFINITIONS: &[Definition] = &[
         answer(it.text(0).parse().ok().or(found).unwrap_or(if it.text(0) == "-" { 0 } else { 1 }))
     }),
     Definition("regprocout", &[RegProc], 0, Text, |all, it| {
-        let own = || all.functions.get(&it.oid(0)).map(|it| quote_identifier(&it.name));
+        let own = || all.function(it.oid(0)).map(|it| quote_identifier(&it.name));
         or_number(it, tables::built_in_name(it.oid(0)).map(str::to_owned).or_else(own))
     }),
     // The binder makes `aclexplode` of these, one for each of its columns.
@@ -65,7 +62,7 @@ const DEFINITIONS: &[Definition] = &[
         answer(Vec::from_iter(all.exploded(it).into_iter().map(|(.., (_, is_so))| is_so)))
     }),
     Definition("acldefault", &[SqlType::Letter, OID], 0, SqlType::TEXT_ARRAY, |all, it| {
-        let owner = all.access.roles.iter().find(|role| role.oid == it.oid(1));
+        let owner = all.access().roles.iter().find(|role| role.oid == it.oid(1));
         answer(owner.map(|owner| default_acl(it.text(0), &owner.name)))
     }),
     Definition("to_regclass", &[Text], 0, RegClass, |all, it| {
@@ -77,7 +74,7 @@ const DEFINITIONS: &[Definition] = &[
     }),
     Definition("to_regrole", &[Text], 0, RegRole, |all, it| answer(all.role_named(it.text(0))?)),
     Definition("regclassout", &[RegClass], 0, Text, |all, it| {
-        or_number(it, all.class(it).map(|class| all.short_name(class)))
+        or_number(it, all.class(it.oid(0)).map(|class| all.short_name(&class)))
     }),
     Definition("regtypeout", &[RegType], 0, Text, |_, it| {
         or_number(it, type_of(it).map(|found| found.to_string()))
@@ -91,7 +88,7 @@ const DEFINITIONS: &[Definition] = &[
     Definition("format_type", &[OID, Int4], 0, Text, |_, it| answer(format_type(it))),
     Definition("pg_get_expr", &[Text, OID, Bool], 1, Text, |_, it| answer(it.text(0))),
     Definition("pg_get_viewdef", &[RegClass, Bool], 1, Text, |all, it| {
-        answer(all.class(it).and_then(|view| view.definition()))
+        answer(all.class(it.oid(0)).and_then(|view| view.definition()))
     }),
     Definition("pg_get_ruledef", &[OID, Bool], 1, Text, |all, it| answer(rule_definition(all, it))),
     Definition("pg_get_indexdef", &[OID, Int4, Bool], 2, Text, |all, it| {
@@ -101,23 +98,23 @@ const DEFINITIONS: &[Definition] = &[
         answer(constraint_definition(all, it))
     }),
     Definition("pg_get_function_result", &[OID], 0, Text, |all, it| {
-        answer(all.functions.get(&it.oid(0)).map(Function::result))
+        answer(all.function(it.oid(0)).map(|it| it.result()))
     }),
     Definition(
         "pg_get_function_arguments pg_get_function_identity_arguments",
         &[OID],
         0,
         Text,
-        |all, it| answer(all.functions.get(&it.oid(0)).map(Function::arguments)),
+        |all, it| answer(all.function(it.oid(0)).map(|it| it.arguments())),
     ),
     Definition("pg_get_functiondef", &[OID], 0, Text, |all, it| {
-        answer(all.functions.get(&it.oid(0)).map(Function::definition))
+        answer(all.function(it.oid(0)).map(|it| it.definition()))
     }),
     Definition("pg_get_function_sqlbody", &[OID], 0, Text, |all, it| {
-        answer(all.functions.get(&it.oid(0)).and_then(Function::return_clause))
+        answer(all.function(it.oid(0)).and_then(|it| it.return_clause()))
     }),
     Definition("pg_function_is_visible", &[OID], 0, Bool, |all, it| {
-        let own = all.functions.get(&it.oid(0)).map(|it| all.search_path.contains(&it.schema));
+        let own = all.function(it.oid(0)).map(|it| all.search_path.contains(&it.schema));
         answer(own.or(tables::built_in_name(it.oid(0)).map(|_| true)))
     }),
     Definition("pg_get_serial_sequence", &[Text, Text], 0, Text, serial_sequence),
@@ -141,10 +138,13 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_tablespace_location", &[OID], 0, Text, |_, _| answer("")),
     Definition("obj_description", &[OID, Name], 1, Text, |all, it| answer(object_comment(all, it))),
     Definition("col_description", &[OID, Int4], 0, Text, |all, it| {
-        answer(all.class(it).and_then(|class| class.column(it.oid(1) as usize)?.comment.clone()))
+        answer(
+            all.class(it.oid(0))
+                .and_then(|class| class.column(it.oid(1) as usize)?.comment.clone()),
+        )
     }),
     Definition("pg_table_is_visible", &[OID], 0, Bool, |all, it| {
-        answer(all.class(it).map(|class| all.is_visible(class)))
+        answer(all.class(it.oid(0)).map(|class| all.is_visible(&class)))
     }),
     Definition("pg_type_is_visible", &[OID], 0, Bool, |_, it| answer(type_of(it).map(|_| true))),
     Definition("pg_collation_is_visible", &[OID], 0, Bool, |_, it| {
@@ -156,14 +156,14 @@ const DEFINITIONS: &[Definition] = &[
         )
     }),
     Definition("pg_relation_is_publishable", &[RegClass], 0, Bool, |all, it| {
-        answer(all.class(it).map(|_| false))
+        answer(all.class(it.oid(0)).map(|_| false))
     }),
     Definition("pg_my_temp_schema", &[], 0, OID, |all, _| {
-        answer(all.schemas.get(&all.temporary_schema).map_or(0, |own| own.oid))
+        answer(all.schemas().get(&all.temporary_schema).map_or(0, |own| own.oid))
     }),
     // No other session's is shown.
     Definition("row_security_active", &[RegClass], 0, Bool, |all, it| {
-        answer(all.class(it).is_some_and(|table| table.row_security.binds_user))
+        answer(all.class(it.oid(0)).is_some_and(|table| table.row_security.binds_user))
     }),
     Definition("pg_is_other_temp_schema", &[OID], 0, Bool, |_, _| answer(false)),
     Definition(
@@ -212,17 +212,17 @@ const DEFINITIONS: &[Definition] = &[
         0,
         Int8,
         |all, it| {
-            let size = |(class, sizes): (&Class, &BTreeMap<_, _>)| {
-                sizes.get(&class.oid).copied().unwrap_or(0u64)
-            };
-            answer(all.class(it).zip(all.sizes.as_ref()).map(size))
+            let size = |class: Arc<Class>| Some(all.sizes()?.get(&class.oid).copied().unwrap_or(0));
+            answer(all.class(it.oid(0)).and_then(size))
         },
     ),
     // An index is not kept apart from its table.
-    Definition("pg_indexes_size", &[RegClass], 0, Int8, |all, it| answer(all.class(it).map(|_| 0))),
+    Definition("pg_indexes_size", &[RegClass], 0, Int8, |all, it| {
+        answer(all.class(it.oid(0)).map(|_| 0))
+    }),
     Definition("pg_database_size", &[Name], 0, Int8, |all, it| {
         all.require_database(it.text(0))?;
-        answer(all.sizes.as_ref().map(|sizes| sizes.values().sum::<u64>()))
+        answer(all.sizes().map(|sizes| sizes.values().sum::<u64>()))
     }),
     // Nothing counts what is done to each table or index.
     Definition(
@@ -257,8 +257,8 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_advisory_unlock_all", &[], 0, Text, |_, _| answer("")),
 ];
 
-/// The catalog function with this name that best fits the number of arguments. `catalog` is costly
-/// to build, so it is called only if there is such a function.
+/// The catalog function with this name that best fits the number of arguments. `catalog` notes a
+/// listing, so it is called only if there is such a function.
 pub fn catalog_function(
     name: &str,
     arguments: usize,
@@ -274,7 +274,10 @@ pub fn catalog_function(
         (parameters, optional),
         returns,
         Volatility::Stable,
-        move |arguments| run(&inventory, arguments),
+        move |arguments| {
+            let answer = run(&inventory, arguments);
+            inventory.check().and(answer)
+        },
     )))
 }
 
@@ -307,12 +310,12 @@ fn or_number(oid: &Arguments, name: Option<String>) -> Result<Option<String>> {
 }
 
 impl Inventory {
-    fn class(&self, oid: &Arguments) -> Option<&Class> {
-        self.classes.get(&oid.oid(0)).map(|class| &**class)
-    }
-
     fn role_name(&self, oid: &Arguments) -> Option<&str> {
-        self.access.roles.iter().find(|role| role.oid == oid.oid(0)).map(|role| role.name.as_str())
+        self.access()
+            .roles
+            .iter()
+            .find(|role| role.oid == oid.oid(0))
+            .map(|role| role.name.as_str())
     }
 
     fn relation_named(&self, text: &str) -> Result<Option<Oid>> {
@@ -320,12 +323,12 @@ impl Inventory {
     }
 
     fn schema_named(&self, text: &str) -> Result<Option<Oid>> {
-        Ok(self.schemas.get(&parse_name(text)?.join(".")).map(|schema| schema.oid))
+        Ok(self.schemas().get(&parse_name(text)?.join(".")).map(|schema| schema.oid))
     }
 
     fn role_named(&self, text: &str) -> Result<Option<Oid>> {
         let name = parse_name(text)?.join(".");
-        Ok(self.access.roles.iter().find(|role| role.name == name).map(|role| role.oid))
+        Ok(self.access().roles.iter().find(|role| role.name == name).map(|role| role.oid))
     }
 }
 
@@ -360,7 +363,7 @@ fn format_type(arguments: &Arguments) -> String {
 }
 
 fn rule_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
-    let view = inventory.class(arguments)?;
+    let view = inventory.class(arguments.oid(0))?;
     Some(format!(
         "CREATE RULE \"_RETURN\" AS ON SELECT TO {} DO INSTEAD{}",
         view.full_name(),
@@ -371,9 +374,9 @@ fn rule_definition(inventory: &Inventory, arguments: &Arguments) -> Option<Strin
 /// `pg_get_indexdef`: the definition of the whole index, or of one of its columns. The last
 /// argument asks for the table's short name.
 fn index_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
-    let index = inventory.class(arguments)?;
+    let index = inventory.class(arguments.oid(0))?;
     let Kind::Index { table, index: crate::Index { keys, .. } } = &index.kind else { return None };
-    let table = &inventory.classes[table];
+    let table = &inventory.class(*table)?;
     Some(match arguments.oid(1) {
         0 if arguments.is_true(2) => index.index_definition(&inventory.short_name(table)),
         0 => index.index_definition(&table.full_name()),
@@ -382,7 +385,7 @@ fn index_definition(inventory: &Inventory, arguments: &Arguments) -> Option<Stri
 }
 
 fn constraint_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
-    let table = &inventory.classes[inventory.constrained.get(&arguments.oid(0))?];
+    let table = &inventory.holder_of(arguments.oid(0))?;
     let constraint = &table.constraints
         [table.constraint_oids.iter().position(|&oid| oid == arguments.oid(0))?];
     constraint_text(inventory, table, constraint, arguments.is_true(1))
@@ -405,12 +408,12 @@ pub(crate) fn constraint_text(
             )
         }
         Rule::ForeignKey(reference) => {
-            let parent = inventory.classes.get(&reference.table)?;
+            let parent = inventory.class(reference.table)?;
             let (ours, theirs) =
                 (table.column_list(&constraint.columns), parent.column_list(&reference.columns));
             let mut text = format!(
                 "FOREIGN KEY ({ours}) REFERENCES {}({theirs})",
-                inventory.short_name(parent)
+                inventory.short_name(&parent)
             );
             for (event, reaction) in
                 [("UPDATE", reference.on_update), ("DELETE", reference.on_delete)]
@@ -436,20 +439,20 @@ fn serial_sequence(inventory: &Inventory, names: &Arguments) -> Result<Option<St
     let Some(table) = inventory.relation_named(names.text(0))? else {
         return required(names, "relation", None);
     };
-    let position =
-        inventory.classes[&table].columns.iter().position(|column| column.name == names.text(1));
+    let is_named = |column: &crate::Column| column.name == names.text(1);
+    let position = inventory.class(table).and_then(|it| it.columns.iter().position(is_named));
     let missing =
         || SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" does not exist", names.text(1)));
-    answer(inventory.sequence_of(table, position.ok_or_else(missing)? + 1).map(Class::full_name))
+    answer(inventory.sequence_of(table, position.ok_or_else(missing)? + 1).map(|it| it.full_name()))
 }
 
 fn object_comment(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
-    let of_relation = || inventory.class(arguments)?.comment.clone();
+    let of_relation = || inventory.class(arguments.oid(0))?.comment.clone();
     let of_schema = || inventory.schema(arguments.oid(0))?.comment.clone();
     match arguments.text(1) {
         "pg_class" => of_relation(),
         "pg_namespace" => of_schema(),
-        "pg_proc" => inventory.functions.get(&arguments.oid(0))?.comment.clone(),
+        "pg_proc" => inventory.function(arguments.oid(0))?.comment.clone(),
         "" => of_relation().or_else(of_schema),
         _ => None,
     }

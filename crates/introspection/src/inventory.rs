@@ -1,20 +1,21 @@
 //! Every object that one statement can see, numbered and named as PostgreSQL's clients expect.
 //!
-//! Tables, views and schemas have oids in the stored catalog. Indexes, constraints, temporary
-//! schemas and system tables do not, so each of those gets one from a hash of what identifies it.
-//! Such an oid is the same from one statement to the next, and on every gateway, unless a new
-//! object happens to collide with it.
+//! Nothing is looked up until it is needed, and then only once. So a query about one table costs
+//! the same however many others there are. A lookup that fails gives nothing, and leaves its error
+//! for [`Inventory::check`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use understudy_binder::RelationColumn;
-use understudy_values::{SqlType, quote_identifier};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use understudy_values::{Result, SqlError, SqlType, quote_identifier};
 
+use crate::directory::{Directory, Heading, Part, Sort, TableName, hashed_oid};
 use crate::{
-    Access, Column, Contents, Deferred, Function, Index, Kind, ObjectAccess, Oid, Relation, Role,
-    RowSecurity, Schema,
+    Access, Column, Contents, Described, Function, Index, Kind, ObjectAccess, Oid, Relation,
+    Schema, SystemTable,
 };
 
 /// The schemas that hold system tables.
@@ -28,62 +29,45 @@ const BUILT_IN_SCHEMAS: [(Oid, &str); 4] = [
     (13001, "understudy"),
 ];
 
-pub(crate) const PG_PROC: Oid = 1255;
-pub(crate) const PG_CLASS: Oid = 1259;
-pub(crate) const PG_ATTRDEF: Oid = 2604;
-pub(crate) const PG_CONSTRAINT: Oid = 2606;
-pub(crate) const PG_NAMESPACE: Oid = 2615;
-pub(crate) const PG_REWRITE: Oid = 2618;
-pub(crate) const PG_EXTENSION: Oid = 3079;
-
-/// These keep PostgreSQL's own oids, because some clients write them as numbers.
-const WELL_KNOWN_TABLES: [(Oid, &str); 9] = [
-    (1247, "pg_type"),
-    (1249, "pg_attribute"),
-    (PG_PROC, "pg_proc"),
-    (PG_CLASS, "pg_class"),
-    (PG_ATTRDEF, "pg_attrdef"),
-    (PG_CONSTRAINT, "pg_constraint"),
-    (PG_NAMESPACE, "pg_namespace"),
-    (PG_REWRITE, "pg_rewrite"),
-    (PG_EXTENSION, "pg_extension"),
-];
-
-/// Hashed oids lie between this number and its double. That is above the oids of stored objects,
-/// and within the range of a Java `int`, in which some clients keep them.
-const FIRST_HASHED: Oid = 1 << 30;
-
-/// The name of a system table's schema, and its own.
-pub(crate) type TableName = (&'static str, &'static str);
+pub(crate) type SystemTables = BTreeMap<TableName, Arc<dyn SystemTable>>;
 
 /// The objects from which one statement's system tables and catalog functions are computed.
 pub struct Inventory {
-    pub database: String,
-    pub user: String,
-    pub(crate) access: Access,
-    pub(crate) schemas: BTreeMap<String, Schema>,
-    pub(crate) search_path: Vec<String>,
-    pub(crate) temporary_schema: String,
-    pub(crate) settings: Vec<(String, String)>,
-    pub(crate) sizes: Deferred<Option<BTreeMap<Oid, u64>>>,
-    pub(crate) classes: BTreeMap<Oid, Arc<Class>>,
-    pub(crate) functions: BTreeMap<Oid, Function>,
-    /// The table of each constraint.
-    pub(crate) constrained: BTreeMap<Oid, Oid>,
-    /// One for each of the access's `defaults`.
-    pub(crate) default_acl_oids: Vec<Oid>,
-    by_name: BTreeMap<(String, String), Oid>,
-    hashed: BTreeSet<Oid>,
-    referenced: BTreeSet<Oid>,
+    found: Arc<Found>,
+    /// If present, the only relations that are listed. Any other can still be looked up.
+    selected: Option<BTreeSet<Oid>>,
+}
+
+/// What the statement has looked up so far.
+struct Found {
+    contents: Contents,
+    system_tables: Arc<SystemTables>,
+    directory: OnceLock<Directory>,
+    access: OnceLock<Access>,
+    schemas: OnceLock<BTreeMap<String, Schema>>,
+    sizes: OnceLock<Option<BTreeMap<Oid, u64>>>,
+    /// Each relation, and after it its indexes.
+    classes: Mutex<HashMap<Oid, Arc<[Arc<Class>]>>>,
+    functions: Mutex<HashMap<Oid, Arc<Function>>>,
+    failure: OnceLock<SqlError>,
+}
+
+impl Deref for Inventory {
+    type Target = Contents;
+
+    fn deref(&self) -> &Contents {
+        &self.found.contents
+    }
 }
 
 /// A row of `pg_class`: a relation, with the oids of its schema, its constraints and its defaults.
 pub(crate) struct Class {
     relation: Relation,
     pub namespace: Oid,
-    pub owner: Role,
-    pub access: ObjectAccess,
-    pub row_security: RowSecurity,
+    /// The oid of the owner, and its name.
+    pub owner: (Oid, String),
+    /// That of the access method which stands for its layout, unless that is the default.
+    pub layout_oid: Option<Oid>,
     pub policy_oids: Vec<Oid>,
     /// Whether a foreign key refers to it.
     pub is_referenced: bool,
@@ -101,152 +85,227 @@ impl Deref for Class {
 }
 
 impl Inventory {
-    /// `system_tables` gives the schema, name and columns of each, since they are listed too.
-    pub(crate) fn new<'t>(
-        contents: Contents,
-        system_tables: impl Iterator<Item = (TableName, &'t [RelationColumn])>,
-    ) -> Inventory {
-        let built_in = BUILT_IN_SCHEMAS.map(|(oid, name)| Schema {
-            oid,
-            name: name.to_owned(),
-            comment: (name == "public").then(|| "standard public schema".to_owned()),
-        });
-        let schemas = built_in.into_iter().chain(contents.schemas);
-        let mut inventory = Inventory {
-            database: contents.database,
-            user: contents.user,
-            access: contents.access,
-            schemas: schemas.map(|schema| (schema.name.clone(), schema)).collect(),
-            search_path: contents.search_path,
-            temporary_schema: contents.temporary_schema,
-            settings: contents.settings,
-            sizes: contents.sizes,
-            classes: BTreeMap::new(),
-            functions: contents.functions.into_iter().map(|it| (it.oid, it)).collect(),
-            constrained: BTreeMap::new(),
-            default_acl_oids: Vec::new(),
-            by_name: BTreeMap::new(),
-            hashed: BTreeSet::new(),
-            referenced: contents
-                .relations
-                .iter()
-                .flat_map(Relation::references)
-                .map(|it| it.table)
-                .collect(),
+    pub(crate) fn new(contents: Contents, system_tables: Arc<SystemTables>) -> Inventory {
+        let found = Found {
+            contents,
+            system_tables,
+            directory: OnceLock::new(),
+            access: OnceLock::new(),
+            schemas: OnceLock::new(),
+            sizes: OnceLock::new(),
+            classes: Mutex::default(),
+            functions: Mutex::default(),
+            failure: OnceLock::new(),
         };
-        for (name, columns) in system_tables {
-            inventory.add_system_table(name, columns);
-        }
-        contents.relations.into_iter().for_each(|relation| inventory.add(relation));
-        for it in inventory.access.defaults.clone() {
-            let oid =
-                inventory.hashed_oid(&format!("{} defaults {} {}", it.role, it.kind, it.schema));
-            inventory.default_acl_oids.push(oid);
-        }
-        inventory
+        Inventory { found: Arc::new(found), selected: None }
     }
 
-    fn add_system_table(&mut self, (schema, name): TableName, columns: &[RelationColumn]) {
-        let known = WELL_KNOWN_TABLES.iter().find(|known| known.1 == name);
-        let oid =
-            known.map_or_else(|| self.hashed_oid(&format!("{schema}.{name}")), |known| known.0);
-        self.add(Relation {
-            rows: None,
-            layout: None,
-            oid,
-            schema: schema.to_owned(),
-            name: name.to_owned(),
-            kind: if schema == "pg_catalog" { Kind::Table } else { Kind::SystemView },
-            columns: columns
-                .iter()
-                .map(|column| Column::new(&column.name, column.sql_type))
-                .collect(),
-            constraints: Vec::new(),
-            indexes: Vec::new(),
-            comment: None,
-            privileges: vec!["SELECT"],
-        });
+    pub(crate) fn selecting(&self, relations: BTreeSet<Oid>) -> Inventory {
+        Inventory { found: self.found.clone(), selected: Some(relations) }
     }
 
-    fn add(&mut self, relation: Relation) {
-        if !self.schemas.contains_key(&relation.schema) {
-            let (oid, name) = (self.hashed_oid(&relation.schema), relation.schema.clone());
-            self.schemas.insert(name.clone(), Schema { oid, name, comment: None });
-        }
-        let row_security = self.access.row_security.remove(&relation.oid).unwrap_or_default();
-        let mut part =
-            |kind: &str, name: &str| self.hashed_oid(&format!("{} {kind} {name}", relation.oid));
-        let constraint_oids: Vec<_> =
-            relation.constraints.iter().map(|each| part("constraint", &each.name)).collect();
-        let policy_oids = row_security.policies.iter().map(|it| part("policy", &it.name)).collect();
-        let default =
-            |column: &Column| column.default.as_ref().map_or(0, |_| part("default", &column.name));
-        let default_oids = relation.columns.iter().map(default).collect();
-        self.constrained.extend(constraint_oids.iter().map(|&oid| (oid, relation.oid)));
-        for each in &relation.indexes {
-            // A constraint's index shares its name and its oid.
-            let shared =
-                relation.constraints.iter().position(|constraint| constraint.name == each.name);
-            let oid = shared.map_or_else(
-                || self.hashed_oid(&format!("{} index {}", relation.oid, each.name)),
-                |at| constraint_oids[at],
-            );
-            self.add(index(&relation, each, oid));
-        }
-        // An index's name is not reserved, and must not hide a table's.
-        let name = (relation.schema.clone(), relation.name.clone());
-        if !relation.is_index() || !self.by_name.contains_key(&name) {
-            self.by_name.insert(name, relation.oid);
-        }
-        let owned =
-            if let Kind::Index { table, .. } = relation.kind { table } else { relation.oid };
-        let (namespace, owner) = (
-            self.schemas[&relation.schema].oid,
-            self.owner(self.access.relations.get(&owned)).clone(),
-        );
-        self.classes.insert(
-            relation.oid,
-            Arc::new(Class {
-                access: self.access.relations.get(&relation.oid).cloned().unwrap_or_default(),
-                row_security,
-                policy_oids,
-                is_referenced: self.referenced.contains(&relation.oid),
-                relation,
-                namespace,
-                owner,
-                constraint_oids,
-                default_oids,
-            }),
-        );
+    /// Fails if anything that it has given may be incomplete.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.found.failure.get().cloned().map_or(Ok(()), Err)
     }
 
-    fn hashed_oid(&mut self, identity: &str) -> Oid {
-        let mut offset = xxhash_rust::xxh3::xxh3_64(identity.as_bytes()) % FIRST_HASHED;
-        while !self.hashed.insert(offset) {
-            offset = (offset + 1) % FIRST_HASHED;
-        }
-        FIRST_HASHED + offset
+    pub(crate) fn unless_failed<T>(&self, outcome: Result<T>) -> Option<T> {
+        outcome.map_err(|error| self.found.failure.set(error)).ok()
     }
 
-    pub(crate) fn owner(&self, object: Option<&ObjectAccess>) -> &Role {
-        let roles = &self.access.roles;
-        object
-            .and_then(|object| roles.iter().find(|role| role.oid == object.owner))
-            .unwrap_or(&roles[0])
+    pub(crate) fn directory(&self) -> &Directory {
+        self.found.directory.get_or_init(|| {
+            let first = || Directory::of_system(self.found.system_tables.keys().copied());
+            self.unless_failed(self.describer.directory(&first)).unwrap_or_default()
+        })
     }
 
-    pub(crate) fn classes_where(&self, wanted: impl Fn(&Class) -> bool) -> Vec<Arc<Class>> {
-        self.classes.values().filter(|class| wanted(class)).cloned().collect()
+    pub(crate) fn access(&self) -> &Access {
+        let access = || self.unless_failed(self.describer.access()).unwrap_or_default();
+        self.found.access.get_or_init(access)
+    }
+
+    pub(crate) fn schemas(&self) -> &BTreeMap<String, Schema> {
+        self.found.schemas.get_or_init(|| {
+            let built_in = BUILT_IN_SCHEMAS.map(|(oid, name)| Schema {
+                oid,
+                name: name.to_owned(),
+                comment: (name == "public").then(|| "standard public schema".to_owned()),
+            });
+            let name = self.temporary_schema.clone();
+            let temporary = (self.describer.has_temporary_relations()).then(|| Schema {
+                oid: hashed_oid(&name),
+                name,
+                comment: None,
+            });
+            let created = self.unless_failed(self.describer.schemas()).unwrap_or_default();
+            let all = built_in.into_iter().chain(temporary).chain(created);
+            all.map(|schema| (schema.name.clone(), schema)).collect()
+        })
     }
 
     pub(crate) fn schema(&self, oid: Oid) -> Option<&Schema> {
-        self.schemas.values().find(|schema| schema.oid == oid)
+        self.schemas().values().find(|schema| schema.oid == oid)
+    }
+
+    pub(crate) fn schema_oid(&self, name: &str) -> Oid {
+        self.schemas().get(name).map_or(0, |schema| schema.oid)
+    }
+
+    /// The bytes that each table holds, unless the workers cannot be asked.
+    pub(crate) fn sizes(&self) -> Option<&BTreeMap<Oid, u64>> {
+        let sizes = || {
+            let mut sizes = self.describer.sizes()?;
+            sizes.retain(|&oid, _| self.heading(oid).is_some());
+            Some(sizes)
+        };
+        self.found.sizes.get_or_init(sizes).as_ref()
+    }
+
+    /// Other sessions' temporary relations are not shown. A transaction that changes only those is
+    /// ordered at its snapshot, so whoever could watch its changes would see them out of order.
+    fn is_shown(&self, heading: &Heading) -> bool {
+        !Schema::is_temporary(&heading.schema) || *heading.schema == *self.temporary_schema
+    }
+
+    /// That of the relation with this oid, or of which it is a part.
+    fn heading(&self, oid: Oid) -> Option<&Heading> {
+        self.directory().holder(oid).filter(|heading| self.is_shown(heading))
+    }
+
+    /// Those of the selected relations and functions, in the order of their oids.
+    pub(crate) fn headings(&self) -> Box<dyn Iterator<Item = &Heading> + '_> {
+        match &self.selected {
+            Some(oids) => Box::new(oids.iter().filter_map(|&oid| self.heading(oid))),
+            None => Box::new(self.directory().headings().filter(|it| self.is_shown(it))),
+        }
+    }
+
+    /// The selected relations that are `wanted`, and their indexes, in the order of their oids.
+    pub(crate) fn classes_of(&self, wanted: impl Fn(&Heading) -> bool) -> Vec<Arc<Class>> {
+        let mut classes = Vec::new();
+        for heading in self.headings().filter(|it| it.sort != Sort::Function && wanted(it)) {
+            let Some(found) = self.with_indexes(heading) else { break };
+            classes.extend_from_slice(&found);
+        }
+        classes.sort_by_key(|class| class.oid);
+        classes
+    }
+
+    /// The selected relations of these sorts, without their indexes.
+    pub(crate) fn relations(&self, sorts: &[Sort]) -> Vec<Arc<Class>> {
+        let mut classes = self.classes_of(|heading| sorts.contains(&heading.sort));
+        classes.retain(|class| !class.is_index());
+        classes
+    }
+
+    pub(crate) fn functions(&self) -> Vec<Arc<Function>> {
+        let headings = self.headings().filter(|heading| heading.sort == Sort::Function);
+        headings.map_while(|heading| self.function(heading.oid)).collect()
+    }
+
+    pub(crate) fn sort_of(&self, oid: Oid) -> Option<Sort> {
+        self.heading(oid).filter(|heading| heading.oid == oid).map(|heading| heading.sort)
+    }
+
+    pub(crate) fn function(&self, oid: Oid) -> Option<Arc<Function>> {
+        self.sort_of(oid).filter(|&sort| sort == Sort::Function)?;
+        if let Some(known) = self.found.functions.lock().get(&oid) {
+            return Some(known.clone());
+        }
+        let Described::Function(function) = self.describe(oid)? else { return None };
+        Some(self.found.functions.lock().entry(oid).or_insert(Arc::from(function)).clone())
+    }
+
+    pub(crate) fn class(&self, oid: Oid) -> Option<Arc<Class>> {
+        let classes = self.with_indexes(self.heading(oid)?)?;
+        classes.iter().find(|class| class.oid == oid).cloned()
+    }
+
+    /// The relation of which this oid is a part.
+    pub(crate) fn holder_of(&self, part: Oid) -> Option<Arc<Class>> {
+        self.class(self.heading(part)?.oid)
+    }
+
+    pub(crate) fn indexes_of(&self, table: Oid) -> Vec<Arc<Class>> {
+        let classes = self.heading(table).and_then(|heading| self.with_indexes(heading));
+        classes.map_or_else(Vec::new, |classes| classes[1..].to_vec())
+    }
+
+    fn describe(&self, oid: Oid) -> Option<Described> {
+        let described = understudy_values::checkpoint().and_then(|()| self.describer.describe(oid));
+        self.unless_failed(described)
+    }
+
+    fn with_indexes(&self, heading: &Heading) -> Option<Arc<[Arc<Class>]>> {
+        if let Some(known) = self.found.classes.lock().get(&heading.oid) {
+            return Some(known.clone());
+        }
+        let relation = match heading.sort {
+            Sort::SystemTable => self.system_table(heading)?,
+            _ => match self.describe(heading.oid)? {
+                Described::Relation(relation) => *relation,
+                Described::Function(_) => return None,
+            },
+        };
+        let indexes = Vec::from_iter(relation.indexes.iter().map(|each| {
+            let is_its_own = |(part, name): &&(Part, Arc<str>)| {
+                **name == *each.name && *part == Part::Constraint { has_index: true }
+            };
+            let part = heading.parts.iter().find(is_its_own).map_or(Part::Index, |it| it.0);
+            index(&relation, each, self.directory().oid_of(relation.oid, part, &each.name))
+        }));
+        let owner = self.owner(Some(&relation.access));
+        let numbered = |relation| Arc::new(self.numbered(relation, owner.clone()));
+        let classes = [relation].into_iter().chain(indexes).map(numbered).collect();
+        Some(self.found.classes.lock().entry(heading.oid).or_insert(classes).clone())
+    }
+
+    fn system_table(&self, heading: &Heading) -> Option<Relation> {
+        let name = (&*heading.schema, &*heading.name);
+        let (_, table) = self.found.system_tables.iter().find(|(known, _)| **known == name)?;
+        let columns = table.columns().iter().map(|it| Column::new(&it.name, it.sql_type));
+        let kind = if name.0 == "pg_catalog" { Kind::Table } else { Kind::SystemView };
+        let relation = Relation::new(heading.oid, name, kind, columns.collect());
+        Some(Relation { privileges: vec!["SELECT"], ..relation })
+    }
+
+    fn numbered(&self, relation: Relation, owner: (Oid, String)) -> Class {
+        let directory = self.directory();
+        let oid = |part, name: &str| directory.oid_of(relation.oid, part, name);
+        let constraint = Part::Constraint { has_index: false };
+        let default = |it: &Column| it.default.as_ref().map_or(0, |_| oid(Part::Default, &it.name));
+        let policies = relation.row_security.policies.iter();
+        let layout = relation.layout.as_ref().filter(|layout| !layout.is_default);
+        Class {
+            namespace: self.schema_oid(&relation.schema),
+            owner,
+            layout_oid: layout.map(|layout| oid(Part::Layout, &layout.clauses)),
+            policy_oids: policies.map(|it| oid(Part::Policy, &it.name)).collect(),
+            is_referenced: directory
+                .linked_to(relation.oid)
+                .any(|it| it.sort == Sort::Table && self.is_shown(it)),
+            constraint_oids: relation
+                .constraints
+                .iter()
+                .map(|it| oid(constraint, &it.name))
+                .collect(),
+            default_oids: relation.columns.iter().map(default).collect(),
+            relation,
+        }
+    }
+
+    /// The oid of an object's owner, and its name.
+    pub(crate) fn owner(&self, object: Option<&ObjectAccess>) -> (Oid, String) {
+        let roles = &self.access().roles;
+        let owner = object.and_then(|object| roles.iter().find(|role| role.oid == object.owner));
+        owner.or(roles.first()).map(|role| (role.oid, role.name.clone())).unwrap_or_default()
     }
 
     /// The relation that a name means in a query.
     pub(crate) fn find(&self, name: &[String]) -> Option<Oid> {
         let within = |schema: &String, name: &String| {
-            self.by_name.get(&(schema.clone(), name.clone())).copied()
+            self.directory().find(schema, name).filter(|&oid| self.heading(oid).is_some())
         };
         match name {
             [name] => self.search_path.iter().find_map(|schema| within(schema, name)),
@@ -258,36 +317,35 @@ impl Inventory {
     }
 
     /// The sequence of a column's identity, or else one that it owns.
-    pub(crate) fn sequence_of(&self, table: Oid, column: usize) -> Option<&Class> {
-        let is_owned = |class: &&Class| {
+    pub(crate) fn sequence_of(&self, table: Oid, column: usize) -> Option<Arc<Class>> {
+        let is_owned = |class: &Arc<Class>| {
             class.sequence().is_some_and(|sequence| sequence.owner == Some((table, column)))
         };
-        let owned = self.classes.values().map(|class| &**class).filter(is_owned);
+        let sequences = self.directory().linked_to(table).filter(|it| it.sort == Sort::Sequence);
+        let owned = sequences.filter_map(|it| self.class(it.oid)).filter(is_owned);
         owned.min_by_key(|class| !self.serves_an_identity(class))
     }
 
     /// An identity's column may own other sequences too, as it does if it was once a `serial`.
     pub(crate) fn serves_an_identity(&self, class: &Class) -> bool {
         let owner = class.sequence().and_then(|sequence| sequence.owner);
-        let column = owner.and_then(|(table, number)| self.classes.get(&table)?.column(number));
-        let uses = column
-            .filter(|it| it.is_always_generated.is_some())
-            .and_then(|it| it.default_uses.as_ref());
-        uses.is_some_and(|uses| uses.contains(&class.oid))
+        let serves = |(table, number)| {
+            let table = self.class(table)?;
+            let column = table.column(number).filter(|it| it.is_always_generated.is_some())?;
+            Some(column.default_uses.as_ref()?.contains(&class.oid))
+        };
+        owner.and_then(serves).unwrap_or_default()
     }
 
     /// The unique index on the columns that a foreign key refers to.
-    pub(crate) fn referenced_index(&self, reference: &crate::Reference) -> Option<&Class> {
+    pub(crate) fn referenced_index(&self, reference: &crate::Reference) -> Option<Arc<Class>> {
         let fits = |index: &Index| {
             index.is_unique
                 && index.columns.len() == reference.columns.len()
                 && index.columns.iter().all(|it| reference.columns.contains(it))
         };
-        let is_it = |class: &&Class| match &class.kind {
-            Kind::Index { table, index } => *table == reference.table && fits(index),
-            _ => false,
-        };
-        self.classes.values().map(|class| &**class).find(is_it)
+        let is_it = |it: &Arc<Class>| matches!(&it.kind, Kind::Index { index, .. } if fits(index));
+        self.indexes_of(reference.table).into_iter().find(is_it)
     }
 
     pub(crate) fn is_visible(&self, class: &Class) -> bool {
@@ -340,17 +398,7 @@ impl Class {
 fn index(table: &Relation, key: &Index, oid: Oid) -> Relation {
     let computed = Column::new("expr", SqlType::Text);
     let columns = key.columns.iter().map(|&number| table.column(number).unwrap_or(&computed));
-    Relation {
-        rows: None,
-        layout: None,
-        oid,
-        schema: table.schema.clone(),
-        name: key.name.clone(),
-        kind: Kind::Index { table: table.oid, index: key.clone() },
-        columns: columns.map(|column| Column::new(&column.name, column.sql_type)).collect(),
-        constraints: Vec::new(),
-        indexes: Vec::new(),
-        comment: None,
-        privileges: Vec::new(),
-    }
+    let columns = columns.map(|column| Column::new(&column.name, column.sql_type)).collect();
+    let kind = Kind::Index { table: table.oid, index: key.clone() };
+    Relation::new(oid, (&table.schema, &key.name), kind, columns)
 }

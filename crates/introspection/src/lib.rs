@@ -12,30 +12,36 @@
 mod access;
 mod catalog;
 mod cell;
+mod conditions;
 mod contents;
 mod create_statement;
 mod deferred;
+mod directory;
 mod function;
 mod functions;
 mod inventory;
+mod narrowing;
 mod privileges;
 mod table;
 mod tables;
 
 pub use access::{
-    Access, DefaultPrivileges, Grant, Judge, ObjectAccess, Policy, Privilege, Role, RoleVariables,
+    Access, DefaultPrivileges, Grant, ObjectAccess, Policy, Privilege, Role, RoleVariables,
     RowSecurity, Subject,
 };
 pub use catalog::SystemCatalog;
 pub use cell::Cell;
+pub use conditions::{Condition, Key};
 pub use contents::{
-    Column, Constraint, Contents, Function, Index, KeyOrder, Kind, Layout, Reference, Relation,
-    Rule, Schema, Sequence,
+    Column, Constraint, Contents, Described, Describer, Function, Index, KeyOrder, Kind, Layout,
+    Reference, Relation, Rule, Schema, Sequence,
 };
 pub use deferred::Deferred;
+pub use directory::{Directory, Heading, Part, Sort};
 pub use function::{Arguments, function};
 pub use functions::catalog_function;
 pub use inventory::{Inventory, SYSTEM_SCHEMAS};
+pub use narrowing::narrow_system_scans;
 pub use table::{SystemTable, Table};
 pub use tables::built_in_tables;
 

@@ -68,7 +68,7 @@ impl Inventory {
     pub(crate) fn exploded(&self, list: &Arguments) -> Vec<(Oid, Oid, Privilege)> {
         let role = |name: &str| {
             let name = name.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(name);
-            let mut roles = self.access.roles.iter();
+            let mut roles = self.access().roles.iter();
             roles.find(|role| role.name == name.replace("\"\"", "\"")).map_or(0, |role| role.oid)
         };
         let privileges = |item: &String| {
@@ -92,7 +92,7 @@ impl Inventory {
 
     /// The column follows its table, and is given by its name or its number.
     pub(crate) fn may_use_column(&self, arguments: &Arguments, first: usize) -> Answer {
-        let Some(class) = self.classes.get(&arguments.oid(first)) else { return Ok(None) };
+        let Some(class) = self.class(arguments.oid(first)) else { return Ok(None) };
         let name = arguments.text(first + 1);
         let column = match (class.columns.iter().find(|it| it.name == name), name.parse::<i64>()) {
             (None, Ok(number)) => class.column(number.max(0) as usize),
@@ -108,7 +108,7 @@ impl Inventory {
     }
 
     fn may_use_class(&self, arguments: &Arguments, first: usize, subject: Subject) -> Answer {
-        match self.classes.get(&arguments.oid(first)) {
+        match self.class(arguments.oid(first)) {
             Some(class) if class.access.grants.is_empty() => {
                 holds_any(class.privileges.iter().map(|&name| (name, false)).collect(), arguments)
             }
@@ -126,10 +126,10 @@ impl Inventory {
         let numbered = arguments.text(first).parse().ok().and_then(|oid| self.schema(oid));
         match numbered.map_or(arguments.text(first), |schema| &schema.name) {
             name if SYSTEM_SCHEMAS.contains(&name) => holds_any(vec![("USAGE", false)], arguments),
-            name if self.access.schemas.contains_key(name) => {
+            name if self.access().schemas.contains_key(name) => {
                 self.may_use(Subject::Schema(name), arguments, first)
             }
-            name if self.schemas.contains_key(name) => {
+            name if self.schemas().contains_key(name) => {
                 holds_any(vec![("USAGE", false), ("CREATE", false)], arguments)
             }
             name => {
@@ -157,7 +157,7 @@ impl Inventory {
 
     /// By its name or its oid.
     fn role_called(&self, name: &str) -> Result<&crate::Role> {
-        let roles = || self.access.roles.iter();
+        let roles = || self.access().roles.iter();
         let numbered = || roles().find(|role| Ok(role.oid) == name.parse());
         (roles().find(|role| role.name == name).or_else(numbered)).ok_or_else(|| {
             SqlState::UNDEFINED_OBJECT.error(format!("role \"{name}\" does not exist"))
@@ -170,7 +170,7 @@ impl Inventory {
             "public" => None,
             name => Some(&*self.role_called(name)?.name),
         };
-        holds_any(self.access.judge.privileges(role, subject)?, arguments)
+        holds_any(self.describer.privileges(role, subject)?, arguments)
     }
 }
 

@@ -11,7 +11,9 @@
 //! ```
 //!
 //! The list is made only when a query runs, and only the columns that the query uses are read.
+//! A table that has [keys](Key) is listed only for the relations that the query's filters allow.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -20,14 +22,16 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::datasource::memory::MemorySourceConfig;
-use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{Expr, TableType};
+use datafusion::datasource::{DefaultTableSource, provider_as_source};
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableScan, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use understudy_binder::{self as binder, RelationColumn};
-use understudy_values::{Result, SqlType};
+use understudy_values::{MAX_NAME_BYTES, Result, SqlType, clip_name};
 
+use crate::conditions::{Condition, Key, is_comparable};
+use crate::directory::system_oid;
 use crate::{Cell, Inventory, cell};
 
 /// A virtual table, whose rows are computed on the gateway when a query reads it.
@@ -38,17 +42,39 @@ pub trait SystemTable: Send + Sync {
 
     fn columns(&self) -> &[RelationColumn];
 
-    /// Computes all of its rows, with only the columns at these positions.
-    async fn read(&self, inventory: Arc<Inventory>, columns: &[usize]) -> Result<RecordBatch>;
+    fn key(&self, column: usize) -> Option<Key>;
+
+    /// Computes the rows that meet the conditions, with only the columns at these positions.
+    async fn read(
+        &self,
+        inventory: Arc<Inventory>,
+        conditions: &[Condition],
+        columns: &[usize],
+    ) -> Result<RecordBatch>;
+
+    /// What a column has in those rows, unless they must be fetched.
+    fn values(
+        &self,
+        inventory: &Arc<Inventory>,
+        conditions: &[Condition],
+        column: usize,
+    ) -> Option<BTreeSet<String>>;
 }
 
-type List<T> = Box<dyn Fn(Arc<Inventory>) -> BoxFuture<'static, Result<Vec<T>>> + Send + Sync>;
+enum List<T> {
+    Computed(Compute<T>),
+    Fetched(Box<dyn Fn(Arc<Inventory>) -> Fetch<T> + Send + Sync>),
+}
+
+type Compute<T> = Box<dyn Fn(&Arc<Inventory>) -> Vec<T> + Send + Sync>;
+type Fetch<T> = BoxFuture<'static, Result<Vec<T>>>;
 type Reader<T> = Box<dyn Fn(&T) -> Option<String> + Send + Sync>;
 
 /// A system table with a row for each `T`.
 pub struct Table<T> {
     name: (&'static str, &'static str),
     list: List<T>,
+    keys: Vec<(usize, Key)>,
     columns: Vec<RelationColumn>,
     readers: Vec<Reader<T>>,
 }
@@ -60,7 +86,7 @@ impl<T: Send + 'static> Table<T> {
         name: &'static str,
         list: impl Fn(&Arc<Inventory>) -> Vec<T> + Send + Sync + 'static,
     ) -> Table<T> {
-        Table::awaited(name, move |inventory| std::future::ready(Ok(list(&inventory))))
+        Table::of(name, List::Computed(Box::new(list)))
     }
 
     /// Starts a table whose rows must be fetched from other nodes.
@@ -71,12 +97,20 @@ impl<T: Send + 'static> Table<T> {
     where
         F: Future<Output = Result<Vec<T>>> + Send + 'static,
     {
-        Table {
-            name: name.split_once('.').unwrap_or(("pg_catalog", name)),
-            list: Box::new(move |inventory| list(inventory).boxed()),
-            columns: Vec::new(),
-            readers: Vec::new(),
-        }
+        Table::of(name, List::Fetched(Box::new(move |inventory| list(inventory).boxed())))
+    }
+
+    fn of(name: &'static str, list: List<T>) -> Table<T> {
+        let name = name.split_once('.').unwrap_or(("pg_catalog", name));
+        Table { name, list, keys: Vec::new(), columns: Vec::new(), readers: Vec::new() }
+    }
+
+    /// Makes a key of the column that was added last. It must never be null, and the table must
+    /// list no relations but those that the inventory has selected.
+    pub(crate) fn key(mut self, key: Key) -> Table<T> {
+        assert!(self.columns.last().is_some_and(is_comparable), "a key is an oid or a name");
+        self.keys.push((self.columns.len() - 1, key));
+        self
     }
 
     /// Adds a column whose value `read` takes from each row.
@@ -124,8 +158,32 @@ impl<T: Send> SystemTable for Table<T> {
         &self.columns
     }
 
-    async fn read(&self, inventory: Arc<Inventory>, columns: &[usize]) -> Result<RecordBatch> {
-        let rows = (self.list)(inventory).await?;
+    fn key(&self, column: usize) -> Option<Key> {
+        self.keys.iter().find(|(at, _)| *at == column).map(|(_, key)| *key)
+    }
+
+    fn values(
+        &self,
+        inventory: &Arc<Inventory>,
+        conditions: &[Condition],
+        column: usize,
+    ) -> Option<BTreeSet<String>> {
+        let List::Computed(list) = &self.list else { return None };
+        let rows = self.meeting(conditions, list(inventory));
+        Some(rows.iter().filter_map(|row| self.name_or_oid(row, column)).collect())
+    }
+
+    async fn read(
+        &self,
+        inventory: Arc<Inventory>,
+        conditions: &[Condition],
+        columns: &[usize],
+    ) -> Result<RecordBatch> {
+        let rows = match &self.list {
+            List::Computed(list) => list(&inventory),
+            List::Fetched(fetch) => fetch(inventory).await?,
+        };
+        let rows = self.meeting(conditions, rows);
         let array = |&position: &usize| {
             cell::array(
                 self.columns[position].sql_type,
@@ -136,6 +194,23 @@ impl<T: Send> SystemTable for Table<T> {
         let schema = Arc::new(arrow_schema(&self.columns).project(columns)?);
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         Ok(RecordBatch::try_new_with_options(schema, arrays, &options)?)
+    }
+}
+
+impl<T> Table<T> {
+    fn name_or_oid(&self, row: &T, column: usize) -> Option<String> {
+        let mut text = self.readers[column](row)?;
+        text.truncate(clip_name(&text, MAX_NAME_BYTES).len());
+        Some(text)
+    }
+
+    fn meeting(&self, conditions: &[Condition], mut rows: Vec<T>) -> Vec<T> {
+        for it in conditions {
+            rows.retain(|row| {
+                self.name_or_oid(row, it.column).is_some_and(|text| it.admits(&text))
+            });
+        }
+        rows
     }
 }
 
@@ -151,6 +226,44 @@ pub(crate) struct Source {
 }
 
 impl Source {
+    pub fn scanned_by(scan: &TableScan) -> Option<&Source> {
+        scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
+    }
+
+    pub fn has_keys(&self) -> bool {
+        (0..self.table.columns().len()).any(|column| self.table.key(column).is_some())
+    }
+
+    pub fn conditions(&self, filters: &[Expr]) -> Vec<Condition> {
+        filters.iter().filter_map(|filter| Condition::of(filter, self.table.columns())).collect()
+    }
+
+    /// The inventory of the relations that the conditions allow, if those are at `most` so many.
+    fn narrowed(&self, conditions: &[Condition], most: usize) -> Option<Arc<Inventory>> {
+        let keyed = conditions.iter().filter_map(|it| Some((self.table.key(it.column)?, it)));
+        let relations = self.inventory.relations_meeting(&Vec::from_iter(keyed), most)?;
+        Some(Arc::new(self.inventory.selecting(relations)))
+    }
+
+    /// What a column has in a scan with these filters, if that takes at `most` so many relations.
+    pub fn values(
+        &self,
+        filters: &[Expr],
+        column: usize,
+        most: usize,
+    ) -> Result<Option<BTreeSet<String>>> {
+        let conditions = self.conditions(filters);
+        if conditions.is_empty() || !self.table.columns().get(column).is_some_and(is_comparable) {
+            return Ok(None);
+        }
+        let inventory = match self.has_keys() {
+            true => self.narrowed(&conditions, most),
+            false => Some(self.inventory.clone()),
+        };
+        let values = inventory.and_then(|it| self.table.values(&it, &conditions, column));
+        self.inventory.check().map(|()| values)
+    }
+
     /// The table's own columns, and then the hidden one that holds the table's oid in every row.
     fn columns(&self) -> Vec<RelationColumn> {
         let oid = RelationColumn {
@@ -188,21 +301,34 @@ impl TableProvider for Source {
         TableType::View
     }
 
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> datafusion::common::Result<Vec<TableProviderFilterPushDown>> {
+        let support = |filter: &&Expr| match Condition::of(filter, self.table.columns()) {
+            Some(_) => TableProviderFilterPushDown::Inexact,
+            None => TableProviderFilterPushDown::Unsupported,
+        };
+        Ok(filters.iter().map(support).collect())
+    }
+
     async fn scan(
         &self,
         _: &dyn Session,
         projection: Option<&Vec<usize>>,
-        _: &[Expr],
+        filters: &[Expr],
         _: Option<usize>,
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
         let last = self.table.columns().len();
         let wanted = projection.cloned().unwrap_or_else(|| (0..=last).collect());
         let own = Vec::from_iter(wanted.iter().copied().filter(|&column| column != last));
+        let conditions = self.conditions(filters);
+        let inventory = self.narrowed(&conditions, usize::MAX).unwrap_or(self.inventory.clone());
         let (_, mut arrays, rows) =
-            self.table.read(self.inventory.clone(), &own).await?.into_parts();
+            self.table.read(inventory, &conditions, &own).await?.into_parts();
+        self.inventory.check()?;
         if let Some(position) = wanted.iter().position(|&column| column == last) {
-            let (schema, name) = self.table.name();
-            let oid = self.inventory.find(&[schema.to_owned(), name.to_owned()]);
+            let oid = system_oid(self.table.name());
             arrays.insert(position, cell::array(SqlType::Oid, (0..rows).map(|_| Ok(oid.text())))?);
         }
         let schema = Arc::new(self.schema().project(&wanted)?);

@@ -125,6 +125,12 @@ impl Materialization {
         &self.definition().0
     }
 
+    /// The same table, for a `plan` that gives the same rows.
+    pub fn with_plan(&self, plan: LogicalPlan) -> Materialization {
+        let definition = OnceLock::from((plan, self.definition().1.clone()));
+        Materialization { id: self.id, schema: self.schema.clone(), definition }
+    }
+
     /// For each column of the table that some scan reads, its position in [`plan`](Self::plan).
     pub fn position_of(&self, column: usize) -> usize {
         self.definition().1.binary_search(&column).expect("a column that is read was kept")

@@ -7,6 +7,7 @@ use understudy_values::{Result, SqlError};
 
 use super::ddl::definitions::Definition;
 use super::reader::Reader;
+use super::variables::TABLE_METHOD;
 use super::{Command, Control, Discard, Parsed};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
@@ -173,6 +174,16 @@ impl Reader<'_> {
             self.take_token(Token::Eq);
         }
         self.refuse(&["INTERVAL"], "SET")?;
+        // A layout may be longer than any other name.
+        if name == TABLE_METHOD
+            && matches!(self.token(), Token::Word(it) if it.quote_style.is_some())
+        {
+            let (_, written) = self.with_text(Self::identifier)?;
+            let quoted = written.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+            let whole = quoted.ok_or_else(|| self.unexpected())?.replace("\"\"", "\"");
+            self.tokens.truncated_names.retain(|long| *long != whole);
+            return Ok(Some(vec![whole]));
+        }
         let is_default = self.take("DEFAULT") || (name == "timezone" && self.take("LOCAL"));
         (!is_default).then(|| self.list(Self::value)).transpose()
     }

@@ -39,6 +39,7 @@ pub use ddl::grants::{Granting, invalid_grant};
 pub use ddl::links::{
     ForeignKeySpec, Generated, IndexKind, IndexSpec, KeyOrder, ReferentialAction, SequenceOptions,
 };
+pub use ddl::parse_layout;
 pub use ddl::policies::{PolicyAction, PolicyChange, PolicyClauses};
 pub use lexer::{Lexed, lex};
 pub use literal_rows::LiteralRows;

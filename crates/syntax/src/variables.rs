@@ -12,6 +12,8 @@ use understudy_functions::Encoding;
 use understudy_values::{PostgresSetting, Result, SqlError, SqlState, TimeZone, quote_identifier};
 
 pub const SERVER_VERSION: &str = "15.0";
+/// Its value may go on with the layout that new tables get, which is how a dump carries layouts.
+pub const TABLE_METHOD: &str = "default_table_access_method";
 pub const SESSION_USER: &str = "session_authorization";
 /// The variables that name roles. Any value is stored, since each statement checks them. Setting
 /// the first resets the second.
@@ -35,6 +37,7 @@ enum Rule {
     TimeZone,
     DateStyle,
     Encoding,
+    TableMethod,
 }
 
 /// The name, the default, whether the client is told of changes, and the rule.
@@ -70,12 +73,7 @@ const VARIABLES: &[Variable] = &[
     Variable("client_encoding", "UTF8", true, Rule::Encoding),
     Variable("client_min_messages", "notice", false, Rule::OneOf(MESSAGE_LEVELS)),
     Variable("DateStyle", "ISO, MDY", true, Rule::DateStyle),
-    Variable(
-        "default_table_access_method",
-        "segments",
-        false,
-        Rule::SatisfiedBy(&["segments", "heap"]),
-    ),
+    Variable(TABLE_METHOD, "segments", false, Rule::TableMethod),
     Variable("default_transaction_deferrable", "off", false, Rule::Boolean),
     Variable("default_transaction_isolation", "serializable", false, LEVELS),
     Variable("default_transaction_read_only", "off", true, Rule::Boolean),
@@ -192,6 +190,11 @@ impl Variables {
         self.changed("role").filter(|&name| name != "none")
     }
 
+    /// The clauses that a new table gets if it has none of its own.
+    pub fn default_layout(&self) -> Option<&str> {
+        self.changed(TABLE_METHOD)?.strip_prefix("segments ")
+    }
+
     pub fn plan_cache_mode(&self) -> PlanCacheMode {
         match self.changed("plan_cache_mode") {
             Some("force_generic_plan") => PlanCacheMode::ForceGeneric,
@@ -251,7 +254,9 @@ impl Variables {
             }
             Rule::OneOf(values) if values.contains(&lower.as_str()) => lower,
             Rule::SatisfiedBy(values) if values.contains(&lower.as_str()) => return Ok(()),
-            Rule::OneOf(_) | Rule::SatisfiedBy(_) => {
+            Rule::TableMethod if ["segments", "heap"].contains(&&*lower) => "segments".to_owned(),
+            Rule::TableMethod if value.starts_with("segments ") => value.to_owned(),
+            Rule::OneOf(_) | Rule::SatisfiedBy(_) | Rule::TableMethod => {
                 return Err(SqlError::unsupported(format!("setting {name} to \"{value}\"")));
             }
             Rule::Boolean | Rule::Tuning { is_boolean: true } => {

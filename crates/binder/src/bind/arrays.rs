@@ -7,8 +7,8 @@ use understudy_rewrite::nodes::{self, case};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::casts::Coercion;
+use super::comparison::key;
 use super::literals::array_of;
-use super::query::refuse;
 use super::{Binder, Typed};
 
 impl Binder<'_> {
@@ -37,12 +37,18 @@ impl Binder<'_> {
             }
             ("array_position" | "array_remove", [sought]) => {
                 let element = array.sql_type.element().unwrap_or(SqlType::Text);
-                refuse(&[(!element.can_be_key(), "searching an array of such a type")])?;
-                let arguments = [array.expr.clone(), self.coerce(sought.clone(), element)?.expr];
+                let sought = key(&self.coerce(sought.clone(), element)?)?;
                 if name == "array_remove" {
+                    let arguments = match element.can_be_key() {
+                        true => vec![array.expr.clone(), sought],
+                        false => {
+                            let array = self.repeated(array.clone());
+                            vec![array.expr.clone(), sought, key(&array)?]
+                        }
+                    };
                     return Ok(Some(Typed::new(call("array_without", arguments), element.array())));
                 }
-                let position = call("array_place_of", arguments);
+                let position = call("array_place_of", [key(array)?, sought]);
                 Typed::new(position - lit(i32::from(array.sql_type.is_vector())), SqlType::Int4)
             }
             ("array_cat", [other]) => self.concatenation(vec![array.clone(), other.clone()])?,
@@ -104,10 +110,13 @@ impl Binder<'_> {
             operands.reverse();
         }
         let (arrays, sql_type) = self.unify(operands, symbol)?;
-        refuse(&[(
-            !sql_type.element().is_some_and(SqlType::can_be_key),
-            "searching an array of such a type",
-        )])?;
+        if sql_type.element().is_none() {
+            return Err(SqlError::unsupported(format!(
+                "the operator {symbol} for type {sql_type}"
+            )));
+        }
+        let keys = arrays.into_iter().map(|array| key(&Typed::new(array, sql_type)));
+        let arrays = keys.collect::<Result<Vec<_>>>()?;
         Ok(Typed::boolean(call(
             if symbol == "&&" { "array_contains_any" } else { "array_contains_all" },
             arrays,

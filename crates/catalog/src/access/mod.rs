@@ -39,7 +39,7 @@ pub use present::{Present, changes_of_rules, keep_last_rule, keep_last_rules};
 pub use rights::{Grant, Object, Rights};
 pub use roles::{ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, all_roles};
 pub use settings::RoleSettings;
-pub use shown::shown_access;
+pub use shown::ShownRights;
 pub use since::{Link, Memberships};
 
 pub fn put(transaction: &mut Transaction, key: String, value: &impl Stored) {

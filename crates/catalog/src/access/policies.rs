@@ -64,7 +64,7 @@ impl RowSecurity {
         format!("{}{}", RowSecurity::PREFIX, table.0)
     }
 
-    pub(super) fn table_in_key(key: &str) -> Option<Oid> {
+    pub fn table_in_key(key: &str) -> Option<Oid> {
         key.strip_prefix(RowSecurity::PREFIX)?.parse().ok().map(Oid)
     }
 
@@ -88,7 +88,8 @@ impl RowSecurity {
         Ok(found)
     }
 
-    fn scan(catalog: &Catalog) -> Result<Vec<(Oid, RowSecurity)>> {
+    /// As [`all`](Self::all), but the read is not recorded.
+    pub fn scan(catalog: &Catalog) -> Result<Vec<(Oid, RowSecurity)>> {
         let entries = catalog.scan(RowSecurity::PREFIX).map(|(key, entry)| {
             let malformed = || SqlError::internal(format!("{key} is the key of no table"));
             Ok((RowSecurity::table_in_key(key).ok_or_else(malformed)?, decode(&entry.value)?))

@@ -1,9 +1,7 @@
 //! Roles and rights as `pg_catalog` shows them. The transaction is not taken to rely on them.
 
-use std::sync::Arc;
-
 use foldhash::{HashMap, HashSet};
-use understudy_introspection::{self as shown, Access, Judge, Privilege, Subject};
+use understudy_introspection::{self as shown, Access, Privilege, Subject};
 use understudy_rows::ColumnId;
 use understudy_syntax::Privileges;
 use understudy_transaction::Catalog;
@@ -17,78 +15,87 @@ use crate::definitions::{self, BUILT_IN_SCHEMAS, Entries, Oid, Relation};
 /// The privileges that one kind of object has.
 type Known = &'static [(&'static str, Privileges)];
 
-/// What `user` may do in the session of `login`, and who owns what. The policies are left for the
-/// caller to add.
-pub fn shown_access(
-    catalog: &Catalog,
-    user: &RoleId,
-    login: &RoleId,
-    relations: &[Relation],
-) -> Result<Access> {
-    let (actor, roles) = (Actor::of(catalog, user)?, all_roles(catalog)?);
-    let names = HashMap::from_iter(roles.iter().map(|role| (role.id.oid, &*role.id.name)));
-    let grant = |it: &Grant, owner: &RoleId, known, columns: &[(ColumnId, String)]| {
-        let name = |role| names.get(&role).copied().unwrap_or_default().to_owned();
+/// What one user may do, and who owns what.
+pub struct ShownRights {
+    catalog: Catalog,
+    login: RoleId,
+    actor: Actor,
+    roles: Vec<Role>,
+    names: HashMap<Oid, String>,
+}
+
+type Columns<'c> = &'c [(ColumnId, String)];
+
+impl ShownRights {
+    /// For `user` in the session of `login`.
+    pub fn new(catalog: &Catalog, user: &RoleId, login: &RoleId) -> Result<ShownRights> {
+        let (actor, roles) = (Actor::of(catalog, user)?, all_roles(catalog)?);
+        let names = roles.iter().map(|role| (role.id.oid, role.id.name.clone())).collect();
+        Ok(ShownRights { catalog: catalog.detached(), login: login.clone(), actor, roles, names })
+    }
+
+    pub fn actor(&self) -> &Actor {
+        &self.actor
+    }
+
+    fn grant(&self, it: &Grant, owner: &RoleId, known: Known, columns: Columns) -> shown::Grant {
+        let name = |role| self.names.get(&role).cloned().unwrap_or_default();
         shown::Grant {
             grantee: name(it.to),
             grantor: name(it.by.unwrap_or(owner.oid)),
             column: columns.iter().find(|(id, _)| Some(*id) == it.column).map(|it| it.1.clone()),
             privileges: named((it.privileges, it.grantable), known),
         }
-    };
-    let object_access = |object: Object, known, columns: &[(ColumnId, String)]| -> Result<_> {
-        let (rights, held) = (object.rights(catalog)?, actor.holds(catalog, object)?);
+    }
+
+    fn on(&self, object: Object, known: Known, columns: Columns) -> Result<shown::ObjectAccess> {
+        let (rights, held) =
+            (object.rights(&self.catalog)?, self.actor.holds(&self.catalog, object)?);
         let unusable = columns.iter().filter(|(id, _)| held.on(Some(*id)) == Privileges::NONE);
+        let grant = |it| self.grant(it, &rights.owner, known, columns);
         Ok(shown::ObjectAccess {
             owner: rights.owner.oid.0,
             privileges: held.on_some_column().names(known),
             unusable_columns: unusable.map(|(_, name)| name.clone()).collect(),
-            grants: with_owners(&rights)
-                .iter()
-                .map(|it| grant(it, &rights.owner, known, columns))
-                .collect(),
+            grants: with_owners(&rights).iter().map(grant).collect(),
         })
-    };
-    let mut access = Access {
-        roles: Vec::new(),
-        variables: Vec::new(),
-        database: object_access(Object::Database, Privileges::OF_DATABASE, &[])?,
-        schemas: Default::default(),
-        relations: Default::default(),
-        defaults: Vec::new(),
-        row_security: Default::default(),
-        judge: Arc::new(ByCatalog { catalog: catalog.detached(), login: login.clone() }),
-    };
-    add_roles(&mut access, catalog, &roles, actor.is_superuser)?;
-    let created = definitions::schemas(catalog)?.into_iter().map(|(name, _)| name);
-    for schema in created.chain(BUILT_IN_SCHEMAS.map(str::to_owned)) {
-        let shown = object_access(Object::Schema(&schema), Privileges::OF_SCHEMAS, &[])?;
-        access.schemas.insert(schema, shown);
     }
-    for relation in relations {
-        let (object, known) = (Object::of(relation, login), relation.known_privileges());
-        let shown = object_access(object, known, &relation.column_names())?;
-        access.relations.insert(relation.oid.0, shown);
+
+    pub fn on_relation(&self, relation: &Relation) -> Result<shown::ObjectAccess> {
+        let object = Object::of(relation, &self.login);
+        self.on(object, relation.known_privileges(), &relation.column_names())
     }
-    for (key, entry) in catalog.scan(Object::FUTURE_PREFIX) {
-        let rights: Rights = definitions::decode(&entry.value)?;
-        if let Some(Object::Future { owner, kind, schema }) = Object::with_key(key, &rights.owner) {
-            let mut grants =
-                if schema.is_empty() { with_owners(&rights) } else { rights.grants.clone() };
-            grants.sort_by_key(|grant| grant.to.0);
-            let grants = grants
-                .iter()
-                .map(|it| grant(it, owner, Privileges::of_future(kind), &[]))
-                .collect();
-            access.defaults.push(shown::DefaultPrivileges {
-                role: owner.oid.0,
-                schema: schema.to_owned(),
-                kind,
-                grants,
-            });
+
+    /// All but what concerns one relation.
+    pub fn access(&self) -> Result<Access> {
+        let (catalog, database) =
+            (&self.catalog, self.on(Object::Database, Privileges::OF_DATABASE, &[])?);
+        let mut access = Access { database, ..Access::default() };
+        add_roles(&mut access, catalog, &self.roles, self.actor.is_superuser)?;
+        let created = definitions::schemas(catalog)?.into_iter().map(|(name, _)| name);
+        for schema in created.chain(BUILT_IN_SCHEMAS.map(str::to_owned)) {
+            let shown = self.on(Object::Schema(&schema), Privileges::OF_SCHEMAS, &[])?;
+            access.schemas.insert(schema, shown);
         }
+        for (key, entry) in catalog.scan(Object::FUTURE_PREFIX) {
+            let rights: Rights = definitions::decode(&entry.value)?;
+            if let Some(Object::Future { owner, kind, schema }) =
+                Object::with_key(key, &rights.owner)
+            {
+                let mut grants =
+                    if schema.is_empty() { with_owners(&rights) } else { rights.grants.clone() };
+                grants.sort_by_key(|grant| grant.to.0);
+                let grant = |it| self.grant(it, owner, Privileges::of_future(kind), &[]);
+                access.defaults.push(shown::DefaultPrivileges {
+                    role: owner.oid.0,
+                    schema: schema.to_owned(),
+                    kind,
+                    grants: grants.iter().map(grant).collect(),
+                });
+            }
+        }
+        Ok(access)
     }
-    Ok(access)
 }
 
 /// The grants, after one that stands for all that the owner has.
@@ -144,14 +151,10 @@ fn named((held, grantable): (Privileges, Privileges), known: Known) -> Vec<Privi
     held.map(|&(name, privilege)| (name, grantable.include(privilege))).collect()
 }
 
-struct ByCatalog {
-    catalog: Catalog,
-    login: RoleId,
-}
-
-impl Judge for ByCatalog {
-    fn privileges(&self, role: Option<&str>, on: Subject) -> Result<Vec<Privilege>> {
-        let ByCatalog { catalog, login } = self;
+impl ShownRights {
+    /// The privileges of the role with this name, or with `None` those of `PUBLIC`.
+    pub fn privileges(&self, role: Option<&str>, on: Subject) -> Result<Vec<Privilege>> {
+        let ShownRights { catalog, login, .. } = self;
         let actor = match role {
             Some(name) => Actor::of(catalog, &Role::require(catalog, name)?.id)?,
             None => Actor::public(),

@@ -51,7 +51,6 @@ use std::collections::BTreeSet;
 
 use understudy_council::CatalogView;
 use understudy_formats::Encoded;
-use understudy_parser::parse_name;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 use understudy_values::{Result, SqlError, quote_identifier};
@@ -243,11 +242,14 @@ pub fn holder_of_rows(catalog: &Catalog, rows: TableId) -> Result<Option<Relatio
 /// The names of a schema's relations. No entry is decoded.
 pub fn names_in(catalog: &Catalog, schema: &str) -> Vec<String> {
     let prefix = members_prefix(schema);
-    let unquoted = |name: &str| match name.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+    catalog.scan(&prefix).map(|(key, _)| unquoted(&key[prefix.len()..])).collect()
+}
+
+fn unquoted(name: &str) -> String {
+    match name.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
         Some(quoted) => quoted.replace("\"\"", "\""),
         None => name.to_owned(),
-    };
-    catalog.scan(&prefix).map(|(key, _)| unquoted(&key[prefix.len()..])).collect()
+    }
 }
 
 /// A relation that another entry names, and that therefore exists.
@@ -279,8 +281,8 @@ pub fn has_functions(catalog: &Catalog, schema: &str, name: &str) -> bool {
 
 /// Every schema that was created.
 pub fn schemas(catalog: &Catalog) -> Result<Vec<(String, Oid)>> {
-    let name = |key: &str| Ok::<_, SqlError>(parse_name(&key["schema/".len()..])?.concat());
-    catalog.scan("schema/").map(|(key, entry)| Ok((name(key)?, decode(&entry.value)?))).collect()
+    let name = |key: &str| unquoted(&key["schema/".len()..]);
+    catalog.scan("schema/").map(|(key, entry)| Ok((name(key), decode(&entry.value)?))).collect()
 }
 
 /// What a comment is about.
@@ -299,9 +301,13 @@ pub fn comment_key(subject: Subject) -> String {
 
 /// The transaction is not taken to rely on it.
 pub fn comment(catalog: &Catalog, subject: Subject) -> Option<String> {
-    let key = comment_key(subject);
-    let (_, entry) = catalog.scan(&key).find(|(found, _)| **found == *key)?;
+    let entry = catalog.peek(&comment_key(subject))?;
     Some(String::from_utf8_lossy(entry.value.bytes()).into_owned())
+}
+
+/// Whether there is a comment on the object, or on any of its columns.
+pub fn has_comments(catalog: &Catalog, oid: Oid) -> bool {
+    catalog.scan(&comment_key(Subject::Object(oid))).next().is_some()
 }
 
 pub fn set_comment(transaction: &mut Transaction, subject: Subject, text: Option<&str>) {

@@ -9,6 +9,7 @@ mod binding;
 mod call_names;
 mod checks;
 mod column_uses;
+mod describing;
 mod functions;
 mod history;
 mod identity;

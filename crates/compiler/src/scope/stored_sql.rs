@@ -171,7 +171,7 @@ impl Scope {
                 Err(_) if self.system_schema_of(&name)?.is_some() => None,
                 Err(_) => match self.find(&name)? {
                     Some(relation) => Some(relation.oid.0.to_string()),
-                    None if self.inventory()?.has_relation(&name) => None,
+                    None if self.inventory()?.has_relation(&name)? => None,
                     None => Some(self.require(&name)?.oid.0.to_string()),
                 },
             });

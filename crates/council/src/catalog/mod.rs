@@ -115,6 +115,13 @@ impl CatalogView {
             .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
+    /// The keys whose entries differ in `other`. What the two share is not visited.
+    pub fn keys_that_differ<'v>(&'v self, other: &'v CatalogView) -> impl Iterator<Item = &'v str> {
+        use imbl::ordmap::DiffItem::{Add, Remove, Update};
+        let differences = self.entries.diff(&other.entries);
+        differences.map(|(Add(key, _) | Remove(key, _) | Update { new: (key, _), .. })| &**key)
+    }
+
     /// Whether it shows a backdated commit without all those decided before it, so that its version
     /// does not identify it.
     pub fn has_gaps(&self) -> bool {

@@ -8,7 +8,14 @@ use object_store::client::HttpRequest;
 use serde::Deserialize;
 
 /// The codes of the errors that may pass, whatever the status with which they come.
-const PASSING: [&str; 4] = ["InternalError", "RequestTimeout", "ServiceUnavailable", "SlowDown"];
+const PASSING: [&str; 6] = [
+    "ConditionalRequestConflict",
+    "InternalError",
+    "OperationAborted",
+    "RequestTimeout",
+    "ServiceUnavailable",
+    "SlowDown",
+];
 
 /// What the body of a successful answer must hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -17,11 +24,13 @@ pub enum Expected {
     /// The tag of the object that a copy or an upload has made.
     NewObject,
     Listing,
+    /// No error for any of the keys that were to be deleted.
+    Deletions,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Verdict {
-    /// Present if the status tells of a success, and the body does not.
+    /// Present if the library would take the answer for a success, or would not say what it means.
     pub flaw: Option<Flaw>,
     /// Whether the same request may do better later.
     pub may_pass: bool,
@@ -36,6 +45,8 @@ pub enum Flaw {
     Reported(String),
     #[error("it cut the listing short, and gave no token for the rest as ListObjectsV2 does")]
     Truncated,
+    #[error("it redirected the request, as it does for a bucket in another region")]
+    Redirected,
 }
 
 /// The fields that matter here, of any kind of answer. Stores differ in how they name the root.
@@ -46,6 +57,35 @@ struct Body {
     e_tag: Option<String>,
     is_truncated: Option<String>,
     next_continuation_token: Option<String>,
+}
+
+/// The answer to `DeleteObjects`, which has an element for each key.
+#[derive(Deserialize)]
+struct Deletions {
+    #[serde(rename = "$value", default)]
+    keys: Vec<Deletion>,
+}
+
+#[derive(Deserialize)]
+enum Deletion {
+    #[serde(rename_all = "PascalCase")]
+    Error { code: String },
+    /// The whole request has failed.
+    Code(String),
+    #[serde(other)]
+    Other,
+}
+
+/// An error that will last, or else any.
+fn flaw_in_deletions(body: &[u8]) -> Option<Flaw> {
+    let Ok(Deletions { keys }) = quick_xml::de::from_reader(body) else {
+        return Some(Flaw::Unfinished);
+    };
+    let codes = keys.into_iter().filter_map(|key| match key {
+        Deletion::Error { code } | Deletion::Code(code) => Some(code),
+        Deletion::Other => None,
+    });
+    codes.min_by_key(|code| PASSING.contains(&&**code)).map(Flaw::Reported)
 }
 
 /// Whether the body is a store's own complaint. A proxy's has no code.
@@ -62,6 +102,8 @@ impl Expected {
             Expected::NewObject
         } else if has("list-type=") {
             Expected::Listing
+        } else if request.method() == "POST" && has("delete") {
+            Expected::Deletions
         } else {
             Expected::Anything
         }
@@ -70,17 +112,22 @@ impl Expected {
     pub fn judge(self, status: u16, body: &[u8]) -> Verdict {
         let parsed = || quick_xml::de::from_reader::<_, Body>(body).ok();
         let is_passing = |code: &str| PASSING.contains(&code);
-        if status != 200 || self == Expected::Anything {
+        if matches!(status, 301 | 307) {
+            return Verdict { flaw: Some(Flaw::Redirected), may_pass: false };
+        } else if status != 200 || self == Expected::Anything {
             let may_pass = matches!(status, 408 | 429 | 500 | 502 | 503 | 504)
-                || (status == 400
+                || (matches!(status, 400 | 409)
                     && parsed().and_then(|it| it.code).is_some_and(|it| is_passing(&it)));
             return Verdict { flaw: None, may_pass };
         }
-        let flaw = parsed().map_or(Some(Flaw::Unfinished), |body| self.flaw_in(body));
+        let flaw = match self {
+            Expected::Deletions => flaw_in_deletions(body),
+            _ => parsed().map_or(Some(Flaw::Unfinished), |body| self.flaw_in(body)),
+        };
         let may_pass = match &flaw {
             Some(Flaw::Unfinished) => true,
             Some(Flaw::Reported(code)) => is_passing(code),
-            Some(Flaw::Truncated) | None => false,
+            Some(Flaw::Truncated | Flaw::Redirected) | None => false,
         };
         Verdict { flaw, may_pass }
     }
@@ -100,13 +147,19 @@ impl Expected {
 
 #[cfg(test)]
 mod tests {
-    use super::Expected::{Anything, Listing, NewObject};
+    use super::Expected::{Anything, Deletions, Listing, NewObject};
     use super::*;
 
     #[test]
     fn a_status_of_200_is_a_success_only_if_the_body_says_so() {
         let page = |rest| {
             format!("<List><Contents/><IsTruncated>true</IsTruncated><Contents/>{rest}</List>")
+        };
+        let deleted = |codes: &[&str]| {
+            let error = |code| {
+                format!("<Error><Key>a</Key><Code>{code}</Code></Error><Deleted><Key/></Deleted>")
+            };
+            format!("<DeleteResult>{}</DeleteResult>", String::from_iter(codes.iter().map(error)))
         };
         let reported = |code: &str| Some(Flaw::Reported(code.to_owned()));
         for (expected, body, flaw, may_pass) in [
@@ -124,6 +177,12 @@ mod tests {
             (Listing, &page("<NextContinuationToken>a</NextContinuationToken>"), None, false),
             (Listing, &page("<NextContinuationToken/>"), Some(Flaw::Truncated), false),
             (Listing, &page("<NextMarker>a</NextMarker>"), Some(Flaw::Truncated), false),
+            (Deletions, &deleted(&[]), None, false),
+            (Deletions, "<R><Deleted><Key>Code</Key></Deleted></R>", None, false),
+            (Deletions, &deleted(&["SlowDown"]), reported("SlowDown"), true),
+            (Deletions, &deleted(&["SlowDown", "AccessDenied"]), reported("AccessDenied"), false),
+            (Deletions, "<Error><Code>SlowDown</Code></Error>", reported("SlowDown"), true),
+            (Deletions, "<R><Deleted>", Some(Flaw::Unfinished), true),
             (Anything, "<Error><Code>SlowDown</Code></Error>", None, false),
         ] {
             assert_eq!(expected.judge(200, body.as_bytes()), Verdict { flaw, may_pass }, "{body}");

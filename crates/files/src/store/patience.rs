@@ -2,20 +2,29 @@
 //!
 //! This lies under `object_store`, so one page of a listing or one part of an upload is repeated,
 //! and not the hours of work around it. The library's own retries end after three seconds, and do
-//! not cover an answer that breaks off.
+//! not cover an answer that breaks off. Its limit on a request's whole time would end every slow
+//! one, so here an attempt is given up only when the store has been silent for too long.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
+use futures::TryStreamExt;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
-use tokio::time::{Instant, sleep};
-use understudy_host::{Retry, Setback};
+use tokio::time::{Instant, sleep, timeout};
+use understudy_host::{HUNG_AFTER, Obstacle, Retry, Setback};
 
 use super::answers::{Expected, Flaw, Verdict, has_code};
+
+/// How long a store may take to begin its answer, or to go on with it.
+const MAX_SILENCE: Duration = Duration::from_secs(30);
+/// The library does not tell how much of a request has been sent, so the store may be silent for
+/// as long as the sending takes at this rate.
+const MIN_BYTES_PER_SECOND: u64 = 32 << 10;
 
 tokio::task_local! {
     /// The library has no way to pass this along with the request that ends an upload.
@@ -75,7 +84,9 @@ impl LastRequest {
 
     fn note(&self, request: &HttpRequest, attempt: &Result<(HttpResponse, Verdict), HttpError>) {
         let is_refused = match attempt {
-            Ok((_, Verdict { flaw: Some(flaw), .. })) => matches!(flaw, Flaw::Reported(_)),
+            Ok((_, Verdict { flaw: Some(flaw), .. })) => {
+                matches!(flaw, Flaw::Reported(_) | Flaw::Redirected)
+            }
             Ok((response, _)) => matches!(response.status().as_u16(), 300..=499 | 501 | 503),
             Err(error) => {
                 matches!(error.kind(), HttpErrorKind::Connect | HttpErrorKind::InvalidRequest)
@@ -125,7 +136,8 @@ pub struct PatientConnector;
 
 impl HttpConnector for PatientConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client =
+            ReqwestConnector::default().connect(&options.clone().with_timeout_disabled())?;
         Ok(HttpClient::new(Patient { client, has_answered: AtomicBool::default() }))
     }
 }
@@ -137,12 +149,24 @@ struct Patient {
     has_answered: AtomicBool,
 }
 
+async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = Result<T, HttpError>>,
+) -> Result<T, HttpError> {
+    let timed_out = |late| HttpError::new(HttpErrorKind::Timeout, std::io::Error::from(late));
+    timeout(limit, step).await.map_err(timed_out)?
+}
+
 impl Patient {
     /// The whole answer, and what it means.
     async fn attempt(&self, request: HttpRequest) -> Result<(HttpResponse, Verdict), HttpError> {
         let (wants_part, expected) =
             (request.headers().contains_key("range"), Expected::of(&request));
-        let response = self.client.execute(request).await?;
+        // The store copies or joins all of a new object's bytes before it answers.
+        let silence = if expected == Expected::NewObject { HUNG_AFTER } else { MAX_SILENCE };
+        let sending = request.body().content_length() as u64 / MIN_BYTES_PER_SECOND;
+        let answering = self.client.execute(request);
+        let response = within(silence + Duration::from_secs(sending), answering).await?;
         self.has_answered.store(true, Relaxed);
         let status = response.status().as_u16();
         // That is the whole object, which may be of any size.
@@ -150,7 +174,11 @@ impl Patient {
             return Ok((response, Verdict { flaw: None, may_pass: false }));
         }
         let (mut head, body) = response.into_parts();
-        let body = body.bytes().await?;
+        let (mut arriving, mut chunks) = (body.bytes_stream(), Vec::new());
+        while let Some(chunk) = within(silence, arriving.try_next()).await? {
+            chunks.push(chunk);
+        }
+        let body = chunks.concat();
         // Some proxies say this when they have lost the store, which may have the request.
         if status == 503 && !has_code(&body) {
             head.status = 502.try_into().expect("it is a status");
@@ -160,7 +188,7 @@ impl Patient {
     }
 
     async fn persist(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let mut retry = Retry::default();
+        let (mut retry, mut failing_since) = (Retry::default(), None);
         loop {
             let attempt = self.attempt(request.clone()).await;
             LastRequest::of(&request).inspect(|last| last.note(&request, &attempt));
@@ -174,7 +202,10 @@ impl Patient {
                     (is_sound && self.has_answered.load(Relaxed), Err(error))
                 }
             };
-            match may_pass.then(|| retry.after(Setback::Passing, Instant::now())).flatten() {
+            // Slow failures are as much one run as quick ones, since nothing succeeds between them.
+            let waited = failing_since.get_or_insert_with(Instant::now).elapsed();
+            let may_repeat = may_pass && !retry.has_outwaited(Obstacle::Hang, waited);
+            match may_repeat.then(|| retry.after(Setback::Passing, Instant::now())).flatten() {
                 Some(pause) => sleep(pause).await,
                 None => return outcome,
             }
@@ -235,11 +266,38 @@ mod tests {
         response.ok().map(|it| it.status().as_u16())
     }
 
+    /// Gives this status after so many seconds, to every request.
+    #[derive(Debug)]
+    struct SlowStore(u64, u16);
+
+    #[async_trait::async_trait]
+    impl HttpService for SlowStore {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            sleep(Duration::from_secs(self.0)).await;
+            let mut response = HttpResponse::new(String::new().into());
+            *response.status_mut() = self.1.try_into().unwrap();
+            Ok(response)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_upload_is_waited_for_and_a_silent_store_is_not() {
+        let outcome = async |store, bytes| {
+            let patient = Patient { client: HttpClient::new(store), has_answered: true.into() };
+            let began = Instant::now();
+            let response = patient.call(HttpRequest::new(vec![0_u8; bytes].into())).await;
+            (response.ok().map(|it| it.status().as_u16()), began.elapsed().as_secs())
+        };
+        assert_eq!(outcome(SlowStore(300, 200), 16 << 20).await, (Some(200), 300));
+        assert_eq!(outcome(SlowStore(300, 200), 0).await, (None, 150));
+        assert_eq!(outcome(SlowStore(15, 503), 0).await, (Some(502), 135));
+    }
+
     #[tokio::test]
     async fn only_a_fault_that_may_pass_is_waited_out() {
         let mut faults =
             [(503, ""), (0, ""), (400, "<Error><Code>RequestTimeout</Code></Error>")].repeat(5);
-        faults.push((200, ""));
+        faults.extend([(409, "<Error><Code>OperationAborted</Code></Error>"), (200, "")]);
         assert_eq!(status_after(faults).await, Some(200));
         assert_eq!(status_after(vec![(403, "")]).await, Some(403));
         assert_eq!(

@@ -112,7 +112,20 @@ impl Object {
     }
 
     pub fn put_new(&self, bytes: Bytes) -> Result<()> {
-        self.wait(self.store.put_opts(&self.key, bytes.into(), PutMode::Create.into())).map(drop)
+        match while_wanted(self.store.put_opts(&self.key, bytes.into(), PutMode::Create.into()))? {
+            Ok(_) => Ok(()),
+            Err(error) if cause_of(&error).as_deref() == Some("NotImplemented") => {
+                let message = format!(
+                    "could not use \"{}\": the store does not take conditional writes",
+                    self.location
+                );
+                Err(SqlState::IO_ERROR.error(message).with_hint(
+                    "A backup or an export to a folder locks it with If-None-Match. An export to \
+                     one object needs no lock.",
+                ))
+            }
+            Err(error) => Err(failure(&self.location, &error)),
+        }
     }
 
     pub fn rename(&self, to: &Object) -> Result<()> {

@@ -6,7 +6,7 @@ use understudy_functions::Transcoder;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::signatures::ensure_text;
-use super::{CopyFormat, CopyOptions, Header, SIGNATURE, malformed};
+use super::{CopyFormat, CopyOptions, Fields, Header, SIGNATURE, malformed};
 
 const BLOCK_BYTES: usize = 1 << 20;
 /// This limit also stops an unclosed quote from using up a node's memory.
@@ -26,6 +26,8 @@ pub struct TextBlock {
     pub has_header: bool,
     /// The last byte of each line, as the first line of the data has it: `\n` or `\r`.
     pub line_end: u8,
+    /// How many fields the header has before its last, if that one is empty.
+    pub named_fields: Option<usize>,
 }
 
 /// Gives the same blocks whenever it is given the same chunks.
@@ -41,6 +43,8 @@ pub struct BlockSplitter {
     transcoder: Option<Transcoder>,
     /// `None` until a block has been given.
     line_end: Option<u8>,
+    /// See [`TextBlock::named_fields`].
+    named_fields: Option<usize>,
 }
 
 impl BlockSplitter {
@@ -53,6 +57,7 @@ impl BlockSplitter {
             has_begun: false,
             transcoder: None,
             line_end: None,
+            named_fields: None,
         }
     }
 
@@ -101,7 +106,12 @@ impl BlockSplitter {
     fn split(&mut self, length: usize, line_end: u8) -> TextBlock {
         let is_first = self.line_end.replace(line_end).is_none();
         let has_header = is_first && self.options.header != Header::Absent;
-        TextBlock { rows: self.pending.split_to(length).freeze(), has_header, line_end }
+        let rows = self.pending.split_to(length).freeze();
+        let block = TextBlock { rows, has_header, line_end, named_fields: None };
+        if has_header {
+            self.named_fields = fields_before_empty_last(Fields::new(&block, &self.options));
+        }
+        TextBlock { named_fields: self.named_fields, ..block }
     }
 
     /// Deals with what only the first bytes can have. A byte-order mark outranks `ENCODING`.
@@ -163,6 +173,18 @@ impl BlockSplitter {
                 Ok(())
             }
             _ => Err(malformed("invalid COPY file header")),
+        }
+    }
+}
+
+fn fields_before_empty_last(mut header: Fields) -> Option<usize> {
+    header.skip_empty_lines();
+    header.start_row().ok().filter(|&has_row| has_row)?;
+    let mut count = 0;
+    loop {
+        match header.next_field().ok()? {
+            field if field.is_last => return field.bytes.is_empty().then_some(count),
+            _ => count += 1,
         }
     }
 }

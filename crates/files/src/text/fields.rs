@@ -13,6 +13,7 @@ pub struct Fields<'b> {
     rest: &'b [u8],
     options: &'b CopyOptions,
     line_end: u8,
+    named_fields: Option<usize>,
     /// While a bad row is passed over, a stray carriage return in it is no error.
     is_skipping: bool,
     /// The bytes at which a field may end or need unescaping.
@@ -42,6 +43,7 @@ impl<'b> Fields<'b> {
             rest: &block.rows,
             options,
             line_end: block.line_end,
+            named_fields: block.named_fields,
             is_skipping: false,
             is_special,
             unescaped: Vec::new(),
@@ -69,17 +71,30 @@ impl<'b> Fields<'b> {
         Ok(!self.has_ended)
     }
 
-    /// Passes over any empty lines before the next row, and counts them.
+    /// Passes over any lines before the next row that have nothing but spaces, and counts them.
     #[inline]
     pub fn skip_empty_lines(&mut self) -> usize {
         let mut count = 0;
-        // Where lines end in CR, an LF shows that they were not meant to, and fails the next row.
-        while let [byte, rest @ ..] = self.rest
-            && [b'\r', self.line_end].contains(byte)
-        {
-            (self.rest, count) = (rest, count + usize::from(*byte == self.line_end));
+        loop {
+            let is_blank = |&&byte: &&u8| byte == b' ' && !self.is_special[usize::from(byte)];
+            match &self.rest[self.rest.iter().take_while(is_blank).count()..] {
+                // Where lines end in CR, an LF shows that they were not meant to, and fails the
+                // next row.
+                [byte, rest @ ..] if [b'\r', self.line_end].contains(byte) => {
+                    (self.rest, count) = (rest, count + usize::from(*byte == self.line_end));
+                }
+                [] => {
+                    self.rest = &[];
+                    return count;
+                }
+                _ => return count,
+            }
         }
-        count
+    }
+
+    /// Whether the header has this many fields and then ends in a delimiter, as spreadsheets write.
+    pub fn has_spare_field_after(&self, columns: usize) -> bool {
+        self.named_fields == Some(columns)
     }
 
     /// The length of the line end with which `text` begins.
@@ -302,7 +317,7 @@ mod tests {
         for (escape, number) in (0..6_usize.pow(6)).flat_map(|it| [(b'"', it), (b'\\', it)]) {
             let letter = |place| b"\"\\,\n a"[number / 6_usize.pow(place) % 6];
             let rows = (0..6).map(letter).collect();
-            let block = TextBlock { rows, has_header: false, line_end: b'\n' };
+            let block = TextBlock { rows, has_header: false, line_end: b'\n', named_fields: None };
             let options = CopyOptions { escape, ..CopyOptions::of(CopyFormat::Csv) };
             let mut fields = Fields::new(&block, &options);
             if let Some(value) = fields.simply_quoted() {

@@ -36,6 +36,7 @@ impl Header {
     ) -> Result<Option<SqlError>> {
         let line = fields.rest();
         let (names, count) = read_names(fields, columns.len())?;
+        let count = if fields.has_spare_field_after(columns.len()) { columns.len() } else { count };
         // This is all that psql sends of a file that is full of zero bytes.
         let is_scrap = count > 0 && !line.iter().any(|byte| b"\r\n".contains(byte));
         if let [only] = &names[..] {

@@ -185,7 +185,15 @@ impl Connection<'_> {
             return Ok(());
         }
         let limit = u64::try_from(execute.max_rows).ok().and_then(NonZeroU64::new);
-        self.run_portal(name, limit.map_or(Wanted::All, Wanted::Sent)).await
+        let wanted = limit.map_or(Wanted::All, Wanted::Sent);
+        if !self.portals.contains_key(&name)
+            && let Some(columns) = self.session.cursor_columns(&name)
+        {
+            let rows = self.session.execute_cursor(&name, limit.map_or(u64::MAX, u64::from))?;
+            let formats = vec![Format::Text; columns.len()];
+            return Box::pin(self.respond(rows, formats, wanted)).await.map(drop);
+        }
+        self.run_portal(name, wanted).await
     }
 
     /// Has the session hold the statement of a portal that [may be held](Portal::may_be_held).
@@ -297,7 +305,11 @@ impl Connection<'_> {
                 self.excerpts.remove(&self.excerpt_key(&name));
                 self.session.close_statement(&name);
             }
-            TARGET_TYPE_BYTE_PORTAL => drop(self.portals.remove(&name)),
+            TARGET_TYPE_BYTE_PORTAL => {
+                if self.portals.remove(&name).is_none() {
+                    self.session.close_cursor(&name);
+                }
+            }
             _ => return Err(violation("invalid CLOSE message subtype")),
         }
         self.outbox.put(CloseComplete::new())

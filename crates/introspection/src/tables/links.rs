@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use understudy_values::SqlType::{Bool, Int2, Int2Vector, Int4, Int8, Letter, Name, Oid, Text};
 
-use super::{TableConstraint, Tables};
+use super::{TableConstraint, Tables, has_parts};
 use crate::inventory::Class;
 use crate::table::Table;
-use crate::{Index, Inventory, KeyOrder, Kind, Sequence, SystemTable};
+use crate::{Index, Inventory, Key, KeyOrder, Kind, Sequence, Sort, SystemTable};
 
 pub fn tables() -> Tables {
     vec![indexes(), constraints(), sequences(), listed_sequences()]
@@ -31,9 +31,11 @@ fn indexes() -> Arc<dyn SystemTable> {
         )
         .join(", ")
     };
-    Table::new("pg_index", move |all| all.classes.values().filter_map(index).collect())
+    Table::new("pg_index", move |all| all.classes_of(has_parts).iter().filter_map(index).collect())
         .column("indexrelid", Oid, |(index, ..)| *index)
+        .key(Key::Oid)
         .column("indrelid", Oid, |(_, table, _)| *table)
+        .key(Key::Oid)
         .column("indnatts", Int2, |(.., it)| it.keys.len())
         .column("indnkeyatts", Int2, |(.., it)| it.keys.len())
         .column("indkey", Int2Vector, move |(.., it)| vector(&it.columns))
@@ -62,7 +64,7 @@ fn constraints() -> Arc<dyn SystemTable> {
             }
             (None, condition) => (condition.map_or(it.oid(), |_| 0), it),
         };
-        TableConstraint::all(all.classes_where(|_| true)).into_iter().map(with_index).collect()
+        TableConstraint::all(all.classes_of(has_parts)).into_iter().map(with_index).collect()
     };
     let letter = |reaction: Option<&str>| match reaction {
         Some("NO ACTION") => "a",
@@ -74,10 +76,14 @@ fn constraints() -> Arc<dyn SystemTable> {
     };
     Table::new("pg_constraint", list)
         .column("oid", Oid, |(_, it)| it.oid())
+        .key(Key::Oid)
         .column("conname", Name, |(_, it)| it.constraint().name.clone())
+        .key(Key::Name)
         .column("connamespace", Oid, |(_, it)| it.class.namespace)
+        .key(Key::Schema)
         .column("contype", Letter, |(_, it)| it.kind().0)
         .column("conrelid", Oid, |(_, it)| it.class.oid)
+        .key(Key::Oid)
         .column("conindid", Oid, |(index, _)| *index)
         .column("conkey", Int2.array(), |(_, it)| it.constraint().columns.clone())
         .column("conbin", Text, |(_, it)| it.condition())
@@ -85,6 +91,7 @@ fn constraints() -> Arc<dyn SystemTable> {
         .column("condeferrable", Bool, |(_, it)| it.is_deferred())
         .column("condeferred", Bool, |(_, it)| it.is_deferred())
         .column("confrelid", Oid, |(_, it)| it.reference().map_or(0, |reference| reference.table))
+        .key(Key::Referenced)
         .column("confkey", Int2.array(), |(_, it)| {
             it.reference().map(|reference| reference.columns.clone())
         })
@@ -104,12 +111,14 @@ fn constraints() -> Arc<dyn SystemTable> {
 }
 
 fn every_sequence(all: &Arc<Inventory>) -> Vec<(Arc<Class>, Sequence)> {
-    all.classes.values().filter_map(|class| Some((class.clone(), class.sequence()?))).collect()
+    let sequences = all.relations(&[Sort::Sequence]);
+    sequences.iter().filter_map(|class| Some((class.clone(), class.sequence()?))).collect()
 }
 
 fn sequences() -> Arc<dyn SystemTable> {
     Table::new("pg_sequence", every_sequence)
         .column("seqrelid", Oid, |(class, _)| class.oid)
+        .key(Key::Oid)
         .column("seqtypid", Oid, |(_, it)| it.sql_type.oid())
         .column("seqstart", Int8, |(_, it)| it.start)
         .column("seqincrement", Int8, |(_, it)| it.increment)
@@ -123,8 +132,10 @@ fn sequences() -> Arc<dyn SystemTable> {
 fn listed_sequences() -> Arc<dyn SystemTable> {
     Table::new("pg_sequences", every_sequence)
         .column("schemaname", Name, |(class, _)| class.schema.clone())
+        .key(Key::Schema)
         .column("sequencename", Name, |(class, _)| class.name.clone())
-        .column("sequenceowner", Name, |(class, _)| class.owner.name.clone())
+        .key(Key::Name)
+        .column("sequenceowner", Name, |(class, _)| class.owner.1.clone())
         .column("data_type", Name, |(_, it)| it.sql_type.to_string())
         .column("start_value", Int8, |(_, it)| it.start)
         .column("min_value", Int8, |(_, it)| it.least)

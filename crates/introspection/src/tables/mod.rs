@@ -18,7 +18,7 @@ pub use server::{DATABASE, UTF8, keywords};
 pub use types::COLLATIONS;
 
 use crate::inventory::Class;
-use crate::{Column, Constraint, Oid, Rule, SystemTable};
+use crate::{Column, Constraint, Heading, Oid, Rule, SystemTable};
 
 type Tables = Vec<Arc<dyn SystemTable>>;
 
@@ -41,6 +41,11 @@ static ALL: LazyLock<Tables> = LazyLock::new(|| {
     ]
     .concat()
 });
+
+/// Only such a relation has an index or a constraint.
+fn has_parts(heading: &Heading) -> bool {
+    !heading.parts.is_empty()
+}
 
 /// One column of a relation.
 struct Attribute {

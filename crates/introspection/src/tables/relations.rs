@@ -5,31 +5,32 @@ use std::sync::Arc;
 
 use understudy_values::SqlType::{Bool, Float4, Int2, Int4, Letter, Name, Oid, Text};
 
-use super::server::{EXTENSION, INDEX_METHOD, TABLE_METHOD};
+use super::server::{EXTENSION, INDEX_METHOD, TABLE_METHOD, layouts};
 use super::types::{alignment, collation, storage};
 use super::{Attribute, Tables};
-use crate::inventory::{
-    Class, PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_EXTENSION, PG_NAMESPACE, PG_PROC, PG_REWRITE,
+use crate::directory::{
+    PG_AM, PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_EXTENSION, PG_NAMESPACE, PG_PROC, PG_REWRITE,
 };
-use crate::{Inventory, Kind, Rule, SYSTEM_SCHEMAS, SystemTable, Table};
+use crate::inventory::Class;
+use crate::{Inventory, Key, Kind, Part, Rule, SYSTEM_SCHEMAS, Sort, SystemTable, Table};
 
 pub fn tables() -> Tables {
     vec![namespaces(), classes(), attributes(), defaults(), rules(), dependencies(), comments()]
 }
 
 fn every_class(inventory: &Arc<Inventory>) -> Vec<Arc<Class>> {
-    inventory.classes_where(|_| true)
+    inventory.classes_of(|_| true)
 }
 
 fn namespaces() -> Arc<dyn SystemTable> {
     Table::new("pg_namespace", |all| {
-        all.schemas
+        all.schemas()
             .values()
             .map(|schema| {
-                let access = all.access.schemas.get(&schema.name);
+                let access = all.access().schemas.get(&schema.name);
                 // No grant on a system schema can be changed, so a dump must not repeat one.
                 let listed = access.filter(|_| !SYSTEM_SCHEMAS.contains(&&*schema.name));
-                (schema.clone(), all.owner(access).oid, listed.and_then(|it| it.acl(None)))
+                (schema.clone(), all.owner(access).0, listed.and_then(|it| it.acl(None)))
             })
             .collect()
     })
@@ -43,9 +44,12 @@ fn namespaces() -> Arc<dyn SystemTable> {
 fn classes() -> Arc<dyn SystemTable> {
     Table::new("pg_class", every_class)
         .column("oid", Oid, |class| class.oid)
+        .key(Key::Oid)
         .column("relname", Name, |class| class.name.clone())
+        .key(Key::Name)
         .column("relnamespace", Oid, |class| class.namespace)
-        .column("relowner", Oid, |class| class.owner.oid)
+        .key(Key::Schema)
+        .column("relowner", Oid, |class| class.owner.0)
         .column("relkind", Letter, |class| match class.kind {
             Kind::Table => "r",
             Kind::View { .. } | Kind::SystemView => "v",
@@ -54,7 +58,7 @@ fn classes() -> Arc<dyn SystemTable> {
             Kind::Sequence(_) => "S",
         })
         .column("relam", Oid, |class| match class.kind {
-            Kind::Table | Kind::MaterializedView { .. } => TABLE_METHOD,
+            Kind::Table | Kind::MaterializedView { .. } => class.layout_oid.unwrap_or(TABLE_METHOD),
             Kind::View { .. } | Kind::SystemView | Kind::Sequence(_) => 0,
             Kind::Index { .. } => INDEX_METHOD,
         })
@@ -91,10 +95,7 @@ fn classes() -> Arc<dyn SystemTable> {
             Kind::MaterializedView { is_incremental: true, .. } => {
                 Some(vec!["incremental=true".to_owned()])
             }
-            // This is where `psql` shows it and `pg_dump` copies it. A table with the default
-            // layout has no option, so that its dump can still be restored in PostgreSQL.
-            _ => (class.layout.as_ref().filter(|layout| !layout.is_default))
-                .map(|layout| vec![format!("layout={}", layout.clauses)]),
+            _ => None,
         })
         .null("relpartbound", Text)
         .finish()
@@ -103,6 +104,7 @@ fn classes() -> Arc<dyn SystemTable> {
 fn attributes() -> Arc<dyn SystemTable> {
     Table::new("pg_attribute", |all| Attribute::all(every_class(all)))
         .column("attrelid", Oid, |it| it.class.oid)
+        .key(Key::Oid)
         .column("attname", Name, |it| it.column().name.clone())
         .column("atttypid", Oid, |it| it.column().sql_type.oid())
         .column("attlen", Int2, |it| it.column().sql_type.size())
@@ -134,10 +136,13 @@ fn attributes() -> Arc<dyn SystemTable> {
 fn defaults() -> Arc<dyn SystemTable> {
     let has_default = |it: &Attribute| it.column().default.is_some();
     Table::new("pg_attrdef", move |all| {
-        Attribute::all(every_class(all)).into_iter().filter(has_default).collect()
+        let tables = all.classes_of(|heading| heading.has(Part::Default));
+        Attribute::all(tables).into_iter().filter(has_default).collect()
     })
     .column("oid", Oid, |it| it.class.default_oids[it.number - 1])
+    .key(Key::Oid)
     .column("adrelid", Oid, |it| it.class.oid)
+    .key(Key::Oid)
     .column("adnum", Int2, |it| it.number)
     .column("adbin", Text, |it| it.column().default.clone())
     .finish()
@@ -145,10 +150,12 @@ fn defaults() -> Arc<dyn SystemTable> {
 
 /// PostgreSQL keeps a view's query as a rule. Here the rule has the view's oid.
 fn rules() -> Arc<dyn SystemTable> {
-    Table::new("pg_rewrite", |all| all.classes_where(|class| class.uses().is_some()))
+    Table::new("pg_rewrite", |all| all.relations(&[Sort::View, Sort::MaterializedView]))
         .column("oid", Oid, |view| view.oid)
+        .key(Key::Oid)
         .fixed("rulename", Name, "_RETURN")
         .column("ev_class", Oid, |view| view.oid)
+        .key(Key::Oid)
         .fixed("ev_type", Letter, "1")
         .fixed("ev_enabled", Letter, "O")
         .fixed("is_instead", Bool, true)
@@ -163,7 +170,12 @@ fn rules() -> Arc<dyn SystemTable> {
 fn dependencies() -> Arc<dyn SystemTable> {
     let list = |all: &Arc<Inventory>| {
         let mut rows = Vec::new();
-        for class in all.classes.values() {
+        let classes = all.classes_of(|heading| match heading.sort {
+            Sort::Table => heading.has(Part::Default),
+            Sort::SystemTable => *heading.schema == *"understudy",
+            _ => true,
+        });
+        for class in &classes {
             let used = class.uses().into_iter().flat_map(|uses| uses.iter().chain([&class.oid]));
             rows.extend(used.map(|&used| {
                 (PG_REWRITE, class.oid, (used, 0), if used == class.oid { "i" } else { "n" })
@@ -178,26 +190,25 @@ fn dependencies() -> Arc<dyn SystemTable> {
                 rows.push((PG_CLASS, class.oid, (table, number), kind));
             }
         }
-        for function in all.functions.values() {
-            let read = function
-                .uses
-                .iter()
-                .filter(|&used| all.classes.contains_key(used) || all.functions.contains_key(used));
+        for function in all.functions() {
+            let read = function.uses.iter().filter(|&&used| all.sort_of(used).is_some());
             rows.extend(read.map(|&used| (PG_PROC, function.oid, (used, 0), "n")));
         }
-        let catalog_of = |used| if all.functions.contains_key(&used) { PG_PROC } else { PG_CLASS };
-        let own = all.classes.values().filter(|class| class.schema == "understudy");
+        let catalog_of =
+            |used| if all.sort_of(used) == Some(Sort::Function) { PG_PROC } else { PG_CLASS };
+        let own = classes.iter().filter(|class| class.schema == "understudy");
         let members = own
             .map(|class| (PG_CLASS, class.oid))
-            .chain([(PG_NAMESPACE, all.schemas["understudy"].oid)])
+            .chain([(PG_NAMESPACE, all.schema_oid("understudy"))])
+            .chain(layouts(all).map(|(oid, _)| (PG_AM, oid)))
             .map(|(catalog, member)| ((catalog, member, (EXTENSION, 0), "e"), PG_EXTENSION));
         // `pg_dump` orders the refreshes only of those that have some row of their own here.
-        let in_schemas = (all.classes.values())
+        let in_schemas = (classes.iter())
             .filter(|class| matches!(class.kind, Kind::MaterializedView { .. }))
             .map(|view| ((PG_CLASS, view.oid, (view.namespace, 0), "n"), PG_NAMESPACE));
         let rows = rows.into_iter().map(|row| (row, catalog_of(row.2.0)));
         // A dump adds the primary keys last, and these make it define such views after that.
-        let on_keys = all.classes.values().flat_map(|view| {
+        let on_keys = classes.iter().flat_map(|view| {
             keys_used(all, view).map(|key| ((PG_REWRITE, view.oid, (key, 0), "n"), PG_CONSTRAINT))
         });
         rows.chain(in_schemas).chain(on_keys).chain(members).collect()
@@ -205,6 +216,7 @@ fn dependencies() -> Arc<dyn SystemTable> {
     Table::new("pg_depend", list)
         .column("classid", Oid, |((catalog, ..), _)| *catalog)
         .column("objid", Oid, |((_, object, ..), _)| *object)
+        .key(Key::Oid)
         .fixed("objsubid", Int4, 0)
         .column("refclassid", Oid, |(_, catalog)| *catalog)
         .column("refobjid", Oid, |((.., (used, _), _), _)| *used)
@@ -222,7 +234,7 @@ fn keys_used(all: &Inventory, view: &Class) -> impl Iterator<Item = crate::Oid> 
         _ => &[],
     };
     tables.iter().filter_map(|table| {
-        let table = all.classes.get(table)?;
+        let table = all.class(*table)?;
         let key = table.constraints.iter().position(|it| matches!(it.rule, Rule::PrimaryKey))?;
         Some(table.constraint_oids[key])
     })
@@ -231,8 +243,9 @@ fn keys_used(all: &Inventory, view: &Class) -> impl Iterator<Item = crate::Oid> 
 fn comments() -> Arc<dyn SystemTable> {
     let list = |all: &Arc<Inventory>| {
         let schemas =
-            all.schemas.values().map(|schema| (schema.oid, PG_NAMESPACE, 0, &schema.comment));
-        let relations = all.classes.values().flat_map(|class| {
+            all.schemas().values().map(|schema| (schema.oid, PG_NAMESPACE, 0, &schema.comment));
+        let (classes, functions) = (every_class(all), all.functions());
+        let relations = classes.iter().flat_map(|class| {
             let comments = [&class.comment]
                 .into_iter()
                 .chain(class.columns.iter().map(|column| &column.comment));
@@ -240,12 +253,13 @@ fn comments() -> Arc<dyn SystemTable> {
         });
         schemas
             .chain(relations)
-            .chain(all.functions.values().map(|it| (it.oid, PG_PROC, 0, &it.comment)))
+            .chain(functions.iter().map(|it| (it.oid, PG_PROC, 0, &it.comment)))
             .filter_map(|(oid, catalog, number, text)| Some((oid, catalog, number, text.clone()?)))
             .collect()
     };
     Table::new("pg_description", list)
         .column("objoid", Oid, |(oid, ..)| *oid)
+        .key(Key::Oid)
         .column("classoid", Oid, |(_, catalog, ..)| *catalog)
         .column("objsubid", Int4, |(.., number, _)| *number)
         .column("description", Text, |(.., text)| text.clone())

@@ -1,6 +1,6 @@
 //! The catalogs of roles, of their default privileges, and of policies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use understudy_values::SqlType::{Bool, Int4, Letter, Name, Oid, Text, TimestampTz};
@@ -8,8 +8,9 @@ use understudy_values::SqlType::{Bool, Int4, Letter, Name, Oid, Text, TimestampT
 use super::Tables;
 use super::server::DATABASE;
 use super::views::shown_time;
+use crate::directory::{following, hashed_oid};
 use crate::inventory::Class;
-use crate::{Access, Grant, Inventory, Policy, Role, SystemTable, Table};
+use crate::{Grant, Inventory, Key, Part, Policy, Role, SystemTable, Table};
 
 pub fn tables() -> Tables {
     let (masked, verifier) =
@@ -32,20 +33,22 @@ pub fn tables() -> Tables {
 type Password = fn(&Role) -> Option<String>;
 
 /// Each role, with the variables that it has in every database.
-fn configured_roles(access: &Access) -> Vec<(Role, Option<Vec<String>>)> {
+fn configured_roles(all: &Inventory) -> Vec<(Role, Option<Vec<String>>)> {
+    // A dump finds the names of a policy's roles in `pg_roles`.
+    let (access, named) = (all.access(), all.unless_failed(all.describer.roles_in_policies()));
     let everywhere = access.variables.iter().filter(|set| !set.in_database);
     let mut by_role: BTreeMap<_, _> =
         everywhere.map(|set| (set.role, set.assignments.clone())).collect();
     access
         .roles
         .iter()
-        .filter(|role| role.is_listed)
+        .filter(|role| role.is_listed || named.iter().flatten().any(|&oid| oid == role.oid))
         .map(|role| (role.clone(), by_role.remove(&role.oid)))
         .collect()
 }
 
 fn role_variables() -> Arc<dyn SystemTable> {
-    Table::new("pg_db_role_setting", |all| all.access.variables.clone())
+    Table::new("pg_db_role_setting", |all| all.access().variables.clone())
         .column("setdatabase", Oid, |set| if set.in_database { DATABASE } else { 0 })
         .column("setrole", Oid, |set| set.role)
         .column("setconfig", Text.array(), |set| set.assignments.clone())
@@ -53,7 +56,7 @@ fn role_variables() -> Arc<dyn SystemTable> {
 }
 
 fn roles(name: &'static str, password: Password) -> Table<(Role, Option<Vec<String>>)> {
-    Table::new(name, |all| configured_roles(&all.access))
+    Table::new(name, |all| configured_roles(all))
         .column("oid", Oid, |(role, _)| role.oid)
         .column("rolname", Name, |(role, _)| role.name.clone())
         .column("rolsuper", Bool, |(role, _)| role.is_superuser)
@@ -69,7 +72,7 @@ fn roles(name: &'static str, password: Password) -> Table<(Role, Option<Vec<Stri
 
 fn memberships() -> Arc<dyn SystemTable> {
     let pairs = |role: &Role| Vec::from_iter(role.member_of.iter().map(|group| (*group, role.oid)));
-    Table::new("pg_auth_members", move |all| all.access.roles.iter().flat_map(pairs).collect())
+    Table::new("pg_auth_members", move |all| all.access().roles.iter().flat_map(pairs).collect())
         .column("roleid", Oid, |((group, _), _)| *group)
         .column("member", Oid, |(_, member)| *member)
         .fixed("grantor", Oid, Role::OWNER)
@@ -79,7 +82,7 @@ fn memberships() -> Arc<dyn SystemTable> {
 
 fn users(name: &'static str, password: Password) -> Arc<dyn SystemTable> {
     Table::new(name, |all| {
-        Vec::from_iter(configured_roles(&all.access).into_iter().filter(|(role, _)| role.can_login))
+        Vec::from_iter(configured_roles(all).into_iter().filter(|(role, _)| role.can_login))
     })
     .column("usename", Name, |(role, _)| role.name.clone())
     .column("usesysid", Oid, |(role, _)| role.oid)
@@ -94,9 +97,15 @@ fn users(name: &'static str, password: Password) -> Arc<dyn SystemTable> {
 
 fn default_privileges() -> Arc<dyn SystemTable> {
     Table::new("pg_default_acl", |all| {
-        let rows = all.default_acl_oids.iter().zip(&all.access.defaults);
-        let schema = |name| all.schemas.get(name).map_or(0, |schema| schema.oid);
-        rows.map(|(&oid, it)| (oid, schema(&it.schema), it.clone())).collect()
+        let (mut rows, mut taken) = (Vec::new(), BTreeSet::new());
+        for it in &all.access().defaults {
+            let mut oid = hashed_oid(&format!("{} defaults {} {}", it.role, it.kind, it.schema));
+            while !taken.insert(oid) {
+                oid = following(oid);
+            }
+            rows.push((oid, all.schema_oid(&it.schema), it.clone()));
+        }
+        rows
     })
     .column("oid", Oid, |(oid, ..)| *oid)
     .column("defaclrole", Oid, |(.., it)| it.role)
@@ -115,11 +124,11 @@ struct TablePolicy {
 
 fn all_policies(all: &Arc<Inventory>) -> Vec<TablePolicy> {
     let name = |oid: &crate::Oid| {
-        let role = all.access.roles.iter().find(|role| role.oid == *oid);
+        let role = all.access().roles.iter().find(|role| role.oid == *oid);
         role.map_or("public", |role| &role.name).to_owned()
     };
     let mut rows = Vec::new();
-    for table in all.classes.values() {
+    for table in all.classes_of(|heading| heading.has(Part::Policy)) {
         for (&oid, policy) in table.policy_oids.iter().zip(&table.row_security.policies) {
             let mut role_names = Vec::from_iter(policy.roles.iter().map(name));
             role_names.sort();
@@ -137,8 +146,10 @@ fn all_policies(all: &Arc<Inventory>) -> Vec<TablePolicy> {
 fn policies() -> Arc<dyn SystemTable> {
     Table::new("pg_policy", all_policies)
         .column("oid", Oid, |it| it.oid)
+        .key(Key::Oid)
         .column("polname", Name, |it| it.policy.name.clone())
         .column("polrelid", Oid, |it| it.table.oid)
+        .key(Key::Oid)
         .column("polcmd", Letter, |it| match it.policy.command {
             "SELECT" => "r",
             "INSERT" => "a",
@@ -156,7 +167,9 @@ fn policies() -> Arc<dyn SystemTable> {
 fn named_policies() -> Arc<dyn SystemTable> {
     Table::new("pg_policies", all_policies)
         .column("schemaname", Name, |it| it.table.schema.clone())
+        .key(Key::Schema)
         .column("tablename", Name, |it| it.table.name.clone())
+        .key(Key::Name)
         .column("policyname", Name, |it| it.policy.name.clone())
         .column("permissive", Text, |it| {
             if it.policy.is_permissive { "PERMISSIVE" } else { "RESTRICTIVE" }

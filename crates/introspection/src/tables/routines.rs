@@ -13,7 +13,7 @@ use understudy_values::quote_identifier;
 
 use super::Tables;
 use crate::inventory::CATALOG_SCHEMA;
-use crate::{Function, Inventory, Role, SystemTable, Table};
+use crate::{Function, Inventory, Key, Role, SystemTable, Table};
 
 const INTERNAL_LANGUAGE: u32 = 12;
 const SQL_LANGUAGE: u32 = 14;
@@ -77,13 +77,17 @@ impl Routine {
             has_return: false,
             uses: Vec::new(),
             comment: None,
+            access: Default::default(),
         });
         let routine = |function: Function| Routine {
-            namespace: inventory.schemas[&function.schema].oid,
-            owner: inventory.owner(inventory.access.relations.get(&function.oid)).oid,
+            namespace: inventory.schema_oid(&function.schema),
+            owner: inventory.owner(Some(&function.access)).0,
             function,
         };
-        built_in.chain(inventory.functions.values().cloned()).map(routine).collect()
+        built_in
+            .chain(inventory.functions().into_iter().map(Arc::unwrap_or_clone))
+            .map(routine)
+            .collect()
     }
 
     /// The parameters and then the columns of `RETURNS TABLE`, if it has those.
@@ -154,8 +158,11 @@ fn functions() -> Arc<dyn SystemTable> {
     let returns_rows = |it: &Routine| matches!(it.function.returns, Returns::Rows(_));
     Table::new("pg_proc", Routine::all)
         .column("oid", Oid, |it| it.function.oid)
+        .key(Key::Oid)
         .column("proname", Name, |it| it.function.name.clone())
+        .key(Key::Name)
         .column("pronamespace", Oid, |it| it.namespace)
+        .key(Key::Schema)
         .column("proowner", Oid, |it| it.owner)
         .column(
             "prolang",

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use understudy_values::SqlType::{Bool, Int4, Letter, Name, Oid, RegProc, Text};
 
 use super::Tables;
-use crate::{Role, SystemTable, Table};
+use crate::{Inventory, Key, Part, Role, SystemTable, Table};
 
-pub const TABLE_METHOD: u32 = 2;
-pub const INDEX_METHOD: u32 = 403;
+pub const TABLE_METHOD: crate::Oid = 2;
+pub const INDEX_METHOD: crate::Oid = 403;
 pub const UTF8: i64 = 6;
 pub const DATABASE: u32 = 5;
 pub const EXTENSION: crate::Oid = 13002;
@@ -19,7 +19,7 @@ pub fn tables() -> Tables {
 }
 
 fn database() -> Arc<dyn SystemTable> {
-    Table::new("pg_database", |all| vec![(all.database.clone(), all.access.database.acl(None))])
+    Table::new("pg_database", |all| vec![(all.database.clone(), all.access().database.acl(None))])
         .fixed("oid", Oid, DATABASE)
         .column("datname", Name, |(name, _)| name.clone())
         .fixed("datdba", Oid, Role::OWNER)
@@ -60,11 +60,27 @@ fn tablespace() -> Arc<dyn SystemTable> {
         .finish()
 }
 
+/// Each layout that is not the default is shown as an access method. `pg_dump` then writes it as a
+/// setting, and leaves that out with `--no-table-access-method`, so that PostgreSQL takes the dump.
+pub fn layouts(all: &Inventory) -> impl Iterator<Item = (crate::Oid, String)> {
+    all.headings().filter_map(|heading| {
+        let (part, clauses) = heading.parts.iter().find(|(part, _)| *part == Part::Layout)?;
+        Some((all.directory().oid_of(heading.oid, *part, clauses), format!("segments {clauses}")))
+    })
+}
+
 /// Our key indexes are sorted, and `btree` is the only name by which clients know a sorted index.
 fn access_methods() -> Arc<dyn SystemTable> {
-    Table::new("pg_am", |_| vec![(TABLE_METHOD, "segments", "t"), (INDEX_METHOD, "btree", "i")])
+    let list = |all: &Arc<Inventory>| {
+        let built_in = [(TABLE_METHOD, "segments", "t"), (INDEX_METHOD, "btree", "i")];
+        let built_in = built_in.map(|(oid, name, kind)| (oid, name.to_owned(), kind));
+        built_in.into_iter().chain(layouts(all).map(|(oid, name)| (oid, name, "t"))).collect()
+    };
+    Table::new("pg_am", list)
         .column("oid", Oid, |(oid, ..)| *oid)
-        .column("amname", Name, |(_, name, _)| *name)
+        .key(Key::Oid)
+        // A layout may be too long for a name.
+        .column("amname", Text, |(_, name, _)| name.clone())
         .fixed("amhandler", RegProc, 0)
         .column("amtype", Letter, |(.., kind)| *kind)
         .finish()

@@ -9,7 +9,7 @@ use understudy_values::SqlType::{self, Int4, Name, Text};
 use super::types::catalog_name;
 use super::{Attribute, TableConstraint, Tables};
 use crate::inventory::Class;
-use crate::{Grant, Inventory, Kind, Privilege, Subject, SystemTable, Table};
+use crate::{Grant, Inventory, Key, Kind, Privilege, Sort, Subject, SystemTable, Table};
 
 pub fn tables() -> Tables {
     vec![
@@ -35,12 +35,14 @@ pub fn tables() -> Tables {
     ]
 }
 
-fn permitted(inventory: &Inventory) -> Vec<Arc<Class>> {
-    inventory.classes_where(|class| !class.privileges.is_empty())
+const TABLES_AND_VIEWS: &[Sort] = &[Sort::Table, Sort::View, Sort::SystemTable];
+
+fn permitted(inventory: &Inventory, sorts: &[Sort]) -> Vec<Arc<Class>> {
+    inventory.relations(sorts).into_iter().filter(|class| !class.privileges.is_empty()).collect()
 }
 
 fn shown(inventory: &Inventory) -> Vec<Arc<Class>> {
-    permitted(inventory).into_iter().filter(|class| class.is_table() || class.is_view()).collect()
+    permitted(inventory, TABLES_AND_VIEWS)
 }
 
 /// Starts a table whose rows each carry the database's name, as all of these must.
@@ -61,13 +63,17 @@ impl<T: Send + 'static> Table<(String, T)> {
     fn table_name(self, class: fn(&T) -> &Class) -> Self {
         self.database("table_catalog")
             .column("table_schema", Name, move |(_, row)| class(row).schema.clone())
+            .key(Key::Schema)
             .column("table_name", Name, move |(_, row)| class(row).name.clone())
+            .key(Key::Name)
     }
 
     fn constraint_name(self, of: fn(&T) -> &TableConstraint) -> Self {
         self.database("constraint_catalog")
             .column("constraint_schema", Name, move |(_, row)| of(row).class.schema.clone())
+            .key(Key::Schema)
             .column("constraint_name", Name, move |(_, row)| of(row).constraint().name.clone())
+            .key(Key::Name)
     }
 }
 
@@ -86,13 +92,13 @@ struct Granted {
 /// on a table counts for each of its columns.
 fn granted(all: &Inventory, by_column: bool, with_public: bool) -> Vec<Granted> {
     let is_own = |role: &&crate::Role| {
-        let held = all.access.judge.privileges(Some(&all.user), Subject::Role(role.oid));
+        let held = all.describer.privileges(Some(&all.user), Subject::Role(role.oid));
         held.is_ok_and(|held| !held.is_empty())
     };
-    let own = all.access.roles.iter().filter(is_own).map(|role| &*role.name);
+    let own = all.access().roles.iter().filter(is_own).map(|role| &*role.name);
     let own = BTreeSet::from_iter(own.chain(with_public.then_some("")));
     let mut rows = Vec::new();
-    for class in all.classes_where(|class| class.is_table() || class.is_view()) {
+    for class in all.relations(TABLES_AND_VIEWS) {
         for grant in class
             .access
             .grants
@@ -130,7 +136,7 @@ fn grants(table: Table<(String, Granted)>) -> Table<(String, Granted)> {
         .table_name(|it| &it.class)
         .column("privilege_type", Text, |(_, it)| it.privilege.0)
         .column("is_grantable", Text, |(_, it)| {
-            yes_or_no(it.privilege.1 || it.grant.grantee == it.class.owner.name)
+            yes_or_no(it.privilege.1 || it.grant.grantee == it.class.owner.1)
         })
 }
 
@@ -140,9 +146,9 @@ fn has_hierarchy((_, granted): &(String, Granted)) -> &'static str {
 
 fn schemata() -> Arc<dyn SystemTable> {
     listing("information_schema.schemata", |all| {
-        all.schemas
+        all.schemas()
             .keys()
-            .map(|name| (name.clone(), all.owner(all.access.schemas.get(name)).name.clone()))
+            .map(|name| (name.clone(), all.owner(all.access().schemas.get(name)).1))
             .collect()
     })
     .database("catalog_name")
@@ -176,7 +182,8 @@ fn relations() -> Arc<dyn SystemTable> {
 
 fn views() -> Arc<dyn SystemTable> {
     listing("information_schema.views", |all| {
-        shown(all).into_iter().filter(|class| !class.is_table()).collect()
+        let views = permitted(all, &[Sort::View, Sort::SystemTable]);
+        views.into_iter().filter(|class| !class.is_table()).collect()
     })
     .table_name(|view| view)
     .column("view_definition", Text, |(_, view)| view.definition())
@@ -284,7 +291,11 @@ fn digits_of_second(sql_type: SqlType) -> Option<u32> {
 }
 
 fn table_constraints() -> Arc<dyn SystemTable> {
-    listing("information_schema.table_constraints", |all| TableConstraint::all(shown(all)))
+    let list = |all: &Inventory| {
+        let may_do_more_than_read = |it: &Arc<Class>| it.privileges != ["SELECT"];
+        TableConstraint::all(shown(all).into_iter().filter(may_do_more_than_read).collect())
+    };
+    listing("information_schema.table_constraints", list)
         .constraint_name(|it| it)
         .table_name(|it| &it.class)
         .column("constraint_type", Text, |(_, it)| it.kind().1)
@@ -330,11 +341,9 @@ fn key_columns() -> Arc<dyn SystemTable> {
 fn constraint_columns() -> Arc<dyn SystemTable> {
     let list = |all: &Inventory| {
         let used = |Usage(it, position)| match it.reference() {
-            Some(reference) => Some((
-                all.classes.get(&reference.table)?.clone(),
-                reference.columns[position],
-                it.clone(),
-            )),
+            Some(reference) => {
+                Some((all.class(reference.table)?, reference.columns[position], it.clone()))
+            }
             None => Some((it.class.clone(), it.constraint().columns[position], it)),
         };
         Usage::all(all).into_iter().filter_map(used).collect()
@@ -343,7 +352,10 @@ fn constraint_columns() -> Arc<dyn SystemTable> {
         "information_schema.constraint_column_usage",
         list,
     )
-    .table_name(|(table, ..)| table)
+    // These are no keys, since the row comes from the table that has the constraint.
+    .database("table_catalog")
+    .column("table_schema", Name, |(_, (table, ..))| table.schema.clone())
+    .column("table_name", Name, |(_, (table, ..))| table.name.clone())
     .column("column_name", Name, |(_, (table, number, _))| {
         table.column(*number).map(|column| column.name.clone())
     })
@@ -376,12 +388,17 @@ fn references() -> Arc<dyn SystemTable> {
 
 fn sequences() -> Arc<dyn SystemTable> {
     let list = |all: &Inventory| {
-        permitted(all).into_iter().filter_map(|class| Some((class.sequence()?, class))).collect()
+        permitted(all, &[Sort::Sequence])
+            .into_iter()
+            .filter_map(|class| Some((class.sequence()?, class)))
+            .collect()
     };
     listing::<(crate::Sequence, Arc<Class>)>("information_schema.sequences", list)
         .database("sequence_catalog")
         .column("sequence_schema", Name, |(_, (_, class))| class.schema.clone())
+        .key(Key::Schema)
         .column("sequence_name", Name, |(_, (_, class))| class.name.clone())
+        .key(Key::Name)
         .column("data_type", Text, |(_, (it, _))| it.sql_type.to_string())
         .column("start_value", Text, |(_, (it, _))| it.start)
         .column("minimum_value", Text, |(_, (it, _))| it.least)

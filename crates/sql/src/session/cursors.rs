@@ -10,6 +10,7 @@ use tokio::sync::Mutex;
 use understudy_budget::Charge;
 use understudy_catalog::sequences::RowDraws;
 use understudy_query::{KeptOnDisk, Spool, UserId};
+use understudy_syntax::Command;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, checkpoint};
 
 use super::Session;
@@ -105,6 +106,19 @@ impl Session {
     /// The columns of a cursor, which the protocol may describe as if it were a portal.
     pub fn cursor_columns(&self, name: &str) -> Option<Arc<[ResultColumn]>> {
         self.cursor(name).ok().map(|cursor| cursor.columns.clone())
+    }
+
+    /// The next rows of a cursor that the protocol executes as if it were a portal.
+    pub fn execute_cursor(&mut self, name: &str, count: u64) -> Result<Response> {
+        self.ensure_not_aborted(&Command::Fetch { name: name.to_owned(), count, send: true })?;
+        self.start_clock();
+        self.fetch(name, count, "SELECT")
+    }
+
+    /// Does nothing if there is no such cursor.
+    pub fn close_cursor(&mut self, name: &str) {
+        let lists = self.open.iter_mut().map(|open| &mut open.cursors);
+        lists.chain([&mut self.held_cursors]).for_each(|it| it.retain(|it| it.name != name));
     }
 
     /// For rows that stay open while other statements run.

@@ -298,7 +298,7 @@ impl Reader<'_> {
     }
 
     /// `pgbench -i` cannot be told to leave `fillfactor` out. `layout` is the form in which
-    /// `pg_dump` writes `DISTRIBUTED` and `ORDER BY`.
+    /// the dumps of earlier releases have `DISTRIBUTED` and `ORDER BY`.
     fn storage_parameter(&mut self, table: &mut NewTable) -> Result<()> {
         if self.sees("INCREMENTAL") {
             table.is_incremental = self.boolean_option()?.1 == Some(true);
@@ -312,14 +312,8 @@ impl Reader<'_> {
             table.has_fill_factor = true;
             return Ok(());
         }
-        let mut read = || {
-            let mut clauses = Reader::new(&value)?;
-            table.distribution =
-                clauses.after("DISTRIBUTED", Reader::distribution)?.unwrap_or_default();
-            table.order_by = clauses.after("ORDER BY", Reader::order_by)?.unwrap_or_default();
-            clauses.expect_token(Token::EOF)
-        };
-        read().map_err(|error| SqlError { position: None, ..error })
+        (table.distribution, table.order_by) = parse_layout(&value)?;
+        Ok(())
     }
 
     fn column_spec(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnSpec> {
@@ -557,4 +551,16 @@ impl Reader<'_> {
     pub(super) fn cascade(&mut self) -> bool {
         self.take_any(&["CASCADE", "RESTRICT"]) == Some("CASCADE")
     }
+}
+
+/// The clauses `DISTRIBUTED` and `ORDER BY`, as the catalog shows them.
+pub fn parse_layout(text: &str) -> Result<(Distribution, Vec<String>)> {
+    let read = || {
+        let mut clauses = Reader::new(text)?;
+        let distribution = clauses.after("DISTRIBUTED", Reader::distribution)?;
+        let order_by = clauses.after("ORDER BY", Reader::order_by)?;
+        clauses.expect_token(Token::EOF)?;
+        Ok((distribution.unwrap_or_default(), order_by.unwrap_or_default()))
+    };
+    read().map_err(|error| SqlError { position: None, ..error })
 }

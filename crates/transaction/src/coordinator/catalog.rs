@@ -245,6 +245,15 @@ impl Catalog {
         committed.chain(own).collect::<BTreeMap<_, _>>().into_iter()
     }
 
+    /// The keys whose entries differ in `other`, some of them more than once.
+    pub fn keys_that_differ<'c>(&'c self, other: &'c Catalog) -> impl Iterator<Item = &'c str> {
+        let is_shared = Arc::ptr_eq(&self.own, &other.own);
+        let own = [&self.own, &other.own].into_iter().filter(move |_| !is_shared);
+        let own = own.flat_map(|changes| changes.keys()).map(String::as_str);
+        let keys = self.committed.keys_that_differ(&other.committed).chain(own);
+        keys.filter(|key| self.peek(key) != other.peek(key))
+    }
+
     /// The timestamp at which it shows the others' commits.
     pub fn snapshot(&self) -> Timestamp {
         self.snapshot

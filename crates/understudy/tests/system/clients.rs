@@ -143,6 +143,31 @@ fn a_schema_and_its_rows_survive_pg_dump_in_both_directions() {
     }
 }
 
+#[test]
+fn a_dump_keeps_layouts_unless_it_is_for_postgresql() {
+    let (postgres, [old, new]) = (Postgres::start(), [(); 2].map(|()| System::start(&[])));
+    let tables = r#"
+        CREATE TABLE sale (store_number int, "Receipt ""no""" int, day_of_the_sale date,
+            PRIMARY KEY (store_number, "Receipt ""no"""))
+            DISTRIBUTED BY (store_number, "Receipt ""no""") OVER 2 WORKERS PER (store_number)
+            ORDER BY (day_of_the_sale);
+        CREATE TABLE store (id int PRIMARY KEY);
+        CREATE MATERIALIZED VIEW days ORDER BY (day) AS SELECT day_of_the_sale AS day FROM sale;
+        INSERT INTO sale VALUES (1, 2, '2026-03-04')"#;
+    succeed(&mut psql(&old.url(), &[tables]));
+    let (file, other) = (old.directory.path().join("dump.sql"), postgres.database("other"));
+    for (option, url) in [("--no-owner", new.url()), ("--no-table-access-method", other)] {
+        succeed(Command::new("pg_dump").args([option, &old.url(), "--file"]).arg(&file));
+        succeed(psql(&url, &[]).arg("--file").arg(&file));
+        assert_eq!(succeed(&mut psql(&url, &["TABLE sale"])), "1|2|2026-03-04\n");
+    }
+    let shown = ["TABLE sale", "TABLE store", "MATERIALIZED VIEW days"];
+    for show in shown.map(|what| format!("SHOW CREATE {what}")) {
+        let [before, after] = [&old, &new].map(|it| succeed(&mut psql(&it.url(), &[&show])));
+        assert_eq!(before, after);
+    }
+}
+
 /// A dump empties the search path, and makes `early` and `earlier` before the table.
 #[test]
 fn a_dump_restores_the_views_whose_functions_have_bare_names() {

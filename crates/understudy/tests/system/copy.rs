@@ -130,6 +130,27 @@ async fn a_long_stream_survives_each_format_and_its_first_bad_line_is_named() {
 
 /// This driver stops reading at the tag, and in the extended protocol the commit comes after that.
 #[tokio::test]
+async fn a_spreadsheets_last_delimiters_and_blank_lines_are_passed_over() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE sale (id int, store text)").await;
+    let long = format!("id,store,\n{}", "1,Harbour,\n".repeat(200_000));
+    for (data, expected) in [
+        (&*long, Ok(200_000)),
+        ("id,store,\r\n1,,\r\n  \r\n2,Old Market\r\n ", Ok(2)),
+        ("id,store,\n1,Harbour,North\n", Err("22P04")),
+        ("id,store,\n1,Harbour,,\n", Err("22P04")),
+        // Without the header's, a last delimiter may show that a value was not quoted.
+        ("id,store\n1,Harbour,\n", Err("22P04")),
+        ("id,\n1,Harbour,\n", Err("22P04")),
+    ] {
+        let copied = copy_in(&client, "sale", "CSV HEADER", data.as_bytes(), 1 << 16).await;
+        let copied = copied.as_ref().map_err(|error| error.code().unwrap().code());
+        assert_eq!(copied.copied(), expected, "{:.40}", data);
+    }
+}
+
+#[tokio::test]
 async fn a_copy_whose_commit_is_refused_gives_no_count() {
     let system = System::start(&["--workers", "4"]);
     let client = system.connect().await;

@@ -119,6 +119,20 @@ async fn intervals_uuids_and_lists_keep_their_values() {
 }
 
 #[tokio::test]
+async fn a_column_of_nulls_may_have_any_type() {
+    let (_system, client, _folder, path) = with_files("2").await;
+    let export = |value, name| {
+        format!("COPY (SELECT 1 AS id, {value}::float8 AS day) TO '{path}/{name}.parquet'")
+    };
+    let (nulls, value) = (export("NULL", "nulls"), export("1", "value"));
+    rows(&client, &format!("{nulls}; {value}; CREATE TABLE t (id int, day date)")).await;
+    let loaded = rows(&client, &format!("COPY t FROM '{path}/nulls.parquet'; TABLE t")).await;
+    assert_eq!(loaded, ["1 NULL"]);
+    let load = format!("COPY t FROM '{path}/value.parquet' (ON_ERROR ignore)");
+    assert_eq!(refusal(&client, &load).await.0, "42804");
+}
+
+#[tokio::test]
 async fn a_real_keeps_all_its_digits_as_a_numeric() {
     let (_system, client, _folder, path) = with_files("2").await;
     let load = format!(

@@ -81,12 +81,10 @@ async fn definitions_and_layouts_can_be_shown_dumped_and_restored_at_another_siz
     rows(&restored, &format!("{drop}; {}", expected.join("\n"))).await;
     assert_eq!(shown(&restored).await, expected);
 
-    // This is how `pg_dump` writes a table: with its options, and only later its key.
-    let option = "SELECT substr(reloptions[1], 8) FROM pg_class WHERE relname = 'sale'";
+    // This is how the dump of an earlier release has a table: with an option, and later its key.
     let dumped = format!(
-        "{drop}; CREATE TABLE sale (store int, receipt int, day int) WITH (layout='{}');
-        ALTER TABLE sale ADD PRIMARY KEY (store, receipt); SHOW CREATE TABLE sale",
-        rows(&client, option).await[0]
+        "{drop}; CREATE TABLE sale (store int, receipt int, day int) WITH (layout='{layout}');
+        ALTER TABLE sale ADD PRIMARY KEY (store, receipt); SHOW CREATE TABLE sale"
     );
     assert_eq!(rows(&restored, &dumped).await, expected[..1]);
 }

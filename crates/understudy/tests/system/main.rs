@@ -10,6 +10,7 @@ mod break_in;
 mod budgets;
 mod cancelling;
 mod catalog_limits;
+mod catalog_lookups;
 mod clients;
 mod commands;
 mod constraints;

@@ -37,6 +37,9 @@ enum Fault {
     SlowDown,
     /// A request with a precondition is refused with this status.
     NoPreconditions(StatusCode),
+    /// Each key of a request to delete gets an error with this code, under a status of 200.
+    Deletion(&'static str),
+    OtherRegion,
 }
 
 type Request = (Method, Uri, HeaderMap, Bytes);
@@ -109,7 +112,17 @@ impl Store {
                 && let Some(&Fault::NoPreconditions(status)) = self.faults.last() =>
             {
                 self.faults.pop();
-                status.into_response()
+                (status, "<Error><Code>NotImplemented</Code></Error>").into_response()
+            }
+            _ if self.faults == [Fault::OtherRegion] => {
+                StatusCode::MOVED_PERMANENTLY.into_response()
+            }
+            ("POST", _)
+                if query.contains_key("delete")
+                    && let Some(&Fault::Deletion(code)) = self.faults.last() =>
+            {
+                self.faults.pop();
+                done(&format!("<Error><Key>k</Key><Code>{code}</Code><Message/></Error>"))
             }
             ("GET", _) if query.contains_key("list-type") => {
                 if self.listable.is_some_and(|name| !query["prefix"].contains(name)) {
@@ -235,6 +248,22 @@ async fn no_failure_with_a_status_of_200_is_taken_for_a_success() {
     store.lock().unwrap().faults.push(Fault::ListingWithoutToken);
     let (state, message) = refusal(&client, load).await;
     assert!(state == "58030" && message.contains("cut the listing short"), "{state}: {message}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deletion_is_repeated_and_a_lasting_refusal_has_its_cause() {
+    let (_system, client, store) = with_store(&[Fault::Deletion("InternalError")]).await;
+    rows(&client, "COPY t TO 's3://lake/out/'").await;
+    assert_eq!(store.lock().unwrap().faults, []);
+    for (nth, (faults, cause)) in (1..).zip([
+        (vec![Fault::Deletion("AccessDenied"); 20], "AccessDenied"),
+        (vec![Fault::OtherRegion], "another region"),
+        (vec![Fault::NoPreconditions(StatusCode::NOT_IMPLEMENTED); 20], "conditional writes"),
+    ]) {
+        store.lock().unwrap().faults = faults;
+        let (state, message) = refusal(&client, &format!("COPY t TO 's3://lake/{nth}/'")).await;
+        assert!(message.contains(cause), "{state}: {message}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -261,6 +261,10 @@ impl Decoder {
                 .map_err(|error| (Some(given.position), self.suggest_encoding(error)))?;
             is_over = field.is_last;
         }
+        if !is_over && fields.has_spare_field_after(self.given.len()) {
+            let spare = fields.next_field().map_err(|error| (None, error))?;
+            is_over = spare.is_last && spare.bytes.is_empty();
+        }
         if is_over {
             Ok(())
         } else {

@@ -16,7 +16,7 @@ use understudy_compiler::scope::{Needed, Purpose, Scope};
 use understudy_compiler::targets::RowPattern;
 use understudy_parser::{SqlText, ast};
 use understudy_rows::Value;
-use understudy_syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
+use understudy_syntax::{ColumnSpec, Constraint, Distribution, Kind, NewTable, NewView};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::columns::add_check;
@@ -356,7 +356,14 @@ fn fill_in(
         key_name(scope, (schema, table), definition, name).map(|name| (name, columns))
     };
     let primary_key = primary_key.map(named).transpose()?;
-    definition.arrange(primary_key, &new.distribution, &new.order_by)
+    let has_layout = new.distribution != Distribution::default() || !new.order_by.is_empty();
+    match scope.variables.default_layout().filter(|_| !has_layout && !definition.is_incremental) {
+        Some(clauses) => {
+            let (distribution, order_by) = understudy_syntax::parse_layout(clauses)?;
+            definition.arrange(primary_key, &distribution, &order_by)
+        }
+        None => definition.arrange(primary_key, &new.distribution, &new.order_by),
+    }
 }
 
 /// A primary key counts as an index, whose name belongs to the schema.

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
+use arrow::array::{Array, ArrayRef, RecordBatch, StringViewArray, new_null_array};
 use arrow::datatypes::{DataType, Field};
 use arrow::util::display::array_value_to_string;
 use datafusion::execution::SessionState;
@@ -56,8 +56,9 @@ fn is_of_one_row((column, error): &Fault) -> bool {
 struct Rows<'r> {
     piece: &'r Piece,
     columns: &'r [ArrayRef],
-    /// Empty if the columns already have the table's types.
-    conversions: &'r [(FileColumn, Option<CompiledExpression>)],
+    /// Empty if the columns already have the table's types. An assignment that cannot be made is an
+    /// error only if there is a value, since some writers give any type to a column of nulls.
+    conversions: &'r [(FileColumn, Option<Result<CompiledExpression>>)],
     line_of: &'r dyn Fn(usize) -> u64,
     data_of: &'r dyn Fn(usize) -> String,
 }
@@ -143,7 +144,7 @@ impl PieceReader<'_> {
                     Some(&target),
                 )
             });
-            conversions.push((column, assignment.transpose().map_err(in_file)?));
+            conversions.push((column, assignment.map(|it| it.map_err(in_file))));
         }
         // If all the values come from folders, the first column is read to count the rows.
         let stored = chosen.len();
@@ -301,8 +302,13 @@ impl PieceReader<'_> {
             rows.columns.iter().map(|it| it.slice(range.start, count)).collect();
         let conversions = rows.conversions.iter().zip(&self.decoder.given);
         for (values, ((column, assignment), given)) in columns.iter_mut().zip(conversions) {
-            let assign = |values| match assignment {
-                Some(assignment) => assignment
+            let assign = |values: ArrayRef| match assignment {
+                Some(Err(_)) if values.logical_null_count() == count => {
+                    let target = self.decoder.constraints.table.columns[given.position].sql_type;
+                    Ok(new_null_array(&target.arrow(), count))
+                }
+                Some(Err(mismatch)) => Err(mismatch.clone()),
+                Some(Ok(assignment)) => assignment
                     .array(Inputs::Arrays(&[values], count), Arguments::none(self.decoder.context)),
                 None => Ok(values),
             };
