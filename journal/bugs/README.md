@@ -441,6 +441,9 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A slow object store failed a load, and a refusal named no cause](stores-that-are-slow-or-refuse.md) |
+| [Ordinary files, searches of arrays and a declared cursor were refused](ordinary-files-and-arrays-are-refused.md) |
+| [PostgreSQL could not restore a dump of a table with a layout](dump-has-layouts-for-postgresql.md) |
 | [A machine was quarantined after it had stopped losing packets](recovered-machine-is-quarantined.md) |
 | [A resize left two members of the council empty at once](resize-empties-two-members.md) |
 | [A lack of file descriptors halted nodes, hung a shuffle and failed loads](lack-of-descriptors-halts-and-hangs.md) |

@@ -1,34 +1,55 @@
 //! The system tables that one statement can name, each bound to the inventory that it will read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_binder::Relation;
 use understudy_values::Result;
 
+use crate::directory::TableName;
 use crate::inventory::{Inventory, SystemTables};
 use crate::table::{Source, SystemTable};
 use crate::tables;
-use crate::{Contents, Oid};
+use crate::{Column, Contents, Oid};
+
+struct Tables(BTreeMap<TableName, Arc<dyn SystemTable>>);
+
+impl Tables {
+    fn get(&self, name: (&str, &str)) -> Option<&Arc<dyn SystemTable>> {
+        self.0.iter().find(|(key, _)| **key == name).map(|(_, table)| table)
+    }
+}
+
+impl SystemTables for Tables {
+    fn names(&self) -> Vec<TableName> {
+        self.0.keys().copied().collect()
+    }
+
+    fn columns(&self, name: (&str, &str)) -> Option<Vec<Column>> {
+        Some(
+            self.get(name)?.columns().iter().map(|it| Column::new(&it.name, it.sql_type)).collect(),
+        )
+    }
+}
 
 /// The system tables as one statement sees them.
 pub struct SystemCatalog {
     pub(crate) inventory: Arc<Inventory>,
-    tables: Arc<SystemTables>,
+    tables: Arc<Tables>,
 }
 
 impl SystemCatalog {
     /// `live_tables` are added to this crate's own tables, and replace any of the same name.
     pub fn new(contents: Contents, live_tables: Vec<Arc<dyn SystemTable>>) -> Arc<SystemCatalog> {
         let all = tables::built_in_tables().iter().cloned().chain(live_tables);
-        let tables: Arc<SystemTables> = Arc::new(all.map(|table| (table.name(), table)).collect());
+        let tables = Arc::new(Tables(all.map(|table| (table.name(), table)).collect()));
         let inventory = Arc::new(Inventory::new(contents, tables.clone()));
         Arc::new(SystemCatalog { inventory, tables })
     }
 
     /// The system table with this name, in the form that the planner needs.
     pub fn table(&self, schema: &str, name: &str) -> Option<Relation> {
-        let (_, table) = self.tables.iter().find(|(key, _)| **key == (schema, name))?;
-        Some(self.bind(table.clone()))
+        Some(self.bind(self.tables.get((schema, name))?.clone()))
     }
 
     /// The result of `pg_get_keywords()`.

@@ -14,8 +14,7 @@ use understudy_values::{Result, SqlError, SqlType, quote_identifier};
 
 use crate::directory::{Directory, Heading, Part, Sort, TableName, hashed_oid};
 use crate::{
-    Access, Column, Contents, Described, Function, Index, Kind, ObjectAccess, Oid, Relation,
-    Schema, SystemTable,
+    Access, Column, Contents, Described, Function, Index, Kind, ObjectAccess, Oid, Relation, Schema,
 };
 
 /// The schemas that hold system tables.
@@ -29,7 +28,12 @@ const BUILT_IN_SCHEMAS: [(Oid, &str); 4] = [
     (13001, "understudy"),
 ];
 
-pub(crate) type SystemTables = BTreeMap<TableName, Arc<dyn SystemTable>>;
+/// They describe themselves too.
+pub(crate) trait SystemTables: Send + Sync {
+    fn names(&self) -> Vec<TableName>;
+
+    fn columns(&self, name: (&str, &str)) -> Option<Vec<Column>>;
+}
 
 /// The objects from which one statement's system tables and catalog functions are computed.
 pub struct Inventory {
@@ -41,7 +45,7 @@ pub struct Inventory {
 /// What the statement has looked up so far.
 struct Found {
     contents: Contents,
-    system_tables: Arc<SystemTables>,
+    system_tables: Arc<dyn SystemTables>,
     directory: OnceLock<Directory>,
     access: OnceLock<Access>,
     schemas: OnceLock<BTreeMap<String, Schema>>,
@@ -85,7 +89,7 @@ impl Deref for Class {
 }
 
 impl Inventory {
-    pub(crate) fn new(contents: Contents, system_tables: Arc<SystemTables>) -> Inventory {
+    pub(crate) fn new(contents: Contents, system_tables: Arc<dyn SystemTables>) -> Inventory {
         let found = Found {
             contents,
             system_tables,
@@ -115,7 +119,7 @@ impl Inventory {
 
     pub(crate) fn directory(&self) -> &Directory {
         self.found.directory.get_or_init(|| {
-            let first = || Directory::of_system(self.found.system_tables.keys().copied());
+            let first = || Directory::of_system(self.found.system_tables.names().into_iter());
             self.unless_failed(self.describer.directory(&first)).unwrap_or_default()
         })
     }
@@ -263,10 +267,9 @@ impl Inventory {
 
     fn system_table(&self, heading: &Heading) -> Option<Relation> {
         let name = (&*heading.schema, &*heading.name);
-        let (_, table) = self.found.system_tables.iter().find(|(known, _)| **known == name)?;
-        let columns = table.columns().iter().map(|it| Column::new(&it.name, it.sql_type));
+        let columns = self.found.system_tables.columns(name)?;
         let kind = if name.0 == "pg_catalog" { Kind::Table } else { Kind::SystemView };
-        let relation = Relation::new(heading.oid, name, kind, columns.collect());
+        let relation = Relation::new(heading.oid, name, kind, columns);
         Some(Relation { privileges: vec!["SELECT"], ..relation })
     }
 

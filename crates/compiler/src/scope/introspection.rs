@@ -1,8 +1,8 @@
 //! The catalog as `pg_catalog` and `information_schema` show it.
 //!
 //! A statement that uses them counts as reading the whole catalog at its snapshot, and its plan is
-//! not kept. DDL that changes its answer fails its transaction, if that goes on to lock a row that is
-//! newer, or to commit a change that others can notice. See `statements::listing`.
+//! not kept. DDL that changes its answer fails its transaction, if that goes on to lock a row that
+//! is newer, or to commit a change that others can notice. See `statements::listing`.
 
 use std::sync::Arc;
 

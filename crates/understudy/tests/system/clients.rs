@@ -152,7 +152,8 @@ fn a_dump_keeps_layouts_unless_it_is_for_postgresql() {
             DISTRIBUTED BY (store_number, "Receipt ""no""") OVER 2 WORKERS PER (store_number)
             ORDER BY (day_of_the_sale);
         CREATE TABLE store (id int PRIMARY KEY);
-        CREATE MATERIALIZED VIEW days ORDER BY (day) AS SELECT day_of_the_sale AS day FROM sale;
+        CREATE MATERIALIZED VIEW days ORDER BY (day) AS
+            SELECT day_of_the_sale AS day FROM public.sale;
         INSERT INTO sale VALUES (1, 2, '2026-03-04')"#;
     succeed(&mut psql(&old.url(), &[tables]));
     let (file, other) = (old.directory.path().join("dump.sql"), postgres.database("other"));
