@@ -36,6 +36,7 @@ pub struct RetryState {
     attempts: Arc<Mutex<Vec<u64>>>,
     /// The workers that could not spill its rows, and how often.
     without_disk: BTreeMap<WorkerId, usize>,
+    has_lacked_disk: bool,
     /// Whether tasks keep their rows of an exchange, so that each can be replaced alone.
     pub spools_exchanges: bool,
     /// Whether rows that could not be computed again go through the gateway.
@@ -155,8 +156,9 @@ impl RetryState {
         !self.failures.is_empty()
     }
 
+    /// If so, each worker must have a task to itself, and with it a disk.
     pub fn has_lacked_disk(&self) -> bool {
-        !self.without_disk.is_empty()
+        self.has_lacked_disk
     }
 
     /// Whether to use disks so that further failures cost less. A single one is not worth that.
@@ -190,6 +192,12 @@ impl RetryState {
     ) -> Result<(), Failure> {
         let Some(failed_worker) = failure.failed_worker() else { return Err(failure) };
         if matches!(failure, Failure::CannotSpill(..)) {
+            // The disk may only have been too small for the files of a whole process.
+            if !std::mem::replace(&mut self.has_lacked_disk, true)
+                && node.peers.has_neighbours(failed_worker)
+            {
+                return Ok(());
+            }
             // A second disk in one cluster is more than a fault: the query may be what fills them.
             let layout = node.council.map().layout.clone();
             let cluster = layout.cluster_of(failed_worker);

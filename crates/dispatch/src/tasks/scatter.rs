@@ -71,6 +71,8 @@ const STRAGGLING: u32 = 8;
 /// The same among several machines, and the least by which it must then be later.
 const STRAGGLING_APART: f64 = 1.5;
 const MIN_LATENESS: Duration = Duration::from_millis(3);
+/// The budget counts tasks and not their work, so longer ones than this are not hedged so readily.
+const MAX_EAGER_TIME: Duration = Duration::from_secs(1);
 
 /// What all the tasks of a fragment have in common.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -226,8 +228,9 @@ pub struct Scatter<W> {
     usual: SetOnce<Duration>,
 }
 
-fn division_for(work: &impl Work) -> Division {
-    if work.spans_workers() { Division::ONE_FOR_EACH_PROCESS } else { Division::ByWorker }
+fn division_for(work: &impl Work, retry_state: &RetryState) -> Division {
+    let spans_workers = work.spans_workers() && !retry_state.has_lacked_disk();
+    if spans_workers { Division::ONE_FOR_EACH_PROCESS } else { Division::ByWorker }
 }
 
 type Opening<'f, W> = BoxFuture<'f, Result<Vec<<W as Work>::Answer>, Failure>>;
@@ -271,7 +274,8 @@ impl<W: Work> Scatter<W> {
     pub fn among(caller: Caller, job: W, copies: Copies) -> BoxStream<'static, Result<W::Answer>> {
         let retry_state = RetryState::knowing(&copies);
         let slices = copies.roles.iter().map(|(&slice, roles)| (slice, roles));
-        let assignments = retry_state.choose_copies(&caller.node, slices, division_for(&job));
+        let assignments =
+            retry_state.choose_copies(&caller.node, slices, division_for(&job, &retry_state));
         Scatter::start(caller, job, Some(copies.roles), assignments, &retry_state)
     }
 
@@ -306,8 +310,11 @@ impl<W: Work> Scatter<W> {
         let (node, map) = (&self.caller.node, self.caller.node.council.map());
         let roles =
             |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
-        let assignments =
-            retry_state.choose_copies(node, slices.iter().map(roles), division_for(&self.job));
+        let assignments = retry_state.choose_copies(
+            node,
+            slices.iter().map(roles),
+            division_for(&self.job, retry_state),
+        );
         assignments.into_iter().map(TaskRequest::from).collect()
     }
 
@@ -400,7 +407,7 @@ impl<W: Work> Scatter<W> {
         let is_eager = self.is_apart && !is_aggregator;
         let straggling = async {
             let usual = *self.usual.wait().await;
-            let mut limit = match is_eager {
+            let mut limit = match is_eager && usual <= MAX_EAGER_TIME {
                 true => usual.mul_f64(STRAGGLING_APART).max(usual + MIN_LATENESS),
                 false => usual.max(MIN_HEDGE_DELAY) * STRAGGLING,
             };

@@ -156,6 +156,11 @@ impl Peers {
         counted.unwrap_or_else(|| workers().div_ceil(understudy_budget::sharers()))
     }
 
+    /// Only a gateway knows.
+    pub fn has_neighbours(&self, worker: WorkerId) -> bool {
+        !self.census.lock().neighbours_of(worker).is_empty()
+    }
+
     /// For a worker that has been lost. Its whole process may have been, and a query must not find
     /// that out with one attempt for each of its workers.
     pub fn suspect_neighbours_of(self: &Arc<Self>, worker: WorkerId) {
@@ -240,7 +245,12 @@ impl Peers {
         })
     }
 
-    async fn until_lost(self: &Arc<Self>, worker: WorkerId, ProbeTurn { own, among }: ProbeTurn) {
+    /// Resolves if a worker that keeps the caller waiting has been lost.
+    pub async fn until_lost(
+        self: &Arc<Self>,
+        worker: WorkerId,
+        ProbeTurn { own, among }: ProbeTurn,
+    ) {
         sleep(PROBE_INTERVAL).await;
         let alone = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_PROCESS * self.processes() as u32);
         let interval = (alone * among as u32).min(alone + MAX_WAIT_FOR_TURN);

@@ -81,25 +81,23 @@ impl Holders {
         self.workers.iter().any(|worker| worker.id() != runner)
     }
 
-    /// See [`until_lost`]. The caller watches only the `runner`.
+    /// Resolves if one of them has ended or its disk has stalled, since the task may then wait for
+    /// ever. The caller watches only the `runner`.
     pub fn until_one_is_lost(&self, runner: WorkerId) -> impl Future<Output = Failure> + use<> {
-        until_lost(self.workers.iter().filter(|it| it.id() != runner).cloned().collect())
-    }
-}
-
-/// Resolves if one of these workers of this process has ended or its disk has stalled, since a task
-/// may then wait for it for ever.
-pub async fn until_lost(workers: Vec<Arc<Worker>>) -> Failure {
-    if workers.is_empty() {
-        return std::future::pending().await;
-    }
-    loop {
-        tokio::time::sleep(WATCH_PERIOD).await;
-        let is_lost = |worker: &&Arc<Worker>| {
-            worker.host().has_ended() || worker.host().disk.longest_wait() >= DISK_STALL
-        };
-        if let Some(lost) = workers.iter().find(is_lost) {
-            return Failure::Lost(lost.id());
+        let others = Vec::from_iter(self.workers.iter().filter(|it| it.id() != runner).cloned());
+        async move {
+            if others.is_empty() {
+                return std::future::pending().await;
+            }
+            loop {
+                tokio::time::sleep(WATCH_PERIOD).await;
+                let is_lost = |worker: &&Arc<Worker>| {
+                    worker.host().has_ended() || worker.host().disk.longest_wait() >= DISK_STALL
+                };
+                if let Some(lost) = others.iter().find(is_lost) {
+                    return Failure::Lost(lost.id());
+                }
+            }
         }
     }
 }

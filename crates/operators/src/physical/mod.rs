@@ -48,7 +48,7 @@ pub use control::barrier::Barrier;
 pub use control::concat::Concat;
 pub use control::in_turn::InTurn;
 pub use exchanges::intermediate::IntermediateGather;
-pub use holders::{Holders, until_lost};
+pub use holders::Holders;
 pub use shipping::codec::{Codec, Outline};
 pub use writing::restarts::Restarts;
 

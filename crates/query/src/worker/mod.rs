@@ -227,11 +227,13 @@ impl Server {
         };
         let (server, mut held, me) = (self.clone(), self.registry.hold(handle), self.worker.id());
         let lost = glance.holders.until_one_is_lost(me);
-        let looking = glance.in_pool().map(Ok);
+        let start =
+            || self.node.pools.stream(PriorityPool::Quick, glance.in_pool().map(Ok).into_stream());
+        let mut looking = held.budget.run(|| handle.query.user.run(start));
         async move {
             let outcome = tokio::select! {
                 biased;
-                reply = server.node.pools.run(PriorityPool::Quick, looking) => reply,
+                Some(reply) = looking.next() => reply,
                 lost = lost => Err(lost),
                 _ = held.open.changed() => Err(Failure::Lost(me)),
             };

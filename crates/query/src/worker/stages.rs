@@ -21,9 +21,7 @@ use understudy_dispatch::{
     take_processor_time, yielding,
 };
 use understudy_host::codec;
-use understudy_operators::{
-    Codec, Operation, Plan, Receive, RenewedGrant, for_this_worker, until_lost,
-};
+use understudy_operators::{Codec, Operation, Plan, Receive, RenewedGrant, for_this_worker};
 use understudy_placement::WorkerId;
 use understudy_rows::split_batch;
 use understudy_values::held_bytes;
@@ -282,13 +280,13 @@ impl Producers for InstalledTask {
         let Some(neighbour) = self.server.executor.resident(worker) else {
             return self.server.node.peers.call_in_turn(worker, &Request::Pull(pull), turn);
         };
-        let (page, lost) =
-            (super::or_refusal(neighbour.pull(pull)), until_lost(vec![neighbour.worker.clone()]));
+        let (page, peers) =
+            (super::or_refusal(neighbour.pull(pull)), self.server.node.peers.clone());
         Box::pin(async move {
             tokio::select! {
                 biased;
                 page = page => page,
-                lost = lost => Err(lost),
+                () = peers.until_lost(worker, turn) => Err(Failure::Lost(worker)),
             }
         })
     }

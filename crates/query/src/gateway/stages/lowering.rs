@@ -124,6 +124,7 @@ impl<'a> Lowering<'a> {
             // The same, where a few tasks would each have to call hundreds of workers.
             Some(written)
                 if scanned.is_empty()
+                    && attempt.may_span_workers()
                     && fragment.rows >= written.len() as f64
                     && node.peers.processes() < layout.worker_count() =>
             {
