@@ -30,6 +30,10 @@ pub enum Bug {
     CheckLocksOfFirstTable,
     /// Operations that are sent again are answered as if all had changed a row.
     ForgetSkippedOperations,
+    /// A standby's word that it has a statement counts as a prepare.
+    CommitOnReceipts,
+    /// A standby answers for a statement with the counts of the one before.
+    ReceiptForEarlierRequest,
     /// A lock on a row does not wait for the additions to it.
     LockPastAdditions,
     /// A range lock does not keep out new rows and additions that are sent as operations.
@@ -157,6 +161,8 @@ impl Bug {
         Bug::AddPastLocks,
         Bug::CheckLocksOfFirstTable,
         Bug::ForgetSkippedOperations,
+        Bug::CommitOnReceipts,
+        Bug::ReceiptForEarlierRequest,
         Bug::LockPastAdditions,
         Bug::OperatePastRanges,
         Bug::SkipPendingAmounts,

@@ -105,6 +105,16 @@ impl Design {
         Some(())
     }
 
+    /// Likewise. The primary's answer to the same request may follow at any later time.
+    pub(crate) fn give_receipt(&self, state: &mut State, writer: Writer, side: Side) -> Taken {
+        let SliceCopy { log, role, .. } = state[side];
+        require(!self.keeps(Rule::ReceiptsAreNoPrepares) && role == Role::Standby)?;
+        require(state[writer].phase == Phase::Preparing)?;
+        require(log.holds(Prepared(writer)) && !log.has_resolved(writer))?;
+        state[writer].acknowledged.get_or_insert(log);
+        Some(())
+    }
+
     pub(crate) fn take_timestamp(&self, state: &mut State, writer: Writer) -> Taken {
         require(self.is_prepared(state, writer))?;
         require(self.bounds.second == Second::Rival || !self.keeps(Rule::StampInTheLog))?;

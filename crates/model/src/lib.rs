@@ -66,6 +66,8 @@ pub enum Step {
     Prepare(Writer, Side),
     /// A statement that defers its sync is answered.
     AnswerFromMemory(Writer, Side),
+    /// A copy that believes itself the standby says that it has a statement.
+    GiveReceipt(Writer, Side),
     TakeTimestamp(Writer),
     /// A snapshot read, or the check of a read at commit: they ask the same question.
     Read(Writer, Side),
@@ -121,6 +123,7 @@ impl Design {
         match step {
             Step::Prepare(writer, side) => self.prepare(state, writer, side),
             Step::AnswerFromMemory(writer, side) => self.answer_from_memory(state, writer, side),
+            Step::GiveReceipt(writer, side) => self.give_receipt(state, writer, side),
             Step::TakeTimestamp(writer) => self.take_timestamp(state, writer),
             Step::Read(writer, side) => self.read(state, writer, side),
             Step::RefreshList(reader) => self.refresh_list(state, reader),
@@ -161,7 +164,8 @@ impl Model for Design {
         use Step::*;
         for side in Side::BOTH {
             for writer in Writer::BOTH {
-                steps.extend([Prepare, AnswerFromMemory, Read].map(|step| step(writer, side)));
+                let of_copy = [Prepare, AnswerFromMemory, GiveReceipt, Read];
+                steps.extend(of_copy.map(|step| step(writer, side)));
             }
             steps.extend(
                 [Resolve, Ship, CollectAcknowledgement, TellThirdWorkerEarly, Count]

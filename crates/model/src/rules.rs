@@ -13,6 +13,8 @@ pub enum Rule {
     PrepareBeforeTimestamp,
     /// Operations that were answered from both copies' memory are no prepare until they are synced.
     SyncWhatWasDeferred,
+    /// Nor is the word of a standby that it has them. Only the primary's answer is.
+    ReceiptsAreNoPrepares,
     /// Reads are checked at the commit timestamp.
     CheckReads,
     /// A read or a check is served only by a copy that has heard of the timestamp's epoch.

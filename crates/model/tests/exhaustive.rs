@@ -73,6 +73,7 @@ fn every_rule_is_needed() {
         (RemovalComesFirst, REJOIN, Durable),
         (PrepareBeforeTimestamp, REJOIN, Serializable),
         (SyncWhatWasDeferred, REJOIN, Durable),
+        (ReceiptsAreNoPrepares, REJOIN, Durable),
         (CheckReads, RIVALS, Serializable),
         (ReadInTheStampsEpoch, RIVALS, Serializable),
         (StampInTheLog, REJOIN, Serializable),

@@ -163,6 +163,16 @@ fn catches_miscounting_statements_that_are_sent_again_together() {
 }
 
 #[test]
+fn catches_taking_a_standbys_receipt_for_a_prepare() {
+    catches(Bug::CommitOnReceipts);
+}
+
+#[test]
+fn catches_a_receipt_with_the_counts_of_an_earlier_statement() {
+    catches(Bug::ReceiptForEarlierRequest);
+}
+
+#[test]
 fn catches_locking_a_row_with_pending_additions() {
     catches(Bug::LockPastAdditions);
 }

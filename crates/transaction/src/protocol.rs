@@ -95,6 +95,8 @@ pub enum Request {
     Write(WriteRequest),
     /// Answered with [`Answer::Applied`], or with the reason why the statement must be withdrawn.
     Operate(OperationsRequest),
+    /// To a standby, beside that. Answered with [`Answer::Received`] once it has logged them.
+    Receipt(Caller),
     Bulk(BulkRequest),
     /// Undoes the statements in `from..next`.
     Undo {
@@ -333,6 +335,11 @@ pub enum Answer {
         applied: Applied,
         skipped: Vec<u32>,
         position: Position,
+    },
+    /// The same from a standby, which may have them only in memory.
+    Received {
+        applied: Applied,
+        skipped: Vec<u32>,
     },
     /// The operations might fail, or cannot be applied without seeing the rows.
     /// For a read, the rows are larger than it allows.

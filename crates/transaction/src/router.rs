@@ -23,7 +23,7 @@ use understudy_host::{
     Bug, DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry,
     TAKEOVER_TIMEOUT, WaitTimer, coarsely, codec, probe,
 };
-use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
+use understudy_placement::{Map, Member, NodeId, Roles, SliceId, WorkerId};
 
 use crate::protocol::{Answer, Envelope, Request};
 use crate::{Result, TransactionError};
@@ -92,6 +92,9 @@ type Attempt = BoxFuture<'static, (Route, Option<Result<Answer>>)>;
 
 type SliceAnswer = (SliceId, Result<Answer>);
 
+/// What each worker has said, as it comes. `None` stands for any error, or a lost message.
+pub type Replies = FuturesUnordered<BoxFuture<'static, Vec<(SliceId, Option<Answer>)>>>;
+
 /// Where a request stands once its first message has been answered, or is late.
 enum Progress<'r> {
     Answered(SliceAnswer),
@@ -129,16 +132,11 @@ impl Router {
         max_wait: Duration,
     ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
         let map = self.council.map();
-        let mut by_worker = BTreeMap::<Member, Vec<_>>::new();
-        for (&slice, request) in requests {
-            by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
-        }
+        let by_worker = by_worker(&map, requests, |roles| Some(roles.acting));
         let extra_delay = PAUSE_PER_REQUEST * requests.len() as u32;
         let look_every = if max_wait > LONGEST_PAUSE { LONGEST_PAUSE } else { LONG_PAUSE };
         let pace = Pace { extra_delay, look_every };
-        let synced = requests.iter().filter(|(_, request)| request.joins_sync_group());
-        let groups =
-            SyncGroups::of(self.host.random() as u32, synced.map(|(&slice, _)| map.roles(slice)));
+        let groups = self.sync_groups(&map, requests);
         let send = |(member, requests)| {
             self.first_message(&map, Route::direct(member), requests, &groups, pace)
         };
@@ -159,6 +157,31 @@ impl Router {
                 }
             }
         })
+    }
+
+    /// Sends each request to one copy of its slice before returning, and never again.
+    pub fn ask_once(
+        &self,
+        map: &Map,
+        requests: &BTreeMap<SliceId, Request>,
+        copy: fn(&Roles) -> Option<Member>,
+    ) -> Replies {
+        let groups = self.sync_groups(map, requests);
+        let send = |(member, requests): (_, Vec<_>)| {
+            let reply = self.send(map, Route::direct(member), &requests, &groups);
+            let slices = Vec::from_iter(requests.into_iter().map(|(slice, _)| slice));
+            let pair = |answers: Vec<Result<Answer>>| {
+                let answers = answers.into_iter().map(Result::ok).chain(std::iter::repeat(None));
+                slices.into_iter().zip(answers).collect()
+            };
+            reply.map(pair).boxed()
+        };
+        by_worker(map, requests, copy).into_iter().map(send).collect()
+    }
+
+    fn sync_groups(&self, map: &Map, requests: &BTreeMap<SliceId, Request>) -> SyncGroups {
+        let synced = requests.iter().filter(|(_, request)| request.joins_sync_group());
+        SyncGroups::of(self.host.random() as u32, synced.map(|(&slice, _)| map.roles(slice)))
     }
 
     /// Like [`ask_all`](Self::ask_all), for requests that never wait for a lock. Stops at the first
@@ -428,6 +451,20 @@ impl Router {
             router.refreshing.lock().remove(&wanted);
         });
     }
+}
+
+fn by_worker<'r>(
+    map: &Map,
+    requests: &'r BTreeMap<SliceId, Request>,
+    copy: fn(&Roles) -> Option<Member>,
+) -> BTreeMap<Member, Vec<(SliceId, &'r Request)>> {
+    let mut by_worker = BTreeMap::<Member, Vec<_>>::new();
+    for (&slice, request) in requests {
+        if let Some(member) = copy(map.roles(slice)) {
+            by_worker.entry(member).or_default().push((slice, request));
+        }
+    }
+    by_worker
 }
 
 /// For an answer of another kind than the request calls for.

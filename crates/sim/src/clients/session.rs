@@ -219,6 +219,7 @@ impl Session {
         self.transaction.start_provisionally();
         let applied = loop {
             self.transaction.next_statement().await?;
+            self.transaction.expect_client_to_pause(!self.number.is_multiple_of(3));
             let applied = self.transaction.try_operations(&operations, &history).await;
             if !self.must_restart().await {
                 break applied?;

@@ -293,7 +293,9 @@ impl Session {
     /// Lets a write that begins a transaction go ahead while its timestamp is fetched. That needs a
     /// transaction which can be [restarted](Self::restart_transaction).
     pub(super) fn start_provisionally(&mut self) -> Result<()> {
+        let is_script = self.request.is_script;
         let open = self.open()?;
+        open.transaction.expect_client_to_pause(open.is_block && !is_script);
         if !open.has_snapshot && open.savepoints.is_empty() {
             open.transaction.start_provisionally();
         }

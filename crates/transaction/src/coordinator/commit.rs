@@ -178,6 +178,7 @@ impl Transaction {
 
     /// `None` if there is nothing for the council to decide.
     async fn prepare_slices(&mut self) -> Result<Option<Decision>> {
+        self.collect_prepares().await;
         if !self.writes.sent.unfinished_locks.is_empty() && !self.planted(Bug::CommitOutOfTurn) {
             probe!("transaction: a commit first takes a lock that was cut short");
             Box::pin(self.finish_locks()).await?;

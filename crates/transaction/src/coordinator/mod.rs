@@ -14,6 +14,7 @@ mod locking;
 mod participants;
 mod provisional;
 mod reading;
+mod receipts;
 mod registry;
 mod searches;
 mod settling;
@@ -74,6 +75,7 @@ struct Shared {
     in_doubt: Mutex<BTreeMap<TransactionId, Option<i32>>>,
     /// With the moment at which it was asked for.
     newest_timestamp: Mutex<Option<(Timestamp, Instant)>>,
+    rounds: Mutex<receipts::Rounds>,
     kept_listings: Mutex<Vec<Arc<sparing::KeptListing>>>,
     next_listing: AtomicU64,
     last_lock_order: AtomicU64,
@@ -92,6 +94,7 @@ impl Coordinator {
             unsettled: settling::Queue::default(),
             in_doubt: Mutex::default(),
             newest_timestamp: Mutex::default(),
+            rounds: Mutex::default(),
             kept_listings: Mutex::default(),
             next_listing: AtomicU64::default(),
             last_lock_order: AtomicU64::default(),
@@ -226,6 +229,7 @@ impl Coordinator {
     async fn moment(&self) -> Result<Moment> {
         let asked = Instant::now();
         let IssuedTimestamp { timestamp, time, .. } = self.council().timestamp().await?;
+        self.0.rounds.lock().note_timestamp(asked.elapsed());
         let mut newest = self.0.newest_timestamp.lock();
         *newest = Some((timestamp, asked)).max(*newest);
         self.0.last_lock_order.fetch_max(timestamp.0, Ordering::Relaxed);

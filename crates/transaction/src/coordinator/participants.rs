@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 use understudy_council::Positions;
 use understudy_host::Bug;
-use understudy_placement::{SliceId, Statement};
+use understudy_placement::{Position, SliceId, Statement};
 
 use super::Transaction;
 use super::waiting::{MAX_WAIT_TIMEOUT, MIN_WAIT_TIMEOUT, REST, Waiting};
@@ -42,6 +42,14 @@ pub(super) struct SliceProgress {
     pub is_prepared: bool,
     /// It may have operations that are not durable.
     pub has_deferred_sync: bool,
+    /// The last thing that it was sent was this prepare, whose answer is [owed](super::receipts).
+    awaited_prepare: Option<RequestNumber>,
+}
+
+impl SliceProgress {
+    fn note_sent(&mut self) {
+        (self.is_prepared, self.awaited_prepare) = (false, None);
+    }
 }
 
 impl Participants {
@@ -65,11 +73,43 @@ impl Participants {
     pub fn note_rows_sent(&mut self, slice: SliceId, statement: Statement) {
         let progress = self.slices.entry(slice).or_default();
         progress.written_upto = progress.written_upto.max(Some(statement));
-        progress.is_prepared = false;
+        progress.note_sent();
     }
 
     pub fn note_deferred_sync(&mut self, slice: SliceId) {
         self.slices.entry(slice).or_default().has_deferred_sync = true;
+    }
+
+    pub fn note_position(&mut self, slice: SliceId, position: Position) {
+        self.unrecorded.note(slice, position);
+    }
+
+    pub fn note_receipt(&mut self, slice: SliceId, request: RequestNumber) {
+        let progress = self.slices.entry(slice).or_default();
+        (progress.acknowledged, progress.has_deferred_sync) = (request, true);
+    }
+
+    /// Gives whether the slice's sync is deferred. It stays so until the prepare is answered.
+    pub fn await_prepare_if_deferred(&mut self, slice: SliceId, prepare: RequestNumber) -> bool {
+        let progress = self.slices.entry(slice).or_default();
+        progress.awaited_prepare = progress.has_deferred_sync.then_some(prepare);
+        progress.has_deferred_sync
+    }
+
+    pub fn awaits_prepares(&self) -> bool {
+        self.slices.values().any(|progress| progress.awaited_prepare.is_some())
+    }
+
+    /// Takes a primary's answer to the latest call that asked for receipts.
+    pub fn note_late_answer(&mut self, slice: SliceId, answer: Option<Answer>) {
+        let progress = self.slices.entry(slice).or_default();
+        if let Some(prepare) = progress.awaited_prepare.take()
+            && let Some(Answer::Durable(position) | Answer::Applied { position, .. }) = answer
+        {
+            (progress.acknowledged, progress.is_prepared) = (prepare, true);
+            progress.has_deferred_sync = false;
+            self.unrecorded.note(slice, position);
+        }
     }
 
     pub fn note_batches(&mut self, positions: &Positions) {
@@ -92,6 +132,7 @@ impl Transaction {
     /// can serve the transaction. That also brings a map in which no such copy is current.
     pub(super) async fn record_writes(&mut self) -> Result<()> {
         self.writes.sent.conclude_latest(false);
+        self.collect_prepares().await;
         let deferred = self.participants.such_that(|it| it.has_deferred_sync);
         let prepare = Some(self.early_prepare());
         let sync = |caller| WriteRequest { caller, edits: Vec::new(), prepare, read_set: None };
@@ -133,7 +174,7 @@ impl Transaction {
         let addressed = |(slice, part)| {
             let progress = self.participants.slices.entry(slice).or_default();
             let after = progress.acknowledged;
-            progress.is_prepared = false;
+            progress.note_sent();
             (slice, request(Caller { transaction, number, after, start_order, max_wait }, part))
         };
         parts.into_iter().map(addressed).collect()
@@ -186,7 +227,7 @@ impl Transaction {
                     answer => {
                         if let Answer::Durable(position) | Answer::Applied { position, .. } = answer
                         {
-                            self.participants.unrecorded.note(slice, position);
+                            self.participants.note_position(slice, position);
                         }
                         gives_way = answer.gives_way();
                         answered.push((slice, answer));

@@ -36,7 +36,10 @@ use super::registry::Phase;
 use crate::protocol::{Answer, Request, Settlement};
 
 /// How long a transaction that nobody waits for is kept, so that others can share its messages.
-const BATCH_DELAY: Duration = Duration::from_millis(20);
+const MIN_BATCH_DELAY: Duration = Duration::from_millis(20);
+/// Every read carries the commits of this long a time.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(150);
+const DELAY_PER_WORKER: Duration = Duration::from_millis(1);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const ADOPT_EVERY: Duration = Duration::from_secs(1);
 
@@ -112,6 +115,15 @@ impl Completion {
 }
 
 type Batch = Vec<(Completion, Outcome)>;
+
+/// How long to gather the batch after this one. Once a batch reaches most workers, a longer one
+/// needs no more messages. If it reaches few of them, waiting would only lengthen the list.
+fn delay_after(batch: &Batch, map: &Map) -> Duration {
+    let slices = batch.iter().flat_map(|(completion, _)| &completion.participants);
+    let reached = BTreeSet::from_iter(slices.map(|&slice| map.roles(slice).acting.worker)).len();
+    let delay = DELAY_PER_WORKER * (reached * reached / map.layout.worker_count()) as u32;
+    delay.clamp(MIN_BATCH_DELAY, MAX_BATCH_DELAY)
+}
 
 /// The transactions that are waiting to be settled.
 #[derive(Default)]
@@ -192,7 +204,7 @@ impl Coordinator {
 
     pub(super) async fn settle_in_batches(self) {
         let Queue { waiting, wake } = &self.0.unsettled;
-        let mut batch_due = None;
+        let (mut batch_due, mut delay) = (None, MIN_BATCH_DELAY);
         loop {
             match batch_due {
                 Some(due) => _ = timeout_at(due, wake.notified()).await,
@@ -203,9 +215,12 @@ impl Coordinator {
             let mut waiting = waiting.lock();
             let batch = Vec::from_iter(waiting.extract_if(.., |(it, _)| is_due || it.is_urgent));
             if !waiting.is_empty() {
-                batch_due.get_or_insert(now + BATCH_DELAY);
+                batch_due.get_or_insert(now + delay);
             }
             drop(waiting);
+            if is_due {
+                delay = delay_after(&batch, &self.council().map());
+            }
             if !batch.is_empty() {
                 self.host().spawn(self.clone().settle(batch));
             }

@@ -13,6 +13,7 @@ use super::locking::Locks;
 use super::participants::Participants;
 use super::provisional::Provisional;
 use super::reading::Reads;
+use super::receipts::Receipts;
 use super::searches::Searches;
 use super::snapshot::Snapshot;
 use super::sources::Sources;
@@ -39,6 +40,7 @@ pub struct Transaction {
     pub(super) writes: Writes,
     pub(super) findings: Findings,
     pub(super) participants: Participants,
+    pub(super) receipts: Receipts,
     pub(super) catalog: Catalog,
     pub(super) definitions: Definitions,
     pub(super) listings: Listings,
@@ -64,6 +66,7 @@ impl Transaction {
             writes: Writes::default(),
             findings: Findings::default(),
             participants: Participants::default(),
+            receipts: Receipts::default(),
             catalog: Catalog::default(),
             definitions: Definitions::default(),
             listings: Listings::default(),

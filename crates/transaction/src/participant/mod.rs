@@ -311,6 +311,7 @@ impl Participant {
             Request::Operate(request) => {
                 slice_request.retry_if_disk_fails_over(slice_request.operate(request).await).await
             }
+            Request::Receipt(caller) => slice_request.receipt(caller).await,
             Request::Bulk(request) => {
                 slice_request
                     .retry_if_disk_fails_over(Box::pin(slice_request.write_bulk(request)).await)

@@ -3,8 +3,8 @@
 //! They take no key locks for the rows that they find or insert. An uncommitted row acts as its own
 //! lock, and so does a pending addition. Only a key that has no row to add to needs one.
 
-use tokio::time::Instant;
-use understudy_fallback::Ticket;
+use tokio::time::{Instant, timeout_at};
+use understudy_fallback::{Role, Ticket};
 use understudy_host::{Bug, probe};
 use understudy_placement::TransactionId;
 use understudy_storage::{Admission, Applicant, Applied, Attempt, Lookup, Operations};
@@ -13,7 +13,7 @@ use super::SliceState;
 use super::slice_request::SliceRequest;
 use super::state::Step;
 use crate::Result;
-use crate::protocol::{Answer, OperationsRequest};
+use crate::protocol::{Answer, Caller, OperationsRequest};
 
 /// Operations that are in the log.
 struct Logged {
@@ -70,6 +70,33 @@ impl SliceRequest<'_> {
             Box::pin(self.abort_invalidated_readers(caller)).await?;
         }
         Ok(Answer::Applied { applied, skipped, position })
+    }
+
+    /// Waits until this standby has logged the caller's operations, and says what they found.
+    pub async fn receipt(&self, caller: Caller) -> Result<Answer> {
+        let until = Instant::now() + caller.max_wait;
+        loop {
+            let mut change = {
+                let mut state = self.current()?;
+                // Operations that a primary has logged may be on no other copy.
+                if state.role() != Role::Standby {
+                    return Err(self.try_other_copy());
+                }
+                let is_logged = !self.is_new(&state.transactions, &caller)?
+                    || self.host().planted(Bug::ReceiptForEarlierRequest);
+                if let Some(record) = state.transactions.open.get(&caller.transaction)
+                    && let Some(applied) = record.applied.filter(|_| is_logged)
+                {
+                    return Ok(Answer::Received { applied, skipped: record.skipped.clone() });
+                }
+                state.watch(caller.transaction)
+            };
+            if timeout_at(until, change.changed()).await.is_err() {
+                drop(change);
+                self.current()?.forget_watch(caller.transaction);
+                return Ok(Answer::Waiting(Vec::new()));
+            }
+        }
     }
 
     /// Logs the operations, unless that has been done already.

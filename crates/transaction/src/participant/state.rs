@@ -165,6 +165,13 @@ impl SliceState {
         self.awaited.entry(transaction).or_default().subscribe()
     }
 
+    /// For a transaction that may never come here, and so never be resolved.
+    pub(super) fn forget_watch(&mut self, transaction: TransactionId) {
+        if !self.transactions.open.contains_key(&transaction) {
+            self.awaited.remove(&transaction);
+        }
+    }
+
     pub(super) fn is_awaited(&self, transaction: TransactionId) -> bool {
         self.awaited.contains_key(&transaction)
     }

@@ -284,6 +284,7 @@ impl Transaction {
         statements: &[Operating],
         defers_sync: bool,
     ) -> Result<Result<Admitted, Answer>> {
+        self.collect_prepares().await;
         let mut shares = self.shares_of(statements);
         statements.iter().for_each(|it| self.note_write(it.operations.table.id));
         // The rest of the transaction is prepared meanwhile, so that the commit has nothing to do.
@@ -328,7 +329,7 @@ impl Transaction {
             })
         }));
         let (call, mut total) = (self.participants.last_request(), Applied::default());
-        let answers = match self.send_until_granted(requests).await {
+        let answers = match self.send_for_receipts(requests).await {
             Err(TransactionError::FetchTooLarge) => vec![(SliceId(0), Answer::Refused)],
             answers => answers?,
         };
@@ -337,7 +338,8 @@ impl Transaction {
         for (slice, answer) in answers {
             match answer {
                 Answer::Durable(_) => {}
-                Answer::Applied { applied, skipped, .. } => {
+                Answer::Applied { applied, skipped, .. }
+                | Answer::Received { applied, skipped } => {
                     total += applied;
                     skipped.into_iter().for_each(|it| counts[origins[&slice][it as usize]] -= 1);
                 }

@@ -96,6 +96,8 @@ impl Transaction {
     /// they have had no effect, and that the caller must run them in turn.
     pub async fn try_together(&mut self, together: Together) -> Result<Option<Vec<u64>>> {
         self.require_snapshot()?;
+        // A client that sends statements together usually sends its commit with them.
+        self.expect_client_to_pause(false);
         let Together { statements, tables, .. } = together;
         if self.should_operate(&statements) {
             Ok(self.operate(&statements).await?.map(|admitted| admitted.counts))
