@@ -13,23 +13,25 @@ from wire import FLUSH, SYNC, Wire, bind, describe, execute, only, parse, query
 URL, SEEDS = sys.argv[1], range(int(sys.argv[2]))
 TRANSACTIONS = 40
 SCHEMA = """
-DROP TABLE IF EXISTS line, stock, ticket, note, tagged, child, guarded, fresh;
+DROP TABLE IF EXISTS line, stock, ticket, note, tagged, child, tree, guarded, fresh;
 CREATE TABLE line (k int PRIMARY KEY, v int NOT NULL CHECK (v < 100));
 CREATE TABLE stock (k int PRIMARY KEY, n smallint CHECK (n >= 0), m int);
 CREATE TABLE ticket (id serial, k int PRIMARY KEY, v int CHECK (v < 100));
 CREATE TABLE note (k int, said text);
 CREATE TABLE tagged (k int PRIMARY KEY, tag int UNIQUE);
 CREATE TABLE child (k int PRIMARY KEY, parent int REFERENCES stock, v int);
+CREATE TABLE tree (k int PRIMARY KEY, parent int REFERENCES tree);
+INSERT INTO tree SELECT k, NULL FROM generate_series(0, 5) k;
 CREATE TABLE guarded (k int PRIMARY KEY, v int);
 ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
 CREATE POLICY small ON guarded USING (k % 7 <> 0) WITH CHECK (v < 6);
-GRANT ALL ON line, stock, ticket, note, tagged, child, guarded TO till;
+GRANT ALL ON line, stock, ticket, note, tagged, child, tree, guarded TO till;
 GRANT ALL ON SEQUENCE ticket_id_seq TO till;
 INSERT INTO guarded SELECT k, 2 FROM generate_series(1, 30) k;
 INSERT INTO stock SELECT k, 30, 0 FROM generate_series(1, 30) k;
 INSERT INTO stock VALUES (0, NULL, 0), (31, 32767, 0), (32, 32767, 0), (33, 32765, 0), (99, 5, 0);
 """
-TABLES = ["line", "stock", "ticket", "note", "child", "guarded"]
+TABLES = ["line", "stock", "ticket", "note", "tagged", "child", "tree", "guarded"]
 CONTENTS = [f"SELECT * FROM {it} ORDER BY 1, 2" for it in TABLES]
 # Another session keeps a row locked and a key taken, so that a statement may time out midway.
 IN_THE_WAY = "BEGIN; UPDATE stock SET n = 6 WHERE k = 99; INSERT INTO line VALUES (-1, 0)"
@@ -44,6 +46,9 @@ INSERTS = [
     "INSERT INTO ticket (k, v) VALUES ({k}, {v})",
     "INSERT INTO ticket (k, v) VALUES ({s}, {v}) ON CONFLICT DO NOTHING",
     "INSERT INTO child VALUES ({k}, {s}::int % 35, 0)",
+    "INSERT INTO child VALUES ({k}, {v}, {v})",
+    "INSERT INTO tagged VALUES ({k}, {k})",
+    "INSERT INTO tree VALUES ({k}, {k}::int % 3 + {v})",
     "INSERT INTO guarded VALUES ({k}, {v})",
     "INSERT INTO note VALUES ({s}, current_setting('application_name'))",
 ]
@@ -111,6 +116,7 @@ class Client:
 
     def as_pipeline(self, statements):
         messages, unnamed, is_named = [], None, self.random.random() < 0.6
+        syncs_each = self.random.random() < 0.3
         for text, values in statements:
             numbers = (f"${nth + 1}" for nth in range(len(values)))
             text = re.sub("{.}", "{}", text).format(*numbers)
@@ -127,14 +133,18 @@ class Client:
             messages.append(bind(values, name, portal))
             messages += [describe(portal)] * self.random.randrange(2) + [execute(portal)]
             messages += [FLUSH] * (self.random.random() < 0.02)
-        return [*messages, SYNC]
+            messages += [SYNC] * syncs_each
+        return messages if syncs_each else [*messages, SYNC]
 
     def show(self, what, messages):
+        syncs = messages.count(SYNC)
         if self.random.random() < 0.2:
             for message in messages[:-1]:
                 self.wire.send(message)
             messages = messages[-1:]
         answers = self.wire.ask(*messages)
+        for _ in range(syncs - 1):
+            answers += self.wire.ask()
         # Values are compared by the rows themselves, and plans may fail at different steps.
         print(what, "->", [it for it in answers if it[0] in "CDEZ!1"])
         return answers

@@ -27,6 +27,8 @@ pub enum Stage {
     LoggedIn,
 }
 
+const SYNC: &[u8] = b"S\0\0\0\x04";
+
 /// A message that was too large for the memory that is free, or not in the client's encoding.
 pub struct Unreadable {
     /// The byte that gives its type.
@@ -46,10 +48,15 @@ impl Inbox {
 
     /// Whether the next message has arrived, and is `Sync`.
     pub fn has_sync_next(&self) -> bool {
-        self.buffer.starts_with(b"S\0\0\0\x04")
+        self.buffer.starts_with(SYNC)
     }
 
-    /// Likewise for `Describe`.
+    /// Whether more has arrived than a `Sync` and a `Terminate`.
+    pub fn has_more_than_sync(&self) -> bool {
+        self.buffer.strip_prefix(SYNC).unwrap_or(&self.buffer).first().is_some_and(|&it| it != b'X')
+    }
+
+    /// Whether the next message has arrived, and is `Describe`.
     pub fn has_describe_next(&self) -> bool {
         self.buffer.starts_with(b"D")
     }

@@ -131,7 +131,12 @@ impl Insert {
         };
         let returning = Projection::compile(compiler, &change.returning, &both[1..])?;
         let shows_conflicts = returning.is_some() && !matches!(on_conflict, OnConflict::Fail);
-        additions.take_if(|_| shows_conflicts || table.has_cross_row_constraints());
+        // Rows that refer to each other may pass their checks together, and fail them in turn.
+        let may_share_checks =
+            matches!(on_conflict, OnConflict::Fail) && table.keys_to_itself().next().is_none();
+        additions.take_if(|_| {
+            shows_conflicts || (table.has_cross_row_constraints() && !may_share_checks)
+        });
         Ok(Some(Insert {
             constraints: RowConstraints::compile(compiler, table.clone())?,
             selected,
@@ -167,7 +172,7 @@ impl Insert {
         context: Context,
     ) -> Result<Option<KeyedResult>> {
         let plain = Insert {
-            additions: (!table.has_cross_row_constraints()).then(Additions::default),
+            additions: Some(Additions::default()),
             constraints: RowConstraints { table, checks: Vec::new() },
             selected: None,
             rows: Arc::default(),
@@ -280,7 +285,8 @@ impl Insert {
         proposed: &[Row],
         arguments: Arguments<'_>,
     ) -> Result<Option<u64>> {
-        let Some(additions) = self.additions.as_ref().filter(|_| !arguments.lists_changes) else {
+        let needs_rows = arguments.lists_changes_of(&self.constraints.table);
+        let Some(additions) = self.additions.as_ref().filter(|_| !needs_rows) else {
             return Ok(None);
         };
         let Some(operations) = self.operations_on(additions, proposed, arguments) else {

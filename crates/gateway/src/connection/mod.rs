@@ -54,6 +54,7 @@ pub struct Connection<'o> {
     is_sync_next: bool,
     /// Likewise for `Describe`.
     is_describe_next: bool,
+    has_more_than_sync: bool,
     /// Present while the session holds statements of a [pipeline].
     rewind: Option<Box<Rewind>>,
     /// Messages that are to be read again.
@@ -109,6 +110,7 @@ pub async fn converse(
             turn: None,
             is_sync_next: false,
             is_describe_next: false,
+            has_more_than_sync: false,
             rewind: None,
             unread: None,
             in_turn: 0,
@@ -163,6 +165,7 @@ impl Connection<'_> {
             }
             self.is_sync_next = inbox.has_sync_next();
             self.is_describe_next = inbox.has_describe_next();
+            self.has_more_than_sync = inbox.has_more_than_sync();
             {
                 // The future takes tens of kilobytes, and each wrapper would copy them.
                 let handling = std::pin::pin!(self.handle(input));
@@ -353,7 +356,10 @@ impl Connection<'_> {
 
     pub async fn ready(&mut self) -> Result {
         (self.expecting, self.preparation) = (Expecting::Anything, Preparation::Named);
-        (self.current, self.turn, self.in_turn) = (Excerpt::default(), None, 0);
+        (self.current, self.turn) = (Excerpt::default(), None);
+        if self.session.status() != TransactionStatus::InTransaction {
+            self.in_turn = 0;
+        }
         self.put_notices()?;
         for (name, value) in self.session.take_parameter_changes() {
             self.outbox.put_texts(ParameterStatus::new(name.to_owned(), value))?;
@@ -368,7 +374,11 @@ impl Connection<'_> {
         };
         self.session.become_idle();
         self.outbox.put(ReadyForQuery::new(status))?;
-        self.flush().await
+        match &mut self.rewind {
+            Some(rewind) => rewind.owes_flush = true,
+            None => self.flush().await?,
+        }
+        Ok(())
     }
 
     fn put_notices(&mut self) -> Result {

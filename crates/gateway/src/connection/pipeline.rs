@@ -3,7 +3,8 @@
 //! A client that has sent `Execute` and no `Sync` or `Flush` is not waiting for the answer. So if
 //! the statement is a small change, the session [holds](understudy_sql::Session::hold) it, and the
 //! next message is read. The held statements are released by any message that could tell the
-//! difference, by an error, or by a pause.
+//! difference, by an error, or by a pause. Within a transaction block a `Sync` commits nothing, so
+//! it too is passed over if more has arrived behind it.
 //!
 //! If they cannot be run together, the connection goes back to the first of them, and handles the
 //! same messages again with each statement run in turn. That needs these invariants:
@@ -15,7 +16,8 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use pgwire::messages::PgWireFrontendMessage as Message;
-use understudy_sql::{Joining, MessageTurn, Prepared};
+use understudy_host::probe;
+use understudy_sql::{Joining, MessageTurn, Prepared, TransactionStatus};
 
 use super::Connection;
 use super::extended::Portal;
@@ -36,6 +38,8 @@ pub(super) struct Rewind {
     /// Its `Execute`, and all that has been read since.
     messages: BytesMut,
     statements: usize,
+    /// A `Sync` has been handled, whose answer leaves once the statements have run.
+    pub owes_flush: bool,
 }
 
 impl Rewind {
@@ -61,8 +65,13 @@ impl Connection<'_> {
             }
             Message::Describe(describe) => !is_named(&describe.name),
             Message::Execute(execute) => !is_named(&execute.name),
+            Message::Sync(_) => self.may_pass_sync(),
             _ => false,
         }
+    }
+
+    fn may_pass_sync(&self) -> bool {
+        self.has_more_than_sync && self.session.status() == TransactionStatus::InTransaction
     }
 
     pub(super) fn holds_enough(&self) -> bool {
@@ -88,7 +97,8 @@ impl Connection<'_> {
                 return Ok(false);
             }
         }
-        let may_be_followed = !self.is_sync_next && matches!(self.preparation, Preparation::Over);
+        let may_be_followed = (!self.is_sync_next || self.may_pass_sync())
+            && matches!(self.preparation, Preparation::Over);
         Ok(may_be_followed && self.join().await? == Joining::Joined)
     }
 
@@ -111,6 +121,7 @@ impl Connection<'_> {
                 unnamed_statement,
                 messages: EXECUTE_UNNAMED.into(),
                 statements: 0,
+                owes_flush: false,
             })
         });
         rewind.statements += 1;
@@ -123,9 +134,15 @@ impl Connection<'_> {
         let Some(rewind) = self.rewind.take() else { return Ok(true) };
         let released = self.session.release().await;
         if let Ok(Some(tags)) = released {
-            return self.outbox.fill_gaps(tags).map(|()| true);
+            self.outbox.fill_gaps(tags)?;
+            if rewind.owes_flush {
+                probe!("gateway: statements are held past a Sync");
+                self.flush().await?;
+            }
+            return Ok(true);
         }
-        let Rewind { portal, unnamed_statement, messages, statements } = *rewind;
+        let Rewind { portal, unnamed_statement, messages, statements, .. } = *rewind;
+        self.preparation = Preparation::Over;
         self.outbox.withdraw_from_first_gap();
         self.session.restore_unnamed_statement(unnamed_statement);
         (self.unread, self.in_turn, self.current) =

@@ -2,26 +2,37 @@
 //!
 //! A held statement has had no effect, except to draw serials, and those can be given back. So it
 //! can always be forgotten, and run again in the ordinary way.
+//!
+//! Inserts into a table with `UNIQUE` or foreign keys go only with each other. They are checked as
+//! one statement of all their rows would be, and are undone if that fails.
 
 use std::sync::Arc;
 
+use understudy_catalog::Table;
 use understudy_catalog::error::failed;
 use understudy_catalog::sequences::{Counters, Drawn};
 use understudy_compiler::expression::Arguments;
 use understudy_compiler::keyed::SerialSource;
 use understudy_compiler::plan::{ExecutionPath, Plan};
 use understudy_compiler::scope::LastSequenceValues;
+use understudy_host::probe;
 use understudy_syntax::Parsed;
-use understudy_transaction::{Joining, Together};
-use understudy_values::Result;
+use understudy_transaction::{Joining, Operations, StatementHistory, Together, Transaction};
+use understudy_values::{Result, SqlState};
 
 use super::execute::{Candidate, admit};
+use super::integrity::{TableChange, enforce_constraints};
 use crate::context::{ClientState, StatementContext};
+
+/// A check of many more values would read its whole table.
+const MAX_CHECKED_ROWS: usize = 1_000;
 
 #[derive(Default)]
 pub struct Held {
     together: Together,
     pub statements: Vec<(Parsed, Arc<Plan>)>,
+    /// The table that they all insert into, if their rows must be checked against others.
+    checked: Option<Arc<Table>>,
     drawn: Vec<Drawn>,
     /// What `currval` and `lastval` gave before anything was drawn.
     last_values: Option<LastSequenceValues>,
@@ -30,6 +41,29 @@ pub struct Held {
 impl Held {
     pub fn is_full(&self) -> bool {
         self.together.is_full()
+    }
+
+    /// Puts a statement with the others, if it can go with them.
+    fn join(
+        &mut self,
+        transaction: &Transaction,
+        table: &Arc<Table>,
+        (operations, history): (Operations, &StatementHistory),
+    ) -> Joining {
+        let needs_checks = operations.columns.is_empty() && table.has_cross_row_constraints();
+        let has_room = self.together.rows() + operations.rows.len() <= MAX_CHECKED_ROWS;
+        let fits = match &self.checked {
+            Some(checked) => needs_checks && checked.oid == table.oid && has_room,
+            None => !needs_checks || self.statements.is_empty(),
+        };
+        if !fits {
+            return Joining::AfterThese;
+        }
+        let joining = transaction.join(&mut self.together, operations, history);
+        if needs_checks && joining == Joining::Joined {
+            self.checked = Some(table.clone());
+        }
+        joining
     }
 
     /// Evaluates one more statement. Unless it has joined, it has had no effect.
@@ -60,9 +94,7 @@ impl Held {
             keyed.operations(context.transaction, arguments, serials, &mut self.drawn).await;
         let sets_variables = !client.pending_settings.take().is_empty();
         let joining = evaluated.map(|operations| match operations.filter(|_| !sets_variables) {
-            Some((operations, history)) => {
-                context.transaction.join(&mut self.together, operations, history)
-            }
+            Some(evaluated) => self.join(context.transaction, keyed.table(), evaluated),
             None => Joining::Alone,
         });
         match joining {
@@ -78,7 +110,10 @@ impl Held {
         context: &mut StatementContext<'_>,
     ) -> Result<Option<Vec<String>>> {
         let together = std::mem::take(&mut self.together);
-        let counts = context.transaction.try_together(together).await.map_err(failed)?;
+        let counts = match self.checked.take() {
+            Some(table) => Box::pin(insert_and_check(context, table, together)).await?,
+            None => context.transaction.try_together(together).await.map_err(failed)?,
+        };
         let tag = |((statement, plan), count): (&(Parsed, Arc<Plan>), u64)| {
             let change = statement.command.change().expect("only changes are held");
             if let Some(table) = plan.table().filter(|_| count > 0 && change.may_overwrite()) {
@@ -95,5 +130,31 @@ impl Held {
         if let Some(before) = self.last_values {
             *client.identity.last_values.lock() = before;
         }
+    }
+}
+
+async fn insert_and_check(
+    context: &mut StatementContext<'_>,
+    table: Arc<Table>,
+    mut inserts: Together,
+) -> Result<Option<Vec<u64>>> {
+    let rows = inserts.keep_for_checks().into_iter().map(|row| (None, Some(row))).collect();
+    let before = context.transaction.retry_point();
+    let Some(counts) = context.transaction.try_together(inserts).await.map_err(failed)? else {
+        return Ok(None);
+    };
+    let change = TableChange::inserting(table, Some(rows));
+    let Err(error) = enforce_constraints(context, [change]).await else {
+        probe!("sql: inserts share their checks");
+        return Ok(Some(counts));
+    };
+    // Any error but these four is some row's, whose statement must be found.
+    if [SqlState::QUERY_CANCELED, SqlState::SYSTEM_ERROR].contains(&error.state) {
+        return Err(error);
+    }
+    context.transaction.retry_from(&before).await.map_err(failed)?;
+    match error.state {
+        SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK_DETECTED => Err(error),
+        _ => Ok(None),
     }
 }

@@ -73,6 +73,8 @@ fn transactions_that_arrive_whole_get_postgresqls_answers() {
         "held statements are run in turn",
         "one entry has the operations of several tables",
         "inserts share a lock call",
+        "inserts share their checks",
+        "statements are held past a Sync",
     ] {
         assert!(logs.contains(path), "it never happened that {path}");
     }

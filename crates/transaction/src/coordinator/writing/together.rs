@@ -6,13 +6,14 @@
 //! fails for what it found, or waits long for a lock beside others.
 //!
 //! Where a transaction has gone back to locks, inserts into one table still share their lock call.
+//! So do those whose rows the caller is about to read, to check constraints.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_host::probe;
-use understudy_rows::{Key, TableId};
+use understudy_rows::{Key, Row, TableId};
 use understudy_storage::{Operation, Operations};
 
 use super::StatementHistory;
@@ -31,6 +32,7 @@ pub struct Together {
     tables: BTreeMap<TableId, OfTable>,
     rows: usize,
     bytes: usize,
+    needs_locks: bool,
 }
 
 struct OfTable {
@@ -54,6 +56,18 @@ impl Together {
     /// Whether there is nothing to gain by waiting for more.
     pub fn is_full(&self) -> bool {
         self.rows >= FULL_AT_ROWS || self.bytes >= FULL_AT_BYTES
+    }
+
+    /// How many operations they have in all.
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// For inserts into one table, whose rows will be read back. Gives those rows.
+    pub fn keep_for_checks(&mut self) -> Vec<Row> {
+        self.needs_locks = true;
+        let operations = self.statements.iter().flat_map(|it| &it.operations.rows);
+        operations.filter_map(Operation::new_row).cloned().collect()
     }
 }
 
@@ -98,8 +112,8 @@ impl Transaction {
         self.require_snapshot()?;
         // A client that sends statements together usually sends its commit with them.
         self.expect_client_to_pause(false);
-        let Together { statements, tables, .. } = together;
-        if self.should_operate(&statements) {
+        let Together { statements, tables, needs_locks, .. } = together;
+        if !needs_locks && self.should_operate(&statements) {
             Ok(self.operate(&statements).await?.map(|admitted| admitted.counts))
         } else if tables.len() == 1 && statements[0].operations.columns.is_empty() {
             Box::pin(self.insert_under_locks(statements)).await
