@@ -54,7 +54,7 @@ pub enum Service {
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
 /// queues behind a commit, nor a commit behind a segment, and one process opens no more than five
-/// connections to another.
+/// connections to another, beside those between peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Channel {
     Heartbeats,
@@ -64,9 +64,13 @@ pub(crate) enum Channel {
     Queries,
     /// Its messages are megabytes long.
     Bulk,
+    /// Unlike the others, it has a connection for each pair of nodes, which their own threads
+    /// carry. That spares each message a hand-off, and a worker has only a few peers.
+    Replication,
 }
 
 impl Channel {
+    /// Those whose connections a process's nodes share.
     pub(crate) const ALL: [Channel; 5] = {
         use Channel::*;
         [Heartbeats, Council, Commits, Queries, Bulk]
@@ -74,7 +78,7 @@ impl Channel {
 
     /// Whether a small write waits for its calls. Those are sent again if the connection breaks.
     pub(crate) fn is_urgent(self) -> bool {
-        matches!(self, Channel::Heartbeats | Channel::Council | Channel::Commits)
+        !matches!(self, Channel::Queries | Channel::Bulk)
     }
 }
 
@@ -85,6 +89,8 @@ impl Service {
             Service::Council => Channel::Council,
             // Every worker calls a gateway, and none with anything urgent.
             Service::Coordinator if matches!(node, NodeId::Gateway(_)) => Channel::Queries,
+            Service::Replication if crate::trial("REPL") => Channel::Replication,
+            Service::Transaction if crate::trial("DIRECT") => Channel::Replication,
             Service::Raft | Service::Replication | Service::Transaction | Service::Coordinator => {
                 Channel::Commits
             }
@@ -158,6 +164,11 @@ pub trait Network: Send + Sync {
         service: Service,
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
+
+    /// Runs `calls`, whose requests may then leave together. It must not wait for anything.
+    fn gather(&self, calls: &mut dyn FnMut()) {
+        calls();
+    }
 
     fn serve(&self, service: Service, handler: Handler);
 

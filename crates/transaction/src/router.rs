@@ -140,7 +140,7 @@ impl Router {
         let send = |(member, requests)| {
             self.first_message(&map, Route::direct(member), requests, &groups, pace)
         };
-        let mut messages = FuturesUnordered::from_iter(by_worker.into_iter().map(send));
+        let mut messages = self.send_together(by_worker.into_iter().map(send));
         let (mut replied, mut retries) = (Vec::new().into_iter(), FuturesUnordered::new());
         futures::stream::poll_fn(move |context| {
             loop {
@@ -176,7 +176,14 @@ impl Router {
             };
             reply.map(pair).boxed()
         };
-        by_worker(map, requests, copy).into_iter().map(send).collect()
+        self.send_together(by_worker(map, requests, copy).into_iter().map(send))
+    }
+
+    /// Makes the calls, with one write for each process.
+    fn send_together<Call>(&self, mut calls: impl Iterator<Item = Call>) -> FuturesUnordered<Call> {
+        let mut made = FuturesUnordered::new();
+        self.host.network.gather(&mut || made.extend(&mut calls));
+        made
     }
 
     fn sync_groups(&self, map: &Map, requests: &BTreeMap<SliceId, Request>) -> SyncGroups {

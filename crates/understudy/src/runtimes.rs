@@ -52,7 +52,9 @@ pub fn of_node(system: &System, life: &Life, is_shared: bool) -> io::Result<Runt
         NodeId::Gateway(_) => {
             (ThreadKind::GatewayProtocol, (cores() / 2).clamp(2, 16), Some(MAX_THREADS))
         }
-        NodeId::Council(_) if system.has_own_session(node) => {
+        NodeId::Council(_)
+            if system.has_own_session(node) && !understudy_host::trial("COUNCIL") =>
+        {
             (ThreadKind::Protocol, cores().min(4), None)
         }
         NodeId::Worker(_) if is_shared || has_room(system) => (ThreadKind::Protocol, 0, for_disk()),

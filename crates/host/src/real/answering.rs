@@ -231,7 +231,7 @@ struct OwedReply {
 }
 
 impl OwedReply {
-    fn give(&mut self, status: Status, body: Bytes, send: fn(&Outbox, Reservation, Frame)) {
+    fn give(&mut self, status: Status, body: Bytes, send: fn(&Arc<Outbox>, Reservation, Frame)) {
         if let Some(room) = self.room.take() {
             send(&self.replies, room, Frame { call: self.call, status, body });
         }

@@ -42,7 +42,7 @@ struct Shared {
     /// The nodes own both of these, and dropping them must close the connection.
     owner: Weak<Connection>,
     switchboard: Weak<Switchboard>,
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     calls: Mutex<Calls>,
     called: Notify,
     way: Arc<Way>,
@@ -156,7 +156,7 @@ impl Shared {
             callee,
             owner,
             switchboard,
-            outbox: Outbox::new(),
+            outbox: Arc::new(Outbox::new()),
             calls,
             called,
             way,

@@ -193,6 +193,12 @@ impl TcpNetwork {
         }
     }
 
+    /// Where this node's connections of that channel are carried.
+    pub fn runtime_for(&self, channel: Channel) -> &Handle {
+        let own = self.protocol.as_ref().filter(|_| channel == Channel::Replication);
+        own.unwrap_or_else(|| self.switchboard.runtimes.of(channel))
+    }
+
     pub fn handler(&self, service: Service) -> Option<Handler> {
         self.handlers.read().get(&service).cloned()
     }
@@ -213,6 +219,7 @@ impl TcpNetwork {
         }
         let approach = match circuits.get(&key).map(|it| (it, it.successor())) {
             Some((open, None)) => return Some(open.clone()),
+            _ if channel == Channel::Replication => Approach::Alone,
             Some((_, Some(approach))) => approach,
             None => Approach::ByProcess,
         };
@@ -232,7 +239,7 @@ impl TcpNetwork {
         // The woken thread preempts this one, and the heartbeats would then wait for the lock.
         drop(circuits);
         if let Some(running) = running {
-            self.switchboard.runtimes.of(channel).spawn(running);
+            self.runtime_for(channel).spawn(running);
         }
         Some(opened)
     }
@@ -258,6 +265,10 @@ impl Network for TcpNetwork {
                 Err(unsent) => request = unsent,
             }
         }
+    }
+
+    fn gather(&self, calls: &mut dyn FnMut()) {
+        if crate::trial("GATHER") { super::outbox::gather(calls) } else { calls() }
     }
 
     fn serve(&self, service: Service, handler: Handler) {

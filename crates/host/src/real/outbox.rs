@@ -2,18 +2,21 @@
 //!
 //! A task of the connection's writes them, and gathers all that are waiting into one system call.
 //! But waking that task may mean waking a thread, which costs more than the write itself. So a
-//! caller that finds the connection idle writes its own frame.
+//! caller that finds the connection idle writes its own frame. One that has many calls to make
+//! [gathers](gather) them first, and then writes once to each connection.
 //!
 //! # Invariants
 //!
 //! - Whoever is writing holds the sink, and nobody else can write meanwhile.
-//! - A frame is written directly only if none is queued, and what is left of it goes to the front
-//!   of the queue. Frames therefore leave whole, and in order.
+//! - A direct write takes the whole queue, and what is left of it goes back to the front. Frames
+//!   therefore leave whole, and in order.
+//! - Whoever puts a frame in an empty queue sees to it that the queue is written.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -27,13 +30,32 @@ use super::frame::{Frame, GATHER_BYTES};
 /// How many frames may be queued or reserved.
 pub const MAX_FRAMES: usize = 32_768;
 
-/// A thread that sends more frames than this without a pause leaves the rest to the connections'
+/// A thread that makes more writes than this without a pause leaves the rest to the connections'
 /// tasks. Those share a request to thousands of workers among all the threads, and on a saturated
 /// node they gather many frames into each write.
 const MAX_DIRECT_BURST: u32 = 32;
 const PAUSE_BETWEEN_BURSTS: Duration = Duration::from_micros(100);
 
 pub type Sink = Box<dyn AsyncWrite + Send + Unpin>;
+
+thread_local! {
+    /// While this thread gathers, the outboxes that it has yet to write.
+    static GATHERED: RefCell<Option<Vec<Arc<Outbox>>>> = const { RefCell::new(None) };
+}
+
+/// Holds back the frames that this thread sends meanwhile, so that those for one connection share a
+/// system call, a packet and a wake-up.
+pub fn gather(send: &mut dyn FnMut()) {
+    /// Holds the list of an enclosing call, if there is one.
+    struct Gathering(Option<Vec<Arc<Outbox>>>);
+    impl Drop for Gathering {
+        fn drop(&mut self) {
+            GATHERED.replace(self.0.take()).iter().flatten().for_each(|it| it.write_queue());
+        }
+    }
+    let _gathering = Gathering(GATHERED.replace(Some(Vec::new())));
+    send();
+}
 
 pub struct Outbox {
     room: Semaphore,
@@ -97,33 +119,45 @@ impl Outbox {
     }
 
     /// Leaves the frame for the connection's task.
-    pub fn queue(&self, _: Reservation, frame: Frame) {
+    pub fn queue(self: &Arc<Self>, _: Reservation, frame: Frame) {
         self.change(|state| state.queue.push(frame));
     }
 
     /// Writes the frame on this thread if the connection is idle, and otherwise queues it. It never
     /// waits.
-    pub fn send(&self, reservation: Reservation, frame: Frame) {
-        let idle_sink = || {
-            let mut state = self.state.lock();
-            if state.queue.frames == 0 { state.sink.take() } else { None }
+    pub fn send(self: &Arc<Self>, _: Reservation, frame: Frame) {
+        let is_first = {
+            let queue = &mut self.state.lock().queue;
+            queue.push(frame);
+            queue.frames == 1
         };
-        let is_worthwhile = frame.bytes() <= GATHER_BYTES && is_early_in_burst();
-        let Some(mut sink) = is_worthwhile.then(idle_sink).flatten() else {
-            return self.queue(reservation, frame);
+        let hold = |held: &mut Option<Vec<_>>| held.as_mut().map(|it| it.push(self.clone()));
+        if is_first && GATHERED.with_borrow_mut(hold).is_none() {
+            self.write_queue();
+        }
+    }
+
+    fn write_queue(&self) {
+        let take_if_idle = || {
+            let state = &mut *self.state.lock();
+            let is_small = state.queue.frames > 0 && state.queue.pieces.is_empty();
+            Some((state.sink.take_if(|_| is_small)?, std::mem::take(&mut state.queue)))
         };
-        let mut bytes = frame.encode();
+        let Some((mut sink, queue)) = is_early_in_burst().then(take_if_idle).flatten() else {
+            return self.change(|_| ());
+        };
+        let mut bytes = queue.gathered;
         let written = write_without_waiting(Pin::new(&mut sink), &mut bytes);
         if let Poll::Ready(Ok(())) = written {
-            self.room.add_permits(1);
+            self.room.add_permits(queue.frames);
         }
         self.change(|state| {
             state.sink = Some(sink);
             match written {
                 Poll::Ready(written) => state.failure = state.failure.take().or(written.err()),
                 Poll::Pending => {
-                    state.queue.pieces.push_front(bytes);
-                    state.queue.frames += 1;
+                    state.queue.pieces.push_front(bytes.freeze());
+                    state.queue.frames += queue.frames;
                 }
             }
         });
@@ -191,7 +225,7 @@ impl Drop for DropSink<'_> {
 
 /// Advances `bytes` past what was written. `Pending` means that the rest must still be written, and
 /// the sink then flushed.
-fn write_without_waiting(mut sink: Pin<&mut Sink>, bytes: &mut Bytes) -> Poll<io::Result<()>> {
+fn write_without_waiting(mut sink: Pin<&mut Sink>, bytes: &mut BytesMut) -> Poll<io::Result<()>> {
     let context = &mut Context::from_waker(Waker::noop());
     bytes.advance(std::task::ready!(sink.as_mut().poll_write(context, bytes))?);
     if bytes.is_empty() { sink.poll_flush(context) } else { Poll::Pending }
@@ -211,8 +245,6 @@ fn is_early_in_burst() -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
     use crate::real::frame::{FrameReader, Status};
 
@@ -233,6 +265,16 @@ mod tests {
                 let frame = frames.frame().await.unwrap();
                 assert!(frame.call == call && frame.body == body);
             }
+        }
+        gather(&mut || {
+            for call in 1..=3 {
+                let frame = Frame { call, status: Status::Ok, body: Bytes::from(vec![7; 60]) };
+                outbox.send(outbox.try_reserve().unwrap(), frame);
+            }
+            assert_eq!(outbox.state.lock().queue.frames, 3, "none is written yet");
+        });
+        for call in 1..=3 {
+            assert_eq!(frames.frame().await.unwrap().call, call);
         }
         outbox.close();
         writing.await.unwrap().unwrap();

@@ -196,7 +196,7 @@ impl Switchboard {
         }
         routes.homes.extend(nodes.into_iter().map(|(node, seat)| (node, (process, seat))));
         let is_redundant = routes.confirmed(process, channel).is_some();
-        if !is_redundant {
+        if !is_redundant && channel != Channel::Replication {
             routes.connections.insert((Callee::Process(process), channel), connection.clone());
         }
         is_redundant
@@ -213,7 +213,8 @@ impl Switchboard {
             way.note_revival();
         }
         let note = || self.callers.lock().entry(greeting.from).or_default().clone();
-        greeting.channel.is_urgent().then(note)
+        // A node's own thread may hang, and then keeps its connections open after the node's end.
+        (greeting.channel.is_urgent() && greeting.channel != Channel::Replication).then(note)
     }
 
     pub fn is_called_by(&self, node: NodeId) -> bool {
