@@ -13,7 +13,7 @@ use crate::old_disks::{come_back_on, image};
 use crate::sync_groups::syncs_awaited;
 use crate::system::*;
 
-async fn add_one(transaction: &mut Transaction, id: i64, history: &StatementHistory) {
+pub async fn add_one(transaction: &mut Transaction, id: i64, history: &StatementHistory) {
     let columns = vec![AddedColumn { position: 2, bounds: 0..=i128::MAX }];
     let rows = vec![Operation::Add(key(id), vec![1])];
     let operations = Arc::new(Operations { table: accounts(), columns, rows });
@@ -73,10 +73,15 @@ fn its_transaction_fails_if_both_copies_lose_it() {
 async fn after_power_cut(system: System, last: impl AsyncFn(Transaction)) -> Option<Vec<i64>> {
     system.open(0..10).await;
     sleep(Duration::from_secs(3)).await;
-    let workers = (0..WORKERS).map(WorkerId);
     let slow = DiskFaults { sync_ms: 50..=50, ..DiskFaults::default() };
-    workers.clone().for_each(|it| system.world.disk(it).set_faults(slow.clone()));
+    (0..WORKERS).for_each(|it| system.world.disk(WorkerId(it)).set_faults(slow.clone()));
     last(deferring_adder(&system).await).await;
+    cut_all_power(&system).await
+}
+
+/// Gives the balance of account 0 afterwards.
+pub async fn cut_all_power(system: &System) -> Option<Vec<i64>> {
+    let workers = (0..WORKERS).map(WorkerId);
     workers.clone().for_each(|it| system.world.cut_power(it));
     for worker in workers {
         system.start_worker(worker).await;

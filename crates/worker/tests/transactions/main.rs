@@ -15,6 +15,7 @@ mod old_disks;
 mod operations;
 mod outcomes;
 mod queues;
+mod receipts;
 mod regressions;
 mod rounds;
 mod safety_rules;

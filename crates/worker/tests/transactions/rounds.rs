@@ -80,7 +80,7 @@ async fn set_up(system: &System) {
 }
 
 /// The calls and the answers of this service, from now on.
-fn count_messages<const N: usize>(
+pub fn count_messages<const N: usize>(
     system: &System,
     services: [Service; N],
 ) -> impl Fn() -> [u64; N] {
