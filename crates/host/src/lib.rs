@@ -260,9 +260,3 @@ impl Host {
         cfg!(feature = "simulated") && self.planted == Some(bug)
     }
 }
-
-pub fn trial(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    ON.contains(name)
-}

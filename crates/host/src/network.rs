@@ -57,7 +57,7 @@ pub enum Service {
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
 /// queues behind a commit, nor a commit behind a segment, and one process opens no more than five
-/// connections to another, beside those between peers.
+/// connections to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Channel {
     Heartbeats,
@@ -67,13 +67,9 @@ pub(crate) enum Channel {
     Queries,
     /// Its messages are megabytes long.
     Bulk,
-    /// Unlike the others, it has a connection for each pair of nodes, which their own threads
-    /// carry. That spares each message a hand-off, and a worker has only a few peers.
-    Replication,
 }
 
 impl Channel {
-    /// Those whose connections a process's nodes share.
     pub(crate) const ALL: [Channel; 5] = {
         use Channel::*;
         [Heartbeats, Council, Commits, Queries, Bulk]
@@ -81,7 +77,7 @@ impl Channel {
 
     /// Whether a small write waits for its calls. Those are sent again if the connection breaks.
     pub(crate) fn is_urgent(self) -> bool {
-        !matches!(self, Channel::Queries | Channel::Bulk)
+        matches!(self, Channel::Heartbeats | Channel::Council | Channel::Commits)
     }
 }
 
@@ -92,8 +88,6 @@ impl Service {
             Service::Council => Channel::Council,
             // Every worker calls a gateway, and none with anything urgent.
             Service::Coordinator if matches!(node, NodeId::Gateway(_)) => Channel::Queries,
-            Service::Replication if crate::trial("REPL") => Channel::Replication,
-            Service::Transaction if crate::trial("DIRECT") => Channel::Replication,
             Service::Raft | Service::Replication | Service::Transaction | Service::Coordinator => {
                 Channel::Commits
             }

@@ -13,9 +13,14 @@ use crate::system::System;
 const DISK_THREADS_ON_A_MACHINE: usize = 4096;
 /// On a machine more crowded than this, a second thread for each worker would only cost memory.
 const WORKERS_PER_CORE: usize = 4;
+const MANY_PROCESSES: usize = 100;
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn worker_processes(system: &System) -> usize {
+    (system.machine.workers as usize).div_ceil(system.topology.settings.workers_per_process())
 }
 
 /// Whether this machine has so many workers that their timers alone would keep its cores busy. A
@@ -52,9 +57,8 @@ pub fn of_node(system: &System, life: &Life, is_shared: bool) -> io::Result<Runt
         NodeId::Gateway(_) => {
             (ThreadKind::GatewayProtocol, (cores() / 2).clamp(2, 16), Some(MAX_THREADS))
         }
-        NodeId::Council(_)
-            if system.has_own_session(node) && !understudy_host::trial("COUNCIL") =>
-        {
+        // Further threads add half to its processor time, and are needed only among many processes.
+        NodeId::Council(_) if worker_processes(system) > MANY_PROCESSES => {
             (ThreadKind::Protocol, cores().min(4), None)
         }
         NodeId::Worker(_) if is_shared || has_room(system) => (ThreadKind::Protocol, 0, for_disk()),

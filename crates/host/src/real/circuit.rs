@@ -30,8 +30,8 @@ pub enum Approach {
     ByProcess,
     /// The node was not in the process where it was last known to be.
     ByAddress,
-    /// On a connection that carries nobody else's calls. Either its channel asks for that, or the
-    /// caller was turned away, as a connection that began with its greeting would be.
+    /// The caller was turned away. So would be a connection that began with its greeting, which
+    /// therefore carries nobody else's calls.
     Alone,
 }
 

@@ -179,11 +179,10 @@ async fn answer(
     };
     drop(slot);
     let _counted = switchboard.incoming.clone();
-    let (runtime, node) = (network.runtime_for(greeting.channel).clone(), network.node);
+    let (runtime, node) = (switchboard.runtimes.of(greeting.channel).clone(), network.node);
     // The connection is the process's from here on, and may outlive this node.
     drop(network);
     if greeting.to != node {
-        let runtime = switchboard.runtimes.of(greeting.channel);
         let caller = requests.into_source().unsplit(sink);
         return runtime
             .spawn(async move { proxy::forward(caller, &peers, &greeting).await })

@@ -231,12 +231,6 @@ impl TcpNetwork {
         }
     }
 
-    /// Where this node's connections of that channel are carried.
-    pub fn runtime_for(&self, channel: Channel) -> &Handle {
-        let own = self.protocol.as_ref().filter(|_| channel == Channel::Replication);
-        own.unwrap_or_else(|| self.switchboard.runtimes.of(channel))
-    }
-
     pub fn handler(&self, service: Service) -> Option<Handler> {
         self.handlers.read().get(&service).cloned()
     }
@@ -314,7 +308,7 @@ impl TcpNetwork {
         }
         // The woken thread preempts this one, and the heartbeats would then wait for the lock.
         drop(circuits);
-        openings.into_iter().for_each(|it| drop(self.runtime_for(key.1).spawn(it)));
+        openings.into_iter().for_each(|it| drop(self.switchboard.runtimes.of(key.1).spawn(it)));
         outcome
     }
 
@@ -327,7 +321,6 @@ impl TcpNetwork {
     ) -> Result<(Arc<Circuit>, Option<impl Future<Output = ()> + use<>>), Scouting> {
         let approach = match open.get(&key).map(|it| (it, it.successor())) {
             Some((open, None)) => return Ok((open.clone(), None)),
-            _ if channel == Channel::Replication => Approach::Alone,
             Some((_, Some(approach))) => approach,
             None => Approach::ByProcess,
         };
@@ -367,7 +360,7 @@ impl Network for TcpNetwork {
     }
 
     fn gather(&self, calls: &mut dyn FnMut()) {
-        if crate::trial("GATHER") { super::outbox::gather(calls) } else { calls() }
+        super::outbox::gather(calls);
     }
 
     fn ping(

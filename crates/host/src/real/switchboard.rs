@@ -246,7 +246,7 @@ impl Switchboard {
         routes.homes.extend(nodes.into_iter().map(home));
         routes.scouts.note_welcome(way.path.machine);
         let is_redundant = routes.confirmed(process, channel).is_some();
-        if !is_redundant && channel != Channel::Replication {
+        if !is_redundant {
             routes.connections.insert((Callee::Process(process), channel), connection.clone());
         }
         is_redundant
@@ -267,8 +267,7 @@ impl Switchboard {
             way.note_revival();
         }
         let note = || self.callers.lock().entry(greeting.from).or_default().clone();
-        // A node's own thread may hang, and then keeps its connections open after the node's end.
-        (greeting.channel.is_urgent() && greeting.channel != Channel::Replication).then(note)
+        greeting.channel.is_urgent().then(note)
     }
 
     pub fn is_called_by(&self, node: NodeId) -> bool {

@@ -62,7 +62,7 @@ impl RuntimeHandles {
             // Queries must not wait for commits, and neither must wait for megabytes.
             Channel::Queries => &self.streams,
             Channel::Bulk => &self.transfers,
-            Channel::Council | Channel::Commits | Channel::Replication => &self.commits,
+            Channel::Council | Channel::Commits => &self.commits,
         }
     }
 }

@@ -38,7 +38,7 @@ const SLOW_TIMESTAMP: Duration = Duration::from_micros(800);
 /// So many in a row must be slow, which a busy processor seldom brings about.
 const SLOW_TIMESTAMPS: u32 = 8;
 /// Beyond its rounds, a call is given this long before it is made in the ordinary way.
-const PATIENCE: Duration = Duration::from_millis(40);
+const PATIENCE: Duration = Duration::from_millis(100);
 
 /// How long a gateway's network rounds are, as its calls for timestamps show.
 #[derive(Default)]

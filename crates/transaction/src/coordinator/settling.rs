@@ -218,7 +218,7 @@ impl Coordinator {
                 batch_due.get_or_insert(now + delay);
             }
             drop(waiting);
-            if is_due && understudy_host::trial("SETTLE") {
+            if is_due {
                 delay = delay_after(&batch, &self.council().map());
             }
             if !batch.is_empty() {
