@@ -5,8 +5,11 @@
 //! conversation.
 
 mod broadcast_cache;
+mod census;
 mod columns;
+mod handout;
 mod hedge_budget;
+mod laggards;
 mod machines;
 mod pages;
 mod peers;
@@ -14,10 +17,12 @@ pub mod plan_bytes;
 mod protocol;
 mod scanned;
 mod stages;
+mod tally;
 
-pub(crate) use broadcast_cache::{BroadcastCache, Pinned};
+pub(crate) use broadcast_cache::BroadcastCache;
 pub use broadcast_cache::{BroadcastHash, CachedBroadcast};
 pub(crate) use columns::{ColumnWriter, Run, read_runs};
+pub(crate) use handout::{Handouts, Pinned};
 pub(crate) use hedge_budget::HedgeBudget;
 pub use machines::{Machines, WORKERS_PER_MACHINE};
 pub use pages::{PAGE_BYTES, decode_batches, encode_batches, paginate};
@@ -26,3 +31,4 @@ pub use peers::{ProbeTurn, answer_probe};
 pub use protocol::*;
 pub use scanned::ScannedRows;
 pub use stages::*;
+pub use tally::Tally;

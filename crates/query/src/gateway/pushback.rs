@@ -39,7 +39,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Attempt;
 use super::groups::in_groups;
 
-/// Among more workers than this each may send fewer rows, so that the gateway gets no more in all.
+/// Among more tasks than this each may send fewer rows, so that the gateway gets no more in all.
 const FULL_SHARES: usize = 16;
 /// A share is cut no further than to this fraction, since a few workers may hold all the rows.
 const SMALLEST_SHARE: usize = 32;
@@ -48,7 +48,7 @@ const SMALLEST_SHARE: usize = 32;
 /// than it expects.
 const OVERESTIMATE: f64 = 32.0;
 
-/// Pushback is not tried again for the same scans if one worker in this many declines.
+/// Pushback is not tried again for the same scans if one task in this many declines.
 const MAX_DECLINING: usize = 4;
 
 /// Longer lists of values are not worth sending twice.
@@ -75,11 +75,19 @@ impl Pushback {
                 .all(|node| suits_gateway(node) && is_light(node) && !has_one_producer(node));
         let scans = Vec::from_iter(nodes_of(&fragment.plan).filter_map(Scan::of));
         // Workers would look at the rows, which are far more than the groups that were estimated.
-        if !is_promising || scans.is_empty() || scans.iter().any(|it| it.groups.is_some()) {
+        // A glance costs a process little more, once for all its workers, and is never declined.
+        let suits_glances = || {
+            Kept::is_wholly_compiled(&fragment.plan) && attempt.workers_for(fragment) > 2 * tasks
+        };
+        if !is_promising
+            || suits_glances()
+            || scans.is_empty()
+            || scans.iter().any(|it| it.groups.is_some())
+        {
             return None;
         }
         let (view, scans) = (attempt.view.clone(), codec::encode(&scans));
-        let read = Read { view, scans, max_rows, workers: tasks };
+        let read = Read { view, scans, max_rows, tasks };
         let fingerprint = xxh3_64(&read.scans);
         let is_hopeless = read.scans.len() > MAX_SCAN_BYTES
             || attempt.gateway.feedback.were_too_many(fingerprint)
@@ -99,14 +107,14 @@ impl Pushback {
         let scans = Vec::from_iter(nodes_of(&fragment.plan).filter(|it| Scan::of(it).is_some()));
         let mut pieces =
             Vec::from_iter(scans.iter().map(|_| Vec::with_capacity(assignments.len())));
-        let workers = assignments.len();
+        let tasks = assignments.len();
         let (caller, requests) =
-            (attempt.caller.clone(), in_groups(attempt, &self.read, assignments, Ok)?);
+            (attempt.caller.clone(), in_groups::<Read>(attempt, assignments, Ok)?);
         let answers = Scatter::start(caller, self.read, None, requests, &attempt.retry_state);
         let mut declined = Vec::new();
         for answer in answers.try_concat().await? {
-            let (worker, scanned) = match answer {
-                Scanned::Rows(worker, scanned) => (worker, scanned),
+            let (workers, scanned) = match answer {
+                Scanned::Rows(workers, scanned) => (workers, scanned),
                 Scanned::TooMany(worker, slices) => {
                     declined.push((worker, slices));
                     continue;
@@ -114,13 +122,14 @@ impl Pushback {
             };
             assert_eq!(scanned.len(), scans.len(), "a worker answers for every scan");
             let rows = scanned.iter().map(|piece| piece.rows as u64).sum();
-            let count = Count { rows_read: rows, rows_sent: rows };
-            attempt.caller.row_counts.add([((fragment.id, worker), count)]);
+            let count = Count { rows_read: rows, rows_sent: rows, ..Count::default() };
+            attempt.caller.row_counts.add([((fragment.id, workers[0]), count)]);
+            attempt.caller.note_task(fragment.id, workers);
             pieces.iter_mut().zip(scanned).for_each(|(pieces, piece)| pieces.push(piece));
         }
         // Groups are formed from workers in order.
         declined.sort_unstable_by_key(|(worker, _)| *worker);
-        let has_failed = declined.len() * MAX_DECLINING >= workers;
+        let has_failed = declined.len() * MAX_DECLINING >= tasks;
         Kept::pushback_of(&fragment.plan).inspect(|lately| lately.note(has_failed));
         if has_failed {
             attempt.gateway.feedback.note_too_many(self.fingerprint);
