@@ -9,7 +9,7 @@ use understudy_budget::MemoryLimit;
 use understudy_budget::plan::worker::{JOURNALS, LOCKS, QUERIES, WRITES};
 use understudy_gateway::{Access, CancelRelay, Gateway, LoginLimits, Throttle};
 use understudy_host::Host;
-use understudy_host::real::Process;
+use understudy_host::real::{Process, home_core};
 use understudy_placement::NodeId;
 use understudy_query::Executor;
 use understudy_sql::Database;
@@ -21,7 +21,7 @@ use crate::error::{Context, Error, Result};
 use crate::lifecycle::{Addresses, Exit, Lifecycle};
 use crate::monitor::Monitor;
 use crate::predecessor::{self, outwait};
-use crate::runtimes::{carriers, cores};
+use crate::runtimes::{carriers, cores, home_of};
 use crate::system::System;
 use crate::topology::NodeLocation;
 use crate::{admin, console, crashes, joining, program, releases};
@@ -51,6 +51,9 @@ impl Commons {
         let sharers = is_shared.then(|| system.workers_planned_beside(node)).transpose()?;
         understudy_budget::share_among(sharers.unwrap_or(1));
         let (addresses, carriers) = (Addresses::of(system)?, carriers(system, node, sharers));
+        if is_shared && let Some(place) = home_of(system, node) {
+            home_core::choose(place);
+        }
         let process = Process::start(addresses.book.clone(), carriers)?;
         Ok(Commons { process, addresses, executor: OnceLock::new() })
     }
@@ -101,6 +104,7 @@ pub async fn live(system: &System, exit: Exit, commons: &Commons) -> Result<()> 
         }
         NodeId::Worker(_) => {
             let worker = start_worker(&lifecycle, &location, &host, commons).await?;
+            home_core::join();
             admin::serve_worker(&host, lifecycle, worker)
         }
         NodeId::Operator => return Err(Error::UnknownNode(node)),

@@ -44,6 +44,14 @@ pub fn carriers(system: &System, node: NodeId, sharers: Option<usize>) -> Carrie
     }
 }
 
+/// The [home core](understudy_host::real::home_core) of the shared process of `node`. It has one
+/// only among several, since the threads of a lone process have few other cores to be woken on.
+pub fn home_of(system: &System, node: NodeId) -> Option<usize> {
+    let processes =
+        system.worker_processes().ok().filter(|it| (2..=cores()).contains(&it.len()))?;
+    processes.iter().position(|workers| workers.iter().any(|&worker| node == worker.into()))
+}
+
 /// The part of the machine's cores that falls to so many of its workers.
 fn cores_for(system: &System, workers: usize) -> usize {
     (cores() * workers).div_ceil(system.sharing_workers().max(1) as usize).clamp(1, cores())

@@ -10,6 +10,7 @@ mod disk_calls;
 mod disk_gate;
 mod format_mark;
 mod frame;
+pub mod home_core;
 mod life;
 mod listener;
 pub mod local_users;

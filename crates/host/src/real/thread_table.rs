@@ -7,7 +7,7 @@ use std::io;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Instant;
 
-use super::{Priority, core_leases};
+use super::{Priority, core_leases, home_core};
 use crate::coarse_time::count_slots_from;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,9 +120,15 @@ impl ThreadKind {
         builder.thread_name(name).thread_stack_size(stack_bytes).on_thread_start(move || {
             priority.adopt();
             count_slots_from(origin);
+            if self == ThreadKind::Links {
+                home_core::join();
+            }
             prepare();
         });
-        builder.on_thread_park(core_leases::before_sleep);
+        builder.on_thread_park(|| {
+            core_leases::before_sleep();
+            home_core::before_sleep();
+        });
         priority.starting(move || builder.build())
     }
 
