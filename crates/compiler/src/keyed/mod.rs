@@ -102,8 +102,8 @@ impl Keyed {
     }
 
     /// All that the statement does, if it is a change that need not see its rows. This sends
-    /// nothing to a slice. The serials that it takes are noted in `drawn`, even if it fails. A table
-    /// with constraints that span rows gets only plain inserts, which the caller must check.
+    /// nothing to a slice. The serials that it takes are noted in `drawn`, even if it fails. A
+    /// table with constraints that span rows gets only plain inserts, which the caller must check.
     pub async fn operations(
         &self,
         transaction: &Transaction,
