@@ -179,6 +179,11 @@ pub trait Network: Send + Sync {
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
 
+    /// Runs `calls`, whose requests may then leave together. It must not wait for anything.
+    fn gather(&self, calls: &mut dyn FnMut()) {
+        calls();
+    }
+
     fn serve(&self, service: Service, handler: Handler);
 
     /// An empty call of [`Service::Ping`]. If `node` shares its process, the answer may be one that

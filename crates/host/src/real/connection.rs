@@ -42,7 +42,7 @@ struct Shared {
     /// The nodes own both of these, and dropping them must close the connection.
     owner: Weak<Connection>,
     switchboard: Weak<Switchboard>,
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     calls: Mutex<Calls>,
     called: Notify,
     way: Arc<Way>,
@@ -94,7 +94,7 @@ impl Connection {
         way: Arc<Way>,
     ) -> (Arc<Connection>, impl Future<Output = ()> + use<>) {
         let connection = Arc::new_cyclic(|owner| {
-            let outbox = switchboard.outbox(greeting.channel);
+            let outbox = Arc::new(switchboard.outbox(greeting.channel));
             let (owner, switchboard) = (owner.clone(), Arc::downgrade(switchboard));
             Connection(Arc::new(Shared {
                 callee,
@@ -161,7 +161,7 @@ impl Shared {
             callee,
             owner,
             switchboard,
-            outbox: Outbox::new(None),
+            outbox: Arc::new(Outbox::new(None)),
             calls,
             called,
             way,

@@ -359,6 +359,10 @@ impl Network for TcpNetwork {
         }
     }
 
+    fn gather(&self, calls: &mut dyn FnMut()) {
+        super::outbox::gather(calls);
+    }
+
     fn ping(
         &self,
         node: NodeId,
