@@ -64,6 +64,7 @@ shortcuts! {
     CachedBroadcast,
     KeptHashTable,
     Labelling,
+    Tally,
     RuntimeFilter,
     ForemostRows,
     RangedJoin,

@@ -40,6 +40,28 @@ enum Slots {
     Many(Vec<u32>),
 }
 
+/// The slots in their own type, so that a loop over rows chooses between the two only once.
+pub(crate) enum Finder<'i> {
+    Few(SlotsFrom<'i, u8>),
+    Many(SlotsFrom<'i, u32>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SlotsFrom<'i, T> {
+    least_key: i64,
+    slots: &'i [T],
+}
+
+impl<T: Copy + Into<u32>> SlotsFrom<'_, T> {
+    /// The number of a key's label.
+    #[inline]
+    pub fn label(self, key: i64) -> u32 {
+        // A key below the least lands beyond the last slot.
+        let slot = self.slots.get(key.wrapping_sub(self.least_key) as usize);
+        slot.map_or(0, |&it| it.into()).wrapping_sub(1)
+    }
+}
+
 impl LabelIndex {
     /// Whether the column has integers that lie close together, and none of them twice.
     pub fn suits(keys: &ArrayRef) -> bool {
@@ -70,21 +92,20 @@ impl LabelIndex {
         }
     }
 
-    /// The number of each key's label.
-    pub fn find(&self, keys: &Narrow) -> Vec<u32> {
-        fn look_up(slots: &[impl Copy + Into<u32>], least: i64, keys: &[i64]) -> Vec<u32> {
-            // A key below the least lands beyond the last slot.
-            let slot = |key: &i64| slots.get(key.wrapping_sub(least) as usize);
-            keys.iter().map(|key| slot(key).map_or(0, |&it| it.into()).wrapping_sub(1)).collect()
+    pub(crate) fn finder(&self) -> Finder<'_> {
+        let least_key = self.least_key;
+        match &self.slots {
+            Slots::Few(slots, _) => Finder::Few(SlotsFrom { least_key, slots }),
+            Slots::Many(slots) => Finder::Many(SlotsFrom { least_key, slots }),
         }
-        let mut found = match &self.slots {
-            Slots::Few(slots, _) => look_up(slots, self.least_key, &keys.values),
-            Slots::Many(slots) => look_up(slots, self.least_key, &keys.values),
-        };
-        if let Some(valid) = &keys.nulls {
-            (!valid.inner()).set_indices().for_each(|row| found[row] = NO_LABEL);
+    }
+
+    /// The number of a key's label. A loop over rows should use a [`Finder`].
+    pub fn label(&self, key: i64) -> u32 {
+        match self.finder() {
+            Finder::Few(slots) => slots.label(key),
+            Finder::Many(slots) => slots.label(key),
         }
-        found
     }
 
     pub fn bytes(&self) -> usize {
@@ -172,10 +193,8 @@ mod tests {
         let labels = Float64Array::from(vec![Some(0.0), Some(-0.0), None, Some(0.0), Some(1.0)]);
         let keys = integers(&[Some(-2), Some(0), Some(1), Some(5), None]);
         let index = LabelIndex::new(&keys, &[Arc::new(labels)])?;
-        let find = |keys: &[Option<i64>]| index.find(&Narrow::of(&integers(keys)).unwrap());
-        assert_eq!(find(&[5, 1, 0, -2].map(Some)), [0, 2, 1, 0]);
-        let absent = [None, Some(-3), Some(2), Some(6), Some(i64::MIN), Some(i64::MAX)];
-        assert_eq!(find(&absent), [NO_LABEL; 6]);
+        assert_eq!([5, 1, 0, -2].map(|key| index.label(key)), [0, 2, 1, 0]);
+        assert_eq!([-3, 2, 6, i64::MIN, i64::MAX].map(|key| index.label(key)), [NO_LABEL; 5]);
         Ok(())
     }
 
@@ -186,7 +205,7 @@ mod tests {
             let column = integers(&Vec::from_iter((0..10_000).map(|n| Some(n / 30 % count))));
             let index = LabelIndex::new(&keys, std::slice::from_ref(&column))?;
             assert_eq!(index.has_few_labels(), count == 255);
-            let found = UInt32Array::from(index.find(&Narrow::of(&keys).unwrap()));
+            let found = UInt32Array::from_iter_values((0..10_000).rev().map(|it| index.label(it)));
             let found = take_arrays(&index.labels(vec![column.clone()])?, &found, None)?;
             assert_eq!(found[0].as_primitive::<Int64Type>(), column.as_primitive());
         }

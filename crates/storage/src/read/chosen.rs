@@ -144,17 +144,20 @@ impl Chosen {
         &self,
         runs: impl Iterator<Item = (usize, u32)>,
     ) -> (Vec<u32>, Vec<u32>) {
-        let room = || Vec::with_capacity(runs.size_hint().0.min(self.len));
+        /// Counting a run's bits takes as long as passing so many listed rows.
+        const ROWS_PER_COUNT: usize = 8;
+        let runs_hint = runs.size_hint().0;
+        let room = || Vec::with_capacity(runs_hint.min(self.len));
         let (mut ends, mut codes, mut row, mut before) = (room(), room(), self.span.start, 0);
         for (end, code) in runs {
             let end = end.clamp(self.span.start, self.span.end);
             let count = match &self.mask {
                 _ if self.is_range() => end - row,
-                Some(mask) => {
+                Some(mask) if self.len > ROWS_PER_COUNT * runs_hint => {
                     let first = mask.offset() + row - self.span.start;
                     mask.inner().count_set_bits_offset(first, end - row)
                 }
-                None => self.rows()[before..].iter().take_while(|&&it| (it as usize) < end).count(),
+                _ => self.rows()[before..].iter().take_while(|&&it| (it as usize) < end).count(),
             };
             (row, before) = (end, before + count);
             if count > 0 {

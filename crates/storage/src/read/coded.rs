@@ -77,7 +77,11 @@ impl Codes {
         // The mask changes no code, and spares a test of each.
         let (mask, table) = (table.len() - 1, &table[..]);
         let table = &table[..=mask];
-        let passes = move |code: u32| table[code as usize & mask];
+        self.passing_by(move |code: u32| table[code as usize & mask])
+    }
+
+    /// The rows whose codes pass a test.
+    pub fn passing_by(&self, passes: impl Fn(u32) -> bool + Copy) -> Chosen {
         let Some(ends) = &self.ends else { return Chosen::masked(0, bits(&self.codes, passes)) };
         let runs = ends.iter().zip(&self.codes).map(|(&end, &code)| (end as usize, passes(code)));
         Chosen::masked(0, bits_of_runs(self.rows(), runs))

@@ -158,6 +158,19 @@ impl Selection {
         Ok(Narrow::of(&self.array(nth)?))
     }
 
+    /// What a function gives for each row, if the column is stored as integers and has no nulls.
+    pub fn map_integers<T: Copy>(
+        &self,
+        nth: usize,
+        convert: impl Fn(i64) -> T + Copy,
+    ) -> Result<Option<Vec<T>>> {
+        let column = self.stored(nth)?.filter(|it| it.nulls().is_none());
+        let Some(Shape::Integers(integers)) = column.as_ref().map(|it| it.shape()) else {
+            return Ok(None);
+        };
+        Ok(Some(self.chosen.unpack(integers, convert)))
+    }
+
     /// Adds a column of exact numbers, unscaled, to the totals that `codes` name. It does nothing,
     /// and says so, unless the codes lie in runs and the numbers have no nulls and are narrow.
     pub fn add_up(&self, nth: usize, codes: &Codes, totals: &mut [i128]) -> Result<bool> {

@@ -35,7 +35,7 @@ use super::retraction::Retraction;
 use super::stretches::{Sorted, Sorter, Stretch, entry_at, key_of};
 use super::view_bundles::bundled;
 use crate::environment::provided;
-use crate::physical::compiled::{for_many_rows, top_operator};
+use crate::physical::compiled::{for_many_rows, for_rows_as_lately, top_operator};
 use crate::physical::reading::parallel::threads_for;
 use crate::physical::reading::queue::Shared;
 use crate::physical::reading::scan::Parts;
@@ -322,8 +322,10 @@ impl Run {
             _ = self.for_parts.set(for_many_rows(self.merging.children()[0])?);
         }
         let threads = || threads_for(&self.running).max(1);
-        let mut rest =
-            if is_long { self.aggregate_many(rest, threads())? } else { self.aggregate(rest)? };
+        let mut rest = match is_long {
+            true => self.aggregate_many(rest, threads())?,
+            false => self.aggregate_with(&for_rows_as_lately(self.merging.children()[0])?, rest)?,
+        };
         if !bundles.is_empty() {
             rest = rest.chain(self.aggregate_bundles(bundles)?).boxed();
         }

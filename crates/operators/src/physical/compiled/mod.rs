@@ -167,6 +167,16 @@ pub(super) fn for_many_rows(plan: &Plan) -> Result<Plan> {
     if is_ready(plan) { for_running(&expanded_where(plan, |_, _| true)?) } else { Ok(plan.clone()) }
 }
 
+/// The same, only where its last runs have had many rows.
+pub(super) fn for_rows_as_lately(plan: &Plan) -> Result<Plan> {
+    let has_had_many = |_: &Plan, compiled: &Compiled| compiled.program.streak.skips_run();
+    if is_ready(plan) {
+        for_running(&expanded_where(plan, has_had_many)?)
+    } else {
+        Ok(plan.clone())
+    }
+}
+
 /// It stops at a cached aggregate, which alone knows how many rows are left to read.
 fn expanded_where(plan: &Plan, is_chosen: fn(&Plan, &Compiled) -> bool) -> Result<Plan> {
     let old = plan.children();

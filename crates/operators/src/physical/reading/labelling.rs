@@ -10,7 +10,6 @@ use std::hash::Hash;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
-use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::concat_batches;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinType, NullEquality, Result};
@@ -21,14 +20,14 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use understudy_budget::uncounted;
 use understudy_dispatch::Batches;
 use understudy_host::miniature::Shortcut;
-use understudy_storage::{Chosen, Coded, Codes, Narrow};
+use understudy_storage::{Coded, with_vectors};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::rows::{Rows, Values};
 use super::source::Source;
 use super::steps::{Change, scan_of_blocks};
 use crate::environment::{Environment, HashTable, provided};
-use crate::label_index::{LabelIndex, NO_LABEL};
+use crate::label_index::{Finder, LabelIndex, NO_LABEL};
 use crate::physical::bounds::repetition::widest_value;
 use crate::physical::{
     CollectKeys, Expression, GatewayBroadcast, Operation, Plan, Sink, Spilling, with_like_inputs,
@@ -146,21 +145,23 @@ impl Labelling {
         Box::new(move |rows| self.label(rows, &context))
     }
 
+    /// Its rows, before they are made into batches.
+    pub fn source(self: Arc<Self>, input: &Plan, context: Arc<TaskContext>) -> Result<Source> {
+        let mut source = Source::of(input, context.clone())?;
+        source.then(self.step(context));
+        Ok(source)
+    }
+
     fn label(&self, rows: &mut Rows, context: &TaskContext) -> Result<()> {
         Shortcut::Labelling.note();
         let ((index, values), key) = (self.labels(context)?, self.keys[1]);
-        let find = |keys: &ArrayRef| index.find(&Narrow::of(keys).expect("keys are integers"));
-        let mut found = match rows.runs(key)? {
-            Some(runs) => runs.codes.replaced(&find(&runs.values)),
-            None => Codes::each(match rows.narrow(key)? {
-                Some(keys) => index.find(&keys),
-                None => find(&rows.array(key)?),
-            }),
+        let mut found = match index.finder() {
+            Finder::Few(slots) => rows.codes_by(key, NO_LABEL, move |key| slots.label(key))?,
+            Finder::Many(slots) => rows.codes_by(key, NO_LABEL, move |key| slots.label(key))?,
         };
-        if found.codes.contains(&NO_LABEL) {
-            let each = &found.of_each_row()[..];
-            let matching = BooleanBuffer::collect_bool(each.len(), |row| each[row] != NO_LABEL);
-            let matching = Chosen::masked(0, matching);
+        let is_missing = |any, &label| any | (label == NO_LABEL);
+        if with_vectors(|| found.codes.iter().fold(false, is_missing)) {
+            let matching = found.passing_by(|label| label != NO_LABEL);
             rows.retain(&matching);
             found = found.narrowed(&matching);
         }
@@ -184,9 +185,7 @@ impl Operation for Labelling {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let mut source = Source::of(&inputs[0], context.clone())?;
-        source.then(self.step(context));
-        Ok(source.into_batches(schema))
+        Ok(self.source(&inputs[0], context)?.into_batches(schema))
     }
 }
 

@@ -25,7 +25,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use understudy_budget::{catch_stop, uncounted};
 use understudy_dispatch::MAX_EXPANDED_BYTES;
 use understudy_placement::SliceId;
-use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone};
+use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone, vectorized};
 use understudy_values::{SqlError, held_bytes, reserve};
 
 use super::choices::Choice;
@@ -102,6 +102,10 @@ pub(super) fn read<T>(
 impl Rows {
     pub fn of_batch(batch: RecordBatch) -> Rows {
         let (_, columns, len) = batch.into_parts();
+        Rows::of_arrays(columns, len)
+    }
+
+    pub fn of_arrays(columns: Vec<ArrayRef>, len: usize) -> Rows {
         let columns = columns.into_iter().map(|array| Held::Computed(Values::Array(array)));
         Rows { len, stored: None, columns: columns.collect() }
     }
@@ -158,6 +162,31 @@ impl Rows {
         }
     }
 
+    /// What a function gives for each row or run of a column of integers, and `of_null` for a null.
+    pub fn codes_by(
+        &self,
+        column: usize,
+        of_null: u32,
+        code: impl Fn(i64) -> u32 + Copy,
+    ) -> Result<Codes> {
+        let of_all = |keys: Narrow| {
+            let mut codes = vectorized(keys.values.iter().map(move |&key| code(key)));
+            if let Some(valid) = &keys.nulls {
+                (!valid.inner()).set_indices().for_each(|row| codes[row] = of_null);
+            }
+            codes
+        };
+        let narrow = |keys: &ArrayRef| Narrow::of(keys).expect("they are integers");
+        if let Some(runs) = self.runs(column)? {
+            return Ok(runs.codes.replaced(&of_all(narrow(&runs.values))));
+        } else if let Held::Stored(nth) = self.columns[column]
+            && let Some(codes) = self.read(|selection| selection.map_integers(nth, code))?
+        {
+            return Ok(Codes::each(codes));
+        }
+        Ok(Codes::each(of_all(self.narrow(column)?.expect("they are integers"))))
+    }
+
     /// Adds an exact sum's argument to the totals of the rows' groups, if it is a stored column
     /// that need not be widened for that.
     pub fn add_up(&self, argument: &Expression, ids: &Codes, totals: &mut [i128]) -> Result<bool> {
@@ -196,7 +225,7 @@ impl Rows {
 
     /// The `x` of `CASE WHEN weight IS NULL THEN x ..`, if these are stored rows. No such row has a
     /// [weight](WEIGHT).
-    fn without_groups<'e>(&self, expression: &'e Expression) -> &'e Expression {
+    pub fn without_groups<'e>(&self, expression: &'e Expression) -> &'e Expression {
         let of_rows = || {
             let selection = &self.stored.as_ref()?.selection;
             let case = expression.downcast_ref::<CaseExpr>().filter(|it| it.expr().is_none())?;
@@ -236,7 +265,8 @@ impl Rows {
         Choice::of(expression).filter(|_| self.len > 0).map_or(Ok(None), |it| it.coded(self))
     }
 
-    fn once_for_each_value(&self, expression: &Expression) -> Result<Option<Coded>> {
+    /// Computes an expression of one column, if that column is coded.
+    pub fn once_for_each_value(&self, expression: &Expression) -> Result<Option<Coded>> {
         // An aggregate's `FILTER` may leave no row, and so no value that a function may be shown.
         if self.len == 0 {
             return Ok(None);

@@ -15,6 +15,7 @@ use understudy_placement::SliceId;
 use understudy_storage::{Concatenator, PartView, Selector, Zone};
 use understudy_values::checkpoint;
 
+use super::labelling::Labelling;
 use super::queue::{Queue, Shared};
 use super::ranking::Ranking;
 use super::rows::{Rows, Stored, read};
@@ -52,7 +53,11 @@ pub(crate) type Settle<'s> = &'s mut dyn FnMut(&Zone<'_>, &dyn Fn() -> Option<us
 impl Source {
     pub fn of(plan: &Plan, context: Arc<TaskContext>) -> Result<Source> {
         let Some(scan) = scan_of_blocks(plan).and_then(Scan::shared_of) else {
-            return Ok(Source::of_batches(plan.execute(0, context)?));
+            // Labels come as codes, also for rows that have been decoded.
+            return match Labelling::shared_of(plan) {
+                Some(labelling) => labelling.source(plan.children()[0], context),
+                None => Ok(Source::of_batches(plan.execute(0, context)?)),
+            };
         };
         let steps = steps_up_to(plan, &provided(&context)?, &context);
         Ok(Source { steps, ..Source::of_scan(scan, &context)? })

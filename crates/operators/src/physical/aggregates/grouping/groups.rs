@@ -15,6 +15,7 @@ use understudy_functions::KeyTable;
 use understudy_host::miniature::scaled;
 use understudy_storage::{Coded, Codes, Narrow, vectorized};
 
+use super::tally::{mixed, unmixed};
 use crate::physical::Expression;
 use crate::physical::reading::rows::{Rows, Values};
 
@@ -222,24 +223,17 @@ fn combine(keys: &[&Coded], rows: usize) -> Option<(Codes, Vec<Vec<u32>>)> {
     if possible.is_none() && keys.iter().any(|key| key.codes.ends.is_none()) {
         return None;
     }
-    let (ends, each) = Codes::aligned(&Vec::from_iter(keys.iter().map(|key| &key.codes)));
     let Some(possible) = possible else {
+        let (ends, each) = Codes::aligned(&Vec::from_iter(keys.iter().map(|key| &key.codes)));
         let codes = (0..each[0].len() as u32).collect();
         return Some((Codes { ends, codes }, each.iter().map(|codes| codes.to_vec()).collect()));
     };
-    let mut mixed = Codes { ends, codes: each[0].clone() };
-    for (key, codes) in keys.iter().zip(&each).skip(1) {
-        let (radix, pairs) = (key.values.len() as u32, mixed.codes.iter().zip(codes.iter()));
-        mixed.codes = vectorized(pairs.map(move |(high, low)| high * radix + low)).into();
-    }
-    let (mut numbers, mut samples) = (vec![0; possible], vec![Vec::new(); keys.len()]);
-    for (mut combination, _) in (0_u32..).zip(mixed.used(possible)).filter(|(_, is_used)| *is_used)
-    {
-        numbers[combination as usize] = samples[0].len() as u32;
-        for (key, codes) in keys.iter().zip(&mut samples).rev() {
-            codes.push(combination % key.values.len() as u32);
-            combination /= key.values.len() as u32;
-        }
-    }
+    let (mixed, mut numbers) = (mixed(keys), vec![0; possible]);
+    let used = (0_u32..).zip(mixed.used(possible)).filter(|(_, is_used)| *is_used);
+    let numbered = used.zip(0..).map(|((combination, _), number)| {
+        numbers[combination as usize] = number;
+        combination
+    });
+    let samples = unmixed(keys, numbered);
     Some((mixed.replaced(&numbers), samples))
 }

@@ -2,6 +2,7 @@
 //!
 //! A [table](table) finds each row's [group](groups), and adds the row to that group's
 //! [totals](totals). Above a scan it does both on stored blocks, with as little decoded as it can.
+//! Counts and sums by few codes are first [tallied](tally) for each block.
 //! With no keys, counts and extremes come from zone maps where they can, and nothing is read.
 //!
 //! A [partial](partial) aggregate may give a group many times, so it empties its table when memory
@@ -16,6 +17,7 @@ mod groups;
 mod partial;
 mod sums;
 mod table;
+mod tally;
 mod totals;
 
 use std::fmt;

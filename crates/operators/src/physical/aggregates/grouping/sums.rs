@@ -1,5 +1,7 @@
 //! The loops that count and add up the rows of each group.
 
+use std::ops::AddAssign;
+
 use datafusion::arrow::array::Int64Array;
 use understudy_storage::{Codes, Narrow, sums_of_runs, with_vectors};
 use understudy_values::decimal::within_38_digits;
@@ -27,6 +29,17 @@ pub(super) fn count(counts: &mut Vec<i64>, ids: &Codes, groups: usize) {
 pub(super) fn count_one_group(counts: &mut Vec<i64>, rows: usize) {
     counts.resize(1, 0);
     counts[0] += rows as i64;
+}
+
+/// Adds each amount to the total of its group.
+pub(super) fn add_each<T: Copy + Default + AddAssign>(
+    totals: &mut Vec<T>,
+    groups: usize,
+    ids: &[u32],
+    amounts: &[T],
+) {
+    totals.resize(groups, T::default());
+    ids.iter().zip(amounts).for_each(|(&id, &amount)| totals[id as usize] += amount);
 }
 
 /// Merges partial counts.

@@ -9,11 +9,13 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use datafusion::physical_expr::expressions::Column;
 use understudy_dispatch::copy_rows;
+use understudy_host::miniature::{Shortcut, scaled};
 use understudy_storage::Zone;
 use understudy_values::held_bytes;
 
 use super::groups::Groups;
 use super::sums;
+use super::tally::{Combinations, Tally};
 use super::totals::{Function, Total};
 use crate::physical::Expression;
 use crate::physical::bounds::sort_memory::BATCH_SHARE;
@@ -21,6 +23,10 @@ use crate::physical::reading::rows::Rows;
 
 /// Groups, and the bytes and the elements of their values, are numbered in 32 bits.
 const MAX_BYTES: usize = 2 << 30;
+
+/// Fewer rows do not repay the setting up of a tally.
+const MIN_TALLIED_ROWS: usize = 256;
+const UNTALLIED_BLOCKS: usize = 15;
 
 /// What a table groups by, and what it computes.
 #[derive(Debug)]
@@ -61,6 +67,8 @@ pub(super) struct Table {
     /// How many rows each group has, if anything is counted. Most counts are just that.
     rows: Option<Vec<i64>>,
     totals: Vec<Total>,
+    /// How many more blocks are added without trying a tally, since the last did not suit one.
+    untallied: usize,
     memory: MemoryReservation,
 }
 
@@ -80,7 +88,7 @@ impl Table {
         let totals = aggregation.functions.iter().map(|it| Total::new(it, has_keys));
         let totals = totals.collect::<Result<Vec<_>>>()?;
         let rows = totals.iter().any(|total| matches!(total, Total::Count(_))).then(Vec::new);
-        Ok(Table { aggregation, groups, rows, totals, memory })
+        Ok(Table { aggregation, groups, rows, totals, untallied: 0, memory })
     }
 
     /// Leaves an empty table in its place.
@@ -102,12 +110,54 @@ impl Table {
     }
 
     pub fn add(&mut self, rows: &Rows) -> Result<()> {
+        if self.untallied > 0 {
+            self.untallied -= 1;
+        } else if rows.len() >= scaled(MIN_TALLIED_ROWS) {
+            match self.tally(rows)? {
+                Some(tally) => return self.add_tally(tally),
+                None => self.untallied = UNTALLIED_BLOCKS,
+            }
+        }
         let ids = self.groups.find(&self.aggregation.keys, rows)?;
         let groups = self.groups.len();
         for (total, function) in self.totals.iter_mut().zip(&self.aggregation.functions) {
             total.add(function, rows, &ids, groups, self.rows.as_deref().unwrap_or_default())?;
         }
         self.rows.iter_mut().for_each(|counts| sums::count(counts, &ids, groups));
+        Ok(())
+    }
+
+    /// `None` unless the keys are few codes, and the functions count and sum what is never null.
+    fn tally(&self, rows: &Rows) -> Result<Option<Tally>> {
+        let Aggregation { keys, functions, .. } = &*self.aggregation;
+        let (zone, mut coded, mut summands) = (rows.zone(), Vec::new(), Vec::new());
+        if matches!(self.groups, Groups::One | Groups::Each(_))
+            || !functions.iter().all(|it| it.may_be_tallied(zone.as_ref()))
+        {
+            return Ok(None);
+        }
+        for key in keys {
+            let Some(key) = rows.once_for_each_value(key)? else { return Ok(None) };
+            coded.push(key);
+        }
+        let Some(combinations) = Combinations::of(coded, rows.len()) else { return Ok(None) };
+        for function in functions {
+            let Some(summand) = function.summand(rows)? else { return Ok(None) };
+            summands.push(summand);
+        }
+        combinations.tally(&summands)
+    }
+
+    fn add_tally(&mut self, Tally { keys, counts, sums }: Tally) -> Result<()> {
+        Shortcut::Tally.note();
+        let columns = (0..keys.len()).map(|it| Arc::new(Column::new("", it)) as Expression);
+        let ids =
+            self.groups.find(&Vec::from_iter(columns), &Rows::of_arrays(keys, counts.len()))?;
+        let (ids, groups) = (ids.of_each_row(), self.groups.len());
+        for (total, sums) in self.totals.iter_mut().zip(&sums) {
+            total.add_tallied(&ids, groups, &counts, sums);
+        }
+        self.rows.iter_mut().for_each(|all| sums::add_each(all, groups, &ids, &counts));
         Ok(())
     }
 

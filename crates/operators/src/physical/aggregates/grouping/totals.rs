@@ -9,7 +9,7 @@ use datafusion::arrow::array::{
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, FieldRef};
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::count::Count;
 use datafusion::functions_aggregate::min_max::{Max, Min};
 use datafusion::functions_aggregate::sum::Sum;
@@ -26,6 +26,7 @@ use understudy_values::decimal::within_38_digits;
 use understudy_values::{SqlError, SqlType, held_bytes, reserve};
 
 use super::sums;
+use super::tally::Summand;
 use crate::physical::reading::best::scanned_as;
 use crate::physical::reading::numerics::as_summand;
 use crate::physical::reading::ranking::{Ranking, is_ranked};
@@ -133,6 +134,26 @@ impl Function {
 
     pub fn inputs(&self) -> impl Iterator<Item = &Expression> {
         self.arguments.iter().chain(&self.filter)
+    }
+
+    /// Whether it is a sum or a count that takes every row, as far as their zone tells.
+    pub fn may_be_tallied(&self, zone: Option<&Zone<'_>>) -> bool {
+        self.filter.is_none() && (matches!(self.kind, Kind::Sum) || counts_all(self, zone))
+    }
+
+    /// What it adds for each row, unless some is null or wide. It must be one that may be tallied.
+    pub fn summand(&self, rows: &Rows) -> Result<Option<Summand>> {
+        let Kind::Sum = self.kind else { return Ok(Some(Summand::Constant(1))) };
+        let argument = rows.without_groups(&self.arguments[0]);
+        if let Some(&ScalarValue::Int64(value)) = argument.downcast_ref().map(Literal::value) {
+            return Ok(value.map(Summand::Constant));
+        }
+        let narrow = match rows.evaluate_as_number(argument)? {
+            Values::Narrow(narrow) => Some(narrow),
+            other => Narrow::of(&other.into_array()?),
+        };
+        let has_no_nulls = |it: &Narrow| it.nulls.iter().all(|nulls| nulls.null_count() == 0);
+        Ok(narrow.filter(has_no_nulls).map(Summand::Each))
     }
 
     /// The order in which it would soonest meet its result, if it is an extreme.
@@ -278,6 +299,22 @@ impl Total {
             }
         }
         Ok(())
+    }
+
+    /// Adds the counts and sums of a tally, whose combinations are of the groups `ids`.
+    pub fn add_tallied(&mut self, ids: &[u32], groups: usize, counts: &[i64], sums: &[i128]) {
+        match self {
+            Total::Count(None) => {}
+            Total::Count(Some(own)) => sums::add_each(own, groups, ids, counts),
+            Total::Sum { totals, valid } => {
+                sums::add_each(totals, groups, ids, sums);
+                if let Some(valid) = valid {
+                    valid.resize(groups, false);
+                    ids.iter().for_each(|&id| valid[id as usize] = true);
+                }
+            }
+            _ => unreachable!("only counts and sums are tallied"),
+        }
     }
 
     /// Whether a zone that gives so many `rows` of the one group can be added without reading it.
