@@ -40,6 +40,7 @@ const WITHOUT_DATAFUSION: &[&str] = &[
     "host",
     "council",
     "storage",
+    "rollups",
     "fallback",
     "transaction",
     "worker",

@@ -5,6 +5,7 @@
 //! category with one miss of the processor's cache, and a grouping by it need hash only 16 texts.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, UInt32Array};
 use datafusion::arrow::compute::take_arrays;
@@ -12,10 +13,11 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, internal_datafusion_err};
 use understudy_host::miniature::scaled;
+use understudy_rollups::{Lookup, NO_MATCH};
 use understudy_storage::Narrow;
 
 /// What is found for a key that the table lacks, or a null.
-pub(crate) const NO_LABEL: u32 = u32::MAX;
+pub(crate) const NO_LABEL: u32 = NO_MATCH;
 
 /// Beyond the first so many slots there must be a key for every so many, up to a limit.
 const FREE_SLOTS: usize = 16 << 10;
@@ -117,6 +119,30 @@ impl LabelIndex {
     }
 }
 
+/// An index, with a hash of all that it was made from.
+pub(crate) struct NamedIndex {
+    pub name: u128,
+    pub index: Arc<LabelIndex>,
+}
+
+impl Lookup for NamedIndex {
+    fn name(&self) -> u128 {
+        self.name
+    }
+
+    fn bounds(&self) -> [i64; 2] {
+        let slots = match &self.index.slots {
+            Slots::Few(slots, _) => slots.len(),
+            Slots::Many(slots) => slots.len(),
+        };
+        [self.index.least_key, self.index.least_key + (slots - 1) as i64]
+    }
+
+    fn label(&self, key: i64) -> u32 {
+        self.index.label(key)
+    }
+}
+
 /// How far apart so many keys may lie, if an array is to index them.
 pub fn max_label_slots(keys: usize) -> usize {
     (scaled(FREE_SLOTS) + SLOTS_PER_KEY * keys.min(MAX_SLOTS)).min(MAX_SLOTS)
@@ -169,8 +195,6 @@ fn few_labels(columns: &[ArrayRef], rows: usize) -> Result<Option<(Vec<u8>, Vec<
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use datafusion::arrow::array::{AsArray, Float64Array, Int64Array};
     use datafusion::arrow::datatypes::Int64Type;
 

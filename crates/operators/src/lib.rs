@@ -22,10 +22,10 @@ pub use physical::{
     IntermediateGather, Kept, KeyFilter, KeySet, Keys, LastRound, Location, MAX_HASH_TABLE_SHARE,
     MIN_ROWS_PER_GROUP, Materialize, MaterializedScan, Operation, Outline, Output, PartCache,
     Partition, Payload, PerPart, Plan, PlanTemplates, Receive, RenewedGrant, Restarts, Restriction,
-    RowPartitioning, RunFragment, RunningTask, RuntimeFilter, Scan, ScanOrigin, Sink, Spilling,
-    Steps, ToFiles, ViewGroups, WEIGHT, check_stage, compiled, effects_of, effects_within,
-    exported_files, exporting, for_running, for_this_worker, is_light, is_sorted, lookup_keys,
-    measured, nodes_of, over_rows, pack, pack_merging, parameters, probes, relabel, step_for,
-    steps_of, with_inputs, with_like_inputs, with_single_rows,
+    RollupAccess, RowPartitioning, RunFragment, RunningTask, RuntimeFilter, Scan, ScanOrigin, Sink,
+    Spilling, Steps, ToFiles, ViewGroups, WEIGHT, check_stage, compiled, effects_of,
+    effects_within, exported_files, exporting, for_running, for_this_worker, grouper_of, is_light,
+    is_sorted, lookup_keys, measured, nodes_of, over_rows, pack, pack_merging, parameters, probes,
+    relabel, step_for, steps_of, with_inputs, with_like_inputs, with_single_rows,
 };
 pub use row_functions::{is_new_row_id, new_row_id, require, required_value, row_ids};

@@ -48,6 +48,7 @@ enum Reply {
 }
 
 pub fn serve(worker: &Worker, has_views: bool) {
+    crate::views::serve(worker);
     let served = worker.clone();
     worker
         .host()
@@ -65,7 +66,7 @@ async fn answer(worker: Worker, request: Request, has_views: bool) -> Reply {
             sleep(Duration::from_millis(worker.host().random() % 4)).await;
             let rows = opened.and_then(|view| {
                 let rows = match has_views {
-                    true => rows_through_view(worker.host(), &view, &filter),
+                    true => rows_through_view(&worker, &view, &filter),
                     false => view.rows(&filter),
                 };
                 rows.map_err(|error| worker.scan_failed(slice, error))

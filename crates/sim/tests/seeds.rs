@@ -231,8 +231,11 @@ fn an_incremental_view_equals_its_table_under_every_fault() {
     let totals = sweep(FIRST_VIEW_SEED..FIRST_VIEW_SEED + 24, cores(), None, |_| true);
     assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
     for path in [
-        "probes: a view's groups have rows that the reader does not see",
-        "probes: a view's groups lack rows that the reader sees",
+        "probes: a rollup has rows that the reader does not see",
+        "probes: a rollup lacks rows that the reader sees",
+        "probes: a rollup outlives its worker's restart",
+        "probes: a rollup's file is made ahead of its readers",
+        "probes: a rollup's file is lost or damaged",
     ] {
         assert!(totals.counts.contains_key(path), "no seed reached {path}");
     }

@@ -106,7 +106,6 @@ mod write;
 mod zone_map;
 
 pub use change::{Change, Indexed, Rewritten, Written};
-pub use derived::GroupsName;
 pub use encoding::{Integers, Lanes, Packed, Shape, StoredColumn};
 pub use error::{Result, StorageError};
 pub use history_usage::{HistoryPiece, HistoryWeight};

@@ -42,7 +42,7 @@ pub struct Settings {
     /// The free space that the worker keeps on its disk. Secondary indexes stay well clear of it.
     pub disk_reserve: u64,
     /// Tells this program from every other, whose functions may give other results. It uses only
-    /// those groups of incremental views that it has computed itself.
+    /// those rollups that it has computed itself.
     pub build: u64,
 }
 

@@ -24,7 +24,7 @@ use understudy_formats::Format;
 use understudy_host::{Disk, File, is_exhaustion};
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 
-use crate::derived::DerivedFiles;
+use crate::derived::{DerivedFiles, RESERVES_TO_KEEP, RESERVES_TO_WRITE};
 use crate::file::{FileId, FileKind, HEADER_BYTES, Piece, header_for, is_intact};
 use crate::{Result, Settings, StorageError};
 
@@ -214,14 +214,24 @@ impl Store {
         self.derived.may_exist()
     }
 
-    /// Deletes the derived files of segments that are no longer in use and of dropped views, or all
-    /// of them if the disk is short of room. It visits every file, so call it seldom.
-    pub fn sweep_derived_files(&self, is_dropped: impl Fn(understudy_rows::TableId) -> bool) {
+    /// Whether the disk has room to spare for a file that can be made again.
+    pub fn has_room_to_derive(&self) -> bool {
+        self.derived.has_room(RESERVES_TO_WRITE)
+    }
+
+    /// Whether such files should be deleted.
+    pub fn is_short_of_room(&self) -> bool {
+        !self.derived.has_room(RESERVES_TO_KEEP)
+    }
+
+    /// Deletes the secondary indexes of segments that are no longer in use, or all of them if the
+    /// disk is short of room. It visits every file, so call it seldom.
+    pub fn sweep_derived_files(&self) {
         let in_use = || {
             let users = Vec::from_iter(self.users.lock().values().flatten().cloned());
             users.iter().filter_map(|user| Some(user.upgrade()?.file())).collect()
         };
-        self.derived.sweep(in_use, is_dropped)
+        self.derived.sweep(in_use)
     }
 
     /// The capacity that the cache should have beside the rest of the process, if that is far from

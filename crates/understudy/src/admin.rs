@@ -56,6 +56,7 @@ pub enum Request {
     TablesHeld(SliceId),
     Salvage(SalvageOffer),
     TableSizes,
+    Rollups,
 
     Run(JobId, Job),
     Progress(JobId),
@@ -119,6 +120,7 @@ pub enum Reply {
     Assessed(Result<SalvageOffer, String>),
     TablesHeld(Vec<TableId>),
     TableSizes(BTreeMap<TableId, TableSize>),
+    Rollups(Vec<understudy_worker::ListedRollup>),
 
     Gateway {
         backup_age_seconds: Option<u64>,
@@ -341,6 +343,10 @@ pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
                     Reply::Compared(
                         compared.map(|(slice, result)| (slice, result.map_err(words))).collect(),
                     )
+                }
+                Request::Rollups => {
+                    let host = worker.host().clone();
+                    Reply::Rollups(host.compute(move || worker.rollups().list()).await)
                 }
                 Request::TableSizes => Reply::TableSizes(worker.table_sizes()),
                 _ => Reply::Nothing,

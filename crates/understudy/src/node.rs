@@ -136,6 +136,7 @@ async fn start_worker(
     let mut settings = understudy_worker::Settings::new(system.council_config()?);
     settings.undo_budget = chosen.undo_budget_bytes();
     settings.temporary_quota = chosen.temporary_quota_bytes();
+    settings.rollup_budget = chosen.rollup_budget_bytes();
     settings.fallback.is_crowded = crate::runtimes::is_crowded(system);
     settings.fallback.missed_change_budget = chosen.missed_change_budget_bytes();
     settings.fallback.disk_reserve = chosen.disk_reserve_bytes();

@@ -14,6 +14,7 @@ const MIN_BUDGET: ByteSize = ByteSize::mib(1);
 const MIN_WORKER_MEMORY: ByteSize = ByteSize::mib(8);
 const DEFAULT_UNDO_BUDGET: ByteSize = ByteSize::gib(16);
 const DEFAULT_TEMPORARY_QUOTA: ByteSize = ByteSize::gib(2);
+const DEFAULT_ROLLUP_BUDGET: ByteSize = ByteSize::gib(16);
 const DEFAULT_MISSED_CHANGE_BUDGET: ByteSize = ByteSize::gib(1);
 const DEFAULT_DISK_RESERVE: ByteSize = ByteSize::mib(64);
 const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(24 * 3600);
@@ -36,9 +37,10 @@ pub enum SettingError {
     Malformed(String),
     #[error(
         "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, \
-         temporary_quota, disk_reserve, worker_memory, gateway_memory, max_connections, \
-         workers_per_process, login_timeout, file_locations, history_retention, heal_after, \
-         rebuild_rate, statement_timeout, lock_timeout and idle_in_transaction_session_timeout"
+         temporary_quota, rollup_budget, disk_reserve, worker_memory, gateway_memory, \
+         max_connections, workers_per_process, login_timeout, file_locations, history_retention, \
+         heal_after, rebuild_rate, statement_timeout, lock_timeout and \
+         idle_in_transaction_session_timeout"
     )]
     Unknown(String),
     #[error("{name} must be a size such as 64MiB, not \"{value}\"")]
@@ -59,6 +61,7 @@ pub struct Settings {
     undo_budget: Option<Size>,
     missed_change_budget: Option<Size>,
     temporary_quota: Option<Size>,
+    rollup_budget: Option<Size>,
     disk_reserve: Option<Size>,
     worker_memory: Option<Size>,
     gateway_memory: Option<Size>,
@@ -117,6 +120,7 @@ impl Settings {
             "undo_budget" => self.undo_budget = size()?,
             "missed_change_budget" => self.missed_change_budget = size()?,
             "temporary_quota" => self.temporary_quota = size()?,
+            "rollup_budget" => self.rollup_budget = size()?,
             "disk_reserve" => self.disk_reserve = size()?,
             "worker_memory" => self.worker_memory = size()?,
             "gateway_memory" => self.gateway_memory = size()?,
@@ -293,6 +297,10 @@ impl Settings {
 
     pub fn temporary_quota_bytes(&self) -> u64 {
         self.temporary_quota.map_or(DEFAULT_TEMPORARY_QUOTA, |size| size.0).as_u64()
+    }
+
+    pub fn rollup_budget_bytes(&self) -> u64 {
+        self.rollup_budget.map_or(DEFAULT_ROLLUP_BUDGET, |size| size.0).as_u64()
     }
 
     pub fn disk_reserve_bytes(&self) -> u64 {

@@ -116,9 +116,8 @@ impl Worker {
                 self.host.compute(move || store.evict_dropped_files()).await;
             }
             if swept_at.elapsed() >= DERIVED_SWEEP_INTERVAL && store.may_have_derived_files() {
-                let (store, council) = (store.clone(), self.council.clone());
-                let is_dropped = move |view| council.is_dropped(view);
-                self.host.compute(move || store.sweep_derived_files(is_dropped)).await;
+                let store = store.clone();
+                self.host.compute(move || store.sweep_derived_files()).await;
                 swept_at = Instant::now();
             }
             if store.due_capacity().is_some() {

@@ -6,12 +6,13 @@
 //!   slice rows     recent rows, segments and the undo journal     (storage)
 //! ```
 //!
-//! This crate adds the background work: flushes, compactions, and the garbage collection of old
-//! versions and dropped tables. It knows nothing of SQL. The query engine reads through
-//! [`Worker::open_view`].
+//! This crate adds the background work: flushes, compactions, the upkeep of rollups, and the garbage
+//! collection of old versions and dropped tables. It knows nothing of SQL. The query engine reads
+//! through [`Worker::open_view`].
 
 mod history;
 mod maintenance;
+mod rollups;
 mod salvage;
 mod settings;
 mod status;
@@ -22,6 +23,7 @@ use understudy_council::{Client, CouncilError};
 use understudy_fallback::{DrainError, Examination, Fallback, FileCheck, Need};
 use understudy_host::{Disk, Host};
 use understudy_placement::{Epoch, Member, NodeId, SliceId, WorkerId};
+use understudy_rollups::Rollups;
 use understudy_rows::{Filter, TableShape};
 use understudy_storage::{StorageError, Store, TableView};
 use understudy_transaction::{
@@ -32,6 +34,7 @@ pub use salvage::SalvageOffer;
 pub use settings::Settings;
 pub use status::Status;
 pub use understudy_fallback::{FormerDirectory, Seeder};
+pub use understudy_rollups::Listed as ListedRollup;
 
 /// Why a worker could not start.
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +74,7 @@ pub struct Worker {
     council: Client,
     fallback: Fallback<SliceState>,
     participant: Participant,
+    rollups: Arc<Rollups>,
 }
 
 impl Worker {
@@ -90,6 +94,7 @@ impl Worker {
         };
         let storage = understudy_storage::Settings { disk_reserve, ..settings.storage };
         let store = Store::new(host.disk.clone(), id, incarnation, storage);
+        let rollups = Rollups::open(host.clone(), store.clone(), settings.rollup_budget);
         let context = Arc::new(store.clone());
         let fallback = Fallback::start(
             host.clone(),
@@ -117,11 +122,12 @@ impl Worker {
             budgets,
         );
 
-        let worker = Worker { id, host, council, fallback, participant };
+        let worker = Worker { id, host, council, fallback, participant, rollups };
         for copy in worker.fallback.copies() {
             worker.host.spawn(worker.clone().maintain(copy.clone()));
         }
         worker.host.spawn(worker.clone().trim_history(store, budgets, disk_reserve));
+        worker.host.spawn(worker.clone().keep_rollups());
         Ok(worker)
     }
 
@@ -138,6 +144,11 @@ impl Worker {
     /// The worker's client of the council.
     pub fn council(&self) -> &Client {
         &self.council
+    }
+
+    /// The groups that it keeps of its tables' segments.
+    pub fn rollups(&self) -> &Rollups {
+        &self.rollups
     }
 
     /// This worker's copy of a table's slice, primary or fallback, as `view` sees it. The result is

@@ -9,6 +9,8 @@ pub struct Settings {
     pub undo_budget: u64,
     /// The bytes that one user's temporary tables may take on one worker.
     pub temporary_quota: u64,
+    /// The bytes of disk that automatic rollups may take.
+    pub rollup_budget: u64,
     /// The memory that the locks on one worker may take, in equal shares for its copies of slices.
     pub lock_budget: u64,
     /// The same for the undo journals of open transactions. Those that are kept for old snapshots
@@ -27,6 +29,7 @@ impl Settings {
             generation: 0,
             undo_budget: 16 << 30,
             temporary_quota: 2 << 30,
+            rollup_budget: 16 << 30,
             lock_budget: 1 << 30,
             journal_memory: 1 << 30,
             write_memory: 1 << 30,

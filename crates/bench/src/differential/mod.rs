@@ -10,7 +10,8 @@
 //! several right answers, and ask whether an invariant holds (`invariants.rs`). Some are sent
 //! again with other values, so that their plans are reused (`repeats.rs`). Chains of sorts,
 //! groupings and windows test what the optimizer infers about rows (`pipelines.rs`). Caches and
-//! adaptive indexes need larger tables, and get rounds of their own (`reports.rs`).
+//! adaptive indexes need larger tables, and get rounds of their own (`reports.rs`). So do rollups
+//! with labels (`labels.rs`).
 //!
 //! Agreement alone does not pass a run. It also fails if it has excused too many differences
 //! (`excuses.rs`), or if a system in miniature never took some shortcut (`shortcuts.rs`).
@@ -22,6 +23,7 @@ mod frames;
 mod incremental;
 mod invariants;
 mod joins;
+mod labels;
 mod pipelines;
 mod repeats;
 mod reports;
@@ -53,8 +55,8 @@ const STATEMENTS_IN_ROUND: u64 = 200;
 /// Tables this small would never be sifted, exchanged or relayed, so some rounds ask for that.
 const PLAN_SHAPES: [&str; 7] =
     ["none", "sifting", "exchanging", "none", "sifting", "relaying", "spooling"];
-/// In a miniature, one round in so many is of reports.
-const ROUNDS_PER_ROUND_OF_REPORTS: u64 = 4;
+/// In a miniature, one round in so many is of reports, and one of reports by labels.
+const ROUNDS_PER_ROUND_OF_REPORTS: u64 = 5;
 const LITTLE_MEMORY: [&str; 2] = ["worker_memory=128MiB", "gateway_memory=128MiB"];
 const STATEMENTS_BETWEEN_REPORTS: u64 = 10_000;
 const TIME_BETWEEN_KILLS: Duration = Duration::from_secs(2);
@@ -322,8 +324,8 @@ async fn run_round(
     );
     let drop_tables = generator.drop_tables();
     let echo = |text: &str| options.round.inspect(|_| println!("{text};"));
-    let has_reports =
-        options.reports || options.miniature && round.is_multiple_of(ROUNDS_PER_ROUND_OF_REPORTS);
+    let kind = round % if options.reports { 2 } else { ROUNDS_PER_ROUND_OF_REPORTS };
+    let has_reports = options.reports || options.miniature && kind < 2;
     let shape = PLAN_SHAPES[if has_reports { 0 } else { round as usize % PLAN_SHAPES.len() }];
     // A gateway that has cached a small table answers by itself, and the workers go untested.
     let forbids_caching = if round.is_multiple_of(2) && !has_reports { "on" } else { "off" };
@@ -351,6 +353,9 @@ async fn run_round(
         statements.extend(match options.little_memory {
             true if generator.random.chance(0.15) => vec![generator.large_join_or_count()],
             true => vec![generator.pipeline()],
+            false if has_reports && kind == 1 => {
+                generator.labelled_reports(STATEMENTS_IN_ROUND as usize, options.miniature)
+            }
             false if has_reports => {
                 generator.reports(STATEMENTS_IN_ROUND as usize, options.miniature)
             }

@@ -1,7 +1,7 @@
 //! Reports over a table that is large enough for every shortcut of a scan.
 //!
 //! Each is repeated with other constants until it has earned its adaptive indexes, cached
-//! aggregates and bundles, and rows change in between. Every division is guarded, so none may fail.
+//! aggregates and rollups, and rows change in between. Every division is guarded, so none may fail.
 
 use super::statement::{Effect, Generator, Statement};
 
@@ -80,7 +80,7 @@ impl Generator {
         let (key, totals) =
             (self.pick(KEYS), ["sum(refund)", self.pick(TOTALS), self.pick(TOTALS)]);
         let [first, second, third] = totals;
-        // Bundles and stretches take several segments on one worker.
+        // Levels and stretches take several segments on one worker.
         let (thinning, layout) =
             if is_miniature { (THINNING, "DISTRIBUTED OVER 2 WORKERS ") } else { (1, "") };
         let mut steps = Vec::from(
@@ -172,7 +172,7 @@ impl Generator {
         }
     }
 
-    fn with_numbers(&mut self, template: &str) -> String {
+    pub(super) fn with_numbers(&mut self, template: &str) -> String {
         let mut text = template.to_owned();
         while text.contains("{k}") {
             text = text.replacen("{k}", &self.random.below(30).to_string(), 1);

@@ -48,23 +48,22 @@ impl Scope {
         for entry in entries {
             let view: Relation = catalog::decode(&entry)?;
             if !matches!(usage, ViewUse::Only(only) if only != view.oid) {
-                views.extend(self.cached_definition(table, &view, &entry));
+                views.extend(self.cached_definition(&view, &entry));
             }
         }
         understudy_values::checkpoint()?;
-        Ok(Views { views, are_forced: usage != ViewUse::IfQuicker })
+        let may_be_automatic = !matches!(usage, ViewUse::Only(_));
+        Ok(Views { views, are_forced: usage != ViewUse::IfQuicker, may_be_automatic })
     }
 
     /// One that was bound with another session's settings would do no harm, since the planner uses
     /// a view only where its expressions equal the query's.
-    fn cached_definition(
-        &self,
-        table: Oid,
-        view: &Relation,
-        entry: &Encoded,
-    ) -> Option<Arc<IncrementalView>> {
-        let table = &self.catalog.peek(&catalog::relation_key(table))?.value;
-        let key = (table.bytes().to_vec(), entry.bytes().to_vec(), self.environment.time_zone);
+    fn cached_definition(&self, view: &Relation, entry: &Encoded) -> Option<Arc<IncrementalView>> {
+        let mut tables = Vec::new();
+        for source in view.view()?.bindings.iter().filter(|it| it.is_read()) {
+            tables.extend(self.catalog.peek(&catalog::relation_key(source.oid))?.value.bytes());
+        }
+        let key = (tables, entry.bytes().to_vec(), self.environment.time_zone);
         let define = || self.define_incremental(view).map(Arc::new);
         let cache = self.services.incremental_views();
         cache.get_or_insert_with(&key, || understudy_budget::uncounted(define)).ok()

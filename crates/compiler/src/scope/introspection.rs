@@ -62,13 +62,13 @@ impl Scope {
                 Err(denied(format_args!("for table {name}")))
             }
             (Some(schema), Some(name)) => {
-                // These show the state of the nodes at this moment, and not a snapshot. Only one
-                // of them has a row for each of the users' tables.
+                // These show the state of the nodes at this moment, and not a snapshot. Only two
+                // of them name the users' tables.
                 let is_live = self.live_tables().iter().any(|it| it.name() == (schema, &**name));
                 if is_live {
                     self.catalog.note_unrepeatable();
                 }
-                let inventory = match is_live && name != "table_skew" {
+                let inventory = match is_live && !["table_skew", "rollups"].contains(&&**name) {
                     true => self.unrecorded_inventory(),
                     false => self.inventory_for(name),
                 };

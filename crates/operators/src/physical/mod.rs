@@ -52,9 +52,11 @@ pub use holders::Holders;
 pub use shipping::codec::{Codec, Outline};
 pub use writing::restarts::Restarts;
 
+pub use aggregates::grouping::grouper::grouper_of;
 pub use aggregates::part_cache::PartCache;
 pub use aggregates::per_part::PerPart;
-pub use aggregates::view_groups::{MIN_ROWS_PER_GROUP, ViewGroups, WEIGHT};
+pub use aggregates::rollups::RollupAccess;
+pub use aggregates::rollups::groups::{MIN_ROWS_PER_GROUP, ViewGroups, WEIGHT};
 use control::given::Given;
 pub use control::materialize::{Location, Materialize, MaterializedScan, Partition};
 pub use control::recursion::LastRound;
@@ -198,6 +200,7 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
 pub fn for_this_worker(plan: &Plan, shown: Option<&Plan>, running: &RunningTask) -> Result<Plan> {
     let plan = aggregates::per_part::only_if_repeated(plan, running)?;
     let plan = compiled::expanded_over_large_scans(&plan)?;
+    aggregates::rollups::lookups::note_lookups(&plan)?;
     let ready = for_running(&reading::parallel::with_threads(plan)?)?;
     let Some(shown) = shown.filter(|_| running.caller.query.is_analyzed) else { return Ok(ready) };
     measured(&ready, &steps_of(shown, running.task.fragment), &running.caller.row_counts)

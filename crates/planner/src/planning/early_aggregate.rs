@@ -18,7 +18,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use understudy_functions::OrderStatistic;
-use understudy_operators::{Expression, Plan};
+use understudy_operators::{Expression, Operation, Plan, Scan, nodes_of};
 
 use super::Tuning;
 use super::estimate::Estimator;
@@ -110,6 +110,11 @@ fn below_join(
     let arguments = arguments.map(|argument| over_join(&argument)).collect::<Result<Vec<_>>>()?;
     let side = arguments.iter().flat_map(columns_in).next().map_or(1, |column| source(column).0);
     let facts = [join.left(), join.right()][side];
+
+    // Its rollup has fewer groups still, and needs the join beneath the aggregate.
+    if nodes_of(facts).filter_map(Scan::of).any(Scan::has_labelled_keys) {
+        return Ok(None);
+    }
 
     let mut functions = Vec::new();
     for (function, filter) in partial.aggr_expr().iter().zip(partial.filter_expr()) {

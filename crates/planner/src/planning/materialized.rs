@@ -49,7 +49,7 @@ impl Materializations {
     ) -> Result<Self> {
         let mut computed = Materializations::default();
         for table in Materialization::all_in(plan) {
-            let logical = super::with_views(table.plan(), estimator, &context.layout)?;
+            let logical = super::with_views(table.plan(), estimator, context)?;
             let plan = arrange(
                 computed.physical_plan(&logical, context.environment.state()).await?,
                 estimator,

@@ -1,6 +1,6 @@
 //! The distributed planner: greedy join ordering, and cost-based placement of exchanges.
 //!
-//! First `views` lets aggregates use incremental views. DataFusion then makes the physical plan
+//! First `views` lets aggregates use rollups. DataFusion then makes the physical plan
 //! that one thread would run if it had all the rows. These passes rewrite it, guided by the row
 //! counts of `estimate`:
 //!

@@ -109,6 +109,10 @@ impl StoredTable {
         conditions.iter().all(|it| translate(self, it).exact).then(|| filter_of(self, conditions))
     }
 
+    pub(super) fn name_of(&self, column: ColumnId) -> &str {
+        self.shape.position_of(column).map_or("", |position| self.schema.field(position).name())
+    }
+
     pub fn column_named(&self, name: &str) -> Option<&Column> {
         self.schema.column_with_name(name).map(|(position, _)| &self.shape.columns[position])
     }
@@ -156,7 +160,8 @@ impl TableProvider for StoredTable {
             indexed: self.indexed.clone(),
             is_large: false,
             groups: self.grouped_by.as_ref().map(|(view, _)| view.groups.clone()),
-            view: self.grouped_by.as_ref().map(|(view, share)| (view.name.clone(), *share)),
+            rollup: Default::default(),
+            view: self.grouped_by.as_ref().map(|(view, share)| (view.to_string(), *share)),
             names,
             origin: ScanOrigin { read: self.read, restrictions: Vec::new() },
         };

@@ -278,7 +278,7 @@ impl Query {
             let logical = self.plan.logical()?;
             let materializations =
                 Materializations::compute(&logical, &estimator, &attempt.context, &fetcher).await?;
-            let logical = understudy_planner::with_views(&logical, &estimator, &context.layout)?;
+            let logical = understudy_planner::with_views(&logical, &estimator, context)?;
             let plan =
                 materializations.physical_plan(&logical, context.environment.state()).await?;
             let plan = arrange(plan, &estimator, &attempt.context.tuning)?;

@@ -30,7 +30,7 @@ use understudy_dispatch::{
 use understudy_host::Service;
 use understudy_operators::{
     CollectedKeys, Environment, IntermediateGather, Operation, PlanTemplates, RunningTask,
-    for_this_worker, nodes_of,
+    for_this_worker, grouper_of, nodes_of,
 };
 use understudy_worker::Worker;
 
@@ -59,6 +59,8 @@ pub fn serve(worker: Worker, settings: Settings, executor: Arc<Executor>) -> Ser
         #[cfg(test)]
         rows_allowed: OnceLock::new(),
     });
+    let environment = Arc::downgrade(&server.environment);
+    server.worker.rollups().group_with(move |it| grouper_of(it, &environment.upgrade()?));
     let serving = Serving {
         environment: server.environment.clone(),
         #[cfg(test)]

@@ -58,6 +58,11 @@ impl Selector {
         known.cloned().unwrap_or_else(|| Arc::new(self.query.on(part.store())))
     }
 
+    /// It will add nothing to a full cache, as if it had missed much of that already.
+    pub fn passing_by_cache(self) -> Selector {
+        Selector { missed_bytes: self.query.store.settings.cache_bytes, ..self }
+    }
+
     /// What is known of a part from its summary.
     pub fn zone_of<'z>(&'z self, part: &'z PartView) -> Zone<'z> {
         Zone { query: &self.query, of: Of::Part(part) }

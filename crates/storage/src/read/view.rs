@@ -34,7 +34,7 @@ use crate::journal::{Effect, UndoJournal, Union, common};
 use crate::part::{Body, Part};
 use crate::part_id::PartId;
 use crate::parts::Parts;
-use crate::segment::{CREATED, REPLACED};
+use crate::segment::{CREATED, REPLACED, Segment};
 use crate::slice::{State, check_horizon};
 use crate::zone_map::Passing;
 use crate::{Result, SliceRows, Store};
@@ -159,6 +159,14 @@ impl SliceRows {
             }
         }
         Ok(view)
+    }
+
+    /// The table with every commit that this copy has applied, which need not be any snapshot's
+    /// rows. The shape must not be of an earlier time.
+    pub fn latest_view(&self, shape: Arc<TableShape>) -> TableView {
+        let latest = self.tablet(shape.id).map(|tablet| tablet.latest_commit);
+        let snapshot = latest.unwrap_or_default().max(self.state.horizon);
+        TableView::committed(&self.store, &self.state, shape, snapshot).expect("it is not too old")
     }
 }
 
@@ -372,12 +380,15 @@ impl PartView {
         Some(PartIdentity(Identity::Chunk(chunk.serial, chunk.hash_of(&hidden))))
     }
 
-    /// Its [identity for any rows](PartIdentity::of_any_rows), if it shows all that its reader sees
-    /// of a segment.
-    pub fn whole_segment(&self) -> Option<PartIdentity> {
+    /// The segment, if it shows all that its reader sees of one.
+    pub(super) fn whole_segment(&self) -> Option<&Arc<Segment>> {
         let is_whole = self.only.is_none() && self.positions == (0..self.part.rows());
-        let segment = self.part.segment().filter(|_| is_whole)?;
-        Some(PartIdentity(Identity::Segment(segment.file, 0)))
+        self.part.segment().filter(|_| is_whole)
+    }
+
+    /// The columns that its reader asked for.
+    pub fn shape(&self) -> &TableShape {
+        &self.reader.shape
     }
 
     /// Whether a segment's zone map shows that every row meets the condition.

@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{OpenSegment, Segment, SegmentReader};
-use crate::derived::Derived;
 use crate::encoding::{Input, Integers, MAX_ROWS};
 use crate::file::{Piece, append_footer, read_footer};
 use crate::key::{Keys, put_number};
@@ -97,9 +96,7 @@ impl Segment {
         store.derived.note_request(self.rows.into());
         // An index that is missing and one that is damaged are both built afresh.
         let build_and_search = || {
-            let Some(file) =
-                store.derived.begin(self.file, Derived::Index(column), self.rows.into())
-            else {
+            let Some(file) = store.derived.begin(self.file, column, self.rows.into()) else {
                 return Ok(None);
             };
             file.write(&self.index_file(store, column)?);
@@ -128,10 +125,7 @@ impl Segment {
         let mut opened = None;
         let mut open = || match &opened {
             Some(file) => Ok(Arc::clone(file)),
-            None => store
-                .derived
-                .open(self.file, Derived::Index(column))
-                .inspect(|it| opened = Some(it.clone())),
+            None => store.derived.open(self.file, column).inspect(|it| opened = Some(it.clone())),
         };
         let list = store.cached::<R, _>(self.file, cached_at(0), || {
             let file = open()?;

@@ -70,36 +70,13 @@ fn a_large_table_is_indexed_a_share_at_a_time() {
 fn an_index_goes_with_its_segment_and_takes_no_room_that_rows_need() {
     let mut sales = Sales::with_amounts(Settings::tiny());
     sales.check_lookup(MIDDLE);
-    sales.store.sweep_derived_files(|_| false);
+    sales.store.sweep_derived_files();
     assert_eq!(sales.derived_files().len(), 16);
     sales.rows.apply(&Change::DropTable(sales.shape.id));
-    sales.store.sweep_derived_files(|_| false);
+    sales.store.sweep_derived_files();
     assert!(sales.derived_files().is_empty() && !sales.store.may_have_derived_files());
 
     let cramped = Sales::with_amounts(Settings { disk_reserve: u64::MAX, ..Settings::tiny() });
     cramped.check_lookup(MIDDLE);
     assert!(cramped.derived_files().is_empty());
-}
-
-#[test]
-fn groups_that_another_build_computed_are_not_read_and_are_deleted() {
-    let [old, new] =
-        [1, 2].map(|build| Sales::with_amounts(Settings { build, ..Settings::tiny() }));
-    let name = understudy_storage::GroupsName { view: TableId(2), fingerprint: 3 };
-    let first_part = |sales: &Sales| sales.view(1).unwrap().parts(&Filter::default()).remove(0);
-    let write = |sales: &Sales| {
-        first_part(sales).write_groups(name, &first_part(sales).seen().unwrap(), b"groups");
-    };
-    write(&old);
-    let [file] = &old.derived_files()[..] else { panic!("one segment has groups") };
-    let folder = new.directory.path().join("derived");
-    fs::create_dir_all(&folder).unwrap();
-    fs::copy(file, folder.join(file.file_name().unwrap())).unwrap();
-    assert!(first_part(&new).read_groups(name).is_none());
-
-    write(&new);
-    assert_eq!(new.derived_files().len(), 2);
-    new.store.sweep_derived_files(|_| false);
-    assert_eq!(new.derived_files().len(), 1);
-    assert_eq!(first_part(&new).read_groups(name).unwrap().1, b"groups");
 }

@@ -10,7 +10,8 @@ use understudy_placement::WorkerId;
 use understudy_rows::TableId;
 use understudy_sql::Viewer;
 use understudy_transaction::TableSize;
-use understudy_values::SqlType::{Float8, Int4, Int8, Name, Text};
+use understudy_values::SqlType::{Bool, Float8, Int4, Int8, Name, Text};
+use understudy_worker::ListedRollup;
 
 use super::{Monitor, SystemStatus};
 use crate::admin::{self, Reply, Request};
@@ -19,7 +20,7 @@ use crate::settings::Settings;
 
 pub fn all(monitor: &Arc<Monitor>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
     let tables = [workers, slices, journals, cleanup, catch_up].map(|table| table(monitor));
-    tables.into_iter().chain([skew(monitor, viewer)]).collect()
+    tables.into_iter().chain([skew(monitor, viewer), rollups(monitor, viewer)]).collect()
 }
 
 fn from_status<T: Send + 'static>(
@@ -166,6 +167,45 @@ fn skew(monitor: &Arc<Monitor>, viewer: &Viewer) -> Arc<dyn SystemTable> {
         let most = table.rows().max().filter(|&most| most > 0)?;
         Some(most as f64 * table.sizes.len() as f64 / table.rows().sum::<u64>() as f64)
     })
+    .finish()
+}
+
+/// One rollup, as each worker that keeps it has told.
+struct Rollup {
+    schema: String,
+    table: String,
+    kept: Vec<ListedRollup>,
+}
+
+fn rollups(monitor: &Arc<Monitor>, viewer: &Viewer) -> Arc<dyn SystemTable> {
+    let (monitor, viewer) = (monitor.clone(), viewer.clone());
+    Table::awaited("understudy.rollups", move |_| {
+        let (monitor, tables) = (monitor.clone(), viewer.tables());
+        async move {
+            let ask = |worker: WorkerId| {
+                admin::ask(&monitor.host, worker.into(), Request::Rollups, ANSWER_LIMIT)
+            };
+            let mut all = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+            for reply in join_all(monitor.poller.map().layout.workers().map(ask)).await {
+                let Some(Reply::Rollups(listed)) = reply else { continue };
+                for it in listed {
+                    all.entry(it.table).or_default().entry(it.fingerprint).or_default().push(it);
+                }
+            }
+            let of_table = |(schema, table, id): (String, String, TableId)| {
+                let each = all.remove(&id).unwrap_or_default().into_values();
+                each.map(move |kept| Rollup { schema: schema.clone(), table: table.clone(), kept })
+            };
+            Ok(tables?.into_iter().flat_map(of_table).collect())
+        }
+    })
+    .column("schema_name", Name, |rollup: &Rollup| rollup.schema.clone())
+    .column("table_name", Name, |rollup| rollup.table.clone())
+    .column("keys", Text, |rollup| rollup.kept[0].description.clone())
+    .column("is_automatic", Bool, |rollup| rollup.kept[0].is_automatic)
+    .column("workers", Int4, |rollup| rollup.kept.len())
+    .column("bytes", Int8, |rollup| rollup.kept.iter().map(|it| it.bytes).sum::<u64>())
+    .column("uses", Int8, |rollup| rollup.kept.iter().map(|it| it.uses).max())
     .finish()
 }
 

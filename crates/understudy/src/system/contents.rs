@@ -11,13 +11,14 @@ const MEMBERS_LOG: &str = "raft";
 const WORKERS_LOG: &str = "log";
 /// With the numbered ones, these are all the names that a node makes. The directory may be the top
 /// of a disk that has other files too.
-const NAMES: [&str; 11] = [
+const NAMES: [&str; 12] = [
     MEMBERS_LOG,
     WORKERS_LOG,
     "checkpoints",
     "clusters.json",
     "derived",
     "identity",
+    "rollups",
     "scrub",
     "seats",
     "spill",

@@ -73,9 +73,9 @@ async fn compare_all(client: &Client) {
 
 fn files_of_views(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
-    let within = entries.flat_map(|entry| match entry.file_name().to_string_lossy() {
-        name if name.contains(".view-") => vec![entry.path()],
-        _ => files_of_views(&entry.path()),
+    let within = entries.flat_map(|entry| match folder.ends_with("rollups") {
+        true => vec![entry.path()],
+        false => files_of_views(&entry.path()),
     });
     within.collect()
 }
@@ -113,18 +113,28 @@ async fn queries_use_a_view_only_where_it_covers_them_and_pays() {
 }
 
 #[tokio::test]
-async fn a_worker_merges_its_segments_groups_without_the_keys_that_a_query_does_not_use() {
-    let (_system, client) = start("3").await;
-    rows(&client, "SET forbid_result_reuse = on").await;
+async fn a_worker_merges_the_groups_of_its_segments_into_levels() {
+    // Small workers have small segments.
+    let system = System::start(&["--workers", "2", "--set", "worker_memory=128MiB"]);
+    let client = system.connect().await;
+    rows(&client, &SCHEMA.replace("60000", "300000")).await;
     let by_store = "SELECT store, sum(amount) FROM sale GROUP BY 1";
-    // A worker that is late has its slices read elsewhere, so any one run may miss the bundles.
+    rows(&client, &format!("CREATE MATERIALIZED VIEW v WITH (incremental) AS {by_store}")).await;
+    rows(&client, "SET forbid_result_reuse = on").await;
+    let segments = "SELECT min(segments) > 8 FROM understudy.workers";
+    assert_eq!(rows(&client, segments).await, ["t"]);
+    // Each of the two slices has seven groups in its level, and in each small segment.
+    let is_merged =
+        |scan: &str| [14, 21, 28].iter().any(|it| scan.contains(&format!("rows={it},")));
     let mut scans = Vec::new();
-    while !scans.last().is_some_and(|scan: &String| scan.contains("rows=21,")) {
-        assert!(scans.len() < 200, "three workers should give seven groups each: {scans:?}");
+    while !scans.last().is_some_and(|scan: &String| is_merged(scan)) {
+        assert!(scans.len() < 600, "no level has been read: {:?}", scans.last());
         scans.push(scan_of_view(&client, "always", &format!("ANALYZE {by_store}")).await.unwrap());
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
     compare(&client, by_store, true).await;
-    compare_all(&client).await;
+    rows(&client, "DELETE FROM sale WHERE id % 1000 = 500 OR store = 6").await;
+    compare(&client, by_store, true).await;
 }
 
 #[tokio::test]
@@ -197,7 +207,7 @@ async fn a_row_on_which_a_view_fails_does_not_fail_other_queries() {
 async fn a_view_equals_its_query_in_every_transaction() {
     let (system, client) = start("3").await;
     let (old, other) = (system.connect().await, system.connect().await);
-    // Without cached aggregates, these two share each worker's bundles and see other rows in them.
+    // Without cached aggregates, these two share each worker's groups and see other rows in them.
     for session in [&client, &old] {
         rows(session, "SET forbid_result_reuse = on").await;
     }
@@ -254,8 +264,10 @@ async fn what_cannot_be_incremental_is_refused_with_the_reason() {
     for (query, reason) in [
         ("SELECT id FROM sale", "not aggregated"),
         ("SELECT 1", "no table"),
-        ("SELECT count(*) FROM sale JOIN store USING (store)", "a join"),
-        ("SELECT count(*) FROM sale WHERE store IN (SELECT store FROM store)", "a subquery"),
+        ("SELECT count(*) FROM sale LEFT JOIN store USING (store)", "a join"),
+        ("SELECT count(*) FROM sale JOIN store ON note = region", "a join"),
+        ("SELECT sum(units * length(region)) FROM sale JOIN store USING (store)", "several tables"),
+        ("SELECT count(*) FROM sale WHERE store NOT IN (SELECT store FROM store)", "a subquery"),
         ("SELECT count(DISTINCT store) FROM sale", "DISTINCT"),
         ("SELECT string_agg(note, ',') FROM sale", "an aggregate other than"),
         ("SELECT store, count(*) FROM sale GROUP BY ROLLUP (store)", "grouping sets"),

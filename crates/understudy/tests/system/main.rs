@@ -53,6 +53,7 @@ mod replacing;
 mod resizing;
 mod revocations;
 mod roles;
+mod rollups;
 mod salvaging;
 mod saved_files;
 mod scans;

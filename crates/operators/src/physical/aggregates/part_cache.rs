@@ -15,8 +15,6 @@ use understudy_placement::SliceId;
 use understudy_storage::{PartIdentity, PartView, Seen};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::view_demand::Demand;
-
 const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// In a large cache, an entry may take this fraction of it instead. It must fit one shard.
 const LARGEST_SHARE: usize = 32;
@@ -58,7 +56,7 @@ impl Covered {
     }
 }
 
-pub(crate) struct Entry {
+pub(super) struct Entry {
     pub states: Vec<RecordBatch>,
     /// The rows that they are of, for each part in turn.
     pub rows: Vec<(PartIdentity, Option<Seen>)>,
@@ -79,7 +77,6 @@ impl Entry {
 pub struct PartCache {
     /// The first query to run each plan. That may have several tasks on this worker.
     seen: Cache<u128, QueryId>,
-    pub(super) demand: Demand,
     entries: Cache<EntryKey, Arc<Entry>, ByBytes>,
     claimed: Mutex<HashSet<EntryKey>>,
 }
@@ -111,8 +108,7 @@ impl PartCache {
             .build()
             .expect("both capacities are given");
         let entries = Cache::with_options(options, ByBytes, Default::default(), Default::default());
-        let (seen, demand) = (Cache::new(PLANS_REMEMBERED), Demand::new());
-        PartCache { seen, demand, entries, claimed: Mutex::default() }
+        PartCache { seen: Cache::new(PLANS_REMEMBERED), entries, claimed: Mutex::default() }
     }
 
     /// Whether another query has run this plan here.
@@ -121,12 +117,8 @@ impl PartCache {
         first != query
     }
 
-    pub(super) fn capacity_bytes(&self) -> usize {
-        self.entries.capacity() as usize
-    }
-
-    pub(super) fn most_entry_bytes(&self) -> usize {
-        MAX_ENTRY_BYTES.max(self.capacity_bytes() / LARGEST_SHARE)
+    fn most_entry_bytes(&self) -> usize {
+        MAX_ENTRY_BYTES.max(self.entries.capacity() as usize / LARGEST_SHARE)
     }
 
     pub(super) fn get(&self, key: &EntryKey) -> Option<Arc<Entry>> {
@@ -161,7 +153,7 @@ impl PartCache {
     }
 
     /// The same, for one who knows which `rows` they are of.
-    pub(super) fn keep_under(
+    fn keep_under(
         &self,
         key: EntryKey,
         rows: Vec<(PartIdentity, Option<Seen>)>,

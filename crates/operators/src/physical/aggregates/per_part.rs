@@ -32,8 +32,8 @@ use understudy_storage::{PartView, Seen};
 use super::part_cache::{Covered, Entry, EntryKey, Named, PartCache};
 use super::ranges::{Ranges, with_cuts};
 use super::retraction::Retraction;
+use super::rollups::rolled_up;
 use super::stretches::{Sorted, Sorter, Stretch, entry_at, key_of};
-use super::view_bundles::bundled;
 use crate::environment::provided;
 use crate::physical::compiled::{for_many_rows, for_rows_as_lately, top_operator};
 use crate::physical::reading::parallel::threads_for;
@@ -305,7 +305,7 @@ impl Run {
         let PerPart { repeats_ranges, groups, .. } = *self.node;
         let sorter = Sorter { cache, fingerprint: self.fingerprint, scan, repeats_ranges, groups };
         let parts = scan.parts(&self.running).await?;
-        let (bundles, parts) = bundled(scan, parts, &self.running, &self.context).await?;
+        let (bundles, parts) = rolled_up(scan, parts, &self.running, &self.context).await?;
         let mut sorted = sorter.sort(parts);
         for known in std::mem::take(&mut sorted.known) {
             self.resolve(known, &mut sorted).await?;
@@ -361,11 +361,7 @@ fn changes(cache: &PartCache, entry: &Entry, parts: &[Named]) -> Option<[Parts; 
 }
 
 /// The rows of a part that are only among the `new`, and only among the `old`, if they are few.
-pub(super) fn differences(
-    part: &PartView,
-    new: &Seen,
-    old: &Seen,
-) -> Option<[Option<PartView>; 2]> {
+fn differences(part: &PartView, new: &Seen, old: &Seen) -> Option<[Option<PartView>; 2]> {
     let both = [part.difference(new, old), part.difference(old, new)];
     let are_few = both.iter().all(|(_, count)| count * ROWS_PER_CHANGE <= part.stored_rows());
     are_few.then(|| both.map(|(rows, count)| (count > 0).then_some(rows)))

@@ -14,16 +14,15 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::physical::Scan;
 
-/// A scan of a view's groups keeps its ranges, since its [bundles](super::view_bundles) are shared.
-fn is_range(scan: &Scan, condition: &Condition) -> bool {
-    matches!(condition.test, Test::Between(..)) && scan.groups.is_none()
+fn is_range(condition: &Condition) -> bool {
+    matches!(condition.test, Test::Between(..))
 }
 
 /// As much of a scan as goes into a plan's fingerprint. Whether it is large follows from its
 /// ranges, and changes none of its rows.
 pub(crate) fn without_ranges(scan: &Scan) -> Scan {
     let mut rest = Scan { is_large: false, ..scan.clone() };
-    rest.filter.conditions.retain(|condition| !is_range(scan, condition));
+    rest.filter.conditions.retain(|condition| !is_range(condition));
     rest
 }
 
@@ -45,8 +44,7 @@ pub(super) struct Ranges<'s> {
 
 impl Ranges<'_> {
     pub fn of(scan: &Scan) -> Ranges<'_> {
-        let conditions =
-            Vec::from_iter(scan.filter.conditions.iter().filter(|it| is_range(scan, it)));
+        let conditions = Vec::from_iter(scan.filter.conditions.iter().filter(|it| is_range(it)));
         let positions = conditions.iter().map(|it| scan.table.position_of(it.column)).collect();
         Ranges { conditions, positions, selector: None }
     }

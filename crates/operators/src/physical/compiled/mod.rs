@@ -120,6 +120,12 @@ pub(super) fn top_operator(plan: &Plan) -> &Plan {
     Compiled::of(plan).map_or(plan, |compiled| &compiled.program.operators)
 }
 
+/// `plan`, with the operators that its top node stands for if that is compiled.
+pub(super) fn expanded_at_top(plan: &Plan) -> Result<Plan> {
+    let inputs = || plan.children().into_iter().cloned().collect();
+    Compiled::of(plan).map_or_else(|| Ok(plan.clone()), |compiled| compiled.expand(inputs()))
+}
+
 impl Compiled {
     /// The same program for other values.
     pub(super) fn with_values(&self, values: &Values) -> Compiled {

@@ -18,7 +18,7 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::joins::HashJoinExec;
 use understudy_budget::uncounted;
-use understudy_dispatch::Batches;
+use understudy_dispatch::{Batches, BroadcastHash};
 use understudy_host::miniature::Shortcut;
 use understudy_storage::{Coded, with_vectors};
 use xxhash_rust::xxh3::Xxh3;
@@ -27,7 +27,7 @@ use super::rows::{Rows, Values};
 use super::source::Source;
 use super::steps::{Change, scan_of_blocks};
 use crate::environment::{Environment, HashTable, provided};
-use crate::label_index::{Finder, LabelIndex, NO_LABEL};
+use crate::label_index::{Finder, LabelIndex, NO_LABEL, NamedIndex};
 use crate::physical::bounds::repetition::widest_value;
 use crate::physical::{
     CollectKeys, Expression, GatewayBroadcast, Operation, Plan, Sink, Spilling, with_like_inputs,
@@ -65,20 +65,20 @@ pub(crate) fn with_labelling(plan: &Plan) -> Result<Plan> {
 
 /// Stands in for a hash join, and has its right side as its only input.
 #[derive(Debug)]
-pub(super) struct Labelling {
+pub(crate) struct Labelling {
     table: Plan,
     /// The table's key, and the input's.
-    keys: [usize; 2],
+    pub keys: [usize; 2],
     /// The table's columns that are wanted. They are put after the input's.
-    added: Vec<usize>,
+    pub added: Vec<usize>,
     /// The join's columns, among all of those.
-    projection: Vec<Expression>,
+    pub projection: Vec<Expression>,
     /// One task may run this node for each of its segments, or on each of its threads.
     labels: OnceLock<(Arc<LabelIndex>, Vec<ArrayRef>)>,
 }
 
 impl Labelling {
-    fn standing_in_for(plan: &Plan, inputs: &[Plan]) -> Option<Labelling> {
+    pub fn standing_in_for(plan: &Plan, inputs: &[Plan]) -> Option<Labelling> {
         let (join, [table, input]) = (plan.downcast_ref::<HashJoinExec>()?, inputs.as_array()?);
         // A runtime filter without keys passes every row, and on blocks this drops them as cheaply.
         let is_needless = CollectKeys::of(table).is_some() && scan_of_blocks(input).is_some();
@@ -125,9 +125,7 @@ impl Labelling {
         let broadcast = GatewayBroadcast::of(&self.table).expect("the table is a broadcast");
         let rows = concat_batches(&self.table.schema(), &broadcast.batches(context)?)?;
         let columns = Vec::from_iter(self.added.iter().map(|&it| rows.column(it).clone()));
-        let (environment, mut how) = (provided::<Environment>(context)?, Xxh3::new());
-        (Self::NAME, self.keys[0], &self.added).hash(&mut how);
-        let name = (broadcast.name(), how.digest128());
+        let (environment, name) = (provided::<Environment>(context)?, self.name());
         let index = match environment.hash_tables().get(&name) {
             Some(HashTable::Labels(index)) => index,
             // It outlives the query.
@@ -141,7 +139,22 @@ impl Labelling {
         Ok(self.labels.get_or_init(|| (index, values)))
     }
 
-    pub fn step(self: Arc<Self>, context: Arc<TaskContext>) -> Change {
+    /// Stands for the broadcast's rows, and for what is looked up in them.
+    fn name(&self) -> (BroadcastHash, u128) {
+        let broadcast = GatewayBroadcast::of(&self.table).expect("the table is a broadcast");
+        let mut how = Xxh3::new();
+        (Self::NAME, self.keys[0], &self.added).hash(&mut how);
+        (broadcast.name(), how.digest128())
+    }
+
+    /// What it does with each key, for a rollup to compare with its classes.
+    pub fn index(&self, context: &TaskContext) -> Result<NamedIndex> {
+        let mut name = Xxh3::new();
+        self.name().hash(&mut name);
+        Ok(NamedIndex { name: name.digest128(), index: self.labels(context)?.0.clone() })
+    }
+
+    pub(super) fn step(self: Arc<Self>, context: Arc<TaskContext>) -> Change {
         Box::new(move |rows| self.label(rows, &context))
     }
 

@@ -23,7 +23,7 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use understudy_budget::{catch_stop, uncounted};
-use understudy_dispatch::MAX_EXPANDED_BYTES;
+use understudy_dispatch::{Failure, MAX_EXPANDED_BYTES};
 use understudy_placement::SliceId;
 use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone, vectorized};
 use understudy_values::{SqlError, held_bytes, reserve};
@@ -36,16 +36,22 @@ use crate::physical::{Expression, RunningTask, WEIGHT};
 #[derive(Clone)]
 pub(crate) struct Rows {
     len: usize,
-    stored: Option<Stored>,
+    stored: Option<Block>,
     columns: Vec<Held>,
 }
 
 /// What a scan has selected from a block, and whom to tell if the block proves damaged.
-#[derive(Clone)]
 pub(super) struct Stored {
     pub selection: Selection,
     pub slice: SliceId,
     pub running: Arc<RunningTask>,
+}
+
+/// The same, though rows that are read for a rollup have nobody to tell.
+#[derive(Clone)]
+struct Block {
+    selection: Selection,
+    reader: Option<(Arc<RunningTask>, SliceId)>,
 }
 
 #[derive(Clone)]
@@ -110,9 +116,18 @@ impl Rows {
         Rows { len, stored: None, columns: columns.collect() }
     }
 
-    pub(super) fn of_block(stored: Stored, columns: usize) -> Rows {
-        let (len, columns) = (stored.selection.len(), (0..columns).map(Held::Stored).collect());
-        Rows { len, stored: Some(stored), columns }
+    pub(super) fn of_block(Stored { selection, slice, running }: Stored, columns: usize) -> Rows {
+        Rows::stored_in(Block { selection, reader: Some((running, slice)) }, columns)
+    }
+
+    /// For a reader that does without if the block proves damaged.
+    pub fn of_selection(selection: Selection, columns: usize) -> Rows {
+        Rows::stored_in(Block { selection, reader: None }, columns)
+    }
+
+    fn stored_in(block: Block, columns: usize) -> Rows {
+        let (len, columns) = (block.selection.len(), (0..columns).map(Held::Stored).collect());
+        Rows { len, stored: Some(block), columns }
     }
 
     pub fn len(&self) -> usize {
@@ -125,8 +140,11 @@ impl Rows {
     }
 
     fn read<T>(&self, call: impl FnOnce(&Selection) -> Result<T, StorageError>) -> Result<T> {
-        let Stored { selection, slice, running } = self.stored.as_ref().expect("it has a block");
-        read(running, *slice, || call(selection))
+        let Block { selection, reader } = self.stored.as_ref().expect("it has a block");
+        match reader {
+            Some((running, slice)) => read(running, *slice, || call(selection)),
+            None => Ok(call(selection).map_err(Failure::internal)?),
+        }
     }
 
     pub fn array(&self, column: usize) -> Result<ArrayRef> {
@@ -322,7 +340,7 @@ impl Rows {
         test: impl Fn(i64) -> bool + Copy,
     ) -> Result<bool> {
         let are_stored = self.columns.iter().all(|it| matches!(it, Held::Stored(_)));
-        let (Some(Stored { selection, slice, running }), &Held::Stored(nth), true) =
+        let (Some(Block { selection, reader: Some((running, slice)) }), &Held::Stored(nth), true) =
             (&mut self.stored, &self.columns[column], are_stored)
         else {
             return Ok(false);
@@ -333,7 +351,7 @@ impl Rows {
     }
 
     /// Adds a column.
-    pub(super) fn push(&mut self, values: Values) {
+    pub fn push(&mut self, values: Values) {
         self.columns.push(Held::Computed(values));
     }
 

@@ -23,7 +23,7 @@ use understudy_transaction::ReadView;
 
 use super::source::Source;
 use crate::physical::Holders;
-use crate::physical::{Operation, Plan, RunningTask, ViewGroups};
+use crate::physical::{Operation, Plan, RollupAccess, RunningTask, ViewGroups};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
@@ -34,9 +34,11 @@ pub struct Scan {
     pub indexed: Vec<ColumnId>,
     /// Whether it is expected to give enough rows to keep several threads busy.
     pub is_large: bool,
-    /// Present if it may give an incremental view's groups in place of rows.
+    /// Present if it may give a rollup's groups in place of rows.
     pub groups: Option<Arc<ViewGroups>>,
-    /// That view's name, and about what share of the rows is left with it.
+    #[serde(skip)]
+    pub rollup: RollupAccess,
+    /// What `EXPLAIN` calls that rollup, and about what share of the rows is left with it.
     #[serde(skip)]
     pub view: Option<(String, f64)>,
     /// The table's name and schema, for `EXPLAIN`. Workers have no use for them.
@@ -78,8 +80,14 @@ pub(crate) type Parts = Vec<(SliceId, PartView)>;
 impl Scan {
     /// One that uses no index or view, and is none of a query's reads.
     pub fn plain(table: Arc<TableShape>, projection: Vec<usize>, filter: Filter) -> Scan {
-        let (indexed, is_large, groups, view, names, origin) = Default::default();
-        Scan { table, projection, filter, indexed, is_large, groups, view, names, origin }
+        let (indexed, is_large, groups, rollup, view, names, origin) = Default::default();
+        Scan { table, projection, filter, indexed, is_large, groups, rollup, view, names, origin }
+    }
+
+    /// Whether its rollup has keys that stand for classes. It then gives groups only if the columns
+    /// of those keys go straight into lookups.
+    pub fn has_labelled_keys(&self) -> bool {
+        self.groups.as_ref().is_some_and(|it| !it.definition.labelled.is_empty())
     }
 
     /// Whether it is worth several threads from the start. The gateway puts a large one in the
@@ -140,7 +148,7 @@ impl fmt::Display for Scan {
         let columns: Vec<_> = self.projection.iter().map(|&position| name(position)).collect();
         write!(formatter, "Scan {table} ({})", columns.join(", "))?;
         if let Some((view, _)) = &self.view {
-            write!(formatter, " using incremental view {view}")?;
+            write!(formatter, " using {view}")?;
         }
         for (nth, condition) in self.filter.conditions.iter().enumerate() {
             let position = self.table.position_of(condition.column).ok_or(fmt::Error)?;

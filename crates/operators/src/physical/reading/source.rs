@@ -21,9 +21,7 @@ use super::ranking::Ranking;
 use super::rows::{Rows, Stored, read};
 use super::steps::{Change, Step, scan_of_blocks, steps_up_to};
 use crate::environment::provided;
-use crate::physical::aggregates::part_cache::Entry;
-use crate::physical::aggregates::view_bundles::bundled;
-use crate::physical::aggregates::view_groups::Grouped;
+use crate::physical::aggregates::rollups::{Grouped, rolled_up};
 use crate::physical::{Operation, Plan, RunningTask, Scan};
 
 /// A frugal attempt computes from so many rows at a time, since each may give a long value.
@@ -73,7 +71,7 @@ impl Source {
             opening: Some(
                 open(scan.clone(), running.clone(), shared.clone(), context.clone()).boxed(),
             ),
-            groups: scan.groups.is_some().then(|| Groups::new(context)),
+            groups: scan.groups.is_some().then(Groups::default),
             scan,
             running,
             shared,
@@ -186,7 +184,7 @@ async fn open(
 ) -> Result<()> {
     if shared.queue.lock().is_none() {
         let parts = scan.parts(&running).await?;
-        let (bundles, parts) = bundled(&scan, parts, &running, &context).await?;
+        let (bundles, parts) = rolled_up(&scan, parts, &running, &context).await?;
         *shared.bundles.lock() = bundles;
         *shared.queue.lock() = Some(Queue::new(parts));
         if scan.is_long_in(&running) {
@@ -215,17 +213,11 @@ struct Blocks {
     rest: Option<Rows>,
 }
 
-/// What one thread has in hand of a scan that may give the [groups of a view](Grouped).
+/// What one thread has in hand of a scan that may give the [groups of a rollup](Grouped).
+#[derive(Default)]
 struct Groups {
-    context: Arc<TaskContext>,
-    fetching: Option<BoxFuture<'static, (Grouped, Option<Arc<Entry>>)>>,
+    fetching: Option<BoxFuture<'static, (Grouped, Option<RecordBatch>)>>,
     ready: Vec<RecordBatch>,
-}
-
-impl Groups {
-    fn new(context: &Arc<TaskContext>) -> Groups {
-        Groups { context: context.clone(), fetching: None, ready: Vec::new() }
-    }
 }
 
 impl Blocks {
@@ -233,30 +225,25 @@ impl Blocks {
     fn poll_groups(&mut self, task: &mut Context<'_>) -> Poll<Result<()>> {
         let Some(Groups { fetching, .. }) = &mut self.groups else { return Poll::Ready(Ok(())) };
         let Some(future) = fetching else { return Poll::Ready(Ok(())) };
-        let (grouped, entry) = ready!(future.poll_unpin(task));
+        let (grouped, found) = ready!(future.poll_unpin(task));
         *fetching = None;
-        Poll::Ready(self.take_groups(&grouped, entry))
+        Poll::Ready(self.take_groups(&grouped, found))
     }
 
     fn ask_for_groups(&mut self, grouped: Grouped) -> Result<()> {
-        if let Some(entry) = grouped.at_hand(&self.running) {
-            return self.take_groups(&grouped, Some(entry));
-        }
-        let groups = self.groups.as_mut().expect("the scan has a view");
-        let (running, context) = (self.running.clone(), groups.context.clone());
+        let groups = self.groups.as_mut().expect("the scan has a rollup");
         groups.fetching = Some(Box::pin(async move {
-            let entry = grouped.fetch(&running, &context).await;
-            (grouped, entry)
+            let found = grouped.fetch().await;
+            (grouped, found)
         }));
         Ok(())
     }
 
     /// Goes on with a segment's groups, or with its rows if it has none.
-    fn take_groups(&mut self, grouped: &Grouped, entry: Option<Arc<Entry>>) -> Result<()> {
-        let groups = self.groups.as_mut().expect("the scan has a view");
-        let rows = entry.map(|entry| grouped.rows(&entry, &self.scan));
-        if let Some(rows) = rows.transpose()?.flatten() {
-            groups.ready = rows;
+    fn take_groups(&mut self, grouped: &Grouped, found: Option<RecordBatch>) -> Result<()> {
+        let groups = self.groups.as_mut().expect("the scan has a rollup");
+        if let Some(found) = found {
+            groups.ready = grouped.rows(found, &self.scan)?;
         } else if let (Some(selector), (slice, part)) = (&mut self.selector, grouped.part()) {
             read(&self.running, slice, || selector.open(part, None))?;
             self.slice = Some(slice);

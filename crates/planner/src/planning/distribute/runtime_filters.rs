@@ -302,8 +302,9 @@ impl Distributor<'_> {
     /// The scans, with their columns, that a key filter on `column` would reach, if they are large
     /// and have none there yet.
     fn large_scans(&self, plan: &Plan, column: usize) -> Vec<(Plan, usize)> {
-        if Scan::of(plan).is_some() {
-            return Vec::from_iter(self.is_large(plan).then(|| (plan.clone(), column)));
+        if let Some(scan) = Scan::of(plan) {
+            let is_worth_it = self.is_large(plan) && !scan.has_labelled_keys();
+            return Vec::from_iter(is_worth_it.then(|| (plan.clone(), column)));
         }
         let is_given = |key_filter: &KeyFilter| {
             key_filter.column == column && matches!(key_filter.keys, Keys::Given(_))

@@ -107,6 +107,10 @@ impl Distributor<'_> {
         rows: &RecordBatch,
     ) -> Option<Plan> {
         let condition = (restriction.condition)(scan, restriction.column, rows)?;
+        let mut labelled = scan.groups.iter().flat_map(|it| &it.definition.labelled);
+        if labelled.any(|it| it.column == condition.column) {
+            return None;
+        }
         let is_list = matches!(condition.test, Test::OneOf(_));
         let mut scan = scan.clone();
         add_condition(&mut scan.filter, condition);

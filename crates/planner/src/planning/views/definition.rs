@@ -1,5 +1,6 @@
-//! What an incremental view keeps, as that follows from its query.
+//! What a rollup keeps, and how that follows from the query of an incremental view.
 
+use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -15,33 +16,46 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, Physic
 use datafusion::physical_plan::filter::FilterExec;
 use understudy_functions::Effects;
 use understudy_host::codec;
-use understudy_operators::{Codec, Operation, Plan, Scan, ViewGroups, WEIGHT};
+use understudy_operators::{Codec, MIN_ROWS_PER_GROUP, Operation, Plan, Scan, ViewGroups, WEIGHT};
 use understudy_rewrite::nodes;
 use understudy_rewrite::subplan::is_subplan;
-use understudy_rows::{ColumnId, ColumnType, TableId};
-use understudy_storage::GroupsName;
+use understudy_rollups::{Definition, Labelled};
+use understudy_rows::{ColumnId, ColumnType, Filter, TableId};
 use understudy_values::{SqlError, SqlState};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::route::{self, Route, columns_of};
-use crate::planning::early_aggregate::reduce;
+use super::route::{self, Labels, Route, columns_of};
 use crate::planning::filter_of;
 
+const OTHER_JOINS: &str = "a join or a subquery, other than a lookup by one column of integers";
 const SUMS: [&str; 2] = ["sum", "exact_sum"];
 const EXTREMES: [&str; 4] = ["min", "max", "least_interval", "greatest_interval"];
 
-/// An incremental view of one table. All its expressions are [traced](super::route).
+/// A rollup of one table, as the planner sees it. All its expressions are [traced](super::route).
 #[derive(Debug)]
 pub struct IncrementalView {
-    pub name: String,
+    /// An automatic rollup has none.
+    pub(super) name: Option<String>,
     /// Plain columns come first. They may be more than the view's query has.
     pub(super) keys: Vec<Expr>,
+    /// What its labelled keys are looked up for. Their columns are in no other key, test or total.
+    pub(super) labels: Vec<Labels>,
     /// The conditions of its filter that storage does not apply exactly.
     pub(super) tests: Vec<Expr>,
     /// The first is the count of rows.
     pub(super) totals: Vec<Total>,
     pub(crate) totals_types: Vec<ColumnType>,
     pub groups: Arc<ViewGroups>,
+}
+
+/// What a rollup is to keep.
+pub(super) struct Contents {
+    pub keys: Vec<Expr>,
+    /// Those whose columns have other uses too become plain keys.
+    pub labels: Vec<Labels>,
+    pub tests: Vec<Expr>,
+    pub filter: Filter,
+    pub totals: Vec<Total>,
 }
 
 /// A call whose results for two sets of rows give that for both.
@@ -107,8 +121,8 @@ impl IncrementalView {
         SqlState::FEATURE_NOT_SUPPORTED
             .error(format!("an incremental view cannot have {what}"))
             .with_hint(
-                "It takes count, sum, avg, min and max over one table, with WHERE and GROUP BY. \
-                 Do the rest in the queries that use it.",
+                "It takes count, sum, avg, min and max over one table, with WHERE, GROUP BY and \
+                 joins that look its integer columns up. Do the rest in the queries that use it.",
             )
     }
 
@@ -120,42 +134,111 @@ impl IncrementalView {
         state: &SessionState,
     ) -> Result<IncrementalView, SqlError> {
         let aggregate = only_aggregate(plan, state)?;
-        let route = Route::all_to(&aggregate.input).pop().ok_or_else(too_large)?;
-        let shape = route.table.shape();
-        if shape.as_of.is_some() {
+        let calls =
+            aggregate.aggr_expr.iter().map(|call| match call.clone().unalias_nested().data {
+                Expr::AggregateFunction(call) => Ok(call),
+                _ => Err(SqlError::internal("an aggregate has something other than calls")),
+            });
+        let calls = calls.collect::<Result<Vec<_>, _>>()?;
+        let totals_on = |route: &Route| -> Result<Vec<_>, _> {
+            calls.iter().map(|call| Total::of(call, route)).collect()
+        };
+        let mut routes = Route::all_to(&aggregate.input);
+        let has_joins = routes.is_empty() || routes.iter().any(|it| it.joins() > 0);
+        routes.retain(|route| route.lookups.len() == route.joins());
+        routes.sort_by_key(|route| route.lookups.iter().any(|it| !it.is_by_primary_key));
+        let mut candidates = routes.iter().map(|route| Ok((route, totals_on(route)?)));
+        let is_of_others = |found: &Result<(_, Vec<Total>), SqlError>| matches!(found, Ok((_, totals)) if !totals.iter().all(|it| route::is_own(&it.argument)));
+        let (route, totals) = match candidates.find(|it| !is_of_others(it)) {
+            Some(found) => found?,
+            None if !routes.is_empty() => return Err(Self::refusal("totals of several tables")),
+            None if has_joins => return Err(Self::refusal(OTHER_JOINS)),
+            None => return Err(too_large()),
+        };
+        if route.table.shape().as_of.is_some() {
             return Err(Self::refusal("AS OF"));
-        }
-        let mut totals = vec![Total { function: count_udaf(), argument: lit(1i64) }];
-        for call in &aggregate.aggr_expr {
-            let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else {
-                return Err(SqlError::internal("an aggregate has something other than calls"));
-            };
-            let total = Total::of(&call, &route)?;
-            totals.extend((!totals.contains(&total)).then_some(total));
         }
         let keys = aggregate.group_expr.iter().map(|key| route.traced(key));
         let keys = keys.collect::<Option<Vec<_>>>().ok_or_else(too_large)?;
+        // What uses a label is left to the query, and needs the table's own columns as keys.
+        let (mut keys, mixed_keys): (Vec<_>, Vec<_>) = keys.into_iter().partition(route::is_own);
+        let (tests, mixed): (Vec<_>, Vec<_>) = route.tests.iter().cloned().partition(route::is_own);
+        keys.extend(mixed_keys.iter().chain(&mixed).flat_map(columns_of).map(route::column));
+        let (labels, filter) = (route.lookups.clone(), filter_of(route.table, &route.scan.filters));
+        Self::of(Some((name, id)), route, Contents { keys, labels, tests, filter, totals }, state)
+    }
+
+    /// `view` is the name and the id of the view that declares it.
+    pub(super) fn of(
+        view: Option<(String, TableId)>,
+        route: &Route,
+        Contents { mut keys, mut labels, tests, filter, totals: wanted }: Contents,
+        state: &SessionState,
+    ) -> Result<IncrementalView, SqlError> {
+        let ((name, id), shape) = (view.unzip(), route.table.shape());
+        let mut totals = vec![Total { function: count_udaf(), argument: lit(1i64) }];
+        for total in wanted {
+            totals.extend((!totals.contains(&total)).then_some(total));
+        }
+        let used = keys.iter().chain(&tests).chain(totals.iter().map(|it| &it.argument));
+        let tested = filter.conditions.iter().map(|it| it.column);
+        let used = Vec::from_iter(used.flat_map(columns_of).chain(tested));
+        let also_used = labels.extract_if(.., |it| used.contains(&it.column));
+        keys.extend(also_used.map(|it| route::column(it.column)));
+        labels.sort_by_key(|it| it.column);
+        let labelled = Vec::from_iter(labels.chunk_by(|one, other| one.column == other.column));
+
         let position_of = |id| shape.position_of(id).expect("it was traced to this table");
         let (plain, sampled) =
-            key_columns(&keys, &route.tests, |id| shape.columns[position_of(id)].column_type)?;
-        let computed = keys.into_iter().filter(|key| !matches!(key, Expr::Column(_)));
-        let keys = Vec::from_iter(plain.iter().copied().map(route::column).chain(computed));
+            key_columns(&keys, &tests, |id| shape.columns[position_of(id)].column_type)?;
+        keys.retain(|key| !matches!(key, Expr::Column(_)));
+        let stored = plain.iter().copied().chain(labelled.iter().map(|all| all[0].column));
+        let (stored, computed) = (Vec::from_iter(stored), keys);
+        let with = |columns: &[ColumnId]| {
+            Vec::from_iter(columns.iter().copied().map(route::column).chain(computed.clone()))
+        };
+        let keys = with(&stored);
         let sample = |&id| Total { function: min_udaf(), argument: route::column(id) };
         let calls = Vec::from_iter(totals.iter().cloned().chain(sampled.iter().map(sample)));
 
-        let used = keys.iter().chain(&route.tests).chain(calls.iter().map(|it| &it.argument));
+        let used = keys.iter().chain(&tests).chain(calls.iter().map(|it| &it.argument));
         let mut read = Vec::from_iter(used.flat_map(columns_of).map(position_of));
         read.sort_unstable();
         read.dedup();
-        let filter = filter_of(route.table, &route.scan.filters);
         let tested = filter.conditions.iter().map(|it| position_of(it.column));
         let sources =
             Vec::from_iter(read.iter().copied().chain(tested).map(|it| &shape.columns[it]));
         let scan = Scan::plain(shape.clone(), read, filter.clone());
-        let grouping = grouping(scan, &route.tests, &keys, &calls, state)?;
+        let grouping = grouping(scan, &tests, &keys, &calls, state)?;
+        let kind_of = |all: &[Labels]| {
+            let all = Vec::from_iter(all.iter().map(|it| (it.column, it.table, &it.columns)));
+            xxh3_128(&codec::encode(&(shape.id, all)))
+        };
+        let labelled = (plain.len()..).zip(labelled);
+        let labelled = Vec::from_iter(labelled.map(|(key, all)| Labelled {
+            column: all[0].column,
+            key,
+            kind: kind_of(all),
+        }));
         // The table's other columns are left out, so that adding one keeps the files of use.
-        let outline = (Codec::Template.write(&grouping)?, sources, &filter);
-        let fingerprint = xxh3_128(&codec::encode(&(id, outline)));
+        let outline = (Codec::Template.write(&grouping)?, sources, &filter, &labelled);
+        let names = |columns: &[ColumnId]| {
+            Vec::from_iter(columns.iter().map(|&it| route.table.name_of(it).to_owned()))
+        };
+        let mut description = names(&plain);
+        description.extend(labels.iter().map(|it| it.description.clone()));
+        let function_of = |key| format!("a function of {}", names(&columns_of(key)).join(" and "));
+        description.extend(computed.iter().map(function_of));
+        let definition = Definition {
+            table: shape.id,
+            view: id,
+            fingerprint: xxh3_128(&codec::encode(&(id, outline))),
+            description: description.join(", "),
+            keys: keys.len(),
+            labelled,
+            rows_per_group: MIN_ROWS_PER_GROUP,
+            recipe: Codec::Whole.write(&grouping)?,
+        };
 
         let schema = grouping.schema();
         let states = schema.fields()[keys.len()..].iter();
@@ -163,17 +246,17 @@ impl IncrementalView {
         let mut totals_types = (types.filter(|it| it.len() == calls.len()))
             .ok_or_else(|| Self::refusal("an aggregate of this type"))?;
         totals_types.truncate(totals.len());
-        let of_keys = (0..keys.len()).map(|nth| plain.get(nth).copied());
+        let of_keys = (0..keys.len()).map(|nth| stored.get(nth).copied());
         let of_calls = (0..totals.len()).map(Self::column_of_total).chain(sampled);
         let groups = Arc::new(ViewGroups {
-            name: GroupsName { view: id, fingerprint },
-            plan: Codec::Whole.write(&grouping)?,
+            definition: Arc::new(definition),
             filter,
             columns: of_keys.chain(of_calls.map(Some)).collect(),
             plain_keys: plain.len(),
             key_sources: keys.iter().map(columns_of).collect(),
         });
-        Ok(IncrementalView { name, keys, tests: route.tests, totals, totals_types, groups })
+        let keys = with(&plain);
+        Ok(IncrementalView { name, keys, labels, tests, totals, totals_types, groups })
     }
 
     pub fn is_grouped_by(&self, column: ColumnId) -> bool {
@@ -197,6 +280,12 @@ impl IncrementalView {
         matches!(visited, Ok(Continue | Jump))
     }
 
+    /// Whether it has all that a join needs of the column that it looks up.
+    pub(super) fn can_look_up(&self, labels: &Labels) -> bool {
+        self.determines(&route::column(labels.column))
+            || self.labels.iter().any(|own| own.include(labels))
+    }
+
     /// Whether computing it for a group's row fails only if it would for one of the rows.
     pub(super) fn can_compute(&self, traced: &Expr) -> bool {
         let has_it = |whole: &Expr| nodes::contains(whole, |part| part == traced);
@@ -206,18 +295,31 @@ impl IncrementalView {
     }
 }
 
+/// As `EXPLAIN` calls it.
+impl fmt::Display for IncrementalView {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.name {
+            Some(name) => write!(formatter, "incremental view {name}"),
+            None => write!(formatter, "rollup ({})", self.groups.definition.description),
+        }
+    }
+}
+
+/// Whether it calls a function that only its own session has.
+pub(super) fn is_of_session(part: &Expr, state: &SessionState) -> bool {
+    let Expr::ScalarFunction(call) = part else { return false };
+    state.scalar_functions().get(call.name()) != Some(&call.func)
+}
+
 /// The plan's aggregate, if the plan has nothing that a view may not.
 fn only_aggregate<'p>(
     plan: &'p LogicalPlan,
     state: &SessionState,
 ) -> Result<&'p Aggregate, SqlError> {
     let refuse = |what| Err(IncrementalView::refusal(what));
-    let is_of_session = |part: &Expr| {
-        let Expr::ScalarFunction(call) = part else { return false };
-        state.scalar_functions().get(call.name()) != Some(&call.func)
-    };
+    let is_of_session = |part: &Expr| is_of_session(part, state);
     if nodes::plan_contains(plan, is_subplan) {
-        return refuse("a join or a subquery");
+        return refuse("a subquery");
     } else if Effects::of_plan(plan).is_volatile || nodes::plan_contains(plan, is_of_session) {
         return refuse("a function whose result can change");
     }
@@ -240,7 +342,7 @@ fn only_aggregate<'p>(
             LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => {
                 return refuse("LIMIT, OFFSET or sorted input");
             }
-            LogicalPlan::Join(_) => return refuse("a join or a subquery"),
+            LogicalPlan::Join(_) => return found.map_or(refuse(OTHER_JOINS), Ok),
             LogicalPlan::Window(_) => return refuse("a window function"),
             LogicalPlan::Union(_) => return refuse("UNION or grouping sets"),
             LogicalPlan::EmptyRelation(_) => return refuse("a filter that no row can pass"),
@@ -314,7 +416,7 @@ fn grouping(
     let calls = calls.iter().enumerate().map(call).collect::<Result<_>>()?;
     let partial =
         AggregateExec::try_new(AggregateMode::Partial, keys, calls, filters, rows, schema)?;
-    reduce(&partial, Arc::new(partial.clone()))
+    Ok(Arc::new(partial))
 }
 
 fn stored_type(data_type: &DataType) -> Option<ColumnType> {

@@ -1,4 +1,5 @@
-//! Answering aggregates from the groups that incremental views keep with each segment.
+//! Answering aggregates from rollups: those of incremental views, and those that they
+//! [suggest](suggestion) themselves.
 //!
 //! The query keeps its own scan, filters and joins. The scan is only allowed to give [one row for a
 //! whole group](understudy_operators::ViewGroups), and each call of the aggregate becomes one that
@@ -11,12 +12,15 @@
 //! - Between the scan and the aggregate, each row is treated by itself, and by nothing but the
 //!   view's keys. Then a group's rows all fare alike. Any node that `route` does not list ends the
 //!   search. So no aggregate is matched with a scan across a security barrier.
+//! - A labelled key is the exception. It is matched with a join that seems to find only its labels,
+//!   but that is a forecast: the worker checks the join itself, and otherwise gives rows.
 //! - The query drops every row that the view's filter does.
 //! - Each call is one of the view's, or looks only at keys and ignores repeated rows.
 //! - Nothing up to the aggregate, or in it, is volatile: it would be called once for a group.
 
 mod definition;
 mod route;
+mod suggestion;
 
 use std::sync::Arc;
 
@@ -29,15 +33,16 @@ use datafusion::logical_expr::{
 };
 use understudy_functions::Effects;
 use understudy_placement::Layout;
-use understudy_rows::{ColumnId, Condition};
+use understudy_rows::{ColumnId, Condition, Filter};
 
 pub use definition::IncrementalView;
 use definition::{Total, ignores_repeats, is_count};
 use route::Route;
+use suggestion::suggestions;
 use understudy_host::miniature::scaled;
 use understudy_operators::{MIN_ROWS_PER_GROUP, WEIGHT};
 
-use super::{Estimator, StoredTable, filter_of};
+use super::{Estimator, PlanContext, StoredTable, filter_of};
 
 /// About the rows of a segment that has been merged as far as it will be.
 const SEGMENT_ROWS: f64 = 262_144.0;
@@ -48,34 +53,67 @@ const MAX_CUT_SHARE: f64 = 0.5;
 /// Nothing is known of a computed key's values, but it was presumably chosen to have few.
 const MAX_COMPUTED_VALUES: f64 = 32.0;
 
+/// A scan suggests a rollup only if it gives so many rows of each slice, which is several times
+/// what is too recent to have groups, and so many rows for each group.
+const MIN_SUGGESTING_ROWS: f64 = 65_536.0;
+const MIN_SUGGESTING_ROWS_PER_GROUP: f64 = 16.0;
+
 /// The incremental views that may stand in for a table's rows.
 #[derive(Clone, Debug, Default)]
 pub struct Views {
     pub views: Vec<Arc<IncrementalView>>,
     /// Whether one is used even where the rows are expected to be quicker.
     pub are_forced: bool,
+    /// Whether an aggregate that none of them serves may suggest an automatic rollup.
+    pub may_be_automatic: bool,
 }
 
 /// Has each aggregate of an optimized plan use the view that is expected to save the most.
 pub fn with_views(
     plan: &LogicalPlan,
     estimator: &Estimator,
-    layout: &Layout,
+    context: &PlanContext,
 ) -> Result<LogicalPlan> {
-    if !has_views(plan) {
+    let layout = &*context.layout;
+    let may_suggest = |table: &StoredTable, filters: &[Expr]| {
+        let is_large = || {
+            let filter = filter_of(table, filters);
+            let slices = layout.slices_for_filter(table.shape(), &filter).len().max(1) as f64;
+            estimator.rows_passing(table.shape(), &filter) >= scaled(MIN_SUGGESTING_ROWS) * slices
+        };
+        context.may_reuse && table.views.may_be_automatic && is_large()
+    };
+    if !has_views(plan) && !has_scan(plan, may_suggest) {
         return Ok(plan.clone());
     }
     let rewrite = |node: LogicalPlan| {
         let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
         let routes = Route::all_to(&aggregate.input);
-        let costed = matches(aggregate, &routes).filter_map(|found| {
+        let costed = |found: Match<'_>| {
             let (rows, share) = found.estimate(estimator, layout)?;
-            Some((rows * (1.0 - share), share, found))
+            Some((rows * (1.0 - share), share))
+        };
+        let declared = routes.iter().flat_map(|route| {
+            route.table.views.views.iter().map(move |view| (route, view.clone()))
         });
-        match costed.max_by(|one, other| one.0.total_cmp(&other.0)) {
-            Some((_, share, found)) => found.rewrite(share).map(Transformed::yes),
-            None => Ok(Transformed::no(node)),
-        }
+        let suggesting = routes.iter().filter(|it| may_suggest(it.table, &it.scan.filters));
+        let suggested = suggesting.flat_map(|route| {
+            let all = suggestions(aggregate, route, estimator, context.environment.state());
+            all.map(move |view| (route, Arc::new(view)))
+        });
+        let with_cost = |(route, view)| {
+            let (saving, share) = costed(Match::of(aggregate, route, &view)?)?;
+            Some((saving, share, route, view))
+        };
+        let best = declared.filter_map(with_cost).max_by(|one, other| one.0.total_cmp(&other.0));
+        let Some((_, share, route, view)) = best.or_else(|| { suggested }.find_map(with_cost))
+        else {
+            return Ok(Transformed::no(node));
+        };
+        // The plan must suit the rows too, if it may well be given those.
+        let is_sure = view.name.is_some() && view.labels.is_empty();
+        let found = Match::of(aggregate, route, &view).expect("it has matched");
+        found.rewrite(if is_sure { share } else { 1.0 }).map(Transformed::yes)
     };
     plan.clone().transform_up(rewrite).data()
 }
@@ -96,11 +134,16 @@ pub(super) fn count_matches(plan: &LogicalPlan) -> usize {
 }
 
 fn has_views(plan: &LogicalPlan) -> bool {
-    let has_some = |node: &LogicalPlan| {
+    has_scan(plan, |table, _| !table.views.views.is_empty())
+}
+
+/// Whether some scan's table and conditions pass a test.
+fn has_scan(plan: &LogicalPlan, test: impl Fn(&StoredTable, &[Expr]) -> bool) -> bool {
+    let passes = |node: &LogicalPlan| {
         let LogicalPlan::TableScan(scan) = node else { return Ok(false) };
-        Ok(StoredTable::scanned_by(scan).is_some_and(|it| !it.views.views.is_empty()))
+        Ok(StoredTable::scanned_by(scan).is_some_and(|table| test(table, &scan.filters)))
     };
-    matches!(plan.exists(has_some), Ok(true))
+    matches!(plan.exists(passes), Ok(true))
 }
 
 fn matches<'p>(
@@ -134,11 +177,15 @@ impl<'p> Match<'p> {
         view: &'p Arc<IncrementalView>,
     ) -> Option<Match<'p>> {
         let mut own = aggregate.group_expr.iter().chain(&aggregate.aggr_expr).map(Effects::of);
-        if !own.all(route::may_share_calls) {
+        // A view is also offered to the tables that it only looks up.
+        if !own.all(route::may_share_calls)
+            || view.groups.definition.table != route.table.shape().id
+        {
             return None;
         }
         let is_of_keys = |expr: &Expr| route.traced(expr).is_some_and(|it| view.determines(&it));
         let treats_groups_alike = aggregate.group_expr.iter().all(is_of_keys)
+            && route.lookups.iter().all(|it| view.can_look_up(it))
             && route.join_terms.iter().all(|it| view.determines(it))
             && route.tests.iter().all(|it| view.determines(it) || view.tests.contains(it));
         if !treats_groups_alike || !view.tests.iter().all(|it| route.tests.contains(it)) {
@@ -176,7 +223,7 @@ impl<'p> Match<'p> {
         if !self.view.groups.can_answer(&filter, is_on_leading) {
             return None;
         }
-        let slices = layout.slices().len() as f64;
+        let slices = layout.slices_for_filter(shape, &Filter::default()).len() as f64;
         let slice_rows = (estimator.table_rows(shape.id) / slices).max(1.0);
         let segment_rows = slice_rows.min(scaled(SEGMENT_ROWS));
         let values_in_segment = |&column: &ColumnId| {
@@ -193,7 +240,14 @@ impl<'p> Match<'p> {
             let values = route::columns_of(key).iter().map(values_in_segment).product::<f64>();
             if matches!(key, Expr::Column(_)) { values } else { values.min(MAX_COMPUTED_VALUES) }
         };
-        let share = self.view.keys.iter().map(values_of).product::<f64>() / segment_rows;
+        let labels = self.view.labels.iter().map(|it| it.count(estimator));
+        let labels = labels.map(|count| count.unwrap_or(MAX_COMPUTED_VALUES));
+        let share =
+            self.view.keys.iter().map(values_of).chain(labels).product::<f64>() / segment_rows;
+        let (rows_per_group, is_forced) = match self.view.name {
+            Some(_) => (MIN_ROWS_PER_GROUP as f64, table.views.are_forced),
+            None => (MIN_SUGGESTING_ROWS_PER_GROUP, false),
+        };
         let rows = estimator.rows_passing(shape, &filter);
         let workers = layout.slices_for_filter(shape, &filter).len().min(layout.worker_count());
         let is_sum =
@@ -205,11 +259,11 @@ impl<'p> Match<'p> {
         // A segment at each end of such a range is read row by row.
         let is_cut = !self.view.groups.can_answer(&filter, |_| false);
         let cut_share = if is_cut { 2.0 * segment_rows * slices / rows } else { 0.0 };
-        let pays = share * MIN_ROWS_PER_GROUP as f64 <= 1.0
+        let pays = share * rows_per_group <= 1.0
             && rows >= scaled(MIN_ROWS_PER_WORKER) * workers as f64
             && cut_share <= MAX_CUT_SHARE
             && !zone_maps_suffice;
-        (pays || table.views.are_forced).then_some((rows, (share + cut_share).min(1.0)))
+        (pays || is_forced).then_some((rows, (share + cut_share).min(1.0)))
     }
 
     fn rewrite(&self, share: f64) -> Result<LogicalPlan> {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, JoinType, Result, ScalarValue, internal_err};
 use datafusion::datasource::provider_as_source;
@@ -14,10 +15,11 @@ use datafusion::logical_expr::{
     TableScan, build_join_schema, lit,
 };
 use understudy_functions::Effects;
-use understudy_rows::ColumnId;
+use understudy_rewrite::nodes;
+use understudy_rows::{ColumnId, ColumnType, TableId};
 
 use super::IncrementalView;
-use crate::planning::StoredTable;
+use crate::planning::{Estimator, StoredTable, filter_of};
 
 /// Each projection that uses a column twice doubles a traced expression.
 const MAX_TRACED_NODES: usize = 1000;
@@ -46,6 +48,11 @@ pub(super) fn columns_of(traced: &Expr) -> Vec<ColumnId> {
     columns
 }
 
+/// Whether a traced expression uses no column of another table.
+pub(super) fn is_own(traced: &Expr) -> bool {
+    !nodes::contains(traced, |part| matches!(part, Expr::Column(it) if id_of(it).is_none()))
+}
+
 /// A traced expression, over the columns that a [rebuilt](Route::rebuilt) plan carries.
 pub(super) fn carried(traced: Expr, schema: &DFSchema) -> Result<Expr> {
     let qualify = |part: Expr| match &part {
@@ -62,12 +69,39 @@ pub(super) fn may_share_calls(effects: Effects) -> bool {
     !effects.is_volatile && !effects.acts
 }
 
+/// What a join finds by one column of integers, in a table that it only filters and projects.
+#[derive(Clone, Debug)]
+pub(super) struct Labels {
+    pub column: ColumnId,
+    /// The other table, its column that must equal that one, and the others that it reads.
+    pub table: TableId,
+    pub key: ColumnId,
+    pub columns: Vec<ColumnId>,
+    pub is_by_primary_key: bool,
+    pub description: String,
+}
+
+impl Labels {
+    /// About how many different ones there are, if the table has been sampled.
+    pub fn count(&self, estimator: &Estimator) -> Option<f64> {
+        let each = self.columns.iter().map(|&it| estimator.distinct(self.table, it));
+        estimator.size(self.table).map(|_| each.product())
+    }
+
+    pub fn include(&self, other: &Labels) -> bool {
+        (self.column, self.table, self.key) == (other.column, other.table, other.key)
+            && other.columns.iter().all(|it| self.columns.contains(it))
+    }
+}
+
 pub(super) struct Route<'p> {
     pub scan: &'p TableScan,
     pub table: &'p StoredTable,
     /// The conditions of the filters on the way, traced.
     pub tests: Vec<Expr>,
-    /// Likewise the keys and conditions of the joins.
+    /// The joins that only find labels.
+    pub lookups: Vec<Labels>,
+    /// The keys and conditions of the other joins, traced.
     pub join_terms: Vec<Expr>,
     /// The side that it takes at each join, from the scan up.
     sides: Vec<usize>,
@@ -107,9 +141,9 @@ impl<'p> Route<'p> {
         let schema = &*scan.projected_schema;
         let columns =
             schema.fields().iter().map(|it| Some(column(table.column_named(it.name())?.id)));
-        let (columns, (tests, join_terms, sides)) =
+        let (columns, (tests, lookups, join_terms, sides)) =
             (columns.collect::<Option<_>>()?, Default::default());
-        Some(Route { scan, table, tests, join_terms, sides, schema, columns })
+        Some(Route { scan, table, tests, lookups, join_terms, sides, schema, columns })
     }
 
     fn through(mut self, node: &'p LogicalPlan, side: usize) -> Option<Route<'p>> {
@@ -124,17 +158,75 @@ impl<'p> Route<'p> {
                 }
             }
             LogicalPlan::Join(join) => {
-                for term in join.on.iter().flat_map(|(one, other)| [one, other]).chain(&join.filter)
-                {
+                let (lookup, keys) = (self.lookup(join, side), join.on.iter());
+                let terms = keys.flat_map(|(one, other)| [one, other]).chain(&join.filter);
+                for term in terms.filter(|_| lookup.is_none()) {
                     self.join_terms.push(self.traced(term)?);
                 }
                 let columns = node.schema().iter().map(|field| self.traced(&field.into()));
                 self.columns = columns.collect::<Option<_>>()?;
+                if let Some((labels, key)) = lookup {
+                    // The other table's key has the value of ours.
+                    if let Some(position) = node.schema().maybe_index_of_column(key) {
+                        self.columns[position] = column(labels.column);
+                    }
+                    self.lookups.push(labels);
+                }
                 self.sides.push(side);
             }
             _ => {}
         }
         Some(Route { schema: node.schema(), ..self })
+    }
+
+    /// What a join above its top looks up, if that is all it does, with the other side's key.
+    fn lookup<'j>(&self, join: &'j Join, side: usize) -> Option<(Labels, &'j Column)> {
+        use ColumnType::{Date, Int16, Int32, Int64};
+        use JoinType::{Inner, LeftSemi, RightSemi};
+        let [(Expr::Column(left), Expr::Column(right))] = &join.on[..] else { return None };
+        let (theirs, rows) = [(right, &join.right), (left, &join.left)][side];
+        let is_plain = matches!(join.join_type, Inner | LeftSemi | RightSemi)
+            && join.filter.is_none()
+            && !rows.exists(|node| Ok(node.inputs().len() > 1)).ok()?;
+        let other = is_plain.then(|| Route::all_to(rows))?.pop()?;
+        let (column, column_type) = self.stored_as([left, right][side])?;
+        let (key, key_type) = other.stored_as(theirs)?;
+        if column_type != key_type || !matches!(key_type, Int16 | Int32 | Int64 | Date) {
+            return None;
+        }
+        let (table, fields) = (other.table, other.scan.projected_schema.fields());
+        let read = fields.iter().filter_map(|it| Some(table.column_named(it.name())?.id));
+        let tested = filter_of(table, &other.scan.filters).conditions;
+        let mut columns = Vec::from_iter(read.chain(tested.iter().map(|it| it.column)));
+        columns.retain(|it| *it != key);
+        columns.sort_unstable();
+        columns.dedup();
+        let names = Vec::from_iter(columns.iter().map(|&it| table.name_of(it))).join(", ");
+        let description = format!("{} to {}({names})", self.table.name_of(column), table.name());
+        let (id, primary_key) = (table.shape().id, &table.shape().key[..]);
+        let is_by_primary_key = primary_key == table.shape().position_of(key).as_slice();
+        Some((Labels { column, table: id, key, columns, is_by_primary_key, description }, theirs))
+    }
+
+    /// The table's column that one at its top is.
+    fn stored_as(&self, column: &Column) -> Option<(ColumnId, ColumnType)> {
+        let Expr::Column(traced) = &self.columns[self.schema.maybe_index_of_column(column)?] else {
+            return None;
+        };
+        let stored = &self.table.shape().columns[self.table.shape().position_of(id_of(traced)?)?];
+        Some((stored.id, stored.column_type))
+    }
+
+    /// How many joins it passes.
+    pub fn joins(&self) -> usize {
+        self.sides.len()
+    }
+
+    /// The table's columns, under their traced names.
+    pub fn traced_schema(&self) -> Result<DFSchema> {
+        let columns = self.table.shape().columns.iter();
+        let fields = columns.map(|it| Field::new(name_of(it.id), it.column_type.arrow(), true));
+        DFSchema::try_from(Schema::new(Vec::from_iter(fields)))
     }
 
     /// Traces an expression over its top. `None` if that would be too large.

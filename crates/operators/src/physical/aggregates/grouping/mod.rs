@@ -13,6 +13,7 @@
 //! frugal attempt completes the groups of gathered values here too.
 
 mod complete;
+pub(in crate::physical) mod grouper;
 mod groups;
 mod partial;
 mod sums;

@@ -1,0 +1,97 @@
+//! A pass: the worker brings one rollup's files up to date with all its copies of the table.
+//!
+//! So a fallback has its groups before it is read, and so has a segment that a flush, a compaction
+//! or a catch-up has brought. Any rows will do, since a file says which it is of.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use understudy_host::probe;
+use understudy_rows::{Filter, TableShape};
+use understudy_storage::TableView;
+
+use crate::rollup::Rollup;
+use crate::stretch::{Segment, in_order, name_of, pieces, stored_rows, unseen_rows};
+
+/// A file is written again once one of its rows in this many has been deleted. Each reader who
+/// finds it out of the cache has to subtract those.
+const ROWS_PER_DRIFT: u64 = 512;
+
+/// The work that one rollup needs. It is [planned](Self::plan), and then done in short steps.
+pub struct Pass {
+    rollup: Arc<Rollup>,
+    /// The stretches that had files before any view was opened. Later ones may be of segments that
+    /// the views lack.
+    filed: BTreeSet<u128>,
+    segments: Vec<Segment>,
+    /// Those that need files, each after its pieces.
+    due: std::vec::IntoIter<Range<usize>>,
+}
+
+impl Pass {
+    pub(crate) fn new(rollup: Arc<Rollup>) -> Pass {
+        Pass { filed: rollup.stretches(), rollup, segments: Vec::new(), due: Default::default() }
+    }
+
+    /// The table of which it needs views, unless the rollup cannot be computed.
+    pub fn table(&self) -> Option<Arc<TableShape>> {
+        Some(self.rollup.grouper().ok()?.table())
+    }
+
+    /// Takes a view of each copy, with whether its files may be read. Deletes what none of them
+    /// needs, and gives how many segments they have.
+    pub fn plan(&mut self, copies: &[(TableView, bool)]) -> usize {
+        let mut due = Vec::new();
+        for (view, is_readable) in copies {
+            let parts = view.parts(&Filter::default());
+            let (full, small) = in_order(parts.iter().filter_map(Segment::of).collect());
+            let mut own = Vec::new();
+            for stretch in [&full[..]].into_iter().chain(small.chunks(1)) {
+                self.visit(stretch, self.segments.len(), &mut own);
+                self.segments.extend_from_slice(stretch);
+            }
+            due.extend(own.into_iter().filter(|_| *is_readable));
+        }
+        std::mem::take(&mut self.filed).into_iter().for_each(|unused| self.rollup.forget(unused));
+        // Grouping it all costs about what queries have by then spent on reading it.
+        if self.rollup.rows_wanted.load(Relaxed) >= stored_rows(&self.segments).max(1) as u64 {
+            self.rollup.is_thorough.store(true, Relaxed);
+        }
+        if self.rollup.is_thorough.load(Relaxed) {
+            self.due = due.into_iter();
+        }
+        self.segments.len()
+    }
+
+    fn visit(&mut self, stretch: &[Segment], start: usize, due: &mut Vec<Range<usize>>) {
+        let mut next = start;
+        for piece in pieces(stretch) {
+            self.visit(piece, next, due);
+            next += piece.len();
+        }
+        let (name, allowed) = (name_of(stretch), stored_rows(stretch) as u64 / ROWS_PER_DRIFT);
+        self.filed.remove(&name);
+        let drift = self.rollup.filed(name).map(|it| it.unseen.abs_diff(unseen_rows(stretch)));
+        if !stretch.is_empty() && drift.is_none_or(|rows| rows > allowed) {
+            due.push(start..start + stretch.len());
+        }
+    }
+
+    /// Whether any step is left.
+    pub fn has_steps(&self) -> bool {
+        self.due.len() > 0
+    }
+
+    /// Makes one file. One that cannot be made now is tried again by the next pass.
+    pub fn step(&mut self) {
+        let Some(span) = self.due.next().filter(|_| self.rollup.has_room()) else {
+            self.due = Default::default();
+            return;
+        };
+        if self.rollup.refresh(&self.segments[span]).is_ok() {
+            probe!("a rollup's file is made ahead of its readers");
+        }
+    }
+}

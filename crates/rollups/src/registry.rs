@@ -1,0 +1,341 @@
+//! A worker's rollups: which it keeps, and which queries they may serve.
+//!
+//! A declared rollup is kept from the first query that names it. An automatic one is taken up when
+//! a few queries have suggested it, and dropped when none has used it for long. Either is replaced
+//! once a few queries have found that its classes no longer fit, and have agreed on new ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use understudy_host::miniature::Shortcut;
+use understudy_host::{Host, probe};
+use understudy_rows::TableId;
+use understudy_storage::Store;
+
+use crate::classes::{Classes, Fit, Lookup};
+use crate::definition::{Definition, Grouper};
+use crate::files::{self, FOLDER, FileName};
+use crate::pass::Pass;
+use crate::rollup::{AtHand, Home, Rollup};
+use crate::stretch::{Segment, in_order, name_of, pieces, stored_rows};
+
+/// So many queries must have lacked a rollup, with the same classes, before it is made.
+const QUERIES_TO_BEGIN: u32 = 3;
+/// Each costs the worker some work for every row that is written.
+const MAX_AUTOMATIC: usize = 32;
+/// An automatic rollup is dropped after this long without a use. It outlasts a weekend.
+const MAX_IDLE: Duration = Duration::from_secs(4 * 24 * 3600);
+/// The same for the one that has been idle the longest, while there is no room for another.
+const MAX_IDLE_WHEN_FULL: Duration = Duration::from_secs(600);
+/// What is remembered only to save work is forgotten when there is so much of it.
+const MAX_REMEMBERED: usize = 1024;
+const MAX_KINDS: usize = 16;
+
+/// A table, and the fingerprint of a definition.
+type Key = (TableId, u128);
+
+/// All the rollups of one worker.
+pub struct Rollups {
+    home: Arc<Home>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    kept: BTreeMap<Key, Kept>,
+    lacked: BTreeMap<Key, Lacked>,
+    /// For each kind of labelled key, the classes that fit its latest lookups.
+    latest: BTreeMap<u128, Arc<Classes>>,
+    /// By the names of some classes and of a lookup.
+    fits: BTreeMap<(u128, u128), Fit>,
+    /// Their files have yet to be deleted.
+    replaced: Vec<Arc<Rollup>>,
+}
+
+struct Kept {
+    rollup: Arc<Rollup>,
+    uses: u64,
+    last_used: Instant,
+    /// A query may have several tasks on one worker.
+    last_query: Option<u64>,
+}
+
+/// The queries that have wanted a rollup with certain classes.
+#[derive(Default)]
+struct Lacked {
+    classes: Vec<u128>,
+    queries: u32,
+    last_query: Option<u64>,
+}
+
+/// A rollup whose classes have been found to suit one reader's lookups.
+pub struct Offer(Arc<Rollup>);
+
+/// What a worker tells of one rollup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    /// Whose rows it groups.
+    pub table: TableId,
+    /// The same on every worker.
+    pub fingerprint: u128,
+    /// Its keys, for people to read.
+    pub description: String,
+    /// False if an incremental view declares it.
+    pub is_automatic: bool,
+    /// The size of its files.
+    pub bytes: u64,
+    /// How many queries it has been offered to since the worker started.
+    pub uses: u64,
+}
+
+impl Kept {
+    fn new(rollup: Arc<Rollup>) -> Kept {
+        Kept { rollup, uses: 0, last_used: Instant::now(), last_query: None }
+    }
+
+    fn is_automatic(&self) -> bool {
+        self.rollup.definition.view.is_none()
+    }
+}
+
+impl Rollups {
+    /// Takes up the files that this build left, and deletes any others. Automatic rollups may take
+    /// `budget` bytes of the disk.
+    pub fn open(host: Host, store: Arc<Store>, budget: u64) -> Arc<Rollups> {
+        let (disk, build) = (host.disk.clone(), store.settings().build);
+        let (engine, spent, has_work) = Default::default();
+        let home = Arc::new(Home { host, store, engine, budget, spent, has_work });
+        let (names, mut state) = (disk.list(FOLDER).unwrap_or_default(), State::default());
+        let mut found = BTreeMap::new();
+        for name in names.iter().filter_map(|name| FileName::parse(name)) {
+            if let (name, file @ FileName::Definition) = name
+                && let Some(body) = files::read(&*disk, &file.path(name), build)
+                && let Some((definition, classes)) = files::decode_definition(&body)
+                && (definition.view.is_some() || budget > 0)
+                && !state.kept.contains_key(&key_of(&definition))
+            {
+                probe!("a rollup outlives its worker's restart");
+                let kinds = definition.labelled.iter().map(|it| it.kind);
+                state.latest.extend(kinds.zip(classes.iter().cloned()));
+                let rollup = Arc::new(Rollup::new(&home, definition, classes));
+                rollup.is_thorough.store(true, Relaxed);
+                state.kept.insert(key_of(&rollup.definition), Kept::new(rollup.clone()));
+                found.insert(name, rollup);
+            }
+        }
+        for name in &names {
+            match FileName::parse(name).and_then(|(of, file)| Some((found.get(&of)?, file))) {
+                Some((rollup, file)) => rollup.adopt(file),
+                None => _ = disk.remove(&format!("{FOLDER}/{name}")),
+            }
+        }
+        Arc::new(Rollups { home, state: Mutex::new(state) })
+    }
+
+    /// Says how a definition's grouper is made. Nothing is grouped until then.
+    pub fn group_with(
+        &self,
+        engine: impl Fn(&Definition) -> Option<Arc<dyn Grouper>> + Send + Sync + 'static,
+    ) {
+        _ = self.home.engine.set(Box::new(engine));
+    }
+
+    /// The rollup, if it may serve a query that makes no use of each labelled column but the
+    /// `lookups` for it.
+    pub fn offer(
+        &self,
+        definition: &Arc<Definition>,
+        lookups: &[Vec<&dyn Lookup>],
+        query: u64,
+    ) -> Option<Offer> {
+        assert_eq!(lookups.len(), definition.labelled.len());
+        if definition.view.is_none() && self.home.budget == 0 {
+            return None;
+        }
+        let key = key_of(definition);
+        let kept = self.state.lock().kept.get(&key).map(|it| it.rollup.clone());
+        let mut rollup = kept.map(|it| (self.fit_of_all(&it.classes, lookups), it));
+        if rollup.as_ref().is_none_or(|(fit, _)| *fit != Fit::Good)
+            && let Some(new) = self.note_lack(definition, lookups, query)
+        {
+            rollup = Some((self.fit_of_all(&new.classes, lookups), new));
+        }
+        let (fit, rollup) = rollup?;
+        if fit == Fit::Wrong {
+            Shortcut::RollupOfOtherLabels.note();
+            return None;
+        }
+        if let Some(kept) = self.state.lock().kept.get_mut(&key) {
+            kept.uses += u64::from(kept.last_query.replace(query) != Some(query));
+            kept.last_used = Instant::now();
+        }
+        Some(Offer(rollup))
+    }
+
+    fn fit_of_all(&self, classes: &[Arc<Classes>], lookups: &[Vec<&dyn Lookup>]) -> Fit {
+        let pairs = classes.iter().zip(lookups);
+        let fits = pairs.flat_map(|(classes, all)| all.iter().map(|it| self.fit(classes, *it)));
+        fits.max().unwrap_or(Fit::Good)
+    }
+
+    fn fit(&self, classes: &Classes, lookup: &dyn Lookup) -> Fit {
+        let names = (classes.name(), lookup.name());
+        let known = self.state.lock().fits.get(&names).copied();
+        known.unwrap_or_else(|| {
+            let fit = classes.fit(lookup);
+            *with_room(&mut self.state.lock().fits, MAX_REMEMBERED).entry(names).or_insert(fit)
+        })
+    }
+
+    /// Gives a new rollup if it is time for one.
+    fn note_lack(
+        &self,
+        definition: &Arc<Definition>,
+        lookups: &[Vec<&dyn Lookup>],
+        query: u64,
+    ) -> Option<Arc<Rollup>> {
+        let mut all = Vec::new();
+        for (labelled, lookups) in definition.labelled.iter().zip(lookups) {
+            let latest = self.state.lock().latest.get(&labelled.kind).cloned();
+            let mut classes = latest.unwrap_or_default();
+            for &lookup in lookups {
+                if self.fit(&classes, lookup) != Fit::Good {
+                    classes = Arc::new(classes.refined(lookup)?);
+                    let latest = &mut self.state.lock().latest;
+                    with_room(latest, MAX_KINDS).insert(labelled.kind, classes.clone());
+                }
+            }
+            all.push(classes);
+        }
+        let (key, names) = (key_of(definition), Vec::from_iter(all.iter().map(|it| it.name())));
+        let rollup = Arc::new(Rollup::new(&self.home, definition.clone(), all));
+        let state = &mut *self.state.lock();
+        let former = state.kept.get(&key).map(|it| it.rollup.clone());
+        if former.as_ref().is_some_and(|it| it.name == rollup.name) {
+            return former;
+        }
+        let is_asked_for = definition.view.is_some() && former.is_none();
+        let has_place = definition.view.is_some() || former.is_some() || !self.is_full(state);
+        let lacked = with_room(&mut state.lacked, MAX_REMEMBERED).entry(key).or_default();
+        if lacked.classes != names {
+            *lacked = Lacked { classes: names, ..Lacked::default() };
+        }
+        lacked.queries += u32::from(lacked.last_query.replace(query) != Some(query));
+        if !is_asked_for && (lacked.queries < QUERIES_TO_BEGIN || !has_place) {
+            lacked.queries = lacked.queries.min(QUERIES_TO_BEGIN);
+            return None;
+        }
+        rollup.is_thorough.store(is_asked_for, Relaxed);
+        state.lacked.remove(&key);
+        state.replaced.extend(former);
+        state.kept.entry(key).or_insert_with(|| Kept::new(rollup.clone())).rollup = rollup.clone();
+        self.home.has_work.notify_one();
+        Some(rollup)
+    }
+
+    fn is_full(&self, state: &State) -> bool {
+        self.home.spent.load(Relaxed) >= self.home.budget
+            || state.kept.values().filter(|it| it.is_automatic()).count() >= MAX_AUTOMATIC
+    }
+
+    /// Resolves when a query has found that some file is missing.
+    pub async fn until_wanted(&self) {
+        self.home.has_work.notified().await
+    }
+
+    /// Whether it has none, and so needs no passes until one is wanted.
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().kept.is_empty()
+    }
+
+    /// Deletes the rollups that are replaced, idle, or of a table or a view that `is_dropped`.
+    /// Gives a pass for each of the others.
+    pub fn begin_passes(&self, is_dropped: impl Fn(TableId) -> bool) -> Vec<Pass> {
+        let mut state = self.state.lock();
+        let automatic = state.kept.values().filter(|it| it.is_automatic());
+        let longest_idle = automatic.map(|it| it.last_used).min().filter(|_| self.is_full(&state));
+        // A view has another definition for each time zone, and after some changes to its tables.
+        let mut latest_uses = BTreeMap::new();
+        for Kept { rollup, last_used, .. } in state.kept.values() {
+            let Some(view) = rollup.definition.view else { continue };
+            let latest = latest_uses.entry(view).or_insert(*last_used);
+            *latest = Instant::max(*latest, *last_used);
+        }
+        let is_unwanted = |_: &Key, kept: &mut Kept| {
+            let Definition { table, view, .. } = *kept.rollup.definition;
+            let is_first = longest_idle == Some(kept.last_used);
+            let max_idle = if is_first { MAX_IDLE_WHEN_FULL } else { MAX_IDLE };
+            let is_outmoded = view.is_none_or(|it| latest_uses[&it] > kept.last_used);
+            [table].into_iter().chain(view).any(&is_dropped)
+                || (is_outmoded && kept.last_used.elapsed() > max_idle)
+        };
+        let mut unwanted = std::mem::take(&mut state.replaced);
+        unwanted.extend(state.kept.extract_if(.., is_unwanted).map(|(_, kept)| kept.rollup));
+        let kept = Vec::from_iter(state.kept.values().map(|it| it.rollup.clone()));
+        drop(state);
+        unwanted.iter().for_each(|rollup| rollup.delete());
+        let is_crowded_out = !kept.is_empty() && self.home.store.is_short_of_room();
+        for rollup in kept.iter().filter(|_| is_crowded_out) {
+            rollup.stretches().into_iter().for_each(|stretch| rollup.forget(stretch));
+        }
+        kept.into_iter().map(Pass::new).collect()
+    }
+
+    /// What there is to tell of each.
+    pub fn list(&self) -> Vec<Listed> {
+        let listed = |kept: &Kept| {
+            let Definition { table, fingerprint, ref description, .. } = *kept.rollup.definition;
+            let (description, is_automatic) = (description.clone(), kept.is_automatic());
+            let (bytes, uses) = (kept.rollup.bytes(), kept.uses);
+            Listed { table, fingerprint, description, is_automatic, bytes, uses }
+        };
+        self.state.lock().kept.values().map(listed).collect()
+    }
+}
+
+fn key_of(definition: &Definition) -> Key {
+    (definition.table, definition.fingerprint)
+}
+
+fn with_room<K, V>(remembered: &mut BTreeMap<K, V>, most: usize) -> &mut BTreeMap<K, V> {
+    if remembered.len() >= most {
+        remembered.clear();
+    }
+    remembered
+}
+
+impl Offer {
+    /// Divides some segments of one slice into the longest stretches that have groups. The others
+    /// each come alone.
+    pub fn stretches(&self, segments: Vec<Segment>) -> Vec<Vec<Segment>> {
+        self.0.rows_wanted.fetch_add(stored_rows(&segments) as u64, Relaxed);
+        let (full, small) = in_order(segments);
+        let mut stretches = Vec::from_iter(small.into_iter().map(|segment| vec![segment]));
+        let mut unvisited = Vec::from_iter((!full.is_empty()).then_some(&full[..]));
+        while let Some(stretch) = unvisited.pop() {
+            let has_groups = || self.0.filed(name_of(stretch)).is_some_and(|it| it.has_groups());
+            match stretch.len() == 1 || has_groups() {
+                true => stretches.push(stretch.to_vec()),
+                false => unvisited.extend(pieces(stretch)),
+            }
+        }
+        stretches
+    }
+
+    /// What the cache has for a stretch.
+    pub fn at_hand(&self, stretch: &[Segment]) -> AtHand {
+        self.0.at_hand(stretch)
+    }
+
+    /// Reads, corrects or makes the groups of exactly the rows that the reader sees in a stretch.
+    /// Without them it must read the rows, and will then meet any lasting failure itself.
+    pub fn fetch(&self, stretch: &[Segment]) -> Option<RecordBatch> {
+        self.0.fetch(stretch).ok()
+    }
+}
