@@ -146,8 +146,6 @@ async fn a_recurring_report_gets_a_rollup_that_both_copies_keep_through_a_restar
         expected = compare(&client, BY_CATEGORY).await;
     }
     assert_eq!(rows(&client, LISTED).await, ["sale day, sku to product(category) t"]);
-    let used = "SELECT bytes > 0, uses > 1 FROM understudy.rollups";
-    assert_eq!(rows(&client, used).await, ["t t"]);
     // The two workers have the same segments, so in the end they have the same files.
     let names = |worker| {
         let files = files_of(&system, worker).into_iter();
@@ -157,6 +155,8 @@ async fn a_recurring_report_gets_a_rollup_that_both_copies_keep_through_a_restar
     };
     let has_both = || names("worker-0").len() > 2 && names("worker-0") == names("worker-1");
     eventually("each worker has the groups of both its copies", has_both);
+    let used = "SELECT bytes > 0, uses > 1 FROM understudy.rollups";
+    assert_eq!(rows(&client, used).await, ["t t"]);
 
     succeed(&mut system.command("down"));
     succeed(system.command("up").arg("--detach"));
