@@ -48,12 +48,13 @@ pub use pools::{
 pub use spill::KeptOnDisk;
 pub use spool::{Spool, Spooled};
 pub use task_registry::{OpenHandle, TaskRegistry};
-pub use tasks::{Assignment, Caller, Job, RetryState, Scatter, TaskRequest, Work};
+pub use tasks::{Assignment, Caller, Division, Job, RetryState, Scatter, TaskRequest, Work};
 pub use transport::{
     Answer, Bounds, BroadcastHash, CachedBroadcast, ColumnSample, Copies, Count, Counts,
     Destination, EncodedStage, FragmentId, FromGateway, Installation, Lane, Lanes, Machines,
     PAGE_BYTES, ProbeTurn, Pull, QueryId, Read, Replace, Reply, Request, RowCounts, Sample,
     Scanned, ScannedRows, Shuffle, Skew, Sources, Stage, StageRun, StageTask, StageWork, StepCount,
-    StepCounts, StepId, Task, TaskHandle, TaskLocation, TaskShare, ToGateway, WORKERS_PER_MACHINE,
-    WhichEnded, Wiring, answer_probe, decode_batches, encode_batches, paginate, plan_bytes,
+    StepCounts, StepId, Tally, Task, TaskHandle, TaskLocation, TaskShare, ToGateway,
+    WORKERS_PER_MACHINE, WhichEnded, Wiring, answer_probe, decode_batches, encode_batches,
+    paginate, plan_bytes,
 };
