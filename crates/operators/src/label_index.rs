@@ -5,6 +5,7 @@
 //! category with one miss of the processor's cache, and a grouping by it need hash only 16 texts.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, UInt32Array};
 use datafusion::arrow::compute::take_arrays;
@@ -12,10 +13,11 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, internal_datafusion_err};
 use understudy_host::miniature::scaled;
+use understudy_rollups::{Lookup, NO_MATCH};
 use understudy_storage::Narrow;
 
 /// What is found for a key that the table lacks, or a null.
-pub(crate) const NO_LABEL: u32 = u32::MAX;
+pub(crate) const NO_LABEL: u32 = NO_MATCH;
 
 /// Beyond the first so many slots there must be a key for every so many, up to a limit.
 const FREE_SLOTS: usize = 16 << 10;
@@ -38,6 +40,28 @@ enum Slots {
     Few(Vec<u8>, UInt32Array),
     /// Each row counts as a label.
     Many(Vec<u32>),
+}
+
+/// The slots in their own type, so that a loop over rows chooses between the two only once.
+pub(crate) enum Finder<'i> {
+    Few(SlotsFrom<'i, u8>),
+    Many(SlotsFrom<'i, u32>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SlotsFrom<'i, T> {
+    least_key: i64,
+    slots: &'i [T],
+}
+
+impl<T: Copy + Into<u32>> SlotsFrom<'_, T> {
+    /// The number of a key's label.
+    #[inline]
+    pub fn label(self, key: i64) -> u32 {
+        // A key below the least lands beyond the last slot.
+        let slot = self.slots.get(key.wrapping_sub(self.least_key) as usize);
+        slot.map_or(0, |&it| it.into()).wrapping_sub(1)
+    }
 }
 
 impl LabelIndex {
@@ -70,21 +94,20 @@ impl LabelIndex {
         }
     }
 
-    /// The number of each key's label.
-    pub fn find(&self, keys: &Narrow) -> Vec<u32> {
-        fn look_up(slots: &[impl Copy + Into<u32>], least: i64, keys: &[i64]) -> Vec<u32> {
-            // A key below the least lands beyond the last slot.
-            let slot = |key: &i64| slots.get(key.wrapping_sub(least) as usize);
-            keys.iter().map(|key| slot(key).map_or(0, |&it| it.into()).wrapping_sub(1)).collect()
+    pub(crate) fn finder(&self) -> Finder<'_> {
+        let least_key = self.least_key;
+        match &self.slots {
+            Slots::Few(slots, _) => Finder::Few(SlotsFrom { least_key, slots }),
+            Slots::Many(slots) => Finder::Many(SlotsFrom { least_key, slots }),
         }
-        let mut found = match &self.slots {
-            Slots::Few(slots, _) => look_up(slots, self.least_key, &keys.values),
-            Slots::Many(slots) => look_up(slots, self.least_key, &keys.values),
-        };
-        if let Some(valid) = &keys.nulls {
-            (!valid.inner()).set_indices().for_each(|row| found[row] = NO_LABEL);
+    }
+
+    /// The number of a key's label. A loop over rows should use a [`Finder`].
+    pub fn label(&self, key: i64) -> u32 {
+        match self.finder() {
+            Finder::Few(slots) => slots.label(key),
+            Finder::Many(slots) => slots.label(key),
         }
-        found
     }
 
     pub fn bytes(&self) -> usize {
@@ -93,6 +116,30 @@ impl LabelIndex {
             Slots::Few(slots, _) => FIXED_BYTES + slots.len(),
             Slots::Many(slots) => FIXED_BYTES + size_of_val(&slots[..]),
         }
+    }
+}
+
+/// An index, with a hash of all that it was made from.
+pub(crate) struct NamedIndex {
+    pub name: u128,
+    pub index: Arc<LabelIndex>,
+}
+
+impl Lookup for NamedIndex {
+    fn name(&self) -> u128 {
+        self.name
+    }
+
+    fn bounds(&self) -> [i64; 2] {
+        let slots = match &self.index.slots {
+            Slots::Few(slots, _) => slots.len(),
+            Slots::Many(slots) => slots.len(),
+        };
+        [self.index.least_key, self.index.least_key + (slots - 1) as i64]
+    }
+
+    fn label(&self, key: i64) -> u32 {
+        self.index.label(key)
     }
 }
 
@@ -148,8 +195,6 @@ fn few_labels(columns: &[ArrayRef], rows: usize) -> Result<Option<(Vec<u8>, Vec<
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use datafusion::arrow::array::{AsArray, Float64Array, Int64Array};
     use datafusion::arrow::datatypes::Int64Type;
 
@@ -172,10 +217,8 @@ mod tests {
         let labels = Float64Array::from(vec![Some(0.0), Some(-0.0), None, Some(0.0), Some(1.0)]);
         let keys = integers(&[Some(-2), Some(0), Some(1), Some(5), None]);
         let index = LabelIndex::new(&keys, &[Arc::new(labels)])?;
-        let find = |keys: &[Option<i64>]| index.find(&Narrow::of(&integers(keys)).unwrap());
-        assert_eq!(find(&[5, 1, 0, -2].map(Some)), [0, 2, 1, 0]);
-        let absent = [None, Some(-3), Some(2), Some(6), Some(i64::MIN), Some(i64::MAX)];
-        assert_eq!(find(&absent), [NO_LABEL; 6]);
+        assert_eq!([5, 1, 0, -2].map(|key| index.label(key)), [0, 2, 1, 0]);
+        assert_eq!([-3, 2, 6, i64::MIN, i64::MAX].map(|key| index.label(key)), [NO_LABEL; 5]);
         Ok(())
     }
 
@@ -186,7 +229,7 @@ mod tests {
             let column = integers(&Vec::from_iter((0..10_000).map(|n| Some(n / 30 % count))));
             let index = LabelIndex::new(&keys, std::slice::from_ref(&column))?;
             assert_eq!(index.has_few_labels(), count == 255);
-            let found = UInt32Array::from(index.find(&Narrow::of(&keys).unwrap()));
+            let found = UInt32Array::from_iter_values((0..10_000).rev().map(|it| index.label(it)));
             let found = take_arrays(&index.labels(vec![column.clone()])?, &found, None)?;
             assert_eq!(found[0].as_primitive::<Int64Type>(), column.as_primitive());
         }

@@ -32,10 +32,10 @@ use understudy_storage::{PartView, Seen};
 use super::part_cache::{Covered, Entry, EntryKey, Named, PartCache};
 use super::ranges::{Ranges, with_cuts};
 use super::retraction::Retraction;
+use super::rollups::rolled_up;
 use super::stretches::{Sorted, Sorter, Stretch, entry_at, key_of};
-use super::view_bundles::bundled;
 use crate::environment::provided;
-use crate::physical::compiled::{for_many_rows, top_operator};
+use crate::physical::compiled::{for_many_rows, for_rows_as_lately, top_operator};
 use crate::physical::reading::parallel::threads_for;
 use crate::physical::reading::queue::Shared;
 use crate::physical::reading::scan::Parts;
@@ -305,7 +305,7 @@ impl Run {
         let PerPart { repeats_ranges, groups, .. } = *self.node;
         let sorter = Sorter { cache, fingerprint: self.fingerprint, scan, repeats_ranges, groups };
         let parts = scan.parts(&self.running).await?;
-        let (bundles, parts) = bundled(scan, parts, &self.running, &self.context).await?;
+        let (bundles, parts) = rolled_up(scan, parts, &self.running, &self.context).await?;
         let mut sorted = sorter.sort(parts);
         for known in std::mem::take(&mut sorted.known) {
             self.resolve(known, &mut sorted).await?;
@@ -322,8 +322,10 @@ impl Run {
             _ = self.for_parts.set(for_many_rows(self.merging.children()[0])?);
         }
         let threads = || threads_for(&self.running).max(1);
-        let mut rest =
-            if is_long { self.aggregate_many(rest, threads())? } else { self.aggregate(rest)? };
+        let mut rest = match is_long {
+            true => self.aggregate_many(rest, threads())?,
+            false => self.aggregate_with(&for_rows_as_lately(self.merging.children()[0])?, rest)?,
+        };
         if !bundles.is_empty() {
             rest = rest.chain(self.aggregate_bundles(bundles)?).boxed();
         }
@@ -359,11 +361,7 @@ fn changes(cache: &PartCache, entry: &Entry, parts: &[Named]) -> Option<[Parts; 
 }
 
 /// The rows of a part that are only among the `new`, and only among the `old`, if they are few.
-pub(super) fn differences(
-    part: &PartView,
-    new: &Seen,
-    old: &Seen,
-) -> Option<[Option<PartView>; 2]> {
+fn differences(part: &PartView, new: &Seen, old: &Seen) -> Option<[Option<PartView>; 2]> {
     let both = [part.difference(new, old), part.difference(old, new)];
     let are_few = both.iter().all(|(_, count)| count * ROWS_PER_CHANGE <= part.stored_rows());
     are_few.then(|| both.map(|(rows, count)| (count > 0).then_some(rows)))

@@ -120,6 +120,12 @@ pub(super) fn top_operator(plan: &Plan) -> &Plan {
     Compiled::of(plan).map_or(plan, |compiled| &compiled.program.operators)
 }
 
+/// `plan`, with the operators that its top node stands for if that is compiled.
+pub(super) fn expanded_at_top(plan: &Plan) -> Result<Plan> {
+    let inputs = || plan.children().into_iter().cloned().collect();
+    Compiled::of(plan).map_or_else(|| Ok(plan.clone()), |compiled| compiled.expand(inputs()))
+}
+
 impl Compiled {
     /// The same program for other values.
     pub(super) fn with_values(&self, values: &Values) -> Compiled {
@@ -165,6 +171,16 @@ pub(super) fn expanded_over_large_scans(plan: &Plan) -> Result<Plan> {
 /// A plan that is ready to run, with ordinary operators if it can still be given them.
 pub(super) fn for_many_rows(plan: &Plan) -> Result<Plan> {
     if is_ready(plan) { for_running(&expanded_where(plan, |_, _| true)?) } else { Ok(plan.clone()) }
+}
+
+/// The same, only where its last runs have had many rows.
+pub(super) fn for_rows_as_lately(plan: &Plan) -> Result<Plan> {
+    let has_had_many = |_: &Plan, compiled: &Compiled| compiled.program.streak.skips_run();
+    if is_ready(plan) {
+        for_running(&expanded_where(plan, has_had_many)?)
+    } else {
+        Ok(plan.clone())
+    }
 }
 
 /// Whether it is a cached aggregate that will choose [its own operators](for_many_rows), once it

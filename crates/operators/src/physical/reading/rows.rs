@@ -23,9 +23,9 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use understudy_budget::{catch_stop, uncounted};
-use understudy_dispatch::MAX_EXPANDED_BYTES;
+use understudy_dispatch::{Failure, MAX_EXPANDED_BYTES};
 use understudy_placement::SliceId;
-use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone};
+use understudy_storage::{Chosen, Coded, Codes, Narrow, Selection, StorageError, Zone, vectorized};
 use understudy_values::{SqlError, held_bytes, reserve};
 
 use super::choices::Choice;
@@ -36,16 +36,22 @@ use crate::physical::{Expression, RunningTask, WEIGHT};
 #[derive(Clone)]
 pub(crate) struct Rows {
     len: usize,
-    stored: Option<Stored>,
+    stored: Option<Block>,
     columns: Vec<Held>,
 }
 
 /// What a scan has selected from a block, and whom to tell if the block proves damaged.
-#[derive(Clone)]
 pub(super) struct Stored {
     pub selection: Selection,
     pub slice: SliceId,
     pub running: Arc<RunningTask>,
+}
+
+/// The same, though rows that are read for a rollup have nobody to tell.
+#[derive(Clone)]
+struct Block {
+    selection: Selection,
+    reader: Option<(Arc<RunningTask>, SliceId)>,
 }
 
 #[derive(Clone)]
@@ -102,13 +108,26 @@ pub(super) fn read<T>(
 impl Rows {
     pub fn of_batch(batch: RecordBatch) -> Rows {
         let (_, columns, len) = batch.into_parts();
+        Rows::of_arrays(columns, len)
+    }
+
+    pub fn of_arrays(columns: Vec<ArrayRef>, len: usize) -> Rows {
         let columns = columns.into_iter().map(|array| Held::Computed(Values::Array(array)));
         Rows { len, stored: None, columns: columns.collect() }
     }
 
-    pub(super) fn of_block(stored: Stored, columns: usize) -> Rows {
-        let (len, columns) = (stored.selection.len(), (0..columns).map(Held::Stored).collect());
-        Rows { len, stored: Some(stored), columns }
+    pub(super) fn of_block(Stored { selection, slice, running }: Stored, columns: usize) -> Rows {
+        Rows::stored_in(Block { selection, reader: Some((running, slice)) }, columns)
+    }
+
+    /// For a reader that does without if the block proves damaged.
+    pub fn of_selection(selection: Selection, columns: usize) -> Rows {
+        Rows::stored_in(Block { selection, reader: None }, columns)
+    }
+
+    fn stored_in(block: Block, columns: usize) -> Rows {
+        let (len, columns) = (block.selection.len(), (0..columns).map(Held::Stored).collect());
+        Rows { len, stored: Some(block), columns }
     }
 
     pub fn len(&self) -> usize {
@@ -121,8 +140,11 @@ impl Rows {
     }
 
     fn read<T>(&self, call: impl FnOnce(&Selection) -> Result<T, StorageError>) -> Result<T> {
-        let Stored { selection, slice, running } = self.stored.as_ref().expect("it has a block");
-        read(running, *slice, || call(selection))
+        let Block { selection, reader } = self.stored.as_ref().expect("it has a block");
+        match reader {
+            Some((running, slice)) => read(running, *slice, || call(selection)),
+            None => Ok(call(selection).map_err(Failure::internal)?),
+        }
     }
 
     pub fn array(&self, column: usize) -> Result<ArrayRef> {
@@ -156,6 +178,31 @@ impl Rows {
             Held::Computed(Values::Narrow(narrow)) => Ok(Some(narrow.clone())),
             Held::Computed(_) => Ok(Narrow::of(&self.array(column)?)),
         }
+    }
+
+    /// What a function gives for each row or run of a column of integers, and `of_null` for a null.
+    pub fn codes_by(
+        &self,
+        column: usize,
+        of_null: u32,
+        code: impl Fn(i64) -> u32 + Copy,
+    ) -> Result<Codes> {
+        let of_all = |keys: Narrow| {
+            let mut codes = vectorized(keys.values.iter().map(move |&key| code(key)));
+            if let Some(valid) = &keys.nulls {
+                (!valid.inner()).set_indices().for_each(|row| codes[row] = of_null);
+            }
+            codes
+        };
+        let narrow = |keys: &ArrayRef| Narrow::of(keys).expect("they are integers");
+        if let Some(runs) = self.runs(column)? {
+            return Ok(runs.codes.replaced(&of_all(narrow(&runs.values))));
+        } else if let Held::Stored(nth) = self.columns[column]
+            && let Some(codes) = self.read(|selection| selection.map_integers(nth, code))?
+        {
+            return Ok(Codes::each(codes));
+        }
+        Ok(Codes::each(of_all(self.narrow(column)?.expect("they are integers"))))
     }
 
     /// Adds an exact sum's argument to the totals of the rows' groups, if it is a stored column
@@ -196,7 +243,7 @@ impl Rows {
 
     /// The `x` of `CASE WHEN weight IS NULL THEN x ..`, if these are stored rows. No such row has a
     /// [weight](WEIGHT).
-    fn without_groups<'e>(&self, expression: &'e Expression) -> &'e Expression {
+    pub fn without_groups<'e>(&self, expression: &'e Expression) -> &'e Expression {
         let of_rows = || {
             let selection = &self.stored.as_ref()?.selection;
             let case = expression.downcast_ref::<CaseExpr>().filter(|it| it.expr().is_none())?;
@@ -236,7 +283,8 @@ impl Rows {
         Choice::of(expression).filter(|_| self.len > 0).map_or(Ok(None), |it| it.coded(self))
     }
 
-    fn once_for_each_value(&self, expression: &Expression) -> Result<Option<Coded>> {
+    /// Computes an expression of one column, if that column is coded.
+    pub fn once_for_each_value(&self, expression: &Expression) -> Result<Option<Coded>> {
         // An aggregate's `FILTER` may leave no row, and so no value that a function may be shown.
         if self.len == 0 {
             return Ok(None);
@@ -292,7 +340,7 @@ impl Rows {
         test: impl Fn(i64) -> bool + Copy,
     ) -> Result<bool> {
         let are_stored = self.columns.iter().all(|it| matches!(it, Held::Stored(_)));
-        let (Some(Stored { selection, slice, running }), &Held::Stored(nth), true) =
+        let (Some(Block { selection, reader: Some((running, slice)) }), &Held::Stored(nth), true) =
             (&mut self.stored, &self.columns[column], are_stored)
         else {
             return Ok(false);
@@ -303,7 +351,7 @@ impl Rows {
     }
 
     /// Adds a column.
-    pub(super) fn push(&mut self, values: Values) {
+    pub fn push(&mut self, values: Values) {
         self.columns.push(Held::Computed(values));
     }
 
