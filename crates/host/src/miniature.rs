@@ -67,6 +67,7 @@ shortcuts! {
     RuntimeFilter,
     ForemostRows,
     RangedJoin,
+    DistinctBits,
     WholeSegmentDeleted,
 }
 

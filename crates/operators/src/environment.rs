@@ -1,13 +1,11 @@
 //! What plans need in order to run on a gateway or a worker.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionConfig;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -19,25 +17,9 @@ use crate::row_index::RowIndex;
 
 type PhysicalRules = Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>;
 
-/// A hash join with its hash table, which later queries may share.
-#[derive(Debug)]
-pub struct BuiltJoin {
-    pub join: Arc<dyn ExecutionPlan>,
-    /// How many copies of it have been run.
-    pub runs: AtomicUsize,
-    bytes: usize,
-}
-
-impl BuiltJoin {
-    pub fn new(join: Arc<dyn ExecutionPlan>, bytes: usize) -> Arc<BuiltJoin> {
-        Arc::new(BuiltJoin { join, runs: AtomicUsize::new(0), bytes })
-    }
-}
-
-/// The hash table of a broadcast, for the ordinary operators, a compiled plan or a lookup.
+/// The hash table of a broadcast, for a join or a lookup.
 #[derive(Clone)]
 pub enum HashTable {
-    OfJoin(Arc<BuiltJoin>),
     OfRows(Arc<RowIndex>),
     Labels(Arc<LabelIndex>),
 }
@@ -48,7 +30,6 @@ pub struct ByBytes;
 impl<Key> Weighter<Key, HashTable> for ByBytes {
     fn weight(&self, _: &Key, table: &HashTable) -> u64 {
         match table {
-            HashTable::OfJoin(built) => built.bytes as u64,
             HashTable::OfRows(index) => index.bytes() as u64,
             HashTable::Labels(index) => index.bytes() as u64,
         }
@@ -150,16 +131,15 @@ impl Environment {
                 SessionConfig::new().with_target_partitions(1).with_batch_size(BATCH_ROWS);
             let options = config.options_mut();
             options.optimizer.enable_dynamic_filter_pushdown = false;
-            // A join on one integer looks its keys up in an array, even if a filter has left few of
-            // them.
-            options.execution.perfect_hash_join_small_build_threshold = 1 << 16;
-            options.execution.perfect_hash_join_min_key_density = 0.03;
             options.execution.sort_spill_reservation_bytes = (memory_bytes / 64).min(8 << 20);
             let builder = SessionStateBuilder::new()
                 .with_config(config)
                 .with_runtime_env(self.node.runtime().clone());
             let mut builder = builder.with_default_features();
-            builder.scalar_functions().get_or_insert_default().extend(crate::row_functions::all());
+            let own = crate::row_functions::all()
+                .into_iter()
+                .chain([crate::bit_count::BIT_COUNT.clone()]);
+            builder.scalar_functions().get_or_insert_default().extend(own);
             let state = understudy_rewrite::install(builder)
                 .with_physical_optimizer_rules(self.physical_rules.clone())
                 .build();

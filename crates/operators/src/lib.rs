@@ -8,14 +8,17 @@
 //! a [`RunningTask`] on a worker or a [`FragmentRunner`] on a gateway. Nor does it decide where it
 //! runs, which is the planner's work.
 
+mod bit_count;
 mod environment;
 mod label_index;
 mod physical;
 mod row_functions;
 mod row_index;
 
+pub use bit_count::BIT_COUNT;
 pub use environment::{Environment, HashTable, HashTables};
 pub use label_index::max_label_slots;
+pub use physical::DistinctBits;
 pub use physical::{
     Barrier, Codec, CollectKeys, CollectedKeys, Concat, ConditionOfRows, Exchange, Expression,
     Foremost, Fragment, FragmentRunner, GatewayBroadcast, Gather, Holders, InTurn, Indexing,

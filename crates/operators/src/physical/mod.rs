@@ -52,6 +52,8 @@ pub use holders::Holders;
 pub use shipping::codec::{Codec, Outline};
 pub use writing::restarts::Restarts;
 
+pub use aggregates::grouping::distinct_bits::DistinctBits;
+
 pub use aggregates::part_cache::PartCache;
 pub use aggregates::per_part::PerPart;
 pub use aggregates::view_groups::{MIN_ROWS_PER_GROUP, ViewGroups, WEIGHT};
@@ -65,7 +67,7 @@ pub use exchanges::edges::{
     Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning,
 };
 pub use exchanges::receive::Receive;
-pub use joins::kept_join::MAX_HASH_TABLE_SHARE;
+pub use joins::hash_join::MAX_HASH_TABLE_SHARE;
 pub use joins::key_set::KeySet;
 pub use joins::loop_join::Indexing;
 pub use joins::runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
@@ -102,6 +104,11 @@ pub trait Operation: fmt::Debug + fmt::Display + Send + Sync + Sized + 'static {
 
     /// The order in which the rows come, if any.
     fn ordering(&self) -> Option<&LexOrdering> {
+        None
+    }
+
+    /// A copy that has forgotten its earlier runs, if it remembers any.
+    fn afresh(&self) -> Option<Self> {
         None
     }
 
@@ -171,14 +178,16 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
 
     fn with_new_children(self: Arc<Self>, inputs: Vec<Plan>) -> Result<Plan> {
         Ok(Arc::new(Operator {
-            operation: self.operation.clone(),
+            operation: self.operation.afresh().map_or_else(|| self.operation.clone(), Arc::new),
             inputs,
             properties: self.properties.clone(),
         }))
     }
 
     fn reset_state(self: Arc<Self>) -> Result<Plan> {
-        Ok(self)
+        let Some(operation) = self.operation.afresh().map(Arc::new) else { return Ok(self) };
+        let (inputs, properties) = (self.inputs.clone(), self.properties.clone());
+        Ok(Arc::new(Operator { operation, inputs, properties }))
     }
 
     fn execute(
@@ -213,7 +222,7 @@ pub fn for_running(plan: &Plan) -> Result<Plan> {
     let plan =
         joins::deduplicate::before_semi_joins(&aggregates::grouping::with_own_groupings(&plan)?)?;
     let plan = bounds::sort_memory::with_sized_batches(&plan)?;
-    joins::kept_join::with_kept_hash_tables(&bounds::checked::with_checkpoints(
+    joins::hash_join::with_own_hash_joins(&bounds::checked::with_checkpoints(
         &bounds::window_memory::within_memory(&plan)?,
     )?)
 }

@@ -5,6 +5,8 @@
 //! groups by the keys and that argument, and then aggregates what is left. One more pass computes
 //! the other aggregates, and the passes are joined on their keys.
 //!
+//! Counts of integers are made of [bitmaps](super::distinct_bitmaps) instead, and share a pass.
+//!
 //! The premise is that all passes see the same rows. So the input is either repeatable, or is
 //! [computed once](ReadOften). A `FILTER` only makes its argument null, so no pass loses a group.
 //! Every pass computes the keys, but only one computes each argument, which may so be volatile.
@@ -25,7 +27,9 @@ use understudy_functions::COUNT_TEXTS;
 use understudy_operators::{Expression, Plan, effects_of};
 
 use super::aggregation::{Call, MAX_KEYS_OF_SETS, aggregate, beside_groups, call, group_by};
+use super::distinct_bitmaps;
 use super::estimate::Estimator;
+use super::likely_distribution::likely_distribution;
 use super::lineage::{column_of, is_repeatable};
 use super::materialized::ReadOften;
 
@@ -33,6 +37,9 @@ use super::materialized::ReadOften;
 const FEW_VALUES: f64 = 200.0;
 /// Each pass makes the plan deeper.
 const MAX_PASSES: usize = 48;
+
+/// A distinct argument, with the positions of its calls.
+type Pass = (Expression, Vec<usize>);
 
 /// Rewrites the aggregations that are expected to take in more than `max_rows`.
 pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_rows: f64) -> Result<Plan> {
@@ -70,8 +77,7 @@ fn in_passes(
     let (rows, groups) = (partial.input(), partial.group_expr());
     let calls: Vec<Call> =
         partial.aggr_expr().iter().cloned().zip(partial.filter_expr().iter().cloned()).collect();
-    // Each distinct argument, with the positions of its calls.
-    let (mut passes, mut others) = (Vec::<(Expression, Vec<usize>)>::new(), Vec::new());
+    let (mut passes, mut others) = (Vec::<Pass>::new(), Vec::new());
     for (nth, call @ (function, filter)) in calls.iter().enumerate() {
         if without_distinct(call).is_none() {
             others.push(nth);
@@ -95,8 +101,14 @@ fn in_passes(
         !is_volatile(value)
             && estimate.combinations(keys.iter().chain([value])) <= FEW_VALUES.min(max_rows)
     };
+    // Grouping sets may have a total of no rows, which only a pass without a further key gives.
+    let has_plain_pass = !others.is_empty() || !groups.is_single();
+    let is_counted = |(value, positions): &Pass| {
+        positions.iter().all(|&nth| calls[nth].0.fun().name() == "count")
+            && distinct_bitmaps::suits(rows, groups, value)
+    };
     if estimate.rows <= max_rows
-        || values().all(are_few)
+        || (values().all(are_few) && (has_plain_pass || !passes.iter().all(is_counted)))
         || keys.iter().any(is_volatile)
         || effects_of(node).is_observable()
         || (!groups.is_single() && keys.len() > MAX_KEYS_OF_SETS)
@@ -104,9 +116,16 @@ fn in_passes(
         return Ok(None);
     }
 
-    // Grouping sets may have a total of no rows, which only a pass without a further key gives.
-    let has_plain_pass = !others.is_empty() || !groups.is_single();
-    let is_read_again = (passes.len() == 1 && !has_plain_pass)
+    // The values by which rows are distributed need not move, unless they share a pass with others.
+    let placing =
+        Vec::from_iter(likely_distribution(rows).into_iter().map(|it| column_of(rows, it)));
+    let stays = |(value, _): &Pass| {
+        !placing.is_empty() && placing.iter().all(|it| it == value || keys.contains(it))
+    };
+    let (counted, passes): (Vec<_>, Vec<_>) = passes.into_iter().partition(is_counted);
+    let (staying, moving): (Vec<_>, Vec<_>) = counted.into_iter().partition(stays);
+    let counted = Vec::from_iter([staying, moving].into_iter().filter(|it| !it.is_empty()));
+    let is_read_again = (passes.len() + counted.len() == 1 && !has_plain_pass)
         || (is_repeatable(rows) && 2.0 * estimate.rows >= estimator.rows_scanned(rows));
     let Some(rows) = is_read_again.then(|| rows.clone()).or_else(|| ReadOften::over(rows)) else {
         return Ok(None);
@@ -120,6 +139,12 @@ fn in_passes(
         let own = positions.iter().map(|&nth| &calls[nth]);
         plans.push((pass(reset_plan_states(rows.clone())?, groups, value, own)?, positions));
     }
+    for shared in counted {
+        let (values, positions): (Vec<_>, Vec<_>) = shared.into_iter().unzip();
+        let arguments = positions.iter().enumerate().flat_map(|(nth, all)| vec![nth; all.len()]);
+        let rows = reset_plan_states(rows.clone())?;
+        plans.push((distinct_bitmaps::counts(rows, &keys, values, arguments)?, positions.concat()));
+    }
 
     let width = groups.output_exprs().len();
     let (mut joined, mut order) = plans.remove(0);
@@ -131,7 +156,7 @@ fn in_passes(
     for (nth, call) in calls.iter().enumerate() {
         let position = order.iter().position(|&it| it == nth).expect("each call is in a pass");
         let result = column_of(&joined, width + position);
-        columns.push(match !groups.is_single() && without_distinct(call) == Some(count_udaf()) {
+        columns.push(match without_distinct(call) == Some(count_udaf()) {
             true => case(None, vec![(is_null(result.clone())?, lit(0i64))], Some(result))?,
             false => result,
         });

@@ -23,13 +23,13 @@ use parking_lot::Mutex;
 use understudy_functions::{LIKE_FUNCTIONS, quick_form};
 use understudy_operators::parameters::position_of;
 use understudy_operators::{
-    Exchange, Expression, GatewayBroadcast, Gather, MaterializedScan, Operation, Plan,
-    RuntimeFilter, Scan, nodes_of,
+    DistinctBits, Exchange, Expression, GatewayBroadcast, Gather, MaterializedScan, Operation,
+    Plan, RuntimeFilter, Scan, nodes_of,
 };
 use understudy_rows::{ColumnId, Filter, TableId, TableShape, Test, Value};
 
 use super::dimensions::Room;
-use super::lineage::{Join, columns_in, origin};
+use super::lineage::{Join, column_of, columns_in, origin};
 use super::statistics::{ColumnSize, TableSize, magnitude};
 use super::time_ranges;
 
@@ -38,6 +38,8 @@ const UNSAMPLED_ROWS: f64 = 1e7;
 const OTHER_TABLE_ROWS: f64 = 1e3;
 pub(super) const OPAQUE_CONDITION_PASSES: f64 = 0.3;
 const HASHED_ROW_BYTES: f64 = 64.0;
+/// About how many of the 64 bits of a word are set, in the bitmaps of a distinct count.
+const VALUES_IN_A_WORD: f64 = 4.0;
 const PATTERN_PASSES: f64 = 0.1;
 
 pub struct Estimator {
@@ -165,7 +167,7 @@ impl Estimator {
     /// The values, perhaps null, that very many rows have in this column, each with its share.
     pub(super) fn popular(&self, plan: &Plan, column: usize) -> &[(ArrayRef, f64)] {
         if let Some((input, column)) = origin(plan, column) {
-            let is_grouped = plan.is::<AggregateExec>();
+            let is_grouped = plan.is::<AggregateExec>() || DistinctBits::of(plan).is_some();
             return if is_grouped { &[] } else { self.popular(plan.children()[input], column) };
         }
         let size = Scan::of(plan).and_then(|Scan { table, projection, .. }| {
@@ -239,6 +241,13 @@ impl Estimator {
             let groups = inputs[0].combinations(&aggregate.group_expr().input_exprs());
             let partial = aggregate.mode().output_mode() == AggregateOutputMode::Partial;
             inputs[0].rows.min(groups * if partial { self.workers as f64 } else { 1.0 })
+        } else if let Some(&DistinctBits { keys }) = DistinctBits::of(plan) {
+            let column = |column| column_of(plan.children()[0], column);
+            let words = |argument| {
+                let columns = Vec::from_iter((0..keys).chain([argument]).map(column));
+                inputs[0].rows.min(inputs[0].combinations(&columns) * self.workers as f64)
+            };
+            (keys..inputs[0].domains.len()).map(words).sum::<f64>() / VALUES_IN_A_WORD
         } else if let Some(RuntimeFilter(key_filters)) = RuntimeFilter::of(plan) {
             inputs[0].rows * key_filters.iter().map(|key_filter| key_filter.share).product::<f64>()
         } else if inputs.is_empty() {

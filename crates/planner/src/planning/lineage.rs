@@ -17,8 +17,8 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_operators::{
-    Barrier, CollectKeys, Expression, Foremost, GatewayBroadcast, Indexing, Operation, PerPart,
-    Plan, RuntimeFilter, Scan, nodes_of, probes,
+    Barrier, CollectKeys, DistinctBits, Expression, Foremost, GatewayBroadcast, Indexing,
+    Operation, PerPart, Plan, RuntimeFilter, Scan, nodes_of, probes,
 };
 use understudy_placement::hash_alike;
 
@@ -127,6 +127,8 @@ pub fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
     } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
         let groups = Some(aggregate.group_expr()).filter(|groups| groups.is_single())?;
         as_column(&groups.expr().get(column)?.0, input)?
+    } else if let Some(bits) = DistinctBits::of(plan) {
+        Some(column).filter(|&column| column < bits.keys)?
     } else if plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
         Some(column).filter(|&column| column < input.schema().fields().len())?
     } else {

@@ -33,6 +33,7 @@ mod conditions;
 mod context;
 mod dimensions;
 mod distinct_aggregates;
+mod distinct_bitmaps;
 mod distribute;
 mod distributed_plans;
 mod early_aggregate;

@@ -3,7 +3,6 @@
 //! The index of a gateway broadcast is kept from one query to the next. It is named by a hash of
 //! the broadcast's rows, so it can never be stale.
 
-use std::hash::Hash;
 use std::sync::Arc;
 
 use datafusion::arrow::array::new_null_array;
@@ -18,13 +17,12 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 use understudy_budget::uncounted;
 use understudy_host::miniature::scaled;
 use understudy_values::held_bytes;
-use xxhash_rust::xxh3::Xxh3;
 
 use super::MAX_CONSTANT_BYTES;
 use super::inputs::{Inputs, MAX_ROWS, bytes_of};
 use super::program::{Formula, batch_of, is_flat};
 use crate::environment::HashTable;
-use crate::physical::joins::kept_join::MAX_HASH_TABLE_SHARE;
+use crate::physical::joins::hash_join::MAX_HASH_TABLE_SHARE;
 use crate::physical::parameters::has_parameters;
 use crate::physical::{Expression, GatewayBroadcast, Operation, Plan};
 use crate::row_index::RowIndex;
@@ -122,9 +120,8 @@ impl Join {
 
     /// Notes that this side is a gateway broadcast.
     pub fn index_side(&mut self, side: usize) {
-        let mut hasher = Xxh3::new();
-        (&self.keys[side], self.nulls, &self.sides[side]).hash(&mut hasher);
-        self.indexed = Some((side, hasher.digest128()));
+        let how = RowIndex::name(&self.keys[side], self.nulls, &self.sides[side]);
+        self.indexed = Some((side, how));
     }
 
     /// The rows of the broadcast with their index, unless that is not worth keeping.
@@ -158,7 +155,8 @@ impl Join {
     }
 
     fn index_of(&self, rows: &RecordBatch, side: usize) -> Result<Arc<RowIndex>> {
-        RowIndex::new(rows.clone(), self.keys_of(rows, side)?, self.nulls).map(Arc::new)
+        RowIndex::new(rows.clone(), self.keys_of(rows, side)?, self.nulls, &mut |_| Ok(()))
+            .map(Arc::new)
     }
 
     /// Gives `None` if there are too many pairs.
@@ -230,10 +228,10 @@ impl Join {
             Some(index) => index,
             None => &self.index_of(&sides[side].rows, side)?,
         };
-        let mut pairs =
-            index.pairs(&self.keys_of(&sides[1 - side].rows, 1 - side)?, scaled(MAX_ROWS))?;
-        pairs.iter_mut().for_each(|pairs| pairs.swap(0, side));
-        Ok(pairs)
+        let mut found = index.keys.find(&self.keys_of(&sides[1 - side].rows, 1 - side)?)?;
+        let mut pairs = found.take_pairs(&index.keys, scaled(MAX_ROWS));
+        pairs.swap(0, side);
+        Ok(found.rows().is_empty().then_some(pairs))
     }
 }
 

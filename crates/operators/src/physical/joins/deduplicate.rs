@@ -1,9 +1,10 @@
 //! Keeping semi-joins and anti-joins linear in the duplicates of a key.
 //!
-//! DataFusion's joins find every matching pair, even where only the first match of a row matters. A
-//! key that occurs n times on each side then costs n² steps. But a row of the *subquery's* side,
-//! the one that the join does not return, is of no use if an earlier row would match all that it
-//! does. Such rows are dropped just before the join.
+//! A join with a filter tests every pair of equal keys, even where only the first match of a row
+//! matters. A key that occurs n times on each side then costs n² steps. But a row of the
+//! *subquery's* side, the one that the join does not return, is of no use if an earlier row would
+//! match all that it does. Such rows are dropped just before the join. A join on keys alone is
+//! linear as it is, and gets this only if it has run out of memory before.
 //!
 //! Dropping them is never necessary for the answer, so nothing here spills: when memory is short
 //! the rows that have been seen are forgotten. Nothing depends on an estimate either, since the
@@ -34,7 +35,7 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use futures::StreamExt;
-use understudy_dispatch::Batches;
+use understudy_dispatch::{Batches, is_frugal};
 use understudy_host::miniature::scaled;
 use understudy_values::checkpoint;
 
@@ -90,6 +91,9 @@ struct SemiJoin<'p> {
 impl<'p> SemiJoin<'p> {
     fn of(plan: &'p Plan) -> Option<SemiJoin<'p>> {
         let (kind, on, filter) = match plan.downcast_ref::<HashJoinExec>() {
+            Some(join) if join.filter().is_none() && !join.null_aware && !is_frugal() => {
+                return None;
+            }
             Some(join) => (join.join_type(), join.on(), join.filter()),
             None => plan
                 .downcast_ref::<NestedLoopJoinExec>()

@@ -23,6 +23,7 @@ use understudy_host::miniature::{Shortcut, scaled};
 use understudy_rows::{ColumnType, Condition, Test, Value};
 
 use super::deduplicate::is_deduplication;
+use super::hash_join::with_own_hash_joins;
 use super::spilled_join::divisible_join;
 use crate::environment::provided;
 use crate::physical::bounds::checked::Checked;
@@ -43,11 +44,13 @@ pub(crate) fn with_ranged_joins(plan: Plan) -> Result<Plan> {
             })
         });
         Ok(match is_in_order {
-            true => Transformed::yes(RangedJoin(node.clone()).in_place_of(&node, Vec::new())),
+            true => Transformed::yes(
+                RangedJoin(with_own_hash_joins(&node)?).in_place_of(&node, Vec::new()),
+            ),
             false => Transformed::no(node),
         })
     };
-    plan.transform_up(replace).data()
+    with_own_hash_joins(&plan.transform_up(replace).data()?)
 }
 
 /// The type of `key`, if it is the column that `side`'s one table is first ordered by, and is never

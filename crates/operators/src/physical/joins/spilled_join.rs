@@ -25,9 +25,10 @@ use datafusion::physical_plan::{ExecutionPlanProperties, SpillManager};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use understudy_dispatch::Batches;
 
+use super::hash_join::{HashJoin, with_own_hash_joins};
 use super::loop_join::LoopJoin;
 use crate::environment::{Environment, provided};
-use crate::physical::{Expression, Operation, Plan, with_inputs};
+use crate::physical::{Expression, Operation, Plan};
 
 /// How many files each round of partitioning makes. A row goes to the remainder of its hash, so the
 /// numbers have no common factor.
@@ -47,7 +48,7 @@ pub(crate) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
         }
         Ok(Transformed::yes(SpilledJoin { join: node, depth: 0 }.plan(schema, sides)))
     };
-    plan.transform_up(replace).data()
+    with_own_hash_joins(&plan.transform_up(replace).data()?)
 }
 
 /// `NOT IN` must see all of a side at once, and a node above may rely on the order that a join
@@ -115,10 +116,8 @@ impl Operation for SpilledJoin {
             while bytes <= max_bytes {
                 let Some(batch) = hashed.try_next().await? else {
                     let held = MemorySourceConfig::try_new_exec(&[held], left.schema(), None)?;
-                    return Ok(with_inputs(&self.join, vec![held, right])?
-                        .reset_state()?
-                        .execute(0, context)?
-                        .boxed());
+                    let whole = HashJoin::standing_in_for(&self.join, vec![held, right]);
+                    return Ok(whole.execute(0, context)?.boxed());
                 };
                 bytes += get_record_batch_memory_size(&batch);
                 held.push(batch);
@@ -138,7 +137,7 @@ impl Operation for SpilledJoin {
                     theirs.plan(right.schema(), Vec::new()),
                 ];
                 let piece = if bytes <= 2 * max_bytes {
-                    with_inputs(&self.join, sides)?.reset_state()?
+                    HashJoin::standing_in_for(&self.join, sides)
                 } else if bytes > all_bytes / 2 || self.depth + 1 == FILES.len() {
                     LoopJoin::standing_in_for(&self.join, sides)
                 } else {

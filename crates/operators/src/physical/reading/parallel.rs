@@ -31,8 +31,8 @@ use super::queue::Shared;
 use super::steps::OnBlocks;
 use crate::environment::provided;
 use crate::physical::{
-    Indexing, Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling,
-    with_like_inputs,
+    DistinctBits, Indexing, Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink,
+    Spilling, with_like_inputs,
 };
 
 /// A scan is judged by its pace only once it has run for this long.
@@ -78,6 +78,7 @@ fn arrange(plan: &Plan, place: Place) -> Result<Plan> {
     }
     let is_partial =
         plan.downcast_ref::<AggregateExec>().is_some_and(|it| *it.mode() == AggregateMode::Partial);
+    let is_partial = is_partial || DistinctBits::of(plan).is_some();
     let top = if is_partial || Best::of(plan).is_some() { plan.children()[0] } else { plan };
     if place == Place::Free
         && plan.output_ordering().is_none()

@@ -22,8 +22,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::nesting::Nester;
 use super::template::Placeholder;
 use crate::physical::{
-    CollectKeys, Concat, Foremost, GatewayBroadcast, Indexing, IntermediateGather, Materialize,
-    MaterializedScan, Operation, PerPart, Plan, Receive, RuntimeFilter, Scan, Sink, Spilling,
+    CollectKeys, Concat, DistinctBits, Foremost, GatewayBroadcast, Indexing, IntermediateGather,
+    Materialize, MaterializedScan, Operation, PerPart, Plan, Receive, RuntimeFilter, Scan, Sink,
+    Spilling,
 };
 
 /// About how much more than its bytes a plan takes while it is being decoded.
@@ -40,6 +41,7 @@ pub enum Codec {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Shipped {
     Concat,
+    DistinctBits(DistinctBits),
     Foremost(Foremost),
     IntermediateGather(IntermediateGather),
     Materialize,
@@ -59,6 +61,7 @@ pub(crate) enum Shipped {
 impl Shipped {
     pub fn of(plan: &Plan) -> Option<Shipped> {
         (Concat::of(plan).map(|_| Shipped::Concat))
+            .or_else(|| DistinctBits::of(plan).cloned().map(Shipped::DistinctBits))
             .or_else(|| Foremost::of(plan).cloned().map(Shipped::Foremost))
             .or_else(|| IntermediateGather::of(plan).cloned().map(Shipped::IntermediateGather))
             .or_else(|| Materialize::of(plan).map(|_| Shipped::Materialize))
@@ -90,6 +93,7 @@ impl Shipped {
     pub fn in_place_of(self, placeholder: &Plan, inputs: Vec<Plan>) -> Plan {
         match self {
             Shipped::Concat => Concat.in_place_of(placeholder, inputs),
+            Shipped::DistinctBits(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Foremost(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::IntermediateGather(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Materialize => Materialize.in_place_of(placeholder, inputs),

@@ -10,14 +10,15 @@ use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_operators::{
-    Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of, with_inputs,
+    DistinctBits, Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of,
+    with_inputs,
 };
 use understudy_placement::Hashing;
 
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
 use crate::planning::early_aggregate::{has_simple_states, reduce};
-use crate::planning::lineage::{is_deterministic, labels_one_scan};
+use crate::planning::lineage::{column_of, is_deterministic, labels_one_scan};
 use crate::planning::{Tuning, merge_again};
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
@@ -29,6 +30,9 @@ const ROWS_PER_GROUP: f64 = 8.0;
 impl Distributor<'_> {
     pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
         let below = aggregate.input();
+        if let Some(bits) = DistinctBits::of(below) {
+            return self.merge_bitmaps(node, aggregate, bits).await;
+        }
         if *aggregate.mode() != AggregateMode::Final {
             let input = self.place(below).await?;
             return match aggregate.mode() {
@@ -100,6 +104,29 @@ impl Distributor<'_> {
             placed.plan = PerPart::new(groups, rows).plan(node.schema(), vec![merging]);
         }
         Ok(placed)
+    }
+
+    /// The premise is that only the number of bits matters above. So a word may stay apart from its
+    /// copies in other tasks, if no value of a group can be in two of them.
+    async fn merge_bitmaps(
+        &self,
+        node: &Plan,
+        merging: &AggregateExec,
+        &DistinctBits { keys }: &DistinctBits,
+    ) -> Result<Placed> {
+        let (bits, rows) = (merging.input(), merging.input().children()[0]);
+        let input = self.place(rows).await?;
+        let is_in_place = |argument| {
+            let columns = (0..keys).chain([argument]).map(|column| column_of(rows, column));
+            input.keeps_together(&Vec::from_iter(columns))
+        };
+        let is_in_place = (keys..rows.schema().fields().len()).all(is_in_place);
+        let (words, count) = (input.under(bits)?, self.estimator.of(bits).rows);
+        if is_in_place {
+            self.context.expect_work(count);
+            return words.under(node);
+        }
+        self.bring_together(words, &merging.group_expr().input_exprs(), count).under(node)
     }
 
     pub(super) async fn window(&self, node: &Plan, partition: Vec<Expression>) -> Result<Placed> {

@@ -35,9 +35,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use understudy_dispatch::Skew;
 use understudy_operators::{
-    Barrier, Concat, Exchange, Expression, Foremost, Fragment, Gather, LastRound, Materialize,
-    MaterializedScan, Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, ToFiles,
-    effects_within, is_sorted, with_inputs,
+    Barrier, Concat, DistinctBits, Exchange, Expression, Foremost, Fragment, Gather, LastRound,
+    Materialize, MaterializedScan, Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink,
+    ToFiles, effects_within, is_sorted, with_inputs,
 };
 use understudy_placement::Hashing;
 use understudy_rewrite::shared::new_id;
@@ -167,6 +167,7 @@ impl Distributor<'_> {
                     || node.is::<UnnestExec>()
                     || RuntimeFilter::of(node).is_some()
                     || Foremost::of(node).is_some()
+                    || DistinctBits::of(node).is_some()
                     || ToFiles::of(node).is_some()
                 {
                     return self.place(node.children()[0]).await?.under(node);

@@ -31,8 +31,8 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_operators::{
-    Barrier, CollectKeys, Concat, Exchange, GatewayBroadcast, KeyFilter, KeySet, Keys, Operation,
-    Plan, RuntimeFilter, Scan, nodes_of, with_inputs,
+    Barrier, CollectKeys, Concat, DistinctBits, Exchange, GatewayBroadcast, KeyFilter, KeySet,
+    Keys, Operation, Plan, RuntimeFilter, Scan, nodes_of, with_inputs,
 };
 
 use super::Distributor;
@@ -295,6 +295,7 @@ impl Distributor<'_> {
             || Barrier::of(plan).is_some()
             || RuntimeFilter::of(plan).is_some()
             || CollectKeys::of(plan).is_some()
+            || DistinctBits::of(plan).is_some()
             || plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| !is_cached(aggregate));
         Vec::from_iter(passes.then_some((input, below)))
     }

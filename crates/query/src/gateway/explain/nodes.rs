@@ -16,8 +16,8 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{WindowExpr, displayable};
 use understudy_dispatch::{Destination, Skew};
 use understudy_operators::{
-    CollectKeys, Exchange, Gather, MaterializedScan, Operation, Plan, RowPartitioning,
-    RuntimeFilter, Scan,
+    CollectKeys, DistinctBits, Exchange, Gather, MaterializedScan, Operation, Plan,
+    RowPartitioning, RuntimeFilter, Scan,
 };
 use understudy_planner::{Join, origin};
 
@@ -105,6 +105,12 @@ pub(super) fn describe(node: &Plan, inputs: &[Names], qualifies: bool) -> Descri
     } else if let Some(CollectKeys(sets)) = CollectKeys::of(node) {
         let collected = Vec::from_iter(sets.iter().map(|(_, column)| input[*column].as_str()));
         ("Collect".to_owned(), format!("{} for a runtime filter", collected.join(", ")))
+    } else if let Some(&DistinctBits { keys }) = DistinctBits::of(node) {
+        columns.truncate(keys);
+        columns.extend(node.schema().fields()[keys..].iter().map(|it| it.name().clone()));
+        let by =
+            if keys == 0 { String::new() } else { format!(" by {}", input[..keys].join(", ")) };
+        ("Bitmaps".to_owned(), format!("of {}{by}", input[keys..].join(", ")))
     } else {
         (other(node), String::new())
     };

@@ -12,6 +12,7 @@
 //! frugal attempt completes the groups of gathered values here too.
 
 mod complete;
+pub(crate) mod distinct_bits;
 mod groups;
 mod partial;
 mod sums;

@@ -4,19 +4,20 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::compute::{filter, take};
+use datafusion::arrow::compute::take;
 use datafusion::common::{NullEquality, Result};
 use datafusion::execution::memory_pool::MemoryReservation;
-use datafusion::logical_expr::{ColumnarValue, Operator};
+use datafusion::logical_expr::Operator;
 use datafusion::physical_expr_common::datum::apply_cmp;
 use understudy_values::{checkpoint, held_bytes};
 
+use super::LoopJoin;
 use super::index::{Index, Operands, Probe};
 use super::lookups::Lookup;
-use super::{LoopJoin, Taken};
 use crate::physical::Expression;
+use crate::physical::joins::pairing::{Taken, passing};
 
 /// Where one match is enough, a row first tries this many candidates, and then this many times
 /// more in each round.
@@ -69,16 +70,16 @@ impl LoopJoin {
     fn operands(&self, side: usize, rows: &RecordBatch) -> Result<Operands> {
         let count = rows.num_rows();
         let compute = |it: &Expression, rows| it.evaluate(rows)?.into_array(count);
-        let keys = self.on.iter().map(|(left, right)| compute([left, right][side], rows));
+        let keys = self.pairing.on.iter().map(|(left, right)| compute([left, right][side], rows));
         let keys = keys.collect::<Result<Vec<_>>>()?;
         let mut wanted = BooleanBuffer::new_set(count);
-        if self.nulls == NullEquality::NullEqualsNothing {
+        if self.pairing.nulls == NullEquality::NullEqualsNothing {
             let nulls = keys.iter().filter_map(|key| key.logical_nulls());
             wanted = nulls.fold(wanted, |all, valid| &all & valid.inner());
         }
         let mut sides = [Taken::Nulls, Taken::Nulls];
         sides[side] = Taken::All(rows);
-        let own = self.filter_input(sides, count)?;
+        let own = self.pairing.filter_input(sides, count)?;
         // The condition may guard an operand from the rows on which it fails. If it does not, it
         // will fail by itself.
         let operands = self.lookups.operands[side].iter().map(|it| compute(it, &own).ok());
@@ -107,19 +108,19 @@ impl Block {
 
     /// Whether no further right row could change what the join gives for this block.
     pub fn is_settled(&self) -> bool {
-        let is_unused = self.rows.num_rows() == 0 && !self.join.gives_alone(1, false);
-        is_unused || (self.join.needs_one_match(0) && self.matches == self.rows.num_rows())
+        let is_unused = self.rows.num_rows() == 0 && !self.join.pairing.gives_alone(1, false);
+        is_unused || (self.join.pairing.needs_one_match(0) && self.matches == self.rows.num_rows())
     }
 
     /// The rows that the join gives for the left side alone, once all the right has been seen.
     pub fn finish(self) -> Result<RecordBatch> {
-        self.join.alone(0, &self.rows, &self.is_matched)
+        self.join.pairing.alone(0, &self.rows, &self.is_matched)
     }
 
     /// `is_matched` says which of the rows have matched in earlier blocks.
     pub fn search(&mut self, rows: RecordBatch, is_matched: Vec<bool>) -> Result<Search> {
         let mut operands = self.join.operands(1, &rows)?;
-        if self.join.needs_one_match(1) {
+        if self.join.pairing.needs_one_match(1) {
             operands.wanted = without(&operands.wanted, &is_matched);
         }
         let (probes, mut waiting) = (self.probes(&operands)?, VecDeque::new());
@@ -171,7 +172,7 @@ impl Block {
             .each_ref()
             .map(|it| UInt32Array::from(it[search.tested..][..count].to_vec()));
         search.tested += count;
-        let equals = match self.join.nulls {
+        let equals = match self.join.pairing.nulls {
             NullEquality::NullEqualsNothing => Operator::Eq,
             NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
         };
@@ -179,21 +180,17 @@ impl Block {
             let (left, right) = (take(left, &pairs[0], None)?, take(right, &pairs[1], None)?);
             pairs = passing(pairs, apply_cmp(equals, &left.into(), &right.into())?)?;
         }
-        if !pairs[0].is_empty() {
-            let sides = [Taken::At(&self.rows, &pairs[0]), Taken::At(&search.rows, &pairs[1])];
-            let input = self.join.filter_input(sides, pairs[0].len())?;
-            pairs = passing(pairs, self.join.filter.expression().evaluate(&input)?)?;
-        }
+        let pairs = self.join.pairing.filtered([&self.rows, &search.rows], pairs)?;
         for (&left, &right) in pairs[0].values().iter().zip(pairs[1].values()) {
             let was_matched = std::mem::replace(&mut self.is_matched[left as usize], true);
             self.matches += usize::from(!was_matched);
             search.is_matched[right as usize] = true;
         }
-        if self.join.needs_one_match(0) || self.join.needs_one_match(1) {
-            return Ok(self.join.no_rows());
+        if self.join.pairing.needs_one_match(0) || self.join.pairing.needs_one_match(1) {
+            return Ok(self.join.pairing.no_rows());
         }
         let sides = [Taken::At(&self.rows, &pairs[0]), Taken::At(&search.rows, &pairs[1])];
-        self.join.output(sides, pairs[0].len(), None)
+        self.join.pairing.output(sides, pairs[0].len(), None)
     }
 
     /// Whether it would pay to build the indexes again without the rows that have their match.
@@ -203,7 +200,8 @@ impl Block {
 
     /// Lists the pairs of the next waiting rows, until there are enough.
     fn find_candidates(&mut self, search: &mut Search, enough: usize) {
-        let [one_for_left, one_for_right] = [0, 1].map(|side| self.join.needs_one_match(side));
+        let [one_for_left, one_for_right] =
+            [0, 1].map(|side| self.join.pairing.needs_one_match(side));
         search.pairs.iter_mut().for_each(Vec::clear);
         search.tested = 0;
         let [lefts, rights] = &mut search.pairs;
@@ -240,13 +238,4 @@ impl Block {
 
 fn without(rows: &BooleanBuffer, is_matched: &[bool]) -> BooleanBuffer {
     rows & &BooleanBuffer::collect_bool(is_matched.len(), |row| !is_matched[row])
-}
-
-fn passing(pairs: [UInt32Array; 2], verdicts: ColumnarValue) -> Result<[UInt32Array; 2]> {
-    let verdicts: ArrayRef = verdicts.into_array(pairs[0].len())?;
-    // A condition that is the constant null may have no type.
-    let unknown = || BooleanArray::new_null(verdicts.len());
-    let verdicts = verdicts.as_boolean_opt().cloned().unwrap_or_else(unknown);
-    let [lefts, rights] = pairs.map(|rows| filter(&rows, &verdicts));
-    Ok([lefts?, rights?].map(|rows| rows.as_primitive().clone()))
 }

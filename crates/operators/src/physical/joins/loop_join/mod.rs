@@ -19,26 +19,22 @@ use std::fmt;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{
-    ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions,
-    UInt32Array, new_null_array,
-};
-use datafusion::arrow::compute::{concat_batches, take};
-use datafusion::arrow::datatypes::{FieldRef, Schema, SchemaRef};
-use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
+use datafusion::arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
+use datafusion::arrow::compute::concat_batches;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
-use datafusion::physical_expr::expressions::lit;
-use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_join_schema};
-use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::joins::HashJoinExec;
 use futures::stream::Peekable;
 use futures::{StreamExt, TryStreamExt, stream};
 use understudy_values::{checkpoint, held_bytes};
 
+use super::pairing::Pairing;
 use super::spilled_join::divisible_join;
 use crate::environment::{Environment, provided};
 use crate::physical::bounds::sort_memory::cut;
-use crate::physical::{Expression, Operation, Plan};
+use crate::physical::{Operation, Plan};
 use block::{BYTES_PER_ROW, Block, Search};
 use index::BYTES_PER_ENTRY;
 use lookups::{Lookup, Lookups};
@@ -54,15 +50,8 @@ const MAX_EXPECTED_INDEXES: usize = 4;
 
 #[derive(Debug)]
 pub(crate) struct LoopJoin {
-    kind: JoinType,
-    on: Vec<(Expression, Expression)>,
-    nulls: NullEquality,
-    filter: JoinFilter,
-    /// The filter's columns, all of which may be null here.
-    filter_schema: SchemaRef,
+    pairing: Pairing,
     lookups: Lookups,
-    columns: Vec<ColumnIndex>,
-    no_rows: RecordBatch,
 }
 
 /// Has the hash join beneath it run as a [`LoopJoin`]. The planner adds it where keys have so many
@@ -97,75 +86,11 @@ impl fmt::Display for Indexing {
     }
 }
 
-/// Which of a side's rows go into a batch.
-#[derive(Clone, Copy)]
-enum Taken<'r> {
-    Nulls,
-    All(&'r RecordBatch),
-    At(&'r RecordBatch, &'r UInt32Array),
-}
-
 impl LoopJoin {
     /// Does over `inputs` what `join` does, which is any of DataFusion's three.
     pub fn standing_in_for(join: &Plan, inputs: Vec<Plan>) -> Plan {
-        let (mut on, mut nulls) = (Vec::new(), NullEquality::NullEqualsNothing);
-        let (kind, filter, projection) = match join.downcast_ref::<HashJoinExec>() {
-            Some(join) => {
-                (on, nulls) = (join.on().to_vec(), join.null_equality());
-                (*join.join_type(), join.filter(), join.projection.as_deref())
-            }
-            None if join.is::<CrossJoinExec>() => (JoinType::Inner, None, None),
-            None => {
-                let join = join.downcast_ref::<NestedLoopJoinExec>().expect("it is a join");
-                (*join.join_type(), join.filter(), join.projection().as_deref())
-            }
-        };
-        let always = || JoinFilter::new(lit(true), Vec::new(), Arc::new(Schema::empty()));
-        let filter = filter.cloned().unwrap_or_else(always);
-        let nullable = |field: &FieldRef| field.as_ref().clone().with_nullable(true);
-        let fields = Vec::from_iter(filter.schema().fields().iter().map(nullable));
-        let (_, mut columns) = build_join_schema(&inputs[0].schema(), &inputs[1].schema(), &kind);
-        if let Some(kept) = projection {
-            columns = kept.iter().map(|&position| columns[position].clone()).collect();
-        }
-        let (filter_schema, lookups) = (Arc::new(Schema::new(fields)), Lookups::of(&filter));
-        let no_rows = RecordBatch::new_empty(join.schema());
-        LoopJoin { kind, on, nulls, filter, filter_schema, lookups, columns, no_rows }
-            .in_place_of(join, inputs)
-    }
-
-    /// Whether all that matters about a row of this side is if it has a match.
-    fn needs_one_match(&self, side: usize) -> bool {
-        use JoinType::*;
-        match self.kind {
-            Inner | Left | Right | Full => false,
-            LeftSemi | LeftAnti | LeftMark => side == 0,
-            RightSemi | RightAnti | RightMark => side == 1,
-        }
-    }
-
-    /// Whether such a row of this side is given without a row of the other.
-    fn gives_alone(&self, side: usize, is_matched: bool) -> bool {
-        use JoinType::*;
-        match (self.kind, side) {
-            (Left | LeftAnti, 0) | (Right | RightAnti, 1) | (Full, _) => !is_matched,
-            (LeftSemi, 0) | (RightSemi, 1) => is_matched,
-            (LeftMark, 0) | (RightMark, 1) => true,
-            _ => false,
-        }
-    }
-
-    /// What the join gives for rows of one side, once it is known which of them have matches.
-    fn alone(&self, side: usize, rows: &RecordBatch, is_matched: &[bool]) -> Result<RecordBatch> {
-        let is_given = [false, true].map(|is_matched| self.gives_alone(side, is_matched));
-        if is_given == [false, false] {
-            return Ok(self.no_rows());
-        }
-        let given = (0..).zip(is_matched).filter(|(_, it)| is_given[usize::from(**it)]);
-        let given = UInt32Array::from(Vec::from_iter(given.map(|(row, _)| row)));
-        let mut sides = [Taken::Nulls, Taken::Nulls];
-        sides[side] = Taken::At(rows, &given);
-        self.output(sides, given.len(), Some(is_matched))
+        let pairing = Pairing::of(join);
+        LoopJoin { lookups: Lookups::of(&pairing.filter), pairing }.in_place_of(join, inputs)
     }
 
     /// About what the indexes take for the elements of these left rows' arrays.
@@ -176,45 +101,6 @@ impl LoopJoin {
         let elements = arrays.map(|it| (it.offsets()[rows.num_rows()] - it.offsets()[0]) as usize);
         BYTES_PER_ENTRY * indexes.min(MAX_EXPECTED_INDEXES) * elements.sum::<usize>()
     }
-
-    fn no_rows(&self) -> RecordBatch {
-        self.no_rows.clone()
-    }
-
-    fn output(
-        &self,
-        sides: [Taken; 2],
-        rows: usize,
-        marks: Option<&[bool]>,
-    ) -> Result<RecordBatch> {
-        assemble(self.no_rows.schema_ref(), &self.columns, sides, rows, marks)
-    }
-
-    fn filter_input(&self, sides: [Taken; 2], rows: usize) -> Result<RecordBatch> {
-        assemble(&self.filter_schema, self.filter.column_indices(), sides, rows, None)
-    }
-}
-
-fn assemble(
-    schema: &SchemaRef,
-    sources: &[ColumnIndex],
-    sides: [Taken; 2],
-    rows: usize,
-    marks: Option<&[bool]>,
-) -> Result<RecordBatch> {
-    let column = |(ColumnIndex { index, side }, field): (&ColumnIndex, &FieldRef)| {
-        if let (JoinSide::None, Some(marks)) = (side, marks) {
-            return Ok(Arc::new(BooleanArray::from(marks.to_vec())) as ArrayRef);
-        }
-        match sides[usize::from(*side == JoinSide::Right)] {
-            Taken::Nulls => Ok(new_null_array(field.data_type(), rows)),
-            Taken::All(batch) => Ok(batch.column(*index).clone()),
-            Taken::At(batch, positions) => take(batch.column(*index), positions, None),
-        }
-    };
-    let columns = sources.iter().zip(schema.fields()).map(column).collect::<Result<_, _>>()?;
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }
 
 impl Operation for LoopJoin {
@@ -284,7 +170,7 @@ impl Run {
                 return Ok(None);
             }
             self.start_block().await?;
-            return Ok(Some(self.join.no_rows()));
+            return Ok(Some(self.join.pairing.no_rows()));
         };
         if let Some(Search { rows, is_matched, .. }) = self.search.take_if(|it| it.is_finished()) {
             if let Some((_, matches)) = &mut self.spooled {
@@ -292,7 +178,7 @@ impl Run {
             }
             self.position += rows.num_rows();
             if self.is_last_block {
-                return self.join.alone(1, &rows, &is_matched).map(Some);
+                return self.join.pairing.alone(1, &rows, &is_matched).map(Some);
             }
         } else if let Some(search) = &mut self.search {
             return block.step(search, self.context.session_config().batch_size()).map(Some);
@@ -309,7 +195,7 @@ impl Run {
         } else {
             return self.block.take().map(Block::finish).transpose();
         }
-        Ok(Some(self.join.no_rows()))
+        Ok(Some(self.join.pairing.no_rows()))
     }
 
     async fn start_block(&mut self) -> Result<()> {

@@ -1,0 +1,285 @@
+//! The hash table of a join. It is built once, and any number of threads may then search it.
+//!
+//! A row's keys become a [code](coding), which leads to the *first* row that has those keys: by an
+//! array if the codes are dense, and otherwise by [hashing](slots). If some key has several rows,
+//! each first row also has a list of them. So a search costs the same however many there are.
+//!
+//! Keys are equal as they are in SQL: the two zeros of a float are, and so are two NaNs.
+
+mod coding;
+mod slots;
+
+use arrow::array::{ArrayRef, DynComparator, make_comparator};
+use arrow::compute::SortOptions;
+use datafusion_common::utils::normalize_float_zero;
+use datafusion_common::{NullEquality, Result, resources_err};
+use understudy_values::checkpoint;
+
+use crate::select;
+use coding::{Coding, NO_CODE};
+use slots::{Slots, row_bits};
+
+const NO_ROW: u32 = u32::MAX;
+/// Slots are numbered in 32 bits too.
+const MAX_ROWS: usize = (1 << 31) - 1;
+/// So many rows are added between two checkpoints.
+const CHUNK_ROWS: usize = 4096;
+/// An array may have so many elements, and so many more for each row.
+const FREE_CODES: u64 = 1024;
+const CODES_PER_ROW: u64 = 8;
+
+pub struct KeyIndex {
+    coding: Coding,
+    directory: Directory,
+    /// Kept only if equal codes do not prove that keys are equal.
+    keys: Option<Vec<ArrayRef>>,
+    distinct_keys: usize,
+    duplicates: Option<Duplicates>,
+}
+
+enum Directory {
+    /// The first row of each code, and then one element that has none.
+    Array(Vec<u32>),
+    Hashed(Slots),
+}
+
+/// The rows of first row `n` are `rows[starts[n]..starts[n + 1]]`, in order.
+struct Duplicates {
+    starts: Vec<u32>,
+    rows: Vec<u32>,
+}
+
+/// The rows of a batch whose keys are in an index.
+pub struct Found {
+    /// They ascend.
+    rows: Vec<u32>,
+    /// For each, the first indexed row that has its keys.
+    firsts: Vec<u32>,
+    /// How many of them have had all their pairs taken, and how many the next has had.
+    taken: (usize, usize),
+}
+
+/// Compares the keys of an indexed row with those of a row of a batch.
+struct Equality(Vec<DynComparator>);
+
+impl Equality {
+    fn new(ours: &[ArrayRef], theirs: &[ArrayRef]) -> Result<Equality> {
+        let comparator = |(ours, theirs): (&ArrayRef, &ArrayRef)| {
+            make_comparator(ours, &normalize_float_zero(theirs), SortOptions::default())
+        };
+        Ok(Equality(ours.iter().zip(theirs).map(comparator).collect::<Result<_, _>>()?))
+    }
+
+    #[inline]
+    fn holds(&self, ours: u32, theirs: u32) -> bool {
+        self.0.iter().all(|compare| compare(ours as usize, theirs as usize).is_eq())
+    }
+}
+
+impl KeyIndex {
+    /// There must be at least one key. `reserve` is asked for memory before it is taken, and
+    /// [`bytes`](Self::bytes) says how much has been kept.
+    pub fn new(
+        keys: Vec<ArrayRef>,
+        nulls: NullEquality,
+        reserve: &mut dyn FnMut(usize) -> Result<()>,
+    ) -> Result<KeyIndex> {
+        KeyIndex::with_code_bits(keys, nulls, reserve, NO_CODE.ilog2() - 1)
+    }
+
+    /// With few bits, different keys often have one code. That is only of use to tests.
+    pub fn with_code_bits(
+        keys: Vec<ArrayRef>,
+        nulls: NullEquality,
+        reserve: &mut dyn FnMut(usize) -> Result<()>,
+        bits: u32,
+    ) -> Result<KeyIndex> {
+        let count = keys[0].len();
+        if count > MAX_ROWS {
+            return resources_err!("a join's hash table is too large");
+        }
+        let keys = Vec::from_iter(keys.iter().map(normalize_float_zero));
+        let coding = Coding::new(&keys, nulls, bits.min(u64::BITS - row_bits(count)));
+        let is_dense =
+            coding.is_packed() && coding.limit <= FREE_CODES + CODES_PER_ROW * count as u64;
+        let mut directory = if is_dense {
+            reserve((coding.limit as usize + count) * size_of::<u32>())?;
+            Directory::Array(vec![NO_ROW; coding.limit as usize + 1])
+        } else {
+            reserve(Slots::max_bytes(count) + count * size_of::<u32>())?;
+            Directory::Hashed(Slots::new(count))
+        };
+        let equality = (!coding.is_packed()).then(|| Equality::new(&keys, &keys)).transpose()?;
+        let mut firsts = Vec::with_capacity(count);
+        for start in (0..count).step_by(CHUNK_ROWS) {
+            checkpoint()?;
+            let chunk = keys.iter().map(|key| key.slice(start, CHUNK_ROWS.min(count - start)));
+            let codes = coding.codes(&Vec::from_iter(chunk))?;
+            directory.insert(&codes, &mut firsts, equality.as_ref());
+        }
+        let distinct_keys = firsts.iter().zip(0..).filter(|&(&first, row)| first == row).count();
+        if let Directory::Hashed(slots) = &mut directory {
+            slots.finish(distinct_keys);
+        }
+        let mut duplicates = None;
+        if distinct_keys < firsts.iter().filter(|&&first| first != NO_ROW).count() {
+            reserve(2 * count * size_of::<u32>())?;
+            duplicates = Some(Duplicates::of(&firsts)?);
+        }
+        let keys = equality.map(|_| keys);
+        Ok(KeyIndex { coding, directory, keys, distinct_keys, duplicates })
+    }
+
+    /// Whether no row can match.
+    pub fn is_empty(&self) -> bool {
+        self.distinct_keys == 0
+    }
+
+    /// Whether it holds on to the arrays that it was made from.
+    pub fn keeps_keys(&self) -> bool {
+        self.keys.is_some()
+    }
+
+    /// What it takes, apart from those.
+    pub fn bytes(&self) -> usize {
+        let directory = match &self.directory {
+            Directory::Array(firsts) => size_of_val(&**firsts),
+            Directory::Hashed(slots) => slots.bytes(),
+        };
+        let of_lists = |it: &Duplicates| size_of_val(&*it.starts) + size_of_val(&*it.rows);
+        directory + self.duplicates.as_ref().map_or(0, of_lists)
+    }
+
+    pub fn find(&self, keys: &[ArrayRef]) -> Result<Found> {
+        if self.is_empty() {
+            return Ok(Found::among(Vec::new(), Vec::new()));
+        }
+        let codes = self.coding.codes(keys)?;
+        let slots = match &self.directory {
+            Directory::Array(firsts) => {
+                let last = firsts.len() as u64 - 1;
+                let firsts = codes.iter().map(|&code| firsts[code.min(last) as usize]);
+                return Ok(Found::among((0..codes.len() as u32).collect(), firsts.collect()));
+            }
+            Directory::Hashed(slots) => slots,
+        };
+        let [rows, mut firsts] = slots.find(&codes);
+        if let Some(ours) = &self.keys {
+            let equality = Equality::new(ours, keys)?;
+            for (&row, first) in rows.iter().zip(&mut firsts) {
+                if *first != NO_ROW && !equality.holds(*first, row) {
+                    let suits = |ours| equality.holds(ours, row);
+                    *first = slots.find_one(codes[row as usize], suits);
+                }
+            }
+        }
+        Ok(Found::among(rows, firsts))
+    }
+
+    /// The rows that have the keys of this first row.
+    #[inline]
+    fn rows_like<'i>(&'i self, first: &'i u32) -> &'i [u32] {
+        let Some(Duplicates { starts, rows }) = &self.duplicates else {
+            return std::slice::from_ref(first);
+        };
+        &rows[starts[*first as usize] as usize..starts[*first as usize + 1] as usize]
+    }
+}
+
+impl Directory {
+    /// Takes the rows that follow those of `firsts`, and adds the first row that has each's keys.
+    fn insert(&mut self, codes: &[u64], firsts: &mut Vec<u32>, equality: Option<&Equality>) {
+        let coded = codes.iter().zip(firsts.len() as u32..);
+        match self {
+            Directory::Array(known) => firsts.extend(coded.map(|(&code, row)| {
+                let Some(first) = known.get_mut(code as usize) else { return NO_ROW };
+                *first = row.min(*first);
+                *first
+            })),
+            Directory::Hashed(slots) => {
+                slots.insert(codes, firsts);
+                let Some(equality) = equality else { return };
+                for (&code, row) in coded {
+                    let first = &mut firsts[row as usize];
+                    if *first < row && !equality.holds(*first, row) {
+                        *first = slots.insert_one(code, row, |known| equality.holds(known, row));
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Duplicates {
+    fn of(firsts: &[u32]) -> Result<Duplicates> {
+        let listed = || firsts.iter().enumerate().filter(|&(_, &first)| first != NO_ROW);
+        let (mut starts, mut total) = (vec![0; firsts.len() + 1], 0);
+        listed().for_each(|(_, &first)| starts[first as usize] += 1);
+        for end in &mut starts {
+            total += *end;
+            *end = total;
+        }
+        checkpoint()?;
+        let mut rows = vec![0; total as usize];
+        for (row, &first) in listed().rev() {
+            starts[first as usize] -= 1;
+            rows[starts[first as usize] as usize] = row as u32;
+        }
+        Ok(Duplicates { starts, rows })
+    }
+}
+
+impl Found {
+    fn among(mut rows: Vec<u32>, mut firsts: Vec<u32>) -> Found {
+        if firsts.contains(&NO_ROW) {
+            let kept = select(rows.len(), |nth| firsts[nth] != NO_ROW);
+            let pick = |all: &[u32]| kept.iter().map(|&nth| all[nth as usize]).collect();
+            (rows, firsts) = (pick(&rows), pick(&firsts));
+        }
+        Found { rows, firsts, taken: (0, 0) }
+    }
+
+    /// The rows that have pairs which have not been taken.
+    pub fn rows(&self) -> &[u32] {
+        &self.rows[self.taken.0..]
+    }
+
+    /// Marks every indexed row that matches. Nothing else may have set any of `is_matched`, so that
+    /// each key's rows need be visited only once.
+    pub fn mark_matches(&self, index: &KeyIndex, is_matched: &mut [bool]) {
+        for first in &self.firsts {
+            if index.duplicates.is_none() || !is_matched[*first as usize] {
+                index.rows_like(first).iter().for_each(|&row| is_matched[row as usize] = true);
+            }
+        }
+    }
+
+    /// Up to so many more pairs: their indexed rows, and the batch's. They are in the order of the
+    /// batch's rows, and then of the index's.
+    pub fn take_pairs(&mut self, index: &KeyIndex, most: usize) -> [Vec<u32>; 2] {
+        let (start, count) = (self.taken.0, self.rows().len().min(most));
+        if index.duplicates.is_none() {
+            self.taken.0 += count;
+            return [&self.firsts, &self.rows].map(|all| all[start..][..count].to_vec());
+        }
+        let [mut ours, mut theirs] = [(); 2].map(|()| Vec::with_capacity(count));
+        // Looking for all the lists first lets those misses overlap.
+        for firsts in self.firsts[start..].chunks(most.clamp(1, crate::ROWS_FETCHED)) {
+            for list in Vec::from_iter(firsts.iter().map(|first| index.rows_like(first))) {
+                let (nth, given) = self.taken;
+                let (rest, row) = (&list[given..], self.rows[nth]);
+                let fitting = rest.len().min(most - ours.len());
+                for &own in &rest[..fitting] {
+                    ours.push(own);
+                    theirs.push(row);
+                }
+                if fitting < rest.len() {
+                    self.taken.1 += fitting;
+                    return [ours, theirs];
+                }
+                self.taken = (nth + 1, 0);
+            }
+        }
+        [ours, theirs]
+    }
+}

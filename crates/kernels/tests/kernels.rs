@@ -1,0 +1,151 @@
+//! Each kernel beside the plainest way to its answer, on random input.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::NullBuffer;
+use arrow::compute::{nullif, take};
+use datafusion_common::{NullEquality, Result, resources_err};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use understudy_kernels::{Bitmaps, KeyIndex};
+
+/// The values that one key may have. The last two are equal if the flag is set, and no others.
+fn domain(random: &mut StdRng) -> (ArrayRef, bool) {
+    let count = [1, 3, 40, 3000][random.random_range(0..4)];
+    let start = [0, -20, i64::MIN, i64::MAX - 3000][random.random_range(0..4)];
+    let step = [1, 1, 7, 1 << 20, 1 << 45, u64::MAX as i64 / 3, i64::MAX];
+    let step = step[random.random_range(0..step.len())];
+    let numbers = (0..count).map(|nth| start.wrapping_add(step.wrapping_mul(nth)));
+    let values: ArrayRef = match random.random_range(0..9) {
+        0 => Arc::new(Int16Array::from_iter_values((0..count).map(|it| (it * 21 - 32768) as i16))),
+        1 => Arc::new(Date32Array::from_iter_values((0..count).map(|it| i32::MAX - it as i32))),
+        2 | 3 => Arc::new(Int64Array::from_iter_values(numbers)),
+        4 => Arc::new(TimestampMicrosecondArray::from_iter_values(numbers)),
+        5 => {
+            let beyond = [i128::from(start) + (1 << 64), i128::MIN, i128::MAX];
+            Arc::new(Decimal128Array::from_iter_values(numbers.map(i128::from).chain(beyond)))
+        }
+        6 => {
+            let text = |it: i64| format!("{}{it}", "a long beginning ".repeat(it as usize % 2));
+            Arc::new(StringViewArray::from_iter_values((0..count).map(text)))
+        }
+        7 => Arc::new(BooleanArray::from(vec![false, true])),
+        _ => return (Arc::new(Float64Array::from(vec![f64::NAN, 1.5, 0.0, -0.0])), true),
+    };
+    (values, false)
+}
+
+/// Skewed keys, and for each row the positions of its values in their domains.
+fn rows(domains: &[(ArrayRef, bool)], random: &mut StdRng) -> (Vec<ArrayRef>, Vec<Vec<i64>>) {
+    let count = [0, 1, 7, 300, 5000][random.random_range(0..5)];
+    let (mut keys, mut rows) = (Vec::new(), vec![Vec::new(); count]);
+    for (values, has_twins) in domains {
+        let (power, reach) = (random.random_range(1..4), random.random_range(1..=values.len()));
+        let null_share = [0.0, 0.0, 0.2, 1.0][random.random_range(0..4)];
+        let is_unique = random.random_bool(0.2);
+        let pick = |row: usize| match is_unique {
+            true => (row % values.len()) as u32,
+            false => (random.random::<f64>().powi(power) * reach as f64) as u32,
+        };
+        let picks = UInt32Array::from_iter_values((0..count + 3).map(pick));
+        let absent =
+            BooleanArray::from_iter((0..count + 3).map(|_| random.random_bool(null_share)));
+        let key = nullif(&take(values, &picks, None).unwrap(), &absent).unwrap().slice(3, count);
+        let last = values.len() as i64 - 1 - i64::from(*has_twins);
+        for (nth, row) in rows.iter_mut().enumerate() {
+            row.push(if key.is_null(nth) { -1 } else { last.min(picks.value(nth + 3).into()) });
+        }
+        keys.push(key);
+    }
+    (keys, rows)
+}
+
+#[test]
+fn an_index_gives_just_the_pairs_with_equal_keys_in_order() -> Result<()> {
+    let (mut packed, mut hashed, mut all_pairs) = (0, 0, 0);
+    for seed in 0..3000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let domains = Vec::from_iter((0..random.random_range(1..4)).map(|_| domain(random)));
+        let nulls_match = random.random_bool(0.4);
+        let nulls = [NullEquality::NullEqualsNothing, NullEquality::NullEqualsNull];
+        let ((ours, our_rows), (theirs, their_rows)) =
+            (rows(&domains, random), rows(&domains, random));
+        let (bits, mut reserved) = ([62, 62, 9][random.random_range(0..3)], 0);
+        let reserve = &mut |bytes| {
+            reserved += bytes;
+            Ok(())
+        };
+        let index = KeyIndex::with_code_bits(ours, nulls[usize::from(nulls_match)], reserve, bits)?;
+        assert!(index.bytes() <= reserved + 16, "seed {seed}");
+        *(if index.keeps_keys() { &mut hashed } else { &mut packed }) += 1;
+
+        let mut lists = HashMap::<_, Vec<u32>>::new();
+        for (row, key) in (0..).zip(&our_rows).filter(|(_, it)| nulls_match || !it.contains(&-1)) {
+            lists.entry(key).or_default().push(row);
+        }
+        let matching = (0..).zip(&their_rows).filter_map(|(row, it)| Some((row, lists.get(it)?)));
+        let mut found = index.find(&theirs)?;
+        assert!(found.rows().iter().copied().eq(matching.clone().map(|it| it.0)), "seed {seed}");
+
+        let mut is_matched = vec![false; our_rows.len()];
+        found.mark_matches(&index, &mut is_matched);
+        let wanted = BTreeSet::from_iter(their_rows.iter().filter(|it| lists.contains_key(it)));
+        assert!(our_rows.iter().map(|it| wanted.contains(it)).eq(is_matched), "seed {seed}");
+
+        let mut expected = matching.flat_map(|(row, list)| list.iter().map(move |&it| (it, row)));
+        let (most, mut given) = ([1, 5, 8192][random.random_range(0..3)], 0);
+        while !found.rows().is_empty() && given < 30_000 {
+            let [ours, theirs] = found.take_pairs(&index, most);
+            assert!(ours.len() == most || found.rows().is_empty(), "seed {seed}");
+            given += ours.len();
+            let pairs = ours.into_iter().zip(theirs);
+            assert!(pairs.eq(expected.by_ref().take(most)), "seed {seed}");
+        }
+        assert_eq!(found.rows().is_empty(), expected.next().is_none(), "seed {seed}");
+        all_pairs += given;
+    }
+    assert!(packed > 300 && hashed > 300 && all_pairs > 1_000_000);
+    Ok(())
+}
+
+#[test]
+fn an_index_is_not_built_without_its_memory() {
+    let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(0..100));
+    let refuse = &mut |_| resources_err!("there is none");
+    assert!(KeyIndex::new(vec![keys], NullEquality::NullEqualsNothing, refuse).is_err());
+}
+
+#[test]
+fn bitmaps_hold_just_the_values_that_were_added() {
+    for seed in 0..300 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (mut bitmaps, mut expected) = (Bitmaps::default(), BTreeSet::new());
+        let start = [0, -100, i64::MIN, i64::MAX - 50][random.random_range(0..4)];
+        let width = [1, 200, 1 << 20, i64::MAX][random.random_range(0..4)];
+        let set_count = [1, 3, u32::MAX][random.random_range(0..3)];
+        for _ in 0..random.random_range(0..8) {
+            let (mut sets, mut values) = (Vec::new(), Vec::new());
+            for _ in 0..[0, 1, 3000][random.random_range(0..3)] {
+                let value = start.wrapping_add(random.random_range(0..width));
+                for _ in 0..random.random_range(1..4) {
+                    sets.push(random.random_range(0..set_count));
+                    values.push(value);
+                }
+            }
+            let valid = NullBuffer::from_iter(values.iter().map(|_| random.random_bool(0.6)));
+            let nulls = random.random_bool(0.3).then_some(&valid);
+            bitmaps.add(&sets, &values, nulls);
+            let rows = (0..sets.len()).filter(|&row| nulls.is_none_or(|it| it.is_valid(row)));
+            expected.extend(rows.map(|row| (sets[row], values[row])));
+        }
+        let (words, mut held) = (bitmaps.into_words(), Vec::new());
+        for ((&set, &position), &bits) in words.sets.iter().zip(&words.positions).zip(&words.bits) {
+            let ones = (0..64).filter(|bit| bits >> bit & 1 == 1);
+            held.extend(ones.map(|bit| (set, 64 * position + bit)));
+        }
+        held.sort_unstable();
+        assert_eq!(held, Vec::from_iter(expected), "seed {seed}");
+    }
+}

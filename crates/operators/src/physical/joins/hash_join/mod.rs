@@ -1,0 +1,117 @@
+//! The hash join. DataFusion's node only describes one, and this takes its place when it is run.
+//!
+//! The left side is [built](build) into an index, and the right [streams past it](probe). All the
+//! runs of one node share that index, so a task may run it on each of its threads, or for each of
+//! its segments. Rows come in the order of the right side's, and then any left rows that are given
+//! alone.
+//!
+//! A left side that does not fit in memory fails the attempt. The next one joins it [in
+//! pieces](super::spilled_join).
+
+mod build;
+mod probe;
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::joins::HashJoinExec;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use understudy_dispatch::{Batches, BroadcastHash, gathered};
+
+use super::pairing::Pairing;
+use crate::physical::{
+    GatewayBroadcast, Operation, Payload, Plan, Sink, Spilling, with_like_inputs,
+};
+use build::Built;
+pub use build::MAX_HASH_TABLE_SHARE;
+
+/// For a plan that is about to be run. It is the last rewrite, since the others look for
+/// DataFusion's node.
+pub(crate) fn with_own_hash_joins(plan: &Plan) -> Result<Plan> {
+    // These take the joins beneath them apart first.
+    if Sink::of(plan).is_some() || Spilling::of(plan).is_some() {
+        return Ok(plan.clone());
+    }
+    let inputs = plan.children().into_iter().map(with_own_hash_joins);
+    let inputs = inputs.collect::<Result<Vec<_>>>()?;
+    if plan.downcast_ref().is_some_and(|it: &HashJoinExec| !it.null_aware) && plan.fetch().is_none()
+    {
+        return Ok(HashJoin::standing_in_for(plan, inputs));
+    }
+    let is_unchanged =
+        plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
+    if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
+}
+
+type Building = Shared<BoxFuture<'static, Result<Arc<Built>, Arc<DataFusionError>>>>;
+
+pub(crate) struct HashJoin {
+    pairing: Arc<Pairing>,
+    /// The left side, if it is a cached broadcast whose index may be kept for later queries.
+    broadcast: Option<BroadcastHash>,
+    /// It is begun by the first run, and goes on in whichever runs are waiting for it.
+    left: Mutex<Option<Building>>,
+}
+
+impl HashJoin {
+    /// Does over `inputs` what `join` does, which is DataFusion's hash join.
+    pub fn standing_in_for(join: &Plan, inputs: Vec<Plan>) -> Plan {
+        let pairing = Arc::new(Pairing::of(join));
+        let is_fixed = !pairing.on.iter().any(|(key, _)| is_volatile(key));
+        let broadcast = GatewayBroadcast::of(&inputs[0]).filter(|it| is_fixed && !it.once);
+        let broadcast = broadcast.and_then(|it| match it.payload {
+            Payload::Cached(name, _) => Some(name),
+            Payload::Inline(..) => None,
+        });
+        HashJoin { pairing, broadcast, left: Mutex::default() }.in_place_of(join, inputs)
+    }
+
+    fn building(&self, left: &Plan, context: &Arc<TaskContext>) -> Result<Building> {
+        let mut known = self.left.lock();
+        if let Some(building) = &*known {
+            return Ok(building.clone());
+        }
+        let built = Built::of(self.pairing.clone(), left, self.broadcast, context.clone())?;
+        Ok(known.insert(built.map_ok(Arc::new).map_err(Arc::new).boxed().shared()).clone())
+    }
+}
+
+impl Operation for HashJoin {
+    const NAME: &str = "HashJoin";
+
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let left = self.building(&inputs[0], &context)?.map_err(DataFusionError::Shared);
+        let batch_rows = context.session_config().batch_size();
+        let (pairing, right) = (self.pairing.clone(), inputs[1].execute(0, context)?);
+        let joined = left.map_ok(move |left| probe::join(pairing, left, right, batch_rows));
+        Ok(gathered(joined.try_flatten_stream().boxed(), schema, batch_rows))
+    }
+
+    fn afresh(&self) -> Option<HashJoin> {
+        let (pairing, broadcast) = (self.pairing.clone(), self.broadcast);
+        Some(HashJoin { pairing, broadcast, left: Mutex::default() })
+    }
+}
+
+impl fmt::Debug for HashJoin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple(Self::NAME).field(&self.pairing).finish()
+    }
+}
+
+impl fmt::Display for HashJoin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}

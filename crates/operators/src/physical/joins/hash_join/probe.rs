@@ -1,0 +1,174 @@
+//! Streaming a hash join's right side past the index of its left.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, RecordBatch, UInt32Array, UInt32Builder};
+use datafusion::common::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use understudy_dispatch::{BATCH_ROWS, Batches, yielding};
+use understudy_kernels::Found;
+use understudy_values::checkpoint;
+
+use super::build::Built;
+use crate::physical::bounds::sort_memory::cut;
+use crate::physical::joins::pairing::{Pairing, Taken};
+use crate::physical::{Expression, columns_for};
+
+/// No batch repeats left rows more than `batch_rows` times in all.
+pub(super) fn join(
+    pairing: Arc<Pairing>,
+    left: Arc<Built>,
+    right: Batches,
+    batch_rows: usize,
+) -> Batches {
+    let (count, kind) = (left.index.rows.num_rows(), pairing.kind);
+    if (count == 0 && kind.empty_build_side_produces_empty_result())
+        || (left.index.keys.is_empty() && kind.empty_map_produces_empty_result())
+    {
+        return stream::empty().boxed();
+    }
+    let run = Run {
+        keys: pairing.on.iter().map(|(_, key)| key.clone()).collect(),
+        right: Some(right.map_ok(|rows| cut(rows, 8 * BATCH_ROWS)).try_flatten().boxed()),
+        search: None,
+        is_matched: vec![false; if pairing.gives_any_alone(0) { count } else { 0 }],
+        settled: 0,
+        pairing,
+        left,
+        batch_rows,
+    };
+    let step = async |mut run: Run| Ok(run.step().await?.map(|rows| (rows, run)));
+    let steps = yielding(stream::try_unfold(run, step).boxed());
+    steps.try_filter(|rows| ready(rows.num_rows() > 0)).boxed()
+}
+
+struct Run {
+    pairing: Arc<Pairing>,
+    left: Arc<Built>,
+    /// The right side's.
+    keys: Vec<Expression>,
+    /// `None` once it has ended.
+    right: Option<Batches>,
+    search: Option<Search>,
+    /// For each left row, if any may be given alone.
+    is_matched: Vec<bool>,
+    /// How many of those have been dealt with, after the right side's end.
+    settled: usize,
+    batch_rows: usize,
+}
+
+/// A batch of right rows that is being joined.
+struct Search {
+    rows: RecordBatch,
+    found: Found,
+    /// For each of them, if any may be given alone.
+    is_matched: Vec<bool>,
+    /// How many of them have had all their pairs tested.
+    settled: usize,
+}
+
+/// Does nothing if no marks are kept.
+fn mark(is_matched: &mut [bool], rows: &[u32]) {
+    if !is_matched.is_empty() {
+        rows.iter().for_each(|&row| is_matched[row as usize] = true);
+    }
+}
+
+impl Run {
+    /// Does a bounded amount of work, which may give no rows. Gives `None` at the end.
+    async fn step(&mut self) -> Result<Option<RecordBatch>> {
+        checkpoint()?;
+        if let Some(search) = self.search.take() {
+            return self.test_pairs(search).map(Some);
+        }
+        if let Some(right) = &mut self.right {
+            match right.try_next().await? {
+                Some(rows) if rows.num_rows() == 0 => return Ok(Some(self.pairing.no_rows())),
+                Some(rows) => return self.begin(rows).map(Some),
+                None => self.right = None,
+            }
+        }
+        let count = self.batch_rows.min(self.is_matched.len() - self.settled);
+        if count == 0 {
+            return Ok(None);
+        }
+        let rows = self.left.index.rows.slice(self.settled, count);
+        self.settled += count;
+        self.pairing.alone(0, &rows, &self.is_matched[self.settled - count..self.settled]).map(Some)
+    }
+
+    fn begin(&mut self, rows: RecordBatch) -> Result<RecordBatch> {
+        let (pairing, index) = (&self.pairing, &self.left.index.keys);
+        let found = index.find(&columns_for(&self.keys, &rows)?)?;
+        let mut is_matched =
+            vec![false; if pairing.gives_any_alone(1) { rows.num_rows() } else { 0 }];
+        if !pairing.has_filter && pairing.needs_one_match(0) {
+            found.mark_matches(index, &mut self.is_matched);
+            Ok(pairing.no_rows())
+        } else if !pairing.has_filter && pairing.needs_one_match(1) {
+            mark(&mut is_matched, found.rows());
+            pairing.alone(1, &rows, &is_matched)
+        } else {
+            self.test_pairs(Search { rows, found, is_matched, settled: 0 })
+        }
+    }
+
+    /// Takes a batch of pairs, and keeps the search if it has more.
+    fn test_pairs(&mut self, mut search: Search) -> Result<RecordBatch> {
+        let (pairing, left) = (&self.pairing, &self.left.index);
+        let pairs = search.found.take_pairs(&left.keys, self.batch_rows).map(UInt32Array::from);
+        let pairs = pairing.filtered([&left.rows, &search.rows], pairs)?;
+        mark(&mut self.is_matched, pairs[0].values());
+        mark(&mut search.is_matched, pairs[1].values());
+        let (count, next) = (search.rows.num_rows(), search.found.rows().first().copied());
+
+        let joined = if pairing.needs_one_match(1) && next.is_none() {
+            pairing.alone(1, &search.rows, &search.is_matched)?
+        } else if pairing.needs_one_match(0) || pairing.needs_one_match(1) {
+            pairing.no_rows()
+        } else {
+            let [ours, theirs] = search.padded(pairs, next.map_or(count, |row| row as usize));
+            let is_whole = theirs.len() == count
+                && theirs.values().iter().zip(0..).fold(true, |all, (&it, row)| all & (it == row));
+            let has_left = ours.null_count() < ours.len();
+            let sides = [
+                if has_left { Taken::At(&left.rows, &ours) } else { Taken::Nulls },
+                if is_whole { Taken::All(&search.rows) } else { Taken::At(&search.rows, &theirs) },
+            ];
+            if theirs.is_empty() {
+                pairing.no_rows()
+            } else {
+                pairing.output(sides, theirs.len(), None)?
+            }
+        };
+        self.search = next.map(|_| search);
+        Ok(joined)
+    }
+}
+
+impl Search {
+    /// For an outer join, puts among the pairs the rows before `settled` that have had none.
+    fn padded(&mut self, pairs: [UInt32Array; 2], settled: usize) -> [UInt32Array; 2] {
+        let start = std::mem::replace(&mut self.settled, settled);
+        let Some(is_matched) = self.is_matched.get(start..settled).filter(|it| it.contains(&false))
+        else {
+            return pairs;
+        };
+        let most = pairs[0].len() + is_matched.len();
+        let (mut ours, mut theirs) = (UInt32Builder::with_capacity(most), Vec::with_capacity(most));
+        let (mut nth, [lefts, rights]) = (0, pairs.each_ref().map(|it| &it.values()[..]));
+        let unmatched = (start as u32..).zip(is_matched).filter(|(_, is_matched)| !**is_matched);
+        for (row, _) in unmatched {
+            let before = rights[nth..].iter().take_while(|&&right| right < row).count();
+            ours.append_slice(&lefts[nth..][..before]);
+            theirs.extend_from_slice(&rights[nth..][..before]);
+            nth += before;
+            ours.append_null();
+            theirs.push(row);
+        }
+        ours.append_slice(&lefts[nth..]);
+        theirs.extend_from_slice(&rights[nth..]);
+        [ours.finish(), theirs.into()]
+    }
+}
