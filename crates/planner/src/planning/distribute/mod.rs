@@ -34,6 +34,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use understudy_dispatch::Skew;
+use understudy_host::miniature::scaled;
 use understudy_operators::{
     Barrier, Concat, DistinctBits, Exchange, Expression, Foremost, Fragment, Gather, LastRound,
     Materialize, MaterializedScan, Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink,
@@ -49,6 +50,9 @@ use super::{Estimator, Executor, PlanContext};
 use placement::{Key, Place, Placed, is_hashable};
 pub(super) use reuse::Fetch;
 pub use reuse::ReusablePlan;
+
+/// A slice logs a smaller batch value by value, which costs several times what a segment does.
+const SEGMENT_ROWS: f64 = 2048.0;
 
 /// Gives the plan for the gateway to run, whose leaves are the `Gather`s of its fragments. This may
 /// take time, because the small inputs that the gateway broadcasts are computed on the way, so that
@@ -214,7 +218,12 @@ impl Distributor<'_> {
         // Without a shuffle, every row may take a message of its own.
         let streams = rows.min(self.estimator.workers.pow(2) as f64);
         let saves_streams = streams > self.context.tuning.min_streams as f64;
-        let pays = placed.is_on_workers() && (saves_streams || self.context.spools_exchanges);
+        // Or a slice may get too few rows from each task for a segment, yet enough from them all.
+        let tasks = self.context.tasks_for(placed.rows, true) as f64;
+        let of_slice = rows / self.context.layout.slices().len() as f64;
+        let makes_segments = (0.5..2.0 * tasks).contains(&(of_slice / scaled(SEGMENT_ROWS)));
+        let pays = placed.is_on_workers()
+            && (saves_streams || makes_segments || self.context.spools_exchanges);
         match keys.filter(|keys| pays && !keys.is_empty()) {
             Some(keys) => {
                 self.exchange(placed, RowPartitioning::Shuffle(keys, Hashing::of(table)), rows)
