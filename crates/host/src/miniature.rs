@@ -68,6 +68,8 @@ shortcuts! {
     ForemostRows,
     RangedJoin,
     DistinctBits,
+    SearchingJoin,
+    NearestMatches,
     WholeSegmentDeleted,
 }
 

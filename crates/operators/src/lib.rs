@@ -18,7 +18,6 @@ mod row_index;
 pub use bit_count::BIT_COUNT;
 pub use environment::{Environment, HashTable, HashTables};
 pub use label_index::max_label_slots;
-pub use physical::DistinctBits;
 pub use physical::{
     Barrier, Codec, CollectKeys, CollectedKeys, Concat, ConditionOfRows, Exchange, Expression,
     Foremost, Fragment, FragmentRunner, GatewayBroadcast, Gather, Holders, InTurn, Indexing,
@@ -31,4 +30,5 @@ pub use physical::{
     measured, nodes_of, over_rows, pack, pack_merging, parameters, probes, relabel, step_for,
     steps_of, with_inputs, with_like_inputs, with_single_rows,
 };
+pub use physical::{DistinctBits, Nearest};
 pub use row_functions::{is_new_row_id, new_row_id, require, required_value, row_ids};

@@ -54,8 +54,24 @@ impl Generator {
             format!("(SELECT * FROM {{m}} WHERE id <= {}) {name}", self.pick(&[2, 30, 300, 600]))
         });
         let (kind, not) = (self.pick(&["INNER", "LEFT", "RIGHT", "FULL"]), self.pick(&["", "NOT"]));
-        let test = match self.random.below(8) {
+        let test = match self.random.below(13) {
             0 | 1 => return self.distinct_counts(&a),
+            8 | 9 => return self.nearest_matches(&a, &b),
+            10 => return self.walk(),
+            11 | 12 => {
+                let keys = Vec::from_iter((0..self.pick(&[1, 2, 2, 3])).map(|_| {
+                    let (list, is) =
+                        (self.pick(VALUES), self.pick(&["=", "=", "=", "IS NOT DISTINCT FROM"]));
+                    format!("{} {is} {}", self.value(list, "a"), self.value(list, "b"))
+                }));
+                let rest = self.pick(&["", "", " AND (a.id + b.id) % 7 = 0"]);
+                let on = keys.join(" AND ") + rest;
+                if self.random.chance(0.6) {
+                    return self
+                        .over_m(&format!("SELECT {PAIRS} FROM {a} {kind} JOIN {b} ON {on}"));
+                }
+                format!("{not} EXISTS (SELECT FROM {b} WHERE {on})")
+            }
             2 | 3 => {
                 return self.over_m(&format!("SELECT {PAIRS} FROM {a} {kind} JOIN {b} ON {on}"));
             }
@@ -87,12 +103,72 @@ impl Generator {
     /// The like, over all of a large table.
     pub fn large_join_or_count(&mut self) -> Statement {
         let (kind, on) = (self.pick(&["INNER", "LEFT"]), self.pick(CONDITIONS_ON_KEY));
-        match self.random.chance(0.5) {
-            true => self.distinct_counts("{m} a"),
-            false => {
-                self.over_m(&format!("SELECT {PAIRS} FROM {{m}} a {kind} JOIN {{m}} b ON {on}"))
-            }
+        match self.random.below(5) {
+            0 | 1 => self.distinct_counts("{m} a"),
+            2 => self.walk(),
+            _ => self.over_m(&format!("SELECT {PAIRS} FROM {{m}} a {kind} JOIN {{m}} b ON {on}")),
         }
+    }
+
+    /// The first few rows of `b` on one side of each row of `a`.
+    fn nearest_matches(&mut self, a: &str, b: &str) -> Statement {
+        let list = self.pick(VALUES);
+        let (ours, theirs) = (self.value(list, "a"), list[0].replace('@', "b"));
+        let (sign, way) = (self.pick(&["<", "<=", ">", ">="]), self.pick(&["", " DESC"]));
+        let further = self.pick(&[
+            "",
+            "",
+            "AND b.tie = a.tie",
+            "AND b.grp = a.id % 5",
+            "AND (a.id + b.id) % 9 = 0",
+            "AND b.id <> a.id AND b.wild > 1",
+        ]);
+        let on = format!("{theirs} {sign} {ours} {further}");
+        let (count, extreme) = (self.pick(&[1, 1, 2, 7]), self.pick(&["min", "max"]));
+        let first = format!("FROM {b} WHERE {on} ORDER BY {theirs}{way}, b.id LIMIT");
+        let (kind, group) = (self.pick(&["", "LEFT"]), self.pick(&["a.id", "a.tie", "b.tie"]));
+        self.over_m(&match self.random.below(5) {
+            0 => format!("SELECT id, (SELECT b.id {first} 1) FROM {a}"),
+            1 => format!(
+                "SELECT a.id, n.id FROM {a} {kind} JOIN LATERAL \
+                 (SELECT b.id {first} {count}) n ON true"
+            ),
+            2 => format!(
+                "SELECT id, (SELECT {extreme}({theirs}) FROM {b} WHERE {on}) > {ours} FROM {a}"
+            ),
+            3 => format!(
+                "SELECT {group}, {extreme}(b.id) FROM {a} {kind} JOIN {b} \
+                 ON b.id {sign} a.id * 2 {further} GROUP BY 1"
+            ),
+            _ => format!(
+                "SELECT one, other FROM (SELECT a.id one, b.id other, rank() OVER (PARTITION BY \
+                 {group} ORDER BY {theirs}{way}) r FROM {a} {kind} JOIN {b} ON {on}) z \
+                 WHERE r <= {count}"
+            ),
+        })
+    }
+
+    /// A recursion that joins each round to the table.
+    fn walk(&mut self) -> Statement {
+        let on = self.pick(&[
+            "b.id = a.id * 2 + a.tie",
+            "b.id = a.grp",
+            "b.id = a.id + 1 AND b.tie <> a.tie",
+            "b.id = a.id + 7 AND b.tie = a.tie",
+            "b.grp = a.id AND b.id < 90",
+        ]);
+        let step = self.pick(&[
+            "b.id, b.grp, b.tie, n + 1 FROM a JOIN {m} b ON {on} WHERE",
+            "b.id, a.grp, a.tie, n + 1 FROM a LEFT JOIN {m} b ON {on} WHERE",
+            "id + 1, grp, tie, n + 1 FROM a WHERE EXISTS (SELECT FROM {m} b WHERE {on}) AND",
+            "id * 3, grp, tie, n + 1 FROM a WHERE NOT EXISTS (SELECT FROM {m} b WHERE {on}) AND",
+        ]);
+        self.over_m(&format!(
+            "WITH RECURSIVE a AS (SELECT id, grp, tie, 0 n FROM {{m}} WHERE id <= {} \
+             UNION SELECT {} n < 6) SELECT n, count(*), sum(id) FROM a GROUP BY 1",
+            self.pick(&[1, 5, 60]),
+            step.replace("{on}", on)
+        ))
     }
 
     fn distinct_counts(&mut self, rows: &str) -> Statement {
@@ -103,6 +179,7 @@ impl Generator {
         let calls = [
             format!("count(DISTINCT {second})"),
             format!("count(DISTINCT {second}) FILTER (WHERE a.wild > 1)"),
+            "count(DISTINCT a.id * -37), count(DISTINCT a.day)".to_owned(),
             "avg(DISTINCT a.amount), sum(DISTINCT a.grp)".to_owned(),
             "count(*), max(a.label), sum(a.amount)".to_owned(),
         ];

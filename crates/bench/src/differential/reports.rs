@@ -58,6 +58,15 @@ const TESTS: &[&str] = &[
 /// It changes groups of a row or two, whose totals are mostly null.
 const REFUND: &str = "UPDATE {} SET refund = {k} WHERE id % 60000 = 5000 + {k}";
 
+/// Each has a shortcut of its own.
+const SEARCHES: [&str; 3] = [
+    "SELECT quantity, count(DISTINCT id), count(DISTINCT product * 9) FROM {} GROUP BY 1",
+    "WITH RECURSIVE r AS (SELECT id FROM {} WHERE id % 5000 = {k} AND id < 50000 UNION ALL \
+     SELECT t.id FROM r JOIN {} t ON t.id = r.id + 15000) SELECT count(*), sum(id) FROM r",
+    "SELECT id, (SELECT max(b.id) FROM {} b WHERE b.id < a.id - {k} AND b.amount < 50) FROM {} a \
+     WHERE id % 101 = {k}",
+];
+
 const CHANGES: &[&str] = &[
     "UPDATE {} a SET note = b.note FROM {} b \
      WHERE a.day = b.day AND a.id = b.id AND a.id % 499 = b.product + {k}",
@@ -119,6 +128,8 @@ impl Generator {
                 }
             }
         }
+        let searches = SEARCHES.map(|it| self.with_numbers(&it.replace("{}", &table)));
+        steps.extend(searches.map(Statement::query));
         // A change joins two tables range by range if both are stored in the order of the key.
         let notes = format!("{table}_note");
         steps.push(defines(format!("CREATE TABLE {notes} (id bigint PRIMARY KEY, note text)")));

@@ -69,7 +69,7 @@ pub use exchanges::edges::{
 pub use exchanges::receive::Receive;
 pub use joins::hash_join::MAX_HASH_TABLE_SHARE;
 pub use joins::key_set::KeySet;
-pub use joins::loop_join::Indexing;
+pub use joins::loop_join::{Indexing, Nearest};
 pub use joins::runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
 pub use joins::spilled_join::Spilling;
 pub use lightness::is_light;

@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 use understudy_functions::{LIKE_FUNCTIONS, quick_form};
 use understudy_operators::parameters::position_of;
 use understudy_operators::{
-    DistinctBits, Exchange, Expression, GatewayBroadcast, Gather, MaterializedScan, Operation,
-    Plan, RuntimeFilter, Scan, nodes_of,
+    DistinctBits, Exchange, Expression, GatewayBroadcast, Gather, Indexing, MaterializedScan,
+    Operation, Plan, RuntimeFilter, Scan, nodes_of,
 };
 use understudy_rows::{ColumnId, Filter, TableId, TableShape, Test, Value};
 
@@ -37,6 +37,8 @@ use super::time_ranges;
 const UNSAMPLED_ROWS: f64 = 1e7;
 const OTHER_TABLE_ROWS: f64 = 1e3;
 pub(super) const OPAQUE_CONDITION_PASSES: f64 = 0.3;
+/// Sorting a row into an index, or looking one up there, costs as much as testing this many pairs.
+pub(super) const PAIRS_PER_LOOKUP: f64 = 16.0;
 const HASHED_ROW_BYTES: f64 = 64.0;
 /// About how many of the 64 bits of a word are set, in the bitmaps of a distinct count.
 const VALUES_IN_A_WORD: f64 = 4.0;
@@ -248,6 +250,10 @@ impl Estimator {
                 inputs[0].rows.min(inputs[0].combinations(&columns) * self.workers as f64)
             };
             (keys..inputs[0].domains.len()).map(words).sum::<f64>() / VALUES_IN_A_WORD
+        } else if let Some(nearest) = Indexing::of(plan).and_then(|it| it.nearest)
+            && let Some(join) = Join::of(plan.children()[0])
+        {
+            inputs[0].rows.min(self.of(join.sides[1]).rows * f64::from(nearest.count))
         } else if let Some(RuntimeFilter(key_filters)) = RuntimeFilter::of(plan) {
             inputs[0].rows * key_filters.iter().map(|key_filter| key_filter.share).product::<f64>()
         } else if inputs.is_empty() {

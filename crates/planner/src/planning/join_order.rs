@@ -20,7 +20,7 @@ use datafusion::physical_plan::joins::{
 };
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_host::miniature::scaled;
-use understudy_operators::{Expression, Plan, with_inputs};
+use understudy_operators::{Expression, Indexing, Operation, Plan, with_inputs};
 
 use super::estimate::{Estimate, Estimator, matches};
 use super::likely_distribution::likely_distribution;
@@ -33,6 +33,10 @@ const TINY_ROWS: f64 = 10_000.0;
 const WEIGHT_OF_MOVING: f64 = 2.0;
 
 pub(super) fn rewrite(plan: &Plan, estimator: &Estimator) -> Result<Plan> {
+    // It names a column of its join's left side, and relies on what the right side is.
+    if Indexing::of(plan).is_some() {
+        return Ok(plan.clone());
+    }
     if is_inner_join(plan) {
         let mut graph =
             Graph { estimator, inputs: Vec::new(), conditions: Vec::new(), types: Vec::new() };
@@ -61,11 +65,16 @@ pub(super) fn rewrite(plan: &Plan, estimator: &Estimator) -> Result<Plan> {
     };
     let looked_up = estimator.side_to_look_up(&join).filter(|_| !(stays(0) && stays(1)));
     let swaps = looked_up.map_or_else(|| cost(0) > cost(1), |side| side == 1);
+    if swaps { swapped(&plan) } else { Ok(plan) }
+}
+
+/// A join with its sides the other way round, if they can be. It may get a projection above it.
+pub(super) fn swapped(plan: &Plan) -> Result<Plan> {
+    let can_swap = Join::of(plan).is_some_and(|it| it.kind.supports_swap() && !it.null_aware);
     match (plan.downcast_ref::<HashJoinExec>(), plan.downcast_ref::<NestedLoopJoinExec>()) {
-        _ if !swaps || !join.kind.supports_swap() => Ok(plan),
-        (Some(join), _) => join.swap_inputs(PartitionMode::CollectLeft),
-        (_, Some(join)) => join.swap_inputs(),
-        _ => Ok(plan),
+        (Some(join), _) if can_swap => join.swap_inputs(PartitionMode::CollectLeft),
+        (_, Some(join)) if can_swap => join.swap_inputs(),
+        _ => Ok(plan.clone()),
     }
 }
 

@@ -17,7 +17,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_operators::{
-    Barrier, CollectKeys, DistinctBits, Expression, Foremost, GatewayBroadcast, Indexing,
+    Barrier, CollectKeys, DistinctBits, Expression, Foremost, GatewayBroadcast, Indexing, Nearest,
     Operation, PerPart, Plan, RuntimeFilter, Scan, nodes_of, probes,
 };
 use understudy_placement::hash_alike;
@@ -37,6 +37,8 @@ pub struct Join<'p> {
     pub null_aware: bool,
     /// Whether it has keys, and a row with a null in one matches nothing.
     pub nulls_differ: bool,
+    /// Set by whoever has found it beneath an [`Indexing`].
+    pub nearest: Option<Nearest>,
     projection: Option<&'p [usize]>,
 }
 
@@ -44,7 +46,8 @@ impl<'p> Join<'p> {
     /// An inner join by these keys alone, which need not have been built.
     pub(super) fn inner(sides: [&'p Plan; 2], on: &'p [(Expression, Expression)]) -> Join<'p> {
         let (kind, nulls_differ) = (JoinType::Inner, !on.is_empty());
-        Join { sides, kind, on, filter: None, null_aware: false, nulls_differ, projection: None }
+        let (filter, nearest, projection) = Default::default();
+        Join { sides, kind, on, filter, null_aware: false, nulls_differ, nearest, projection }
     }
 
     pub fn of(plan: &'p Plan) -> Option<Join<'p>> {

@@ -11,7 +11,9 @@
 //! 4. `percentiles` adds a first pass for a percentile or a mode of very many values.
 //! 5. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
 //! 6. `top_of_each` drops rows beneath a window that a condition on their rank would reject.
-//! 7. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
+//!    `nearest_matches` spares a join beneath it, or beneath a `max`, from finding them at all.
+//! 7. `recursive_joins` has a recursion hash a small table once, and not its last round each time.
+//! 8. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
 //!    fragments wherever rows must move.
 //!
 //! Planning is adaptive. The last pass may have a join's small side computed, through an
@@ -44,7 +46,9 @@ mod join_order;
 mod likely_distribution;
 mod lineage;
 mod materialized;
+mod nearest_matches;
 mod percentiles;
+mod recursive_joins;
 mod repeatability;
 mod semi_joins;
 mod statistics;
@@ -89,7 +93,9 @@ pub fn arrange(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Result<Pla
     let ordered = join_order::rewrite(&semi_joins::lower(plan)?, estimator)?;
     let grouped = distinct_aggregates::rewrite(ordered, estimator, tuning.gather_rows)?;
     let bounded = percentiles::rewrite(grouped, estimator, tuning.max_percentile_values)?;
-    top_of_each::rewrite(early_aggregate::rewrite(bounded, estimator, tuning)?, estimator, tuning)
+    let early = early_aggregate::rewrite(bounded, estimator, tuning)?;
+    let sifted = top_of_each::rewrite(early, estimator, tuning)?;
+    recursive_joins::rewrite(nearest_matches::rewrite(sifted, estimator)?, estimator, tuning)
 }
 
 /// Adds over `outputs`, which come from several tasks of `fragment`, the step that reduced each

@@ -1,5 +1,5 @@
 //! Finds conditions such as `row_number() OVER (..) <= 3`, and puts [`Foremost`] beneath the
-//! window.
+//! window. A join there is told to find only the [nearest matches](super::nearest_matches).
 //!
 //! `DISTINCT ON` and a correlated `LIMIT` are bound as such conditions. The premise is that the
 //! window computes only ranks, which do not depend on later rows, and that nothing volatile is
@@ -7,8 +7,9 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal, lit};
 use datafusion::physical_expr::split_conjunction;
@@ -21,6 +22,7 @@ use understudy_operators::parameters::position_of;
 use understudy_operators::{Expression, Foremost, Operation, Plan, with_inputs};
 
 use super::lineage::{column_of, is_deterministic};
+use super::nearest_matches::{MAX_COUNT, Wanted};
 use super::{Estimator, Tuning};
 
 /// Each worker must be expected to have so many rows of a partition.
@@ -38,7 +40,7 @@ pub(super) fn rewrite(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Res
         let filter = node.downcast_ref::<FilterExec>().filter(|_| is_deterministic(&node));
         let conditions = filter.map_or_else(Vec::new, |it| split_conjunction(it.predicate()));
         for (rank, limit) in conditions.into_iter().filter_map(upper_bound) {
-            if let Some(input) = sifted(node.children()[0], rank, limit, &pays)? {
+            if let Some(input) = sifted(node.children()[0], rank, limit, estimator, &pays)? {
                 return with_inputs(&node, vec![input]).map(Transformed::yes);
             }
         }
@@ -63,14 +65,15 @@ fn sifted(
     plan: &Plan,
     rank: &Expression,
     limit: &Expression,
+    estimator: &Estimator,
     pays: &impl Fn(&Plan, &[Expression]) -> bool,
 ) -> Result<Option<Plan>> {
     if let Some(cast) = rank.downcast_ref::<CastExpr>().filter(|it| it.cast_type().is_integer()) {
-        return sifted(plan, cast.expr(), limit, pays);
+        return sifted(plan, cast.expr(), limit, estimator, pays);
     }
     let Some(column) = rank.downcast_ref::<Column>().map(Column::index) else { return Ok(None) };
     let input = if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
-        sifted(projection.input(), &projection.expr()[column].expr, limit, pays)?
+        sifted(projection.input(), &projection.expr()[column].expr, limit, estimator, pays)?
     } else if let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>()
         && let Some(nth) = column.checked_sub(window.input().schema().fields().len())
     {
@@ -82,13 +85,26 @@ fn sifted(
         };
         let suits = ranking(call) != Some("dense_rank")
             && window.window_expr().iter().all(is_alike)
-            && input.output_ordering().is_none()
-            && pays(input, call.partition_by());
-        suits.then(|| foremost(input, call, limit)).transpose()?
+            && input.output_ordering().is_none();
+        let wanted = wanted_by(call, limit).filter(|_| suits);
+        match wanted.map(|it| it.told_to(input, estimator)).transpose()?.flatten() {
+            None if suits && pays(input, call.partition_by()) => {
+                Some(foremost(input, call, limit)?)
+            }
+            fewer => fewer,
+        }
     } else {
         None
     };
     input.filter(|_| is_deterministic(plan)).map(|it| with_inputs(plan, vec![it])).transpose()
+}
+
+fn wanted_by(call: &dyn WindowExpr, limit: &Expression) -> Option<Wanted> {
+    let limit = limit.downcast_ref::<Literal>()?.value();
+    let limit = Some(limit).filter(|it| it.data_type().is_integer())?.cast_to(&DataType::UInt32);
+    let Ok(ScalarValue::UInt32(Some(count @ 1..=MAX_COUNT))) = limit else { return None };
+    let first = call.order_by().first()?;
+    Wanted::new(call.partition_by(), &first.expr, first.options.descending, count)
 }
 
 fn ranking(call: &dyn WindowExpr) -> Option<&str> {

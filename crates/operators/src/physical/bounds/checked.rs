@@ -36,15 +36,14 @@ use crate::physical::{Expression, Operation, Plan, Sink, with_like_inputs};
 
 /// For a plan that is about to be run.
 pub(crate) fn with_checkpoints(plan: &Plan) -> Result<Plan> {
-    rewrite(plan, false, false)
+    rewrite(plan, false, None)
 }
 
 /// A sink computes the projections just beneath it by itself, so nothing may come between them.
-fn rewrite(plan: &Plan, is_beneath_sink: bool, is_indexed: bool) -> Result<Plan> {
+fn rewrite(plan: &Plan, is_beneath_sink: bool, indexing: Option<&Indexing>) -> Result<Plan> {
     let is_sinks_own = is_beneath_sink && plan.is::<ProjectionExec>();
-    let rewrite_input = |input| {
-        rewrite(input, is_sinks_own || Sink::of(plan).is_some(), Indexing::of(plan).is_some())
-    };
+    let rewrite_input =
+        |input| rewrite(input, is_sinks_own || Sink::of(plan).is_some(), Indexing::of(plan));
     let mut inputs = plan.children().into_iter().map(rewrite_input).collect::<Result<Vec<_>>>()?;
     let (batch_rows, mut gathered_rows) = match limit_frugal_join(plan, &mut inputs)? {
         Some(rows) => (Some(rows), Some(USUAL_BATCH_ROWS)),
@@ -58,8 +57,9 @@ fn rewrite(plan: &Plan, is_beneath_sink: bool, is_indexed: bool) -> Result<Plan>
     } else {
         with_like_inputs(plan, inputs)?
     })?;
-    if node.is::<NestedLoopJoinExec>() || (is_indexed && node.is::<HashJoinExec>()) {
-        node = LoopJoin::standing_in_for(&node, node.children().into_iter().cloned().collect());
+    if node.is::<NestedLoopJoinExec>() || (indexing.is_some() && node.is::<HashJoinExec>()) {
+        let sides = node.children().into_iter().cloned().collect();
+        node = LoopJoin::standing_in_for(&node, sides, indexing.and_then(|it| it.nearest));
     }
     if is_sinks_own || !needs_checking(plan) {
         return Ok(node);

@@ -3,6 +3,9 @@
 //! DataFusion's operator is not used, for two reasons. It lets a round be read only once, and a
 //! correlated subquery may need its outer rows twice. And for `UNION` it takes a row for new only
 //! if its key's number is higher than all before it, which loses rows after two hashes collide.
+//!
+//! A join to the last round need not read its other side again. If that side is hashed, its index
+//! is kept for all the rounds. Otherwise it is [searched](SearchingJoin) for the round's keys.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -13,6 +16,7 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -23,7 +27,10 @@ use tokio::sync::OnceCell;
 use understudy_dispatch::{Batches, unshared};
 
 use crate::physical::joins::deduplicate::SeenRows;
-use crate::physical::{Apply, Operation, Plan, relabel, with_like_inputs};
+use crate::physical::joins::hash_join::{HashJoin, SearchingJoin};
+use crate::physical::{
+    Apply, Exchange, Gather, Operation, Plan, effects_of, nodes_of, relabel, with_like_inputs,
+};
 
 /// For a plan that is about to be run.
 pub(crate) fn with_own_recursion(plan: &Plan) -> Result<Plan> {
@@ -50,6 +57,17 @@ fn gives_rounds(plan: &Plan) -> bool {
         || plan.is::<UnnestExec>()
         || Apply::of(plan).is_some();
     Recursion::of(plan).is_some() || streams && gives_rounds(plan.children()[0])
+}
+
+/// Whether it reads no round of any recursion, and calls nothing volatile.
+fn is_fixed(plan: &Plan) -> bool {
+    nodes_of(plan).all(|node| {
+        let fragment = Gather::of(node).map(|it| &it.fragment);
+        let fragment = fragment.or(Exchange::of(node).map(|it| &it.fragment));
+        LastRound::of(node).is_none()
+            && !effects_of(node).is_volatile
+            && fragment.is_none_or(|it| is_fixed(&it.plan))
+    })
 }
 
 /// Rows that are kept for one round, and are charged to the memory for queries.
@@ -97,11 +115,19 @@ impl Recursion {
             let leaf = LastRound { rows: Some(last.clone()), ..leaf.clone() };
             return Ok((leaf.in_place_of(plan, Vec::new()), true));
         }
-        let (mut inputs, mut reads) = (Vec::new(), false);
+        let (mut inputs, mut reads, mut right_reads) = (Vec::new(), false, false);
         for input in plan.children() {
             let (input, reads_last) = self.next_round(input, last, shared)?;
             inputs.push(input);
-            reads |= reads_last;
+            (reads, right_reads) = (reads | reads_last, reads_last);
+        }
+        if let Some(join) = HashJoin::of(plan).filter(|_| reads) {
+            if is_fixed(&inputs[0]) {
+                return Ok((join.clone().in_place_of(plan, inputs), true));
+            } else if let Some(join) = SearchingJoin::standing_in_for(plan).filter(|_| !right_reads)
+            {
+                return Ok((join.in_place_of(plan, inputs), true));
+            }
         }
         let node = match OncePerRound::of(plan) {
             Some(&OncePerRound { id, .. }) if reads => {
@@ -126,7 +152,7 @@ impl Operation for Recursion {
         // Within another recursive query this one is run once a round, and starts afresh each time.
         let seen = self.is_distinct.then(|| SeenRows::new(&schema, &context)).transpose()?;
         let start = (inputs[0].execute(0, context.clone())?, Held::new(&context), seen);
-        let fixed = Arc::new((self, inputs[1].clone(), schema, context));
+        let fixed = Arc::new((self, reset_plan_states(inputs[1].clone())?, schema, context));
         let batches = stream::try_unfold(start, move |(mut round, mut held, mut seen)| {
             let fixed = fixed.clone();
             async move {

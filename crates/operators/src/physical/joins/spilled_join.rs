@@ -42,7 +42,7 @@ pub(crate) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
     let replace = |node: Plan| {
         let (schema, sides) = (node.schema(), node.children().into_iter().cloned().collect());
         if node.is::<CrossJoinExec>() && node.output_ordering().is_none() {
-            return Ok(Transformed::yes(LoopJoin::standing_in_for(&node, sides)));
+            return Ok(Transformed::yes(LoopJoin::standing_in_for(&node, sides, None)));
         } else if divisible_join(&node).is_none() {
             return Ok(Transformed::no(node));
         }
@@ -139,7 +139,7 @@ impl Operation for SpilledJoin {
                 let piece = if bytes <= 2 * max_bytes {
                     HashJoin::standing_in_for(&self.join, sides)
                 } else if bytes > all_bytes / 2 || self.depth + 1 == FILES.len() {
-                    LoopJoin::standing_in_for(&self.join, sides)
+                    LoopJoin::standing_in_for(&self.join, sides, None)
                 } else {
                     SpilledJoin { join: self.join.clone(), depth: self.depth + 1 }
                         .plan(self.join.schema(), sides)

@@ -54,7 +54,7 @@ pub(crate) enum Shipped {
     Sink(Sink),
     ToFiles(crate::physical::ToFiles),
     Spilling,
-    Indexing,
+    Indexing(Indexing),
     Receive(Receive),
 }
 
@@ -74,7 +74,7 @@ impl Shipped {
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
             .or_else(|| crate::physical::ToFiles::of(plan).cloned().map(Shipped::ToFiles))
             .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
-            .or_else(|| Indexing::of(plan).map(|_| Shipped::Indexing))
+            .or_else(|| Indexing::of(plan).copied().map(Shipped::Indexing))
             .or_else(|| Receive::of(plan).cloned().map(Shipped::Receive))
     }
 
@@ -106,7 +106,7 @@ impl Shipped {
             Shipped::Sink(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::ToFiles(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Spilling => Spilling.in_place_of(placeholder, inputs),
-            Shipped::Indexing => Indexing.in_place_of(placeholder, inputs),
+            Shipped::Indexing(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Receive(operation) => operation.in_place_of(placeholder, inputs),
         }
     }

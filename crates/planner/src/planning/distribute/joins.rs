@@ -20,7 +20,7 @@ use super::gateway_broadcasts::Fetched;
 use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
 use super::runtime_filters::Prefetched;
 use super::{Distributor, rebuild};
-use crate::planning::estimate::{Estimate, matches};
+use crate::planning::estimate::{Estimate, PAIRS_PER_LOOKUP, matches};
 use crate::planning::lineage::Join;
 use crate::planning::materialized::{can_run_first, scan_of_all};
 use crate::planning::{Tuning, merge_again};
@@ -35,9 +35,6 @@ const WORKERS_OF_USUAL_EXCHANGE: f64 = 16.0;
 
 /// A deposited row is written, fetched and exchanged, where a gathered one is only sent.
 const DEPOSIT_COST: f64 = 3.0;
-
-/// Sorting a row into an index, or looking one up there, costs as much as testing this many pairs.
-const PAIRS_PER_LOOKUP: f64 = 16.0;
 
 #[derive(Clone)]
 enum Strategy {
@@ -70,6 +67,17 @@ impl Distributor<'_> {
         };
         self.estimator.observe(node, self.estimator.of(&settled).rows);
         Ok(placed)
+    }
+
+    /// For an [`Indexing`] that is already in the plan. The join must stay as it is.
+    pub(super) async fn nearest_join(&self, node: &Plan, indexing: &Indexing) -> Result<Placed> {
+        let node = node.children()[0];
+        let Some(mut join) = Join::of(node).filter(|_| self.runs_on_workers(node)) else {
+            return self.place(node).await;
+        };
+        join.nearest = indexing.nearest;
+        let left = self.place(join.sides[0]).await?;
+        self.meet(node, join, left, None).await
     }
 
     /// Moves rows until those that match are in one task, and joins them there. `fetched` is the
@@ -117,7 +125,7 @@ impl Distributor<'_> {
             return Ok(placed);
         }
         let gathered = sides.map(|side| self.gather(side, None).plan);
-        let mut plan = rebuild_join(node, gathered, self.is_worth_indexing(node, &join))?;
+        let mut plan = rebuild_join(node, gathered, self.indexing(node, &join))?;
         if self.context.tuning.spills_at_gateway && can_run_first(&plan) {
             plan = Spilling.plan(plan.schema(), vec![plan]);
         }
@@ -332,6 +340,11 @@ impl Distributor<'_> {
         }
     }
 
+    fn indexing(&self, node: &Plan, join: &Join) -> Option<Indexing> {
+        (join.nearest.is_some() || self.is_worth_indexing(node, join))
+            .then_some(Indexing { nearest: join.nearest })
+    }
+
     fn is_worth_indexing(&self, node: &Plan, join: &Join) -> bool {
         if self.context.spills_joins || !Indexing::suits(node) {
             return false;
@@ -343,11 +356,11 @@ impl Distributor<'_> {
 
     fn join_on_workers(&self, node: &Plan, join: &Join, mut sides: [Placed; 2]) -> Result<Placed> {
         // The keys of a local filter must all be read before the right side, and blocks are not.
-        let is_indexed = self.is_worth_indexing(node, join);
-        if !self.writes && !is_indexed {
+        let indexing = self.indexing(node, join);
+        if !self.writes && indexing.is_none() {
             self.add_local_filters(join, &mut sides)?;
         }
-        let mut placed = joined(node, join, sides, is_indexed)?;
+        let mut placed = joined(node, join, sides, indexing)?;
         if self.context.spills_joins {
             placed.plan = Spilling.plan(placed.plan.schema(), vec![placed.plan]);
         }
@@ -382,15 +395,18 @@ fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
         && left.parts.iter().zip(&right.parts).all(equal)
 }
 
-fn rebuild_join(node: &Plan, sides: [Plan; 2], is_indexed: bool) -> Result<Plan> {
-    if !is_indexed {
-        return rebuild(node, sides.into());
-    }
+fn rebuild_join(node: &Plan, sides: [Plan; 2], indexing: Option<Indexing>) -> Result<Plan> {
+    let Some(indexing) = indexing else { return rebuild(node, sides.into()) };
     let join = with_inputs(node, sides.into())?;
-    Ok(Indexing.plan(join.schema(), vec![join]))
+    Ok(indexing.plan(join.schema(), vec![join]))
 }
 
-fn joined(node: &Plan, join: &Join, sides: [Placed; 2], is_indexed: bool) -> Result<Placed> {
+fn joined(
+    node: &Plan,
+    join: &Join,
+    sides: [Placed; 2],
+    indexing: Option<Indexing>,
+) -> Result<Placed> {
     // A side that is padded with nulls no longer holds the values that placed its rows.
     let intact = (0..2).filter(|&side| !join.preserves(1 - side));
     let mut key = intact
@@ -415,7 +431,7 @@ fn joined(node: &Plan, join: &Join, sides: [Placed; 2], is_indexed: bool) -> Res
     }
     let rows = sides[0].rows + sides[1].rows;
     Ok(Placed {
-        plan: rebuild_join(node, sides.map(|side| side.plan), is_indexed)?,
+        plan: rebuild_join(node, sides.map(|side| side.plan), indexing)?,
         place: Place::Workers(key),
         rows,
     })

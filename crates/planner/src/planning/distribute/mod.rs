@@ -36,9 +36,9 @@ use futures::future::BoxFuture;
 use understudy_dispatch::Skew;
 use understudy_host::miniature::scaled;
 use understudy_operators::{
-    Barrier, Concat, DistinctBits, Exchange, Expression, Foremost, Fragment, Gather, LastRound,
-    Materialize, MaterializedScan, Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink,
-    ToFiles, effects_within, is_sorted, with_inputs,
+    Barrier, Concat, DistinctBits, Exchange, Expression, Foremost, Fragment, Gather, Indexing,
+    LastRound, Materialize, MaterializedScan, Operation, Plan, RowPartitioning, RuntimeFilter,
+    Scan, Sink, ToFiles, effects_within, is_sorted, with_inputs,
 };
 use understudy_placement::Hashing;
 use understudy_rewrite::shared::new_id;
@@ -152,6 +152,9 @@ impl Distributor<'_> {
             if MaterializedScan::of(node).is_some_and(|scan| scan.slices().next().is_some()) {
                 let rows = self.estimator.of(node).rows;
                 return Ok(Placed { plan: node.clone(), place: Place::Workers(None), rows });
+            }
+            if let Some(indexing) = Indexing::of(node) {
+                return self.ordering().nearest_join(node, indexing).await;
             }
             if self.runs_on_workers(node) {
                 if let Some(join) = Join::of(node) {

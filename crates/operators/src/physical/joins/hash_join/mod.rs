@@ -10,6 +10,7 @@
 
 mod build;
 mod probe;
+mod searching;
 
 use std::fmt;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use crate::physical::{
 };
 use build::Built;
 pub use build::MAX_HASH_TABLE_SHARE;
+pub(crate) use searching::SearchingJoin;
 
 /// For a plan that is about to be run. It is the last rewrite, since the others look for
 /// DataFusion's node.
@@ -51,12 +53,14 @@ pub(crate) fn with_own_hash_joins(plan: &Plan) -> Result<Plan> {
 
 type Building = Shared<BoxFuture<'static, Result<Arc<Built>, Arc<DataFusionError>>>>;
 
+/// A clone shares its index.
+#[derive(Clone)]
 pub(crate) struct HashJoin {
     pairing: Arc<Pairing>,
     /// The left side, if it is a cached broadcast whose index may be kept for later queries.
     broadcast: Option<BroadcastHash>,
     /// It is begun by the first run, and goes on in whichever runs are waiting for it.
-    left: Mutex<Option<Building>>,
+    left: Arc<Mutex<Option<Building>>>,
 }
 
 impl HashJoin {
@@ -69,7 +73,7 @@ impl HashJoin {
             Payload::Cached(name, _) => Some(name),
             Payload::Inline(..) => None,
         });
-        HashJoin { pairing, broadcast, left: Mutex::default() }.in_place_of(join, inputs)
+        HashJoin { pairing, broadcast, left: Arc::default() }.in_place_of(join, inputs)
     }
 
     fn building(&self, left: &Plan, context: &Arc<TaskContext>) -> Result<Building> {
@@ -99,8 +103,7 @@ impl Operation for HashJoin {
     }
 
     fn afresh(&self) -> Option<HashJoin> {
-        let (pairing, broadcast) = (self.pairing.clone(), self.broadcast);
-        Some(HashJoin { pairing, broadcast, left: Mutex::default() })
+        Some(HashJoin { left: Arc::default(), ..self.clone() })
     }
 }
 

@@ -11,11 +11,12 @@ use datafusion::common::{NullEquality, Result};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr_common::datum::apply_cmp;
+use understudy_host::miniature::Shortcut;
 use understudy_values::{checkpoint, held_bytes};
 
-use super::LoopJoin;
 use super::index::{Index, Operands, Probe};
 use super::lookups::Lookup;
+use super::{LoopJoin, Nearest};
 use crate::physical::Expression;
 use crate::physical::joins::pairing::{Taken, passing};
 
@@ -51,6 +52,8 @@ pub(super) struct Block {
 pub(super) struct Search {
     pub rows: RecordBatch,
     pub is_matched: Vec<bool>,
+    /// How many matches each has had in this block, if only the nearest are wanted.
+    matches: Vec<u32>,
     operands: Operands,
     probes: Vec<(Arc<Index>, Probe)>,
     /// The rows that are yet to look for candidates, each with how many it has tried.
@@ -63,6 +66,27 @@ pub(super) struct Search {
 impl Search {
     pub fn is_finished(&self) -> bool {
         self.waiting.is_empty() && self.tested == self.pairs[0].len()
+    }
+
+    /// Lists the next few pairs of the waiting rows that lack matches, until there are enough. No
+    /// row has a second turn before the pairs of its first have been tested.
+    fn find_nearest(&mut self, nearest: Nearest, enough: usize) {
+        Shortcut::NearestMatches.note();
+        let ([lefts, rights], mut turns) = (&mut self.pairs, 0..self.waiting.len());
+        while lefts.len() < enough
+            && turns.next().is_some()
+            && let Some((row, tried)) = self.waiting.pop_front()
+        {
+            if self.matches[row as usize] >= nearest.count {
+                continue;
+            }
+            let [(index, probe)] = &self.probes[..] else { unreachable!("there is one lookup") };
+            let wanted = tried as usize..FIRST_TRIES * tried as usize + nearest.count as usize;
+            if index.find_nearest(probe, row as usize, nearest.descends, wanted, lefts) {
+                self.waiting.push_back((row, tried + (lefts.len() - rights.len()) as u32));
+            }
+            rights.resize(lefts.len(), row);
+        }
     }
 }
 
@@ -128,7 +152,8 @@ impl Block {
             waiting.extend(operands.wanted.set_indices_u32().map(|row| (row, 0)));
         }
         let pairs = Default::default();
-        Ok(Search { rows, is_matched, operands, probes, waiting, pairs, tested: 0 })
+        let matches = vec![0; if self.join.nearest.is_some() { rows.num_rows() } else { 0 }];
+        Ok(Search { rows, is_matched, matches, operands, probes, waiting, pairs, tested: 0 })
     }
 
     fn probes(&mut self, right: &Operands) -> Result<Vec<(Arc<Index>, Probe)>> {
@@ -162,7 +187,12 @@ impl Block {
                 self.index_memory.free();
                 search.probes = self.probes(&search.operands)?;
             }
-            self.find_candidates(search, batch_rows);
+            search.pairs.iter_mut().for_each(Vec::clear);
+            search.tested = 0;
+            match self.join.nearest {
+                Some(nearest) => search.find_nearest(nearest, batch_rows),
+                None => self.find_candidates(search, batch_rows),
+            }
         }
         // A few more than a batch are not worth a step of their own.
         let untested = search.pairs[0].len() - search.tested;
@@ -185,6 +215,7 @@ impl Block {
             let was_matched = std::mem::replace(&mut self.is_matched[left as usize], true);
             self.matches += usize::from(!was_matched);
             search.is_matched[right as usize] = true;
+            search.matches.get_mut(right as usize).into_iter().for_each(|count| *count += 1);
         }
         if self.join.pairing.needs_one_match(0) || self.join.pairing.needs_one_match(1) {
             return Ok(self.join.pairing.no_rows());
@@ -202,8 +233,6 @@ impl Block {
     fn find_candidates(&mut self, search: &mut Search, enough: usize) {
         let [one_for_left, one_for_right] =
             [0, 1].map(|side| self.join.pairing.needs_one_match(side));
-        search.pairs.iter_mut().for_each(Vec::clear);
-        search.tested = 0;
         let [lefts, rights] = &mut search.pairs;
         while lefts.len() < enough
             && !self.is_wasteful()

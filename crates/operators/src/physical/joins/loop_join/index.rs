@@ -249,16 +249,7 @@ impl Index {
             return ControlFlow::Continue(());
         }
         for hash in probe.hashes.of(row) {
-            let cell = cell_of(hash, self.entries.len());
-            let mut range = self.directory[cell] as usize..self.directory[cell + 1] as usize;
-            let near = &self.entries[range.clone()];
-            if near.is_empty() {
-                continue;
-            }
-            let [least, greatest] = probe.ranks.get(row).copied().unwrap_or([i64::MIN, i64::MAX]);
-            range.end =
-                range.start + near.partition_point(|it| (it.hash, it.rank) <= (hash, greatest));
-            range.start += near.partition_point(|it| (it.hash, it.rank) < (hash, least));
+            let range = self.within_bounds(probe, row, hash);
             match probe.heights.get(row) {
                 _ if range.is_empty() => {}
                 Some(&height) => self.descend(self.tree.len() - 1, range, height, visit)?,
@@ -266,6 +257,41 @@ impl Index {
             }
         }
         ControlFlow::Continue(())
+    }
+
+    /// The entries that have this hash, and whose ranks the probe's `row` allows.
+    #[inline]
+    fn within_bounds(&self, probe: &Probe, row: usize, hash: u32) -> Range<usize> {
+        let cell = cell_of(hash, self.entries.len());
+        let start = self.directory[cell] as usize;
+        let near = &self.entries[start..self.directory[cell + 1] as usize];
+        let [least, greatest] = probe.ranks.get(row).copied().unwrap_or([i64::MIN, i64::MAX]);
+        let end = start + near.partition_point(|it| (it.hash, it.rank) <= (hash, greatest));
+        end.min(start + near.partition_point(|it| (it.hash, it.rank) < (hash, least)))..end
+    }
+
+    /// Adds to `found` the left rows that the probe's `row` may match, in the order of their ranks:
+    /// those in the `wanted` places, and any more that have the last one's rank. Says whether there
+    /// are others. The lookup must have no array.
+    pub fn find_nearest(
+        &self,
+        probe: &Probe,
+        row: usize,
+        descends: bool,
+        wanted: Range<usize>,
+        found: &mut Vec<u32>,
+    ) -> bool {
+        let Some(hash) = probe.hashes.of(row).next().filter(|_| probe.eligible.value(row)) else {
+            return false;
+        };
+        let all = &self.entries[self.within_bounds(probe, row, hash)];
+        let entry = |nth: usize| &all[if descends { all.len() - 1 - nth } else { nth }];
+        let mut end = wanted.end.min(all.len());
+        while end < all.len() && entry(end).rank == entry(end - 1).rank {
+            end += 1;
+        }
+        found.extend((wanted.start..end).map(|nth| entry(nth).row));
+        end < all.len()
     }
 
     /// Visits the entries in `range` that have at least this height.

@@ -14,6 +14,7 @@
 mod block;
 mod index;
 mod lookups;
+mod nearest;
 
 use std::fmt;
 use std::pin::Pin;
@@ -28,6 +29,7 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_plan::joins::HashJoinExec;
 use futures::stream::Peekable;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use understudy_values::{checkpoint, held_bytes};
 
 use super::pairing::Pairing;
@@ -38,6 +40,7 @@ use crate::physical::{Operation, Plan};
 use block::{BYTES_PER_ROW, Block, Search};
 use index::BYTES_PER_ENTRY;
 use lookups::{Lookup, Lookups};
+pub use nearest::Nearest;
 use understudy_dispatch::{Batches, Spool, Spooled, gathered, unshared, yielding};
 use understudy_host::miniature::scaled;
 
@@ -52,12 +55,15 @@ const MAX_EXPECTED_INDEXES: usize = 4;
 pub(crate) struct LoopJoin {
     pairing: Pairing,
     lookups: Lookups,
+    nearest: Option<Nearest>,
 }
 
-/// Has the hash join beneath it run as a [`LoopJoin`]. The planner adds it where keys have so many
-/// duplicates that the rest of the condition is worth an index.
-#[derive(Debug)]
-pub struct Indexing;
+/// Has the join beneath it run as a [`LoopJoin`]. The planner adds it where keys have so many
+/// duplicates that the rest of the condition is worth an index, or where few pairs are wanted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Indexing {
+    pub nearest: Option<Nearest>,
+}
 
 impl Indexing {
     /// Whether an index could leave few of the pairs whose keys are equal.
@@ -82,15 +88,21 @@ impl Operation for Indexing {
 
 impl fmt::Display for Indexing {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("With an index on the whole condition")
+        match self.nearest {
+            Some(Nearest { count, .. }) => {
+                write!(formatter, "With an index, for the nearest {count}")
+            }
+            None => formatter.write_str("With an index on the whole condition"),
+        }
     }
 }
 
 impl LoopJoin {
     /// Does over `inputs` what `join` does, which is any of DataFusion's three.
-    pub fn standing_in_for(join: &Plan, inputs: Vec<Plan>) -> Plan {
-        let pairing = Pairing::of(join);
-        LoopJoin { lookups: Lookups::of(&pairing.filter), pairing }.in_place_of(join, inputs)
+    pub fn standing_in_for(join: &Plan, inputs: Vec<Plan>, nearest: Option<Nearest>) -> Plan {
+        let (pairing, nearest) = (Pairing::of(join), nearest.filter(|it| it.suits(join)));
+        LoopJoin { lookups: Lookups::of(&pairing.filter), pairing, nearest }
+            .in_place_of(join, inputs)
     }
 
     /// About what the indexes take for the elements of these left rows' arrays.
