@@ -46,6 +46,8 @@ const MAX_BATCHES_IN_FLIGHT: usize = 32;
 /// Workers all write at once, so each receives as much as it sends, on the threads that must also
 /// answer heartbeats.
 const MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER: usize = 6;
+/// That limit is not for so few bytes in all, which would only wait for one sync after another.
+const FEW_BYTES: usize = 1 << 20;
 /// A cap that applies however much memory is allowed, so that no message comes near the network's
 /// size limit.
 const MAX_PENDING_BYTES: usize = 256 << 20;
@@ -429,7 +431,9 @@ impl BatchSender {
                 }
             };
             let at_once = match self.router.host.node {
-                NodeId::Worker(_) => MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER,
+                NodeId::Worker(_) if pending.bytes > FEW_BYTES => {
+                    MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER
+                }
                 _ => MAX_BATCHES_IN_FLIGHT,
             };
             let counts = stream::iter(gathered.row_indices).map(send).buffer_unordered(at_once);

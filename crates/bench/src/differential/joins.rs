@@ -127,7 +127,7 @@ impl Generator {
         let (count, extreme) = (self.pick(&[1, 1, 2, 7]), self.pick(&["min", "max"]));
         let first = format!("FROM {b} WHERE {on} ORDER BY {theirs}{way}, b.id LIMIT");
         let (kind, group) = (self.pick(&["", "LEFT"]), self.pick(&["a.id", "a.tie", "b.tie"]));
-        self.over_m(&match self.random.below(5) {
+        let query = match self.random.below(5) {
             0 => format!("SELECT id, (SELECT b.id {first} 1) FROM {a}"),
             1 => format!(
                 "SELECT a.id, n.id FROM {a} {kind} JOIN LATERAL \
@@ -145,7 +145,8 @@ impl Generator {
                  {group} ORDER BY {theirs}{way}) r FROM {a} {kind} JOIN {b} ON {on}) z \
                  WHERE r <= {count}"
             ),
-        })
+        };
+        self.over_m(&query)
     }
 
     /// A recursion that joins each round to the table.
@@ -163,10 +164,10 @@ impl Generator {
             "id + 1, grp, tie, n + 1 FROM a WHERE EXISTS (SELECT FROM {m} b WHERE {on}) AND",
             "id * 3, grp, tie, n + 1 FROM a WHERE NOT EXISTS (SELECT FROM {m} b WHERE {on}) AND",
         ]);
+        let first = self.pick(&[1, 5, 60]);
         self.over_m(&format!(
-            "WITH RECURSIVE a AS (SELECT id, grp, tie, 0 n FROM {{m}} WHERE id <= {} \
+            "WITH RECURSIVE a AS (SELECT id, grp, tie, 0 n FROM {{m}} WHERE id <= {first} \
              UNION SELECT {} n < 6) SELECT n, count(*), sum(id) FROM a GROUP BY 1",
-            self.pick(&[1, 5, 60]),
             step.replace("{on}", on)
         ))
     }

@@ -29,6 +29,7 @@ use understudy_operators::{
 use understudy_rows::{ColumnId, Filter, TableId, TableShape, Test, Value};
 
 use super::dimensions::Room;
+use super::few_values::most_values;
 use super::lineage::{Join, column_of, columns_in, origin};
 use super::statistics::{ColumnSize, TableSize, magnitude};
 use super::time_ranges;
@@ -68,6 +69,9 @@ pub(super) struct Domain {
     /// The rows of the table that the column came from, which bound the combinations of several of
     /// its columns.
     pub table_rows: f64,
+    /// A tighter limit than `distinct`, if the column is computed. It is not used for joins, whose
+    /// other side may have many more values.
+    pub most: f64,
 }
 
 impl Estimate {
@@ -77,13 +81,25 @@ impl Estimate {
         columns.sort_unstable();
         columns.dedup();
         let mut by_table = HashMap::new();
-        for Domain { distinct, table_rows } in
+        for Domain { distinct, table_rows, .. } in
             columns.into_iter().map(|column| self.domains[column])
         {
             let product = by_table.entry(table_rows.to_bits()).or_insert(1.0);
             *product = f64::min(*product * distinct, table_rows);
         }
         by_table.values().product::<f64>().max(1.0)
+    }
+
+    /// How many groups these keys can make.
+    pub fn groups(&self, keys: &[Expression]) -> f64 {
+        let each = keys.iter().map(|key| self.most_values(key));
+        self.combinations(keys).min(each.product()).max(1.0)
+    }
+
+    fn most_values(&self, expression: &Expression) -> f64 {
+        let of_column =
+            |column: usize| self.domains[column].distinct.min(self.domains[column].most);
+        most_values(expression, &of_column)
     }
 
     /// What it costs to hold these rows in a hash table, as if it were bytes. Each row is a miss of
@@ -207,9 +223,15 @@ impl Estimator {
                     Domain {
                         distinct: inputs[0].combinations([&projection.expr()[column].expr]),
                         table_rows: rows,
+                        most: inputs[0].most_values(&projection.expr()[column].expr),
                     }
                 }
-                (None, _) => Domain { distinct: rows, table_rows: rows },
+                (None, _) => {
+                    let keys = plan.downcast_ref().map(|it: &AggregateExec| it.group_expr().expr());
+                    let key = keys.and_then(|keys| keys.get(column));
+                    let most = key.map_or(rows, |(key, _)| inputs[0].most_values(key));
+                    Domain { distinct: rows, table_rows: rows, most }
+                }
             };
         let mut domains: Vec<_> = (0..plan.schema().fields().len()).map(domain).collect();
         for key_filter in
@@ -240,14 +262,14 @@ impl Estimator {
             inputs[0].rows
                 * conditions.map(|condition| passes(condition, &inputs[0])).product::<f64>()
         } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
-            let groups = inputs[0].combinations(&aggregate.group_expr().input_exprs());
+            let groups = inputs[0].groups(&aggregate.group_expr().input_exprs());
             let partial = aggregate.mode().output_mode() == AggregateOutputMode::Partial;
             inputs[0].rows.min(groups * if partial { self.workers as f64 } else { 1.0 })
         } else if let Some(&DistinctBits { keys }) = DistinctBits::of(plan) {
             let column = |column| column_of(plan.children()[0], column);
             let words = |argument| {
                 let columns = Vec::from_iter((0..keys).chain([argument]).map(column));
-                inputs[0].rows.min(inputs[0].combinations(&columns) * self.workers as f64)
+                inputs[0].rows.min(inputs[0].groups(&columns) * self.workers as f64)
             };
             (keys..inputs[0].domains.len()).map(words).sum::<f64>() / VALUES_IN_A_WORD
         } else if let Some(nearest) = Indexing::of(plan).and_then(|it| it.nearest)
@@ -316,7 +338,8 @@ impl Estimator {
         let rows = self.rows_passing(&scan.table, &scan.filter) * left_by_view;
         let domain = |&position: &usize| {
             let id = scan.table.columns[position].id;
-            Domain { distinct: (column(id).distinct * passing(id)).max(1.0), table_rows }
+            let distinct = (column(id).distinct * passing(id)).max(1.0);
+            Domain { distinct, table_rows, most: f64::INFINITY }
         };
         Estimate { rows: rows.max(1.0), domains: scan.projection.iter().map(domain).collect() }
     }

@@ -40,6 +40,7 @@ mod distribute;
 mod distributed_plans;
 mod early_aggregate;
 mod estimate;
+mod few_values;
 mod generic;
 mod join_keys;
 mod join_order;

@@ -1,4 +1,4 @@
-//! Sums, differences and products of exact numbers, in 64 bits and with no test for each row.
+//! Arithmetic on exact numbers, in 64 bits and with no test for each row.
 //!
 //! A block's zone maps bound its values, and so they bound any such expression of them. If those
 //! bounds fit both 64 bits and the expression's type, no row can overflow. Otherwise the block is
@@ -25,6 +25,9 @@ enum Operator {
     Add,
     Subtract,
     Multiply,
+    /// These two take integers, and only a positive constant as the divisor. So they cannot fail.
+    Divide,
+    Remainder,
     Negate,
     Abs,
     Least,
@@ -52,6 +55,7 @@ fn operation_of(expression: &Expression) -> Option<(Operator, &[Expression], &Da
     }
     let of_integers = ["_int2_int2", "_int4_int4", "_int8_int8"];
     let of_integers = of_integers.iter().find_map(|types| call.name().strip_suffix(types));
+    let has_divisor = || call.args().get(1).and_then(constant_of).is_some_and(|it| it.offset > 0);
     let (operator, operands) = match of_integers.or(call.name().strip_prefix("decimal_"))? {
         "from_integer" | "from_decimal" => (Operator::Convert, 1),
         "negate" => (Operator::Negate, 1),
@@ -59,6 +63,8 @@ fn operation_of(expression: &Expression) -> Option<(Operator, &[Expression], &Da
         "add" => (Operator::Add, 2),
         "subtract" => (Operator::Subtract, 2),
         "multiply" => (Operator::Multiply, 2),
+        "divide" if of_integers.is_some() && has_divisor() => (Operator::Divide, 2),
+        "modulo" | "mod" if of_integers.is_some() && has_divisor() => (Operator::Remainder, 2),
         _ => return None,
     };
     Some((operator, call.args().get(..operands)?, call.return_type()))
@@ -178,6 +184,8 @@ fn apply(operator: Operator, mut terms: Vec<Term>, data_type: &DataType) -> Opti
             terms.pop()?.with_scale(scale)?.plus(last.with_scale(scale)?.times_constant(-1)?)?
         }
         Operator::Multiply => terms.pop()?.times(last)?,
+        Operator::Divide => terms.pop()?.divided(last.offset, false)?,
+        Operator::Remainder => terms.pop()?.divided(last.offset, true)?,
         Operator::Scale => {
             let digits = last.scale.into();
             Term { factor: 0, offset: digits, bounds: [digits; 2], scale: 0, ..last }
@@ -252,6 +260,29 @@ impl Term {
             own.values.iter().map(move |&it| function(of_value(it).max(least).min(greatest)));
         let column = Some(Narrow { values: vectorized(each).into(), ..own });
         Some(Term { column, factor: 1, offset: 0, bounds: self.bounds, scale: self.scale })
+    }
+
+    /// The quotient by a positive number, or the remainder. Numbers of 32 bits are multiplied by
+    /// its reciprocal, which is exact if that is rounded up and has 64 bits.
+    fn divided(self, by: i64, is_remainder: bool) -> Option<Term> {
+        let [least, greatest] = self.bounds;
+        let result = move |value: i64, quotient: i64| match is_remainder {
+            true => value - quotient * by,
+            false => quotient,
+        };
+        let term = if least >= 0 && by > 1 && greatest.max(by) <= u32::MAX.into() {
+            let reciprocal = u128::from(u64::MAX / by as u64 + 1);
+            self.map(move |value| {
+                result(value, ((reciprocal * (value as u64 as u128)) >> 64) as i64)
+            })?
+        } else {
+            self.map(move |value| result(value, value / by))?
+        };
+        let bounds = match is_remainder {
+            true => [least.clamp(1 - by, 0), greatest.clamp(0, by - 1)],
+            false => [least / by, greatest / by],
+        };
+        Some(Term { bounds, ..term })
     }
 
     /// Gives `None` if there are nulls, which `least` and `greatest` pass over.

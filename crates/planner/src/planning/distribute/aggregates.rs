@@ -9,6 +9,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use understudy_functions::OrderStatistic;
 use understudy_operators::{
     DistinctBits, Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of,
     with_inputs,
@@ -18,7 +19,7 @@ use understudy_placement::Hashing;
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
 use crate::planning::early_aggregate::{has_simple_states, reduce};
-use crate::planning::lineage::{column_of, is_deterministic, labels_one_scan};
+use crate::planning::lineage::{as_column, column_of, is_deterministic, labels_one_scan};
 use crate::planning::{Tuning, merge_again};
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
@@ -62,6 +63,14 @@ impl Distributor<'_> {
                     self.context.expect_work(self.estimator.of(node).rows);
                     return input.under(&in_one_step(partial)?);
                 }
+                if input.is_on_workers()
+                    && is_deterministic(below)
+                    && self.is_better_unaggregated(partial)
+                {
+                    let rows = self.estimator.of(partial.input()).rows;
+                    let together = self.bring_together(input, &groups.input_exprs(), rows);
+                    return together.under(&in_one_step(partial)?);
+                }
                 self.partial(below, partial, input)?
             }
         };
@@ -104,6 +113,25 @@ impl Distributor<'_> {
             placed.plan = PerPart::new(groups, rows).plan(node.schema(), vec![merging]);
         }
         Ok(placed)
+    }
+
+    /// Whether a task would have about one row of each group, and a histogram of that as its
+    /// state. Such states cost several times as much to send and to merge as their rows do.
+    fn is_better_unaggregated(&self, partial: &AggregateExec) -> bool {
+        let (input, groups) = (partial.input(), partial.group_expr());
+        let (estimate, keys) = (self.estimator.of(input), groups.input_exprs());
+        let is_even = |key: &Expression| {
+            let column = as_column(key, input).filter(|_| is_hashable(key, input));
+            column.is_some_and(|column| self.estimator.popular(input, column).is_empty())
+        };
+        groups.is_single()
+            && !keys.is_empty()
+            // A query that has run out of memory may have had one group with most of the rows.
+            && !self.context.spills_joins
+            && partial.aggr_expr().iter().any(|call| OrderStatistic::of(call.fun()).is_some())
+            && keys.iter().all(is_even)
+            && estimate.rows > self.context.tuning.gather_rows
+            && estimate.groups(&keys) * self.estimator.workers as f64 >= estimate.rows
     }
 
     /// The premise is that only the number of bits matters above. So a word may stay apart from its
