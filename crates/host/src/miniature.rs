@@ -71,6 +71,9 @@ shortcuts! {
     RuntimeFilter,
     ForemostRows,
     RangedJoin,
+    DistinctBits,
+    SearchingJoin,
+    NearestMatches,
     WholeSegmentDeleted,
 }
 

@@ -8,12 +8,14 @@
 //! a [`RunningTask`] on a worker or a [`FragmentRunner`] on a gateway. Nor does it decide where it
 //! runs, which is the planner's work.
 
+mod bit_count;
 mod environment;
 mod label_index;
 mod physical;
 mod row_functions;
 mod row_index;
 
+pub use bit_count::BIT_COUNT;
 pub use environment::{Environment, HashTable, HashTables};
 pub use label_index::max_label_slots;
 pub use physical::{
@@ -29,4 +31,5 @@ pub use physical::{
     pack_merging, parameters, probes, relabel, step_for, steps_of, suits_threads, until_lost,
     with_inputs, with_like_inputs, with_single_rows,
 };
+pub use physical::{DistinctBits, Nearest};
 pub use row_functions::{is_new_row_id, new_row_id, require, required_value, row_ids};

@@ -52,7 +52,9 @@ pub use holders::Holders;
 pub use shipping::codec::{Codec, Outline};
 pub use writing::restarts::Restarts;
 
+pub use aggregates::grouping::distinct_bits::DistinctBits;
 pub use aggregates::grouping::grouper::grouper_of;
+
 pub use aggregates::part_cache::PartCache;
 pub use aggregates::per_part::PerPart;
 pub use aggregates::rollups::RollupAccess;
@@ -67,9 +69,9 @@ pub use exchanges::edges::{
     Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning,
 };
 pub use exchanges::receive::Receive;
-pub use joins::kept_join::MAX_HASH_TABLE_SHARE;
+pub use joins::hash_join::MAX_HASH_TABLE_SHARE;
 pub use joins::key_set::KeySet;
-pub use joins::loop_join::Indexing;
+pub use joins::loop_join::{Indexing, Nearest};
 pub use joins::runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
 pub use joins::spilled_join::Spilling;
 pub use lightness::is_light;
@@ -104,6 +106,11 @@ pub trait Operation: fmt::Debug + fmt::Display + Send + Sync + Sized + 'static {
 
     /// The order in which the rows come, if any.
     fn ordering(&self) -> Option<&LexOrdering> {
+        None
+    }
+
+    /// A copy that has forgotten its earlier runs, if it remembers any.
+    fn afresh(&self) -> Option<Self> {
         None
     }
 
@@ -173,14 +180,16 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
 
     fn with_new_children(self: Arc<Self>, inputs: Vec<Plan>) -> Result<Plan> {
         Ok(Arc::new(Operator {
-            operation: self.operation.clone(),
+            operation: self.operation.afresh().map_or_else(|| self.operation.clone(), Arc::new),
             inputs,
             properties: self.properties.clone(),
         }))
     }
 
     fn reset_state(self: Arc<Self>) -> Result<Plan> {
-        Ok(self)
+        let Some(operation) = self.operation.afresh().map(Arc::new) else { return Ok(self) };
+        let (inputs, properties) = (self.inputs.clone(), self.properties.clone());
+        Ok(Arc::new(Operator { operation, inputs, properties }))
     }
 
     fn execute(
@@ -216,7 +225,7 @@ pub fn for_running(plan: &Plan) -> Result<Plan> {
     let plan =
         joins::deduplicate::before_semi_joins(&aggregates::grouping::with_own_groupings(&plan)?)?;
     let plan = bounds::sort_memory::with_sized_batches(&plan)?;
-    joins::kept_join::with_kept_hash_tables(&bounds::checked::with_checkpoints(
+    joins::hash_join::with_own_hash_joins(&bounds::checked::with_checkpoints(
         &bounds::window_memory::within_memory(&plan)?,
     )?)
 }

@@ -17,8 +17,8 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_operators::{
-    Barrier, CollectKeys, Expression, Foremost, GatewayBroadcast, Indexing, Operation, PerPart,
-    Plan, RuntimeFilter, Scan, nodes_of, probes,
+    Barrier, CollectKeys, DistinctBits, Expression, Foremost, GatewayBroadcast, Indexing, Nearest,
+    Operation, PerPart, Plan, RuntimeFilter, Scan, nodes_of, probes,
 };
 use understudy_placement::hash_alike;
 
@@ -37,6 +37,8 @@ pub struct Join<'p> {
     pub null_aware: bool,
     /// Whether it has keys, and a row with a null in one matches nothing.
     pub nulls_differ: bool,
+    /// Set by whoever has found it beneath an [`Indexing`].
+    pub nearest: Option<Nearest>,
     projection: Option<&'p [usize]>,
 }
 
@@ -44,7 +46,8 @@ impl<'p> Join<'p> {
     /// An inner join by these keys alone, which need not have been built.
     pub(super) fn inner(sides: [&'p Plan; 2], on: &'p [(Expression, Expression)]) -> Join<'p> {
         let (kind, nulls_differ) = (JoinType::Inner, !on.is_empty());
-        Join { sides, kind, on, filter: None, null_aware: false, nulls_differ, projection: None }
+        let (filter, nearest, projection) = Default::default();
+        Join { sides, kind, on, filter, null_aware: false, nulls_differ, nearest, projection }
     }
 
     pub fn of(plan: &'p Plan) -> Option<Join<'p>> {
@@ -127,6 +130,8 @@ pub fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
     } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
         let groups = Some(aggregate.group_expr()).filter(|groups| groups.is_single())?;
         as_column(&groups.expr().get(column)?.0, input)?
+    } else if let Some(bits) = DistinctBits::of(plan) {
+        Some(column).filter(|&column| column < bits.keys)?
     } else if plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
         Some(column).filter(|&column| column < input.schema().fields().len())?
     } else {

@@ -31,8 +31,8 @@ use super::queue::Shared;
 use super::steps::OnBlocks;
 use crate::environment::provided;
 use crate::physical::{
-    Indexing, Kept, Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling,
-    nodes_of, with_like_inputs,
+    DistinctBits, Indexing, Kept, Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink,
+    Spilling, nodes_of, with_like_inputs,
 };
 
 /// A scan is judged by its pace only once it has run for this long.
@@ -108,7 +108,10 @@ pub fn suits_threads(fragment: &Plan) -> bool {
 }
 
 fn is_partial(plan: &Plan) -> bool {
-    plan.downcast_ref::<AggregateExec>().is_some_and(|it| *it.mode() == AggregateMode::Partial)
+    DistinctBits::of(plan).is_some()
+        || plan
+            .downcast_ref::<AggregateExec>()
+            .is_some_and(|it| *it.mode() == AggregateMode::Partial)
 }
 
 /// Whether the join's rows for each row of its right side depend on no other such row.

@@ -9,15 +9,17 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use understudy_functions::OrderStatistic;
 use understudy_operators::{
-    Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of, with_inputs,
+    DistinctBits, Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of,
+    with_inputs,
 };
 use understudy_placement::Hashing;
 
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
 use crate::planning::early_aggregate::{has_simple_states, reduce};
-use crate::planning::lineage::{is_deterministic, labels_one_scan};
+use crate::planning::lineage::{as_column, column_of, is_deterministic, labels_one_scan};
 use crate::planning::{Tuning, merge_again};
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
@@ -29,6 +31,9 @@ const ROWS_PER_GROUP: f64 = 8.0;
 impl Distributor<'_> {
     pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
         let below = aggregate.input();
+        if let Some(bits) = DistinctBits::of(below) {
+            return self.merge_bitmaps(node, aggregate, bits).await;
+        }
         if *aggregate.mode() != AggregateMode::Final {
             let input = self.place(below).await?;
             return match aggregate.mode() {
@@ -57,6 +62,14 @@ impl Distributor<'_> {
                 {
                     self.context.expect_work(self.estimator.of(node).rows);
                     return input.under(&in_one_step(partial)?);
+                }
+                if input.is_on_workers()
+                    && is_deterministic(below)
+                    && self.is_better_unaggregated(partial)
+                {
+                    let rows = self.estimator.of(partial.input()).rows;
+                    let together = self.bring_together(input, &groups.input_exprs(), rows);
+                    return together.under(&in_one_step(partial)?);
                 }
                 self.partial(below, partial, input)?
             }
@@ -103,6 +116,48 @@ impl Distributor<'_> {
             placed.plan = PerPart::new(groups, rows).plan(node.schema(), vec![merging]);
         }
         Ok(placed)
+    }
+
+    /// Whether a task would have about one row of each group, and a histogram of that as its
+    /// state. Such states cost several times as much to send and to merge as their rows do.
+    fn is_better_unaggregated(&self, partial: &AggregateExec) -> bool {
+        let (input, groups) = (partial.input(), partial.group_expr());
+        let (estimate, keys) = (self.estimator.of(input), groups.input_exprs());
+        let is_even = |key: &Expression| {
+            let column = as_column(key, input).filter(|_| is_hashable(key, input));
+            column.is_some_and(|column| self.estimator.popular(input, column).is_empty())
+        };
+        groups.is_single()
+            && !keys.is_empty()
+            // A query that has run out of memory may have had one group with most of the rows.
+            && !self.context.spills_joins
+            && partial.aggr_expr().iter().any(|call| OrderStatistic::of(call.fun()).is_some())
+            && keys.iter().all(is_even)
+            && estimate.rows > self.context.tuning.gather_rows
+            && estimate.groups(&keys) * self.estimator.workers as f64 >= estimate.rows
+    }
+
+    /// The premise is that only the number of bits matters above. So a word may stay apart from its
+    /// copies in other tasks, if no value of a group can be in two of them.
+    async fn merge_bitmaps(
+        &self,
+        node: &Plan,
+        merging: &AggregateExec,
+        &DistinctBits { keys }: &DistinctBits,
+    ) -> Result<Placed> {
+        let (bits, rows) = (merging.input(), merging.input().children()[0]);
+        let input = self.place(rows).await?;
+        let is_in_place = |argument| {
+            let columns = (0..keys).chain([argument]).map(|column| column_of(rows, column));
+            input.keeps_together(&Vec::from_iter(columns))
+        };
+        let is_in_place = (keys..rows.schema().fields().len()).all(is_in_place);
+        let (words, count) = (input.under(bits)?, self.estimator.of(bits).rows);
+        if is_in_place {
+            self.context.expect_work(count);
+            return words.under(node);
+        }
+        self.bring_together(words, &merging.group_expr().input_exprs(), count).under(node)
     }
 
     pub(super) async fn window(&self, node: &Plan, partition: Vec<Expression>) -> Result<Placed> {
