@@ -28,8 +28,8 @@ pub use physical::{
     Scan, ScanOrigin, Sink, Spilling, Steps, ToFiles, ViewGroups, WEIGHT, check_stage, compiled,
     effects_of, effects_within, exported_files, exporting, for_running, for_this_worker,
     grouper_of, is_light, is_sorted, lookup_keys, measured, nodes_of, over_rows, pack,
-    pack_merging, parameters, probes, relabel, step_for, steps_of, suits_threads, until_lost,
-    with_inputs, with_like_inputs, with_single_rows,
+    pack_merging, parameters, probes, relabel, step_for, steps_of, suits_threads, with_inputs,
+    with_like_inputs, with_single_rows,
 };
 pub use physical::{DistinctBits, Nearest};
 pub use row_functions::{is_new_row_id, new_row_id, require, required_value, row_ids};
