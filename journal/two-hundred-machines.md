@@ -77,3 +77,24 @@ can beat that limit.
 4. **The slowest machines,** as in the rehearsal.
 5. **The feed's ten rounds,** each of which waits for the slowest of its machines. It reached 39,700
    changes a second, and the busiest stores fell behind.
+
+## The second rehearsal
+
+This had pooled samples, a task for each process, early hedges, our own hash join, and health
+checks by process. The machines were new ones, so the noise differs.
+
+| load | dashboard, ms | report | basket | failed | cores: busy; stolen | the empty request |
+| --- | --- | --- | --- | --- | --- | --- |
+| dashboards and the feed | 22; 68 | | 77; 179 | 0 | 1.1; 0.5 | 12; 69 |
+| everything | 28; 152 | 168; 12,713 | 78; 208 | 15 | 2.4; 0.5 | 13; 47 |
+| everything, two minutes later | 52; 287 | 1,054; over 20 s | 130; 311 | 129 | 2.2; 0.9 | 26; 64 |
+
+| alone, in processor seconds | first rehearsal | second |
+| --- | --- | --- |
+| the join with stock | 12 | 10 |
+| distinct counts | 5.6 | 3.1 |
+| categories; a category by region | 0.34; 0.35 | 0.22; 0.30 |
+| best sellers | 0.24 | 0.08 |
+| the scratch table's wait | 2 to 7 s | 0.4 s |
+
+The join with stock was now half of the heavy work, and the first to time out.
