@@ -71,6 +71,7 @@ async fn a_large_table_of_labels_reaches_every_machine() {
          CREATE TABLE fact AS SELECT n % 40000 + 1 AS id FROM generate_series(1, 1400000) n",
     );
     let query = "SELECT count(*) FROM fact JOIN label USING (id) WHERE name <> fact.id::text";
-    assert!(fleet.psql(&format!("EXPLAIN {query}")).contains("Cached broadcast"));
+    let plan = fleet.psql(&format!("EXPLAIN ANALYZE {query}"));
+    assert!(plan.contains("Cached broadcast"), "{plan}");
     assert_eq!(fleet.psql(query).trim(), "1400000");
 }
