@@ -65,9 +65,9 @@ needed the other two. They sent 15,000 to 57,000 segments in every second of the
 silence. A connection with one packet in flight takes 200 ms and then 400 more to resend it, where a
 busy one resends at once. So we infer that only the heartbeats were late.
 
-A heartbeat is now excused for up to 2 s more while its worker's process answers other calls. That
-delays no failover after a real silence, since the replies must have come in the last half second.
-The simulator has a scenario. It has not been tried on those machines.
+A heartbeat is now excused until it is 2 s overdue, while its worker's process answers other calls
+in every quarter of a second. At first one reply in half a second was enough. But a machine that has
+gone deaf still sends the replies that it had held back, and a simulated write then took 3.08 s.
 
 ## Handshakes
 

@@ -205,11 +205,15 @@ async fn a_node_is_found_in_whichever_process_it_returns() {
     assert_eq!(echo(&caller, 0, 1).await, Ok(1));
     let process_of = |number| caller.network.process_of(node(number)).unwrap();
     assert_eq!(process_of(0), process_of(1));
+    assert_eq!(caller.network.replies_from_process_of(node(1)), 1);
     residents.pop();
     let _moved = machine.start_all(1..2).await;
     assert_eq!(echo(&caller, 1, 2).await, Err(NetworkError::Broken(node(1))));
     assert_eq!(echo(&caller, 1, 3).await, Ok(3));
     assert_ne!(process_of(0), process_of(1));
+    let replies = caller.network.replies_from_process_of(node(0));
+    assert_eq!(echo(&caller, 1, 4).await, Ok(4));
+    assert_eq!(caller.network.replies_from_process_of(node(0)), replies);
 }
 
 #[tokio::test]

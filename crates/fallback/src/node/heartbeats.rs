@@ -9,7 +9,7 @@
 //! that much later. So does one whose network is slow, by its allowance for that.
 //!
 //! A saturated machine may delay or lose the few packets of heartbeats while it carries many
-//! others. So a worker whose process is answering other calls is given somewhat longer.
+//! others. So a worker whose process keeps answering other calls is given somewhat longer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -123,7 +123,8 @@ impl Node {
                 &heartbeat,
             ));
             let replies = || self.host.network.replies_from_process_of(worker.into());
-            let (mut waits, mut replies_before) = (0, 0);
+            // How many waits in a row have brought other replies. The first is not looked at.
+            let (mut waits, mut replies_before, mut streak) = (0, u64::MAX, 0);
             let answer = loop {
                 let wait =
                     self.settings.heartbeat_timeout / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
@@ -132,11 +133,13 @@ impl Node {
                     Ok(answer) => break answer,
                     Err(_) => waits += 1,
                 }
-                if waits % WAIT_FRACTIONS.len() == 1 {
-                    replies_before = replies();
-                } else if waits % WAIT_FRACTIONS.len() == 0 {
+                let before = std::mem::replace(&mut replies_before, replies());
+                streak = if replies_before > before { streak + 1 } else { 0 };
+                if waits % WAIT_FRACTIONS.len() == 0 {
+                    // One that has gone deaf may still send a reply that it had held back.
                     let excused_for = self.settings.heartbeat_timeout * EXCUSED_TIMEOUTS;
-                    if replies() > replies_before && self.overdue_by(worker) < excused_for {
+                    if streak > 1 && self.overdue_by(worker) < excused_for {
+                        waits -= 1;
                         continue;
                     }
                     tokio::select! {

@@ -180,8 +180,12 @@ impl Switchboard {
     }
 
     pub fn replies_from_process_of(&self, node: NodeId) -> u64 {
+        let process = self.process_of(node);
         let nodes = self.routes.read().homes.get(&node).map(|home| home.nodes.clone());
-        nodes.as_deref().unwrap_or(&[node]).iter().map(|&it| self.replies_from(it)).sum()
+        // One that has since been found elsewhere says nothing of this process.
+        let has_stayed = |it: &&NodeId| self.process_of(**it) == process;
+        let (alone, replies) = ([node], |&it: &NodeId| self.replies_from(it));
+        nodes.as_deref().unwrap_or(&alone).iter().filter(has_stayed).map(replies).sum()
     }
 
     /// A circuit, on a connection that is open already if there is one. Otherwise it comes with the

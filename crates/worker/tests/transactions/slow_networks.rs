@@ -35,7 +35,7 @@ fn late_heartbeats_evict_a_worker_only_if_it_answers_nothing_else_or_they_stay_l
                     let amounts = Vec::from_iter((0..200).map(|id| (id, 1)));
                     system.spawn(0, |it| add_and_commit(it, amounts)).join().await.unwrap();
                 }
-                sleep(Duration::from_millis(200)).await;
+                sleep(Duration::from_millis(100)).await;
             }
             assert_eq!(failovers(&system) > before, is_evicted, "{late_ms} ms, {is_written_to}");
         });
