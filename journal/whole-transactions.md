@@ -126,9 +126,8 @@ for each machine.
 
 ## Not done
 
-- **A read by key beside its timestamp,** which would take 2 rounds and not 3. The slice may answer
-  before the timestamp is issued, so a commit can come in between. The rows are then right for a
-  statement by itself on one slice, but not at a snapshot that a later statement will use.
-- **Statements that each have a `Sync`,** as some drivers pipeline them, and batches of updates that
-  do more than add, of deletes, or into tables with `UNIQUE` or foreign keys. They still take a call
+- **A read by key beside its timestamp,** which would take 2 rounds and not 3. [A later
+  entry](receipts.md#a-read-by-key-beside-its-timestamp) has what stands in its way.
+- **Statements that each commit at a `Sync` of their own,** and batches with `RETURNING`, of updates
+  that do more than add, or of deletes. They still take a call
   each.
