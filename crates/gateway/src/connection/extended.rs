@@ -213,7 +213,7 @@ impl Connection<'_> {
 
     async fn run_portal(&mut self, name: String, wanted: Wanted) -> Result {
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
-        self.current = portal.excerpt.clone();
+        (self.current, self.has_run_portal) = (portal.excerpt.clone(), true);
         let unsent = match portal.progress {
             _ if portal.needs_description && portal.statement.columns().is_some() => {
                 return Err(changed_result().into());

@@ -55,6 +55,8 @@ pub struct Connection<'o> {
     /// Likewise for `Describe`.
     is_describe_next: bool,
     has_more_than_sync: bool,
+    /// A portal has run since the last `ReadyForQuery`, so the next may have parameters to report.
+    has_run_portal: bool,
     /// Present while the session holds statements of a [pipeline].
     rewind: Option<Box<Rewind>>,
     /// Messages that are to be read again.
@@ -111,6 +113,7 @@ pub async fn converse(
             is_sync_next: false,
             is_describe_next: false,
             has_more_than_sync: false,
+            has_run_portal: false,
             rewind: None,
             unread: None,
             in_turn: 0,
@@ -231,7 +234,7 @@ impl Connection<'_> {
                 rewound => return self.conclude(rewound.map(drop), false).await,
             }
         }
-        let (ends_with_ready, mut outcome) = match input {
+        let (ends_with_ready, outcome) = match input {
             Input::Message(message) => (
                 matches!(message, Message::Query(_) | Message::Sync(_)),
                 self.dispatch(message).await,
@@ -255,7 +258,7 @@ impl Connection<'_> {
         if (has_failed && self.rewind.is_some()) || (outcome.is_ok() && self.holds_enough()) {
             match Box::pin(self.release()).await {
                 Ok(true) => {}
-                rewound => outcome = rewound.map(drop),
+                rewound => return self.conclude(rewound.map(drop), false).await,
             }
         }
         self.conclude(outcome, ends_with_ready).await
@@ -356,7 +359,7 @@ impl Connection<'_> {
 
     pub async fn ready(&mut self) -> Result {
         (self.expecting, self.preparation) = (Expecting::Anything, Preparation::Named);
-        (self.current, self.turn) = (Excerpt::default(), None);
+        (self.current, self.turn, self.has_run_portal) = (Excerpt::default(), None, false);
         if self.session.status() != TransactionStatus::InTransaction {
             self.in_turn = 0;
         }

@@ -70,8 +70,11 @@ impl Connection<'_> {
         }
     }
 
+    /// Its answer may be withdrawn, and so must report no parameter.
     fn may_pass_sync(&self) -> bool {
-        self.has_more_than_sync && self.session.status() == TransactionStatus::InTransaction
+        self.has_more_than_sync
+            && !self.has_run_portal
+            && self.session.status() == TransactionStatus::InTransaction
     }
 
     pub(super) fn holds_enough(&self) -> bool {

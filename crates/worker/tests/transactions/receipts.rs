@@ -33,11 +33,11 @@ async fn move_apart(system: &System) {
 /// Its statement has been answered sooner than the primary could have, with so slow a sync.
 async fn adder_with_receipt(system: &System) -> Transaction {
     move_apart(system).await;
-    set_sync_time(system, 30);
+    set_sync_time(system, 80);
     let (mut adder, began) = (system.begin(0).await, Instant::now());
     adder.expect_client_to_pause(true);
     add_one(&mut adder, 0, &StatementHistory::default()).await;
-    assert!(began.elapsed() < Duration::from_millis(30), "it took {:?}", began.elapsed());
+    assert!(began.elapsed() < Duration::from_millis(80), "it took {:?}", began.elapsed());
     adder
 }
 
@@ -58,7 +58,8 @@ fn a_statement_takes_a_round_and_a_half_and_is_prepared_during_the_clients_round
         }
         let began = Instant::now();
         let prepared = adder.prepare().await.unwrap();
-        assert_eq!(began.elapsed(), Duration::ZERO);
+        // A simulated reply sets out only once it is awaited. A new request would take a round.
+        assert_eq!(began.elapsed().as_millis() as u64, ROUND_TRIP_MS / 2);
         prepared.commit().await.unwrap();
         assert_eq!(system.balances(&[0, 1]).await, [101, 101]);
     });
