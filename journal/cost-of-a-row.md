@@ -70,7 +70,10 @@ once. Where cores were short, that took the wake-ups of the carrying threads fro
 costs 0.1 ms. With the longer batches, which are only 32 ms on 32 workers, it gave 0.310 ms a row
 against 0.338.
 
-TOTAL
+**Together** these should save about 3.5 of the 13 cores: 0.4 at the council, 2.5 for the home cores
+and the rest in settling. That is 0.19 ms a row, so the goal is missed. **It is a sum, and has not
+been measured.** The home core's own code has only been seen to keep the threads home under the
+mix, and to let them go on an overloaded machine.
 
 ## What is left
 
@@ -79,6 +82,6 @@ TOTAL
   upload would then be about 130 messages and 64 syncs, where it is over 500 and 250. That changes
   what a worker's directory holds, and what a hung disk stops.
 - **Among 3,200 workers, settling is half of the feed's messages and syncs,** since no two commits
-  of a batch share a slice. Outcomes could wait half a second for their slice's next write. But every
-  wide query would then carry 8 KB of unsettled commits to each of 200 processes. The list must first
-  name each commit's slices exactly, so that a process gets only its own part.
+  of a batch share a slice. Outcomes could wait half a second for their slice's next write. But
+  every wide query would then carry about 8 KB of unsettled commits to each of 200 processes. The
+  list must first name each commit's slices exactly, so that a process gets only its own part.

@@ -21,15 +21,26 @@ while the client's `COMMIT` is on its way.
 
 ## What it gains
 
-RESULTS
+These are from `scripts/count_rounds.py`, with round trips of 4 and 16 ms and no other writers. The
+two programs ran side by side, and each figure was fitted twice.
+
+| rounds | `BEGIN` | `INSERT` | `UPDATE` | `COMMIT` | in all |
+| --- | --- | --- | --- | --- | --- |
+| before | 1.0 | 3.0 | 3.0 | 3.0 | 10.2, 10.1 |
+| with receipts | 1.0 | 2.5 | 2.5 | 3.0 | 9.1, 9.2 |
+| the floor of any protocol | 1 | 2 | 2 | 2 | 7 |
+
+A worker's sync is hidden too, if it takes up to half a round. Corrections and deletions lock their
+rows, and gain nothing. The machine was too busy for a fit beside other writers, and this has not
+been run on real machines.
 
 ## What it costs
 
 A statement has half as many messages again, and they are of no use on one machine or on a fast
 network. So a gateway asks only once eight timestamps in a row have taken over 0.8 ms, and only for
 slices whose copies are on different machines. A slow timestamp alone would not do, since a machine
-that is short of processor time would then be given more work. Uploads do without, and so does a
-statement whose commit follows at once.
+that is short of processor time would then be given more work. A statement of more than 32 slices
+does without, and so does one whose commit follows at once.
 
 ## What had to be got right
 

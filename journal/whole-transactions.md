@@ -62,6 +62,19 @@ for ten rows too, in its DDL and its queries of the catalog. The rest has not be
 - **A driver may write each message apart,** so an empty socket is no reason to release. The
   connection waits for 1 ms. It cannot wait for ever, since PostgreSQL runs an `Execute` at once.
 
+**Inserts that need checks** came later. Each had its own queries for `UNIQUE` and foreign keys.
+They now share a lock call and one check, and are undone and run in turn if that fails. A table that
+refers to itself is left out, since a row could then pass by its reference to a later one.
+
+| `executemany`, ms for each row; one run on a busy machine | a foreign key | `UNIQUE` | neither |
+| --- | --- | --- | --- |
+| before, optimised build | 12 | 13 | 0.022 |
+| now, development build | 0.06 | 0.06 | 0.026 |
+
+A `Sync` within a transaction block no longer ends a run of held statements. A review found two
+faults in that, both when the run is rewound: a parameter's new value was never reported, and one
+`Sync` could be answered twice.
+
 ## Calls to the council
 
 A proposal waited for the one in flight three times: at the gateway, at the leader, and in Raft's
@@ -129,5 +142,4 @@ for each machine.
 - **A read by key beside its timestamp,** which would take 2 rounds and not 3. [A later
   entry](receipts.md#a-read-by-key-beside-its-timestamp) has what stands in its way.
 - **Statements that each commit at a `Sync` of their own,** and batches with `RETURNING`, of updates
-  that do more than add, or of deletes. They still take a call
-  each.
+  that do more than add, or of deletes. They still take a call each.
