@@ -146,7 +146,7 @@ class Client:
         for _ in range(syncs - 1):
             answers += self.wire.ask()
         # Values are compared by the rows themselves, and plans may fail at different steps.
-        print(what, "->", [it for it in answers if it[0] in "CDEZ!1" or it[0] == "S" and "TimeZone" in str(it)])
+        print(what, "->", [it for it in answers if it[0] in "CDEZ!1" or "TimeZone" in str(it)])
         return answers
 
     def send(self, statements):
