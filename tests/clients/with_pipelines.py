@@ -82,7 +82,7 @@ OTHERS = [
 class Client:
     def __init__(self, seed):
         self.random, self.wire = random.Random(seed), Wire(URL, 120, application_name="till")
-        self.names, self.last_key, self.risk = {}, 100, 0.0
+        self.names, self.last_key, self.risk, self.zone = {}, 100, 0.0, None
 
     def value(self, kind):
         is_risky = self.random.random() < self.risk
@@ -146,7 +146,13 @@ class Client:
         for _ in range(syncs - 1):
             answers += self.wire.ask()
         # Values are compared by the rows themselves, and plans may fail at different steps.
-        print(what, "->", [it for it in answers if it[0] in "CDEZ!1" or "TimeZone" in str(it)])
+        print(what, "->", [it for it in answers if it[0] in "CDEZ!1"])
+        # After an error PostgreSQL restores the zone sooner, so only a sound block is compared.
+        for kind, gist in answers:
+            if kind == "S" and gist.startswith(b"TimeZone"):
+                self.zone = gist if b"GMT-" in gist else None
+            elif (kind, gist) == ("Z", "T"):
+                print("told", self.zone)
         return answers
 
     def send(self, statements):

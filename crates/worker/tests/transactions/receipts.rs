@@ -14,6 +14,7 @@ use crate::rounds::count_messages;
 use crate::system::*;
 
 const ROUND_TRIP_MS: u64 = 8;
+const SLOW_SYNC_MS: u64 = 80;
 
 fn set_sync_time(system: &System, ms: u64) {
     let faults = DiskFaults { sync_ms: ms..=ms, ..DiskFaults::default() };
@@ -33,11 +34,11 @@ async fn move_apart(system: &System) {
 /// Its statement has been answered sooner than the primary could have, with so slow a sync.
 async fn adder_with_receipt(system: &System) -> Transaction {
     move_apart(system).await;
-    set_sync_time(system, 80);
+    set_sync_time(system, SLOW_SYNC_MS);
     let (mut adder, began) = (system.begin(0).await, Instant::now());
     adder.expect_client_to_pause(true);
     add_one(&mut adder, 0, &StatementHistory::default()).await;
-    assert!(began.elapsed() < Duration::from_millis(80), "it took {:?}", began.elapsed());
+    assert!(began.elapsed() < Duration::from_millis(SLOW_SYNC_MS), "it took {:?}", began.elapsed());
     adder
 }
 
@@ -109,7 +110,10 @@ fn it_is_not_sent_again_if_both_copies_lose_it() {
 fn it_is_durable_before_its_commit_is_acknowledged() {
     catches(Bug::CommitOnReceipts, (true, false), async |system| {
         system.open(0..10).await;
-        adder_with_receipt(&system).await.commit().await.unwrap();
-        cut_all_power(&system).await == Some(vec![101])
+        let (adder, answered) = (adder_with_receipt(&system).await, Instant::now());
+        adder.commit().await.unwrap();
+        // A write that is not synced may outlast the power by chance.
+        let has_waited = answered.elapsed() >= Duration::from_millis(SLOW_SYNC_MS);
+        cut_all_power(&system).await == Some(vec![101]) && has_waited
     });
 }
