@@ -9,6 +9,7 @@
 //! whenever they nearly fill their home, or have to wait long for it. Any failure costs only time.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -17,13 +18,13 @@ use nix::unistd::{Pid, gettid};
 use parking_lot::Mutex;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// The part of a core that the threads must be using to be brought home.
-const WORTH_MOVING: std::ops::Range<f64> = 0.05..0.75;
+/// The part of a core that the threads must be using to be brought home, where they will use less.
+const WORTH_MOVING: Range<f64> = 0.05..1.0;
 /// They stay for as long as they use this much of it.
-const WORTH_STAYING: std::ops::Range<f64> = 0.02..0.8;
+const WORTH_STAYING: Range<f64> = 0.02..0.8;
 /// On average, from being woken to running.
 const MAX_WAIT: Duration = Duration::from_millis(1);
-/// After they have had to wait longer, they stay away for this long.
+/// Once they have filled their home or waited longer, they stay away for this long.
 const ABSENCE: Duration = Duration::from_secs(3);
 
 static HOME: OnceLock<Mutex<Home>> = OnceLock::new();
@@ -73,7 +74,8 @@ impl Policy {
     fn review(&mut self, used: Usage, period: Duration) {
         let (load, wait) =
             (used.ran.div_duration_f64(period), used.waited.div_f64(used.turns.max(1) as f64));
-        self.absence_left = match self.is_home && wait > MAX_WAIT {
+        let is_cramped = wait > MAX_WAIT || load >= WORTH_STAYING.end;
+        self.absence_left = match self.is_home && is_cramped {
             true => ABSENCE,
             false => self.absence_left.saturating_sub(period),
         };
@@ -160,8 +162,10 @@ mod tests {
             policy.review(Usage { ran, waited, turns: 1_000 }, Duration::from_secs(1));
             policy.is_home
         };
-        let by_load = [10, 400, 780, 900, 780, 400, 30, 10].map(|ran_ms| second(ran_ms, 200));
-        assert_eq!(by_load, [false, true, true, false, false, true, true, false]);
+        let by_load = [10, 1_200, 900, 700, 30, 10].map(|ran_ms| second(ran_ms, 200));
+        assert_eq!(by_load, [false, false, true, true, true, false]);
+        let when_full = [400, 900, 900, 900, 400, 10].map(|ran_ms| second(ran_ms, 200));
+        assert_eq!(when_full, [true, false, false, false, true, false]);
         let by_wait = [200, 5_000, 200, 200, 200].map(|wait_us| second(400, wait_us));
         assert_eq!(by_wait, [true, false, false, false, true]);
     }
