@@ -56,7 +56,7 @@ pub use aggregates::grouping::grouper::grouper_of;
 pub use aggregates::part_cache::PartCache;
 pub use aggregates::per_part::PerPart;
 pub use aggregates::rollups::RollupAccess;
-pub use aggregates::rollups::groups::{MIN_ROWS_PER_GROUP, ViewGroups, WEIGHT};
+pub use aggregates::rollups::groups::{MIN_ROWS_PER_GROUP, ViewGroups, WEIGHT, WEIGHT_NAME};
 use control::given::Given;
 pub use control::materialize::{Location, Materialize, MaterializedScan, Partition};
 pub use control::recursion::LastRound;

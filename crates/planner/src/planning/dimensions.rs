@@ -20,7 +20,7 @@ use understudy_operators::{
     MAX_HASH_TABLE_SHARE, Operation, Plan, Scan, max_label_slots, nodes_of,
 };
 use understudy_placement::Layout;
-use understudy_rows::{ColumnType, Condition, Test};
+use understudy_rows::{ColumnType, Condition, TableId, Test};
 use understudy_values::VIEW_BYTES;
 
 use super::estimate::Estimator;
@@ -67,6 +67,12 @@ impl Estimator {
             hashed_bytes: bytes.min(hashed as f64),
         });
         self
+    }
+
+    /// Whether a join is likely to get this table's rows from the gateway.
+    pub(super) fn is_broadcast(&self, table: TableId) -> bool {
+        self.table_rows(table) <= MAX_ROWS_TO_CACHE_LOOKUPS
+            || self.room.as_ref().is_some_and(|room| room.table_cache.is_unchanged(table))
     }
 
     /// The size of the plan's rows, if they are those of a dimension table.

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType,
 };
 use datafusion::physical_plan::ExecutionPlan;
-use understudy_operators::{Operation, Scan, ScanOrigin};
+use understudy_operators::{Operation, Scan, ScanOrigin, WEIGHT_NAME};
 use understudy_rewrite::{has_parameter, with_any_values, within_subplans};
 use understudy_rows::{Column, ColumnId, Filter, TableShape, Value};
 
@@ -57,7 +57,7 @@ impl StoredTable {
         for (nth, &column_type) in view.totals_types.iter().enumerate() {
             let id = IncrementalView::column_of_total(nth);
             shape.columns.push(Column { id, column_type, missing: Value::Null });
-            let mut name = if nth == 0 { "group_rows".into() } else { format!("group_total{nth}") };
+            let mut name = if nth == 0 { WEIGHT_NAME.into() } else { format!("group_total{nth}") };
             while self.column_named(&name).is_some() {
                 name.push('_');
             }

@@ -210,8 +210,9 @@ impl IncrementalView {
             Vec::from_iter(read.iter().copied().chain(tested).map(|it| &shape.columns[it]));
         let scan = Scan::plain(shape.clone(), read, filter.clone());
         let grouping = grouping(scan, &tests, &keys, &calls, state)?;
+        // It goes by names, so that it outlasts a reload of the other table.
         let kind_of = |all: &[Labels]| {
-            let all = Vec::from_iter(all.iter().map(|it| (it.column, it.table, &it.columns)));
+            let all = Vec::from_iter(all.iter().map(|it| (it.column, &it.description)));
             xxh3_128(&codec::encode(&(shape.id, all)))
         };
         let labelled = (plain.len()..).zip(labelled);
@@ -282,8 +283,12 @@ impl IncrementalView {
 
     /// Whether it has all that a join needs of the column that it looks up.
     pub(super) fn can_look_up(&self, labels: &Labels) -> bool {
+        self.is_key(labels) || self.labels.iter().any(|own| own.include(labels))
+    }
+
+    /// Whether the column that is looked up is a plain key.
+    pub(super) fn is_key(&self, labels: &Labels) -> bool {
         self.determines(&route::column(labels.column))
-            || self.labels.iter().any(|own| own.include(labels))
     }
 
     /// Whether computing it for a group's row fails only if it would for one of the rows.

@@ -33,7 +33,7 @@ use datafusion::logical_expr::{
 };
 use understudy_functions::Effects;
 use understudy_placement::Layout;
-use understudy_rows::{ColumnId, Condition, Filter};
+use understudy_rows::{ColumnId, Condition, Filter, TableShape, Test};
 
 pub use definition::IncrementalView;
 use definition::{Total, ignores_repeats, is_count};
@@ -53,9 +53,9 @@ const MAX_CUT_SHARE: f64 = 0.5;
 /// Nothing is known of a computed key's values, but it was presumably chosen to have few.
 const MAX_COMPUTED_VALUES: f64 = 32.0;
 
-/// A scan suggests a rollup only if it gives so many rows of each slice, which is several times
-/// what is too recent to have groups, and so many rows for each group.
-const MIN_SUGGESTING_ROWS: f64 = 65_536.0;
+/// A scan suggests a rollup only if it gives so many rows of each slice, which may all be too
+/// recent to have groups, and so many rows for each group.
+const MIN_SUGGESTING_ROWS: f64 = 16_384.0;
 const MIN_SUGGESTING_ROWS_PER_GROUP: f64 = 16.0;
 
 /// The incremental views that may stand in for a table's rows.
@@ -79,7 +79,7 @@ pub fn with_views(
         let is_large = || {
             let filter = filter_of(table, filters);
             let slices = layout.slices_for_filter(table.shape(), &filter).len().max(1) as f64;
-            estimator.rows_passing(table.shape(), &filter) >= scaled(MIN_SUGGESTING_ROWS) * slices
+            typical_rows(table.shape(), filter, estimator) >= scaled(MIN_SUGGESTING_ROWS) * slices
         };
         context.may_reuse && table.views.may_be_automatic && is_large()
     };
@@ -116,6 +116,21 @@ pub fn with_views(
         found.rewrite(if is_sure { share } else { 1.0 }).map(Transformed::yes)
     };
     plan.clone().transform_up(rewrite).data()
+}
+
+/// About how many rows pass if the values that are asked for are average ones. Other estimates
+/// take them to be the commonest, but a search for most stores' rows is quicker than any rollup.
+fn typical_rows(table: &TableShape, mut filter: Filter, estimator: &Estimator) -> f64 {
+    let leading = table.order.first().map(|&position| table.columns[position].id);
+    let mut share = 1.0;
+    filter.conditions.retain(|Condition { column, test }| match test {
+        Test::OneOf(values) if Some(*column) != leading => {
+            share *= (values.len() as f64 / estimator.distinct(table.id, *column)).min(1.0);
+            false
+        }
+        _ => true,
+    });
+    estimator.rows_passing(table, &filter) * share
 }
 
 /// How many pairs of an aggregate and a view match, whatever the filters of the scans.
@@ -262,7 +277,12 @@ impl<'p> Match<'p> {
         let pays = share * rows_per_group <= 1.0
             && rows >= scaled(MIN_ROWS_PER_WORKER) * workers as f64
             && cut_share <= MAX_CUT_SHARE
-            && !zone_maps_suffice;
+            && !zone_maps_suffice
+            && self
+                .route
+                .lookups
+                .iter()
+                .all(|it| self.view.is_key(it) || estimator.is_broadcast(it.table));
         (pays || is_forced).then_some((rows, (share + cut_share).min(1.0)))
     }
 

@@ -1,15 +1,17 @@
 //! Physical expressions, written much as they would be in SQL.
 //!
 //! The text is for people, and is not meant to be read back. It leaves out conversions between
-//! types, and the arguments that the binder adds to its own functions.
+//! types, the arguments that the binder adds to its own functions, and the totals of rollups.
 
 use std::sync::Arc;
 
-use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CaseExpr, CastExpr, Column, IsNullExpr, Literal,
+};
 use datafusion::physical_expr::{PhysicalSortExpr, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::fmt_sql;
 use understudy_functions::quick_form;
-use understudy_operators::Expression;
+use understudy_operators::{Expression, WEIGHT_NAME};
 
 /// Any one expression is cut short here, so that a long list of values does not hide the plan.
 const MAX_BYTES: usize = 300;
@@ -78,9 +80,21 @@ pub(super) fn ordering(order: &[PhysicalSortExpr], columns: &[String]) -> String
     Vec::from_iter(order.iter().map(key)).join(", ")
 }
 
+/// What a stored row gives, if the expression takes a rollup's total from a group's row instead.
+pub(super) fn of_stored_row<'e>(
+    expression: &'e Expression,
+    columns: &[String],
+) -> Option<&'e Expression> {
+    let case = expression.downcast_ref::<CaseExpr>()?;
+    let ([(test, value)], Some(_)) = (case.when_then_expr(), case.else_expr()) else { return None };
+    let tested = test.downcast_ref::<IsNullExpr>()?.arg().downcast_ref::<Column>()?;
+    let name = columns.get(tested.index())?.rsplit('.').next()?;
+    (name.trim_end_matches('_') == WEIGHT_NAME).then_some(value)
+}
+
 /// Also says whether it needs parentheses to be an operand.
 fn written(expression: &Expression, columns: &[String]) -> (String, bool) {
-    let expression = quick_form(expression);
+    let expression = quick_form(of_stored_row(expression, columns).unwrap_or(expression));
     let operand = |operand: &Expression| match written(operand, columns) {
         (text, true) => format!("({text})"),
         (text, false) => text,

@@ -21,7 +21,7 @@ use understudy_operators::{
 };
 use understudy_planner::{Join, origin};
 
-use super::expressions::{list, ordering, text};
+use super::expressions::{list, of_stored_row, ordering, text};
 
 /// A computed column whose expression is longer than this goes by its alias.
 const MAX_NAME_BYTES: usize = 60;
@@ -155,6 +155,10 @@ fn aggregation(
             let distinct = if call.is_distinct() { "DISTINCT " } else { "" };
             let filter = filter.iter().map(|it| format!(" FILTER (WHERE {})", text(it, input)));
             let (name, arguments) = (call.fun().name(), list(&call.expressions(), input));
+            let is_weighted =
+                call.expressions().iter().any(|it| of_stored_row(it, input).is_some());
+            let name =
+                if is_weighted && (name, &*arguments) == ("sum", "1") { "count" } else { name };
             format!("{name}({distinct}{arguments}){}", String::from_iter(filter))
                 .replace("count(1)", "count(*)")
                 .replace("count_texts(", "count(")

@@ -19,6 +19,8 @@ use crate::physical::Scan;
 /// How many rows a group's row stands for. The view's other totals have the ids that follow, and no
 /// table has had so many columns.
 pub const WEIGHT: ColumnId = ColumnId(1 << 31);
+/// What a plan calls that column.
+pub const WEIGHT_NAME: &str = "group_rows";
 
 /// A group's row costs about as much to aggregate as this many stored rows, which stay packed.
 pub const MIN_ROWS_PER_GROUP: usize = 8;
