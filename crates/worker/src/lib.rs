@@ -6,9 +6,9 @@
 //!   slice rows     recent rows, segments and the undo journal     (storage)
 //! ```
 //!
-//! This crate adds the background work: flushes, compactions, the upkeep of rollups, and the garbage
-//! collection of old versions and dropped tables. It knows nothing of SQL. The query engine reads
-//! through [`Worker::open_view`].
+//! This crate adds the background work: flushes, compactions, the upkeep of rollups, and the
+//! garbage collection of old versions and dropped tables. It knows nothing of SQL. The query engine
+//! reads through [`Worker::open_view`].
 
 mod history;
 mod maintenance;

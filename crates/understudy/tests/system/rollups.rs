@@ -14,7 +14,8 @@ const SCHEMA: &str = "
         i % 9973 / 100.0 FROM generate_series(1, 200000) i;
     CREATE TABLE product (sku int PRIMARY KEY, category text, price int);
     INSERT INTO product SELECT i, 'c' || i % 5, i FROM generate_series(1, 1000) i WHERE i % 100 <> 0;
-    CREATE TABLE store AS SELECT i AS store, 'r' || i % 3 AS region FROM generate_series(0, 19) i";
+    CREATE TABLE store AS SELECT i AS store, 'r' || i % 3 AS region
+        FROM generate_series(0, 19) i";
 const VIEW: &str = "CREATE MATERIALIZED VIEW takings WITH (incremental) AS
     SELECT day, region, category, count(*) AS sales, sum(amount) AS amount
     FROM sale JOIN product USING (sku) JOIN store USING (store) GROUP BY 1, 2, 3";
@@ -109,7 +110,8 @@ async fn a_query_that_tells_a_categorys_products_apart_reads_the_rows() {
 async fn each_reader_gets_the_labels_that_it_sees() {
     let (system, client) = start_with_view().await;
     let roles = "CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON sale, product, store TO ann;
-        ALTER TABLE product ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON product USING (price < 90)";
+        ALTER TABLE product ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY p ON product USING (price < 90)";
     rows(&client, roles).await;
     let ann = connect(&system.url().replace("understudy@", "ann:secret@")).await;
     let (old, writer) = (system.connect().await, system.connect().await);
