@@ -61,6 +61,7 @@ impl Pass {
         }
         if self.rollup.is_thorough.load(Relaxed) {
             self.due = due.into_iter();
+            self.rollup.has_had_pass.fetch_or(!self.has_steps(), Relaxed);
         }
         self.segments.len()
     }
@@ -86,12 +87,14 @@ impl Pass {
 
     /// Makes one file. One that cannot be made now is tried again by the next pass.
     pub fn step(&mut self) {
-        let Some(span) = self.due.next().filter(|_| self.rollup.has_room()) else {
-            self.due = Default::default();
-            return;
-        };
-        if self.rollup.refresh(&self.segments[span]).is_ok() {
-            probe!("a rollup's file is made ahead of its readers");
+        match self.due.next().filter(|_| self.rollup.has_room()) {
+            Some(span) => {
+                if self.rollup.refresh(&self.segments[span]).is_ok() {
+                    probe!("a rollup's file is made ahead of its readers");
+                }
+            }
+            None => self.due = Default::default(),
         }
+        self.rollup.has_had_pass.fetch_or(!self.has_steps(), Relaxed);
     }
 }

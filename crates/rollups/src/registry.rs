@@ -2,7 +2,8 @@
 //!
 //! A declared rollup is kept from the first query that names it. An automatic one is taken up when
 //! a few queries have suggested it, and dropped when none has used it for long. Either is replaced
-//! once a few queries have found that its classes no longer fit, and have agreed on new ones.
+//! once a few queries have found that its classes no longer fit, and have agreed on new ones. If
+//! the old ones still give right answers, it serves until its successor has been made.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -60,6 +61,7 @@ struct State {
 
 struct Kept {
     rollup: Arc<Rollup>,
+    successor: Option<Arc<Rollup>>,
     uses: u64,
     last_used: Instant,
     /// A query may have several tasks on one worker.
@@ -96,7 +98,7 @@ pub struct Listed {
 
 impl Kept {
     fn new(rollup: Arc<Rollup>) -> Kept {
-        Kept { rollup, uses: 0, last_used: Instant::now(), last_query: None }
+        Kept { rollup, successor: None, uses: 0, last_used: Instant::now(), last_query: None }
     }
 
     fn is_automatic(&self) -> bool {
@@ -161,8 +163,9 @@ impl Rollups {
         let key = key_of(definition);
         let kept = self.state.lock().kept.get(&key).map(|it| it.rollup.clone());
         let mut rollup = kept.map(|it| (self.fit_of_all(&it.classes, lookups), it));
-        if rollup.as_ref().is_none_or(|(fit, _)| *fit != Fit::Good)
-            && let Some(new) = self.note_lack(definition, lookups, query)
+        let fit = rollup.as_ref().map_or(Fit::Wrong, |(fit, _)| *fit);
+        if fit != Fit::Good
+            && let Some(new) = self.note_lack(definition, lookups, query, fit)
         {
             rollup = Some((self.fit_of_all(&new.classes, lookups), new));
         }
@@ -193,12 +196,13 @@ impl Rollups {
         })
     }
 
-    /// Gives a new rollup if it is time for one.
+    /// Gives a new rollup if it is time for one to serve. `fit` is that of the one that is kept.
     fn note_lack(
         &self,
         definition: &Arc<Definition>,
         lookups: &[Vec<&dyn Lookup>],
         query: u64,
+        fit: Fit,
     ) -> Option<Arc<Rollup>> {
         let mut all = Vec::new();
         for (labelled, lookups) in definition.labelled.iter().zip(lookups) {
@@ -220,6 +224,12 @@ impl Rollups {
         if former.as_ref().is_some_and(|it| it.name == rollup.name) {
             return former;
         }
+        let successor = state.kept.get(&key).and_then(|it| it.successor.clone());
+        let is_begun = successor.as_ref().is_some_and(|it| it.name == rollup.name);
+        let can_wait = fit == Fit::Outgrown && former.is_some();
+        if is_begun && can_wait {
+            return None;
+        }
         let is_asked_for = definition.view.is_some() && former.is_none();
         let has_place = definition.view.is_some() || former.is_some() || !self.is_full(state);
         let lacked = with_room(&mut state.lacked, MAX_REMEMBERED).entry(key).or_default();
@@ -231,11 +241,18 @@ impl Rollups {
             lacked.queries = lacked.queries.min(QUERIES_TO_BEGIN);
             return None;
         }
-        rollup.is_thorough.store(is_asked_for, Relaxed);
         state.lacked.remove(&key);
-        state.replaced.extend(former);
-        state.kept.entry(key).or_insert_with(|| Kept::new(rollup.clone())).rollup = rollup.clone();
         self.home.has_work.notify_one();
+        rollup.is_thorough.store(is_asked_for || can_wait, Relaxed);
+        let rollup = successor.clone().filter(|_| is_begun).unwrap_or(rollup);
+        state.replaced.extend(successor.filter(|_| !is_begun));
+        let kept = state.kept.entry(key).or_insert_with(|| Kept::new(rollup.clone()));
+        kept.successor = can_wait.then(|| rollup.clone());
+        if can_wait {
+            return None;
+        }
+        kept.rollup = rollup.clone();
+        state.replaced.extend(former);
         Some(rollup)
     }
 
@@ -276,8 +293,15 @@ impl Rollups {
                 || (is_outmoded && kept.last_used.elapsed() > max_idle)
         };
         let mut unwanted = std::mem::take(&mut state.replaced);
-        unwanted.extend(state.kept.extract_if(.., is_unwanted).map(|(_, kept)| kept.rollup));
-        let kept = Vec::from_iter(state.kept.values().map(|it| it.rollup.clone()));
+        for (_, Kept { rollup, successor, .. }) in state.kept.extract_if(.., is_unwanted) {
+            unwanted.extend(successor.into_iter().chain([rollup]));
+        }
+        let mut kept = Vec::new();
+        for Kept { rollup, successor, .. } in state.kept.values_mut() {
+            let ready = successor.take_if(|it| it.has_had_pass.load(Relaxed));
+            unwanted.extend(ready.map(|ready| std::mem::replace(rollup, ready)));
+            kept.extend(successor.iter().chain([&*rollup]).cloned());
+        }
         drop(state);
         unwanted.iter().for_each(|rollup| rollup.delete());
         let is_crowded_out = !kept.is_empty() && self.home.store.is_short_of_room();

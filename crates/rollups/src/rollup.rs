@@ -57,6 +57,8 @@ pub(crate) struct Rollup {
     pub rows_wanted: AtomicU64,
     /// Whether the worker makes all its files, and not only those that queries want.
     pub is_thorough: AtomicBool,
+    /// Whether a pass has made all that it could, or has found no room for more.
+    pub has_had_pass: AtomicBool,
     home: Arc<Home>,
     grouper: OnceLock<Option<Arc<dyn Grouper>>>,
     index: Mutex<Index>,
@@ -94,9 +96,19 @@ impl Rollup {
         let mut name = Xxh3::new();
         (definition.table, definition.fingerprint).hash(&mut name);
         classes.iter().for_each(|classes| classes.name().hash(&mut name));
-        let (rows_wanted, is_thorough, grouper, index) = Default::default();
+        let (rows_wanted, is_thorough, has_had_pass, grouper, index) = Default::default();
         let (name, home) = (name.digest128(), home.clone());
-        Rollup { definition, classes, name, rows_wanted, is_thorough, home, grouper, index }
+        Rollup {
+            definition,
+            classes,
+            name,
+            rows_wanted,
+            is_thorough,
+            has_had_pass,
+            home,
+            grouper,
+            index,
+        }
     }
 
     pub fn grouper(&self) -> Result<&dyn Grouper, Refusal> {

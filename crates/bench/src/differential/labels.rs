@@ -58,6 +58,8 @@ const CHANGES: &[&str] = &[
     "UPDATE {}_product SET price = price + 1 WHERE product > {k}",
     "INSERT INTO {}_product VALUES (40 + {k}, 'c' || {k} % 3, 1) ON CONFLICT DO NOTHING",
     "DELETE FROM {}_product WHERE product = {k}",
+    "INSERT INTO {}_product SELECT i, 'c' || i % 3, 1 FROM generate_series(65, 170 + {k} * 9) i \
+     ON CONFLICT DO NOTHING",
     "UPDATE {}_store SET region = {k} % 2 WHERE store = {k} % 12",
     "INSERT INTO {}_store VALUES (9 + {k} % 3, {k} % 2)",
     "DELETE FROM {}_store WHERE store > 9",

@@ -13,7 +13,8 @@ const SCHEMA: &str = "
     INSERT INTO sale SELECT i, date '2026-01-01' + i / 50000, i % 20, nullif(i * 7 % 1009, 0),
         i % 9973 / 100.0 FROM generate_series(1, 200000) i;
     CREATE TABLE product (sku int PRIMARY KEY, category text, price int);
-    INSERT INTO product SELECT i, 'c' || i % 5, i FROM generate_series(1, 1000) i WHERE i % 100 <> 0;
+    INSERT INTO product SELECT i, 'c' || i % 5, i
+        FROM generate_series(1, 1000) i WHERE i % 100 <> 0;
     CREATE TABLE store AS SELECT i AS store, 'r' || i % 3 AS region
         FROM generate_series(0, 19) i";
 const VIEW: &str = "CREATE MATERIALIZED VIEW takings WITH (incremental) AS
@@ -89,6 +90,23 @@ async fn a_view_with_labels_serves_only_while_its_classes_suit_the_labels() {
         // It has been made again for the new labels, unless a key is there twice.
         assert_eq!(is_served(&client, BY_REGION).await, !change.contains("store"), "{change}");
     }
+}
+
+#[tokio::test]
+async fn a_rollup_that_new_products_have_outgrown_serves_until_its_successor_is_made() {
+    let (system, client) = start_with_view().await;
+    let definitions = || {
+        let mut all = files_of(&system, "worker-0");
+        all.retain(|file| file.extension().is_some_and(|it| it == "definition"));
+        all
+    };
+    let [first] = &definitions()[..] else { panic!("the view has one definition") };
+    rows(&client, "INSERT INTO product SELECT i, 'c' || i % 5 FROM generate_series(1001, 1300) i")
+        .await;
+    let expected = compare(&client, BY_CATEGORY).await;
+    eventually("it is replaced", || matches!(&definitions()[..], [only] if only != first));
+    assert!(is_served(&client, BY_CATEGORY).await);
+    assert_eq!(compare(&client, BY_CATEGORY).await, expected);
 }
 
 #[tokio::test]

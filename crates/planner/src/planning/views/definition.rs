@@ -149,7 +149,9 @@ impl IncrementalView {
         routes.sort_by_key(|route| route.lookups.iter().any(|it| !it.is_by_primary_key));
         let mut candidates = routes.iter().map(|route| Ok((route, totals_on(route)?)));
         let are_own = |totals: &[Total]| totals.iter().all(|it| route::is_own(&it.argument));
-        let is_of_others = |found: &Result<(_, Vec<Total>), SqlError>| matches!(found, Ok((_, totals)) if !are_own(totals));
+        let is_of_others = |found: &Result<(_, Vec<Total>), SqlError>| {
+            found.as_ref().is_ok_and(|(_, totals)| !are_own(totals))
+        };
         let (route, totals) = match candidates.find(|it| !is_of_others(it)) {
             Some(found) => found?,
             None if !routes.is_empty() => return Err(Self::refusal("totals of several tables")),
