@@ -29,6 +29,7 @@
 
 mod classes;
 mod definition;
+mod demand;
 mod files;
 mod pass;
 mod registry;

@@ -22,6 +22,8 @@ const ROWS_PER_DRIFT: u64 = 512;
 /// The work that one rollup needs. It is [planned](Self::plan), and then done in short steps.
 pub struct Pass {
     rollup: Arc<Rollup>,
+    /// Then it only deletes.
+    is_idle: bool,
     /// The stretches that had files before any view was opened. Later ones may be of segments that
     /// the views lack.
     filed: BTreeSet<u128>,
@@ -31,8 +33,9 @@ pub struct Pass {
 }
 
 impl Pass {
-    pub(crate) fn new(rollup: Arc<Rollup>) -> Pass {
-        Pass { filed: rollup.stretches(), rollup, segments: Vec::new(), due: Default::default() }
+    pub(crate) fn new(rollup: Arc<Rollup>, is_idle: bool) -> Pass {
+        let (filed, (segments, due)) = (rollup.stretches(), Default::default());
+        Pass { rollup, is_idle, filed, segments, due }
     }
 
     /// The table of which it needs views, unless the rollup cannot be computed.
@@ -55,11 +58,14 @@ impl Pass {
             due.extend(own.into_iter().filter(|_| *is_readable));
         }
         std::mem::take(&mut self.filed).into_iter().for_each(|unused| self.rollup.forget(unused));
-        // Grouping it all costs about what queries have by then spent on reading it.
-        if self.rollup.rows_wanted.load(Relaxed) >= stored_rows(&self.segments).max(1) as u64 {
-            self.rollup.is_thorough.store(true, Relaxed);
-        }
-        if self.rollup.is_thorough.load(Relaxed) {
+        let (demand, is_declared) =
+            (self.rollup.demand.lock().clone(), self.rollup.definition.view.is_some());
+        let is_wanted = |segment: &Segment| is_declared || demand.covers(segment);
+        due.retain(|span| self.segments[span.clone()].iter().all(is_wanted));
+        // Making the files costs about what scans of so many rows have, or would have.
+        let wanted = self.segments.chunks(1).filter(|it| is_wanted(&it[0]));
+        let is_repaid = demand.rows >= wanted.map(stored_rows).sum::<usize>().max(1) as u64;
+        if !self.is_idle && (is_repaid || self.rollup.is_ordered.load(Relaxed)) {
             self.due = due.into_iter();
             self.rollup.has_had_pass.fetch_or(!self.has_steps(), Relaxed);
         }

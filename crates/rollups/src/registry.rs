@@ -24,7 +24,7 @@ use crate::definition::{Definition, Grouper};
 use crate::files::{self, FOLDER, FileName};
 use crate::pass::Pass;
 use crate::rollup::{AtHand, Home, Rollup};
-use crate::stretch::{Segment, in_order, name_of, pieces, stored_rows};
+use crate::stretch::{Segment, in_order, name_of, pieces};
 
 /// So many queries must have lacked a rollup, with the same classes, before it is made.
 const QUERIES_TO_BEGIN: u32 = 3;
@@ -32,7 +32,9 @@ const QUERIES_TO_BEGIN: u32 = 3;
 const MAX_AUTOMATIC: usize = 32;
 /// An automatic rollup is dropped after this long without a use. It outlasts a weekend.
 const MAX_IDLE: Duration = Duration::from_secs(4 * 24 * 3600);
-/// The same for the one that has been idle the longest, while there is no room for another.
+/// After this long the worker makes no more files for it.
+const MAX_IDLE_WITH_UPKEEP: Duration = Duration::from_secs(3600);
+/// The time for dropping the one that has been idle the longest, if there is no room for another.
 const MAX_IDLE_WHEN_FULL: Duration = Duration::from_secs(600);
 /// What is remembered only to save work is forgotten when there is so much of it.
 const MAX_REMEMBERED: usize = 1024;
@@ -114,7 +116,7 @@ impl Rollups {
         let (engine, spent, has_work) = Default::default();
         let home = Arc::new(Home { host, store, engine, budget, spent, has_work });
         let (names, mut state) = (disk.list(FOLDER).unwrap_or_default(), State::default());
-        let mut found = BTreeMap::new();
+        let (mut found, now) = (BTreeMap::new(), Instant::now());
         for name in names.iter().filter_map(|name| FileName::parse(name)) {
             if let (name, file @ FileName::Definition) = name
                 && let Some(body) = files::read(&*disk, &file.path(name), build)
@@ -126,8 +128,9 @@ impl Rollups {
                 let kinds = definition.labelled.iter().map(|it| it.kind);
                 state.latest.extend(kinds.zip(classes.iter().cloned()));
                 let rollup = Arc::new(Rollup::new(&home, definition, classes));
-                rollup.is_thorough.store(true, Relaxed);
-                state.kept.insert(key_of(&rollup.definition), Kept::new(rollup.clone()));
+                rollup.is_ordered.store(rollup.definition.view.is_some(), Relaxed);
+                let kept = Kept { last_used: now, ..Kept::new(rollup.clone()) };
+                state.kept.insert(key_of(&rollup.definition), kept);
                 found.insert(name, rollup);
             }
         }
@@ -243,12 +246,13 @@ impl Rollups {
         }
         state.lacked.remove(&key);
         self.home.has_work.notify_one();
-        rollup.is_thorough.store(is_asked_for || can_wait, Relaxed);
+        rollup.is_ordered.store(is_asked_for || can_wait, Relaxed);
         let rollup = successor.clone().filter(|_| is_begun).unwrap_or(rollup);
         state.replaced.extend(successor.filter(|_| !is_begun));
         let kept = state.kept.entry(key).or_insert_with(|| Kept::new(rollup.clone()));
         kept.successor = can_wait.then(|| rollup.clone());
         if can_wait {
+            *rollup.demand.lock() = kept.rollup.demand.lock().clone();
             return None;
         }
         kept.rollup = rollup.clone();
@@ -284,31 +288,35 @@ impl Rollups {
             let latest = latest_uses.entry(view).or_insert(*last_used);
             *latest = Instant::max(*latest, *last_used);
         }
+        let is_idle = |kept: &Kept, limit: Duration| {
+            let is_outmoded = |view: TableId| latest_uses[&view] > kept.last_used;
+            kept.rollup.definition.view.is_none_or(is_outmoded) && kept.last_used.elapsed() > limit
+        };
         let is_unwanted = |_: &Key, kept: &mut Kept| {
             let Definition { table, view, .. } = *kept.rollup.definition;
             let is_first = longest_idle == Some(kept.last_used);
-            let max_idle = if is_first { MAX_IDLE_WHEN_FULL } else { MAX_IDLE };
-            let is_outmoded = view.is_none_or(|it| latest_uses[&it] > kept.last_used);
             [table].into_iter().chain(view).any(&is_dropped)
-                || (is_outmoded && kept.last_used.elapsed() > max_idle)
+                || is_idle(kept, if is_first { MAX_IDLE_WHEN_FULL } else { MAX_IDLE })
         };
         let mut unwanted = std::mem::take(&mut state.replaced);
         for (_, Kept { rollup, successor, .. }) in state.kept.extract_if(.., is_unwanted) {
             unwanted.extend(successor.into_iter().chain([rollup]));
         }
         let mut kept = Vec::new();
-        for Kept { rollup, successor, .. } in state.kept.values_mut() {
-            let ready = successor.take_if(|it| it.has_had_pass.load(Relaxed));
-            unwanted.extend(ready.map(|ready| std::mem::replace(rollup, ready)));
-            kept.extend(successor.iter().chain([&*rollup]).cloned());
+        for it in state.kept.values_mut() {
+            let ready = it.successor.take_if(|it| it.has_had_pass.load(Relaxed));
+            unwanted.extend(ready.map(|ready| std::mem::replace(&mut it.rollup, ready)));
+            let (both, is_idle) =
+                (it.successor.iter().chain([&it.rollup]), is_idle(it, MAX_IDLE_WITH_UPKEEP));
+            kept.extend(both.map(|rollup| (rollup.clone(), is_idle)));
         }
         drop(state);
         unwanted.iter().for_each(|rollup| rollup.delete());
         let is_crowded_out = !kept.is_empty() && self.home.store.is_short_of_room();
-        for rollup in kept.iter().filter(|_| is_crowded_out) {
+        for (rollup, _) in kept.iter().filter(|_| is_crowded_out) {
             rollup.stretches().into_iter().for_each(|stretch| rollup.forget(stretch));
         }
-        kept.into_iter().map(Pass::new).collect()
+        kept.into_iter().map(|(rollup, is_idle)| Pass::new(rollup, is_idle)).collect()
     }
 
     /// What there is to tell of each.
@@ -338,7 +346,7 @@ impl Offer {
     /// Divides some segments of one slice into the longest stretches that have groups. The others
     /// each come alone.
     pub fn stretches(&self, segments: Vec<Segment>) -> Vec<Vec<Segment>> {
-        self.0.rows_wanted.fetch_add(stored_rows(&segments) as u64, Relaxed);
+        self.0.demand.lock().note(&segments);
         let (full, small) = in_order(segments);
         let mut stretches = Vec::from_iter(small.into_iter().map(|segment| vec![segment]));
         let mut unvisited = Vec::from_iter((!full.is_empty()).then_some(&full[..]));

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::classes::Classes;
 use crate::definition::{Definition, Grouper, Refusal};
+use crate::demand::Demand;
 use crate::files::{self, FileName, Filed, Groups};
 use crate::stretch::{Segment, name_of, pieces, stored_rows, unseen_rows};
 
@@ -53,10 +54,9 @@ pub(crate) struct Rollup {
     pub classes: Vec<Arc<Classes>>,
     /// Stands for all that decides its groups of given rows.
     pub name: u128,
-    /// The stored rows of the segments that queries have wanted it for.
-    pub rows_wanted: AtomicU64,
-    /// Whether the worker makes all its files, and not only those that queries want.
-    pub is_thorough: AtomicBool,
+    pub demand: Mutex<Demand>,
+    /// Whether the worker makes its files even if queries have not yet asked for so many rows.
+    pub is_ordered: AtomicBool,
     /// Whether a pass has made all that it could, or has found no room for more.
     pub has_had_pass: AtomicBool,
     home: Arc<Home>,
@@ -96,19 +96,9 @@ impl Rollup {
         let mut name = Xxh3::new();
         (definition.table, definition.fingerprint).hash(&mut name);
         classes.iter().for_each(|classes| classes.name().hash(&mut name));
-        let (rows_wanted, is_thorough, has_had_pass, grouper, index) = Default::default();
+        let (demand, is_ordered, has_had_pass, grouper, index) = Default::default();
         let (name, home) = (name.digest128(), home.clone());
-        Rollup {
-            definition,
-            classes,
-            name,
-            rows_wanted,
-            is_thorough,
-            has_had_pass,
-            home,
-            grouper,
-            index,
-        }
+        Rollup { definition, classes, name, demand, is_ordered, has_had_pass, home, grouper, index }
     }
 
     pub fn grouper(&self) -> Result<&dyn Grouper, Refusal> {

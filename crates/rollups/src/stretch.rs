@@ -7,6 +7,7 @@
 
 use std::hash::Hash;
 
+use understudy_rows::Value;
 use understudy_storage::{PartView, Seen};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -36,6 +37,12 @@ impl Segment {
         &self.part
     }
 
+    /// The least and the greatest value of the column by which its table is first ordered.
+    pub(crate) fn leading_bounds(&self) -> Option<(&Value, &Value)> {
+        let shape = self.part.shape();
+        self.part.bounds(shape.columns[*shape.order.first()?].id)
+    }
+
     fn level(&self) -> u32 {
         self.name.trailing_zeros() / LEVEL_BITS
     }
@@ -45,10 +52,7 @@ impl Segment {
 pub(crate) fn in_order(segments: Vec<Segment>) -> (Vec<Segment>, Vec<Segment>) {
     let is_full = |it: &Segment| 2 * it.part.stored_rows() >= it.part.settings().segment_rows;
     let (mut full, small): (Vec<_>, Vec<_>) = segments.into_iter().partition(is_full);
-    full.sort_by_cached_key(|Segment { part, name, .. }| {
-        let leading = part.shape().order.first().map(|&it| part.shape().columns[it].id);
-        (leading.and_then(|column| Some(part.bounds(column)?.0.clone())), *name)
-    });
+    full.sort_by_cached_key(|it| (it.leading_bounds().map(|(least, _)| least.clone()), it.name));
     (full, small)
 }
 

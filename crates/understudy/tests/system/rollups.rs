@@ -190,6 +190,30 @@ async fn a_recurring_report_gets_a_rollup_that_both_copies_keep_through_a_restar
 }
 
 #[tokio::test]
+async fn a_report_of_one_period_has_no_other_grouped() {
+    // Small workers have small segments.
+    let (system, client) = start(&["--set", "worker_memory=128MiB"]).await;
+    let older = "INSERT INTO sale SELECT -i, date '2025-12-01' - i / 50000, 1, 1, 1
+        FROM generate_series(1, 400000) i";
+    rows(&client, older).await;
+    for _ in 0..3 {
+        compare(&client, &BY_CATEGORY.replace("2025-12-01", "2025-12-30")).await;
+    }
+    let stretches = || files_of(&system, "worker-0").len().saturating_sub(1);
+    eventually("the period has files", || stretches() >= 4);
+    // This view is made later, and wholly, so a pass has by then been over the other rollup.
+    let of_report = files_of(&system, "worker-0")[0].file_name().unwrap().display().to_string();
+    let of_report = of_report.split('.').next().unwrap().to_owned();
+    rows(&client, VIEW).await;
+    let counts = || {
+        let files = files_of(&system, "worker-0");
+        let own = files.iter().filter(|it| it.display().to_string().contains(&of_report)).count();
+        (own, files.len() - own)
+    };
+    eventually("the view has far more files", || counts().1 > counts().0 * 3 / 2);
+}
+
+#[tokio::test]
 async fn there_is_no_automatic_rollup_without_a_budget_or_for_a_session_that_forbids_reuse() {
     for (budget, forbids) in [("0", "off"), ("1GiB", "on")] {
         let (_system, client) = start(&["--set", &format!("rollup_budget={budget}")]).await;
