@@ -3,6 +3,8 @@
 The cache of partial aggregates is named by a query's plan and values. So a report over another
 period reads every row again, and so does any report after a restart.
 
+[Rollups](rollups.md) have since replaced the files and the bundles that this describes.
+
 ## Options
 
 Both were tried in an earlier prototype, which was not kept. These figures are from that.
