@@ -58,7 +58,7 @@ from a quicker way to narrow runs.
 
 While the first two were still being made, their medians on the deep system were 20 and 22. The
 ranking is a loss: a group for each day and store is more to read than a cached aggregate's group
-for each store. Five rollups took 24 MB of a deep worker's 617.
+for each store. The four rollups took 24 MB of a deep worker's 617.
 
 **A day.** The deep system ran `bench day` for 25 s from a start, on six cores, with all 300 queries
 a second and an eighth of the feed. It is one run each. Most of the rollups were made during it.
@@ -98,8 +98,8 @@ long report by region reads a group for each day and store from a view by day an
 not measured. A view by day and region now serves it.
 
 **Cached aggregates, their ranges and stretches, adaptive indexes and excerpts stay.** They serve
-what no rollup can: one product's day, one store's best sellers, and recent rows. Each is most of
-[its query's gain on the late day](late-day.md). The standard day was not run without them.
+what no rollup can: one product's day, one store's best sellers, and recent rows. [The late
+day](late-day.md) has what they gain. The standard day was not run without them.
 
 Moving one product makes the whole rollup again, and until then reports read rows. Making only the
 segments whose range of keys has that product would seldom help, since most have all.
