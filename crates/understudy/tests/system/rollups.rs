@@ -13,8 +13,10 @@ const SCHEMA: &str = "
     INSERT INTO sale SELECT i, date '2026-01-01' + i / 50000, i % 20, nullif(i * 7 % 1009, 0),
         i % 9973 / 100.0 FROM generate_series(1, 200000) i;
     CREATE TABLE product (sku int PRIMARY KEY, category text, price int);
-    INSERT INTO product SELECT i, 'c' || i % 5, i FROM generate_series(1, 1000) i WHERE i % 100 <> 0;
-    CREATE TABLE store AS SELECT i AS store, 'r' || i % 3 AS region FROM generate_series(0, 19) i";
+    INSERT INTO product SELECT i, 'c' || i % 5, i
+        FROM generate_series(1, 1000) i WHERE i % 100 <> 0;
+    CREATE TABLE store AS SELECT i AS store, 'r' || i % 3 AS region
+        FROM generate_series(0, 19) i";
 const VIEW: &str = "CREATE MATERIALIZED VIEW takings WITH (incremental) AS
     SELECT day, region, category, count(*) AS sales, sum(amount) AS amount
     FROM sale JOIN product USING (sku) JOIN store USING (store) GROUP BY 1, 2, 3";
@@ -91,6 +93,23 @@ async fn a_view_with_labels_serves_only_while_its_classes_suit_the_labels() {
 }
 
 #[tokio::test]
+async fn a_rollup_that_new_products_have_outgrown_serves_until_its_successor_is_made() {
+    let (system, client) = start_with_view().await;
+    let definitions = || {
+        let mut all = files_of(&system, "worker-0");
+        all.retain(|file| file.extension().is_some_and(|it| it == "definition"));
+        all
+    };
+    let [first] = &definitions()[..] else { panic!("the view has one definition") };
+    rows(&client, "INSERT INTO product SELECT i, 'c' || i % 5 FROM generate_series(1001, 1300) i")
+        .await;
+    let expected = compare(&client, BY_CATEGORY).await;
+    eventually("it is replaced", || matches!(&definitions()[..], [only] if only != first));
+    assert!(is_served(&client, BY_CATEGORY).await);
+    assert_eq!(compare(&client, BY_CATEGORY).await, expected);
+}
+
+#[tokio::test]
 async fn a_query_that_tells_a_categorys_products_apart_reads_the_rows() {
     let (_system, client) = start_with_view().await;
     for query in [
@@ -109,7 +128,8 @@ async fn a_query_that_tells_a_categorys_products_apart_reads_the_rows() {
 async fn each_reader_gets_the_labels_that_it_sees() {
     let (system, client) = start_with_view().await;
     let roles = "CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON sale, product, store TO ann;
-        ALTER TABLE product ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON product USING (price < 90)";
+        ALTER TABLE product ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY p ON product USING (price < 90)";
     rows(&client, roles).await;
     let ann = connect(&system.url().replace("understudy@", "ann:secret@")).await;
     let (old, writer) = (system.connect().await, system.connect().await);
@@ -167,6 +187,30 @@ async fn a_recurring_report_gets_a_rollup_that_both_copies_keep_through_a_restar
     system.launch("worker-1");
     rows(&client, "DROP TABLE sale").await;
     eventually("its files are gone", || files_of(&system, "worker-0").is_empty());
+}
+
+#[tokio::test]
+async fn a_report_of_one_period_has_no_other_grouped() {
+    // Small workers have small segments.
+    let (system, client) = start(&["--set", "worker_memory=128MiB"]).await;
+    let older = "INSERT INTO sale SELECT -i, date '2025-12-01' - i / 50000, 1, 1, 1
+        FROM generate_series(1, 400000) i";
+    rows(&client, older).await;
+    for _ in 0..3 {
+        compare(&client, &BY_CATEGORY.replace("2025-12-01", "2025-12-30")).await;
+    }
+    let stretches = || files_of(&system, "worker-0").len().saturating_sub(1);
+    eventually("the period has files", || stretches() >= 4);
+    // This view is made later, and wholly, so a pass has by then been over the other rollup.
+    let of_report = files_of(&system, "worker-0")[0].file_name().unwrap().display().to_string();
+    let of_report = of_report.split('.').next().unwrap().to_owned();
+    rows(&client, VIEW).await;
+    let counts = || {
+        let files = files_of(&system, "worker-0");
+        let own = files.iter().filter(|it| it.display().to_string().contains(&of_report)).count();
+        (own, files.len() - own)
+    };
+    eventually("the view has far more files", || counts().1 > counts().0 * 3 / 2);
 }
 
 #[tokio::test]
