@@ -15,7 +15,7 @@ use understudy_kernels::{Bitmaps, KeyIndex};
 fn domain(random: &mut StdRng) -> (ArrayRef, bool) {
     let count = [1, 3, 40, 3000][random.random_range(0..4)];
     let start = [0, -20, i64::MIN, i64::MAX - 3000][random.random_range(0..4)];
-    let step = [1, 1, 7, 1 << 20, 1 << 45, u64::MAX as i64 / 3, i64::MAX];
+    let step = [1, 1, 7, 1 << 20, 1 << 45, 0x5555_5555_5555_5555, i64::MAX];
     let step = step[random.random_range(0..step.len())];
     let numbers = (0..count).map(|nth| start.wrapping_add(step.wrapping_mul(nth)));
     let values: ArrayRef = match random.random_range(0..9) {
