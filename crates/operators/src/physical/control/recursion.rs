@@ -36,7 +36,8 @@ use crate::physical::{
 pub(crate) fn with_own_recursion(plan: &Plan) -> Result<Plan> {
     let inputs = plan.children().into_iter().map(with_own_recursion).collect::<Result<Vec<_>>>()?;
     if let Some(query) = plan.downcast_ref::<RecursiveQueryExec>() {
-        let recursion = Recursion { name: query.name().into(), is_distinct: query.is_distinct() };
+        let (name, is_distinct) = (query.name().into(), query.is_distinct());
+        let recursion = Recursion { name, is_distinct, is_volatile: has_volatile_call(&inputs[1]) };
         return Ok(recursion.in_place_of(plan, inputs));
     }
     // A filter would wait for a full batch, which an endless recursion may never give it.
@@ -59,14 +60,12 @@ fn gives_rounds(plan: &Plan) -> bool {
     Recursion::of(plan).is_some() || streams && gives_rounds(plan.children()[0])
 }
 
-/// Whether it reads no round of any recursion, and calls nothing volatile.
-fn is_fixed(plan: &Plan) -> bool {
-    nodes_of(plan).all(|node| {
+/// For DataFusion's nodes, since those that stand in for them do not show their expressions.
+fn has_volatile_call(plan: &Plan) -> bool {
+    nodes_of(plan).any(|node| {
         let fragment = Gather::of(node).map(|it| &it.fragment);
         let fragment = fragment.or(Exchange::of(node).map(|it| &it.fragment));
-        LastRound::of(node).is_none()
-            && !effects_of(node).is_volatile
-            && fragment.is_none_or(|it| is_fixed(&it.plan))
+        effects_of(node).is_volatile || fragment.is_some_and(|it| has_volatile_call(&it.plan))
     })
 }
 
@@ -101,6 +100,8 @@ struct Recursion {
     /// That by which the recursive term reads the last round's rows.
     name: String,
     is_distinct: bool,
+    /// Whether the recursive term calls anything volatile, so that no index may be kept.
+    is_volatile: bool,
 }
 
 impl Recursion {
@@ -122,7 +123,8 @@ impl Recursion {
             (reads, right_reads) = (reads | reads_last, reads_last);
         }
         if let Some(join) = HashJoin::of(plan).filter(|_| reads) {
-            if is_fixed(&inputs[0]) {
+            // The rounds of any other recursion may change too.
+            if !self.is_volatile && nodes_of(&inputs[0]).all(|node| LastRound::of(node).is_none()) {
                 return Ok((join.clone().in_place_of(plan, inputs), true));
             } else if let Some(join) = SearchingJoin::standing_in_for(plan).filter(|_| !right_reads)
             {
