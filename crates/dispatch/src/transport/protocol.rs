@@ -256,6 +256,8 @@ pub struct StepCount {
     pub processor: Duration,
     /// The longest that any one task has been at the step.
     pub elapsed: Duration,
+    /// The most processor time that one task has used on it, with that task's rows and worker.
+    pub slowest: Option<(Duration, u64, WorkerId)>,
 }
 
 impl StepCount {
@@ -264,6 +266,7 @@ impl StepCount {
             rows: self.rows + other.rows,
             processor: self.processor + other.processor,
             elapsed: self.elapsed.max(other.elapsed),
+            slowest: self.slowest.max(other.slowest),
         }
     }
 }

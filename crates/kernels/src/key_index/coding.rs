@@ -9,6 +9,7 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion_common::hash_utils::{RandomState, create_hashes};
 use datafusion_common::{NullEquality, Result, internal_err};
+use fearless_simd::{Level, dispatch};
 
 /// It is set in the code of a row that can match no other.
 pub(super) const NO_CODE: u64 = 1 << 63;
@@ -129,7 +130,11 @@ impl Digit {
         let with_null = |code: u64| if has_null { code + values * place } else { code | NO_CODE };
         let each = codes.iter_mut().zip(keys);
         match nulls {
-            None => each.for_each(|(code, &key)| *code = with_value(*code, key)),
+            None => dispatch!(Level::new(), _ => {
+                for (code, &key) in each {
+                    *code = with_value(*code, key);
+                }
+            }),
             Some(nulls) => each.zip(&nulls).for_each(|((code, &key), is_valid)| {
                 *code = if is_valid { with_value(*code, key) } else { with_null(*code) }
             }),

@@ -17,7 +17,9 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use understudy_dispatch::{Batches, FragmentId, RowCounts, StepCount, StepId, processor_time};
+use understudy_placement::WorkerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Operation, Plan, with_like_inputs};
@@ -50,17 +52,25 @@ pub fn step_for(node: &Plan, steps: &Steps) -> Option<StepId> {
 }
 
 /// `plan`, which is ready to run, with each node that stands for one of `steps` measured.
-pub fn measured(plan: &Plan, steps: &Steps, counts: &Arc<RowCounts>) -> Result<Plan> {
+/// `worker` is the one that runs it, if a worker does.
+pub fn measured(
+    plan: &Plan,
+    steps: &Steps,
+    counts: &Arc<RowCounts>,
+    worker: Option<WorkerId>,
+) -> Result<Plan> {
     fn beneath(
         above: Option<StepId>,
         node: &Plan,
         steps: &Steps,
         counts: &Arc<RowCounts>,
+        worker: Option<WorkerId>,
     ) -> Result<Plan> {
         // A node that has several partitions is measured as part of its reader.
         let has_one_partition = node.properties().partitioning.partition_count() == 1;
         let step = step_for(node, steps).filter(|_| has_one_partition);
-        let inputs = node.children().into_iter().map(|input| beneath(step, input, steps, counts));
+        let inputs =
+            node.children().into_iter().map(|input| beneath(step, input, steps, counts, worker));
         let rebuilt = match inputs.collect::<Result<Vec<_>>>()? {
             inputs if inputs.is_empty() => node.clone(),
             inputs => with_like_inputs(node, inputs)?,
@@ -68,19 +78,23 @@ pub fn measured(plan: &Plan, steps: &Steps, counts: &Arc<RowCounts>) -> Result<P
         // Of several nodes that stand for one step, only the topmost is measured.
         Ok(match step.filter(|_| step != above) {
             Some(step) => {
-                let measured = Measured { step, counts: counts.clone(), began: None };
+                let (counts, in_task) = (counts.clone(), Arc::default());
+                let measured = Measured { step, counts, worker, in_task, began: None };
                 measured.in_place_of(node, vec![rebuilt])
             }
             None => rebuilt,
         })
     }
-    beneath(None, plan, steps, counts)
+    beneath(None, plan, steps, counts, worker)
 }
 
 #[derive(Clone)]
 pub(super) struct Measured {
     step: StepId,
     counts: Arc<RowCounts>,
+    worker: Option<WorkerId>,
+    /// The processor time and the rows so far, on all the threads of this task.
+    in_task: Arc<Mutex<(Duration, u64)>>,
     /// For a step that its reader runs.
     began: Option<Instant>,
 }
@@ -93,8 +107,15 @@ impl Measured {
         let processor = now.saturating_sub(before);
         OF_INPUTS.set(OF_INPUTS.get() + processor);
         let elapsed = began.elapsed().max(processor);
-        self.counts.add_step(self.step, StepCount { rows: rows as u64, processor, elapsed });
+        self.count(rows as u64, processor, elapsed);
         now
+    }
+
+    fn count(&self, rows: u64, processor: Duration, elapsed: Duration) {
+        let mut in_task = self.in_task.lock();
+        *in_task = (in_task.0 + processor, in_task.1 + rows);
+        let slowest = self.worker.map(|worker| (in_task.0, in_task.1, worker));
+        self.counts.add_step(self.step, StepCount { rows, processor, elapsed, slowest });
     }
 }
 
@@ -116,8 +137,7 @@ impl Operation for Measured {
             let processor = all.saturating_sub(OF_INPUTS.replace(of_earlier_siblings + all));
             let rows =
                 if let Poll::Ready(Some(Ok(batch))) = &polled { batch.num_rows() } else { 0 };
-            let count = StepCount { rows: rows as u64, processor, elapsed: began.elapsed() };
-            self.counts.add_step(self.step, count);
+            self.count(rows as u64, processor, began.elapsed());
             polled
         })
         .boxed())

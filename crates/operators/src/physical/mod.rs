@@ -209,7 +209,8 @@ pub fn for_this_worker(plan: &Plan, shown: Option<&Plan>, running: &RunningTask)
     let plan = compiled::expanded_over_large_scans(&plan)?;
     let ready = for_running(&reading::parallel::with_threads(plan)?)?;
     let Some(shown) = shown.filter(|_| running.caller.query.is_analyzed) else { return Ok(ready) };
-    measured(&ready, &steps_of(shown, running.task.fragment), &running.caller.row_counts)
+    let steps = steps_of(shown, running.task.fragment);
+    measured(&ready, &steps, &running.caller.row_counts, Some(running.worker.id()))
 }
 
 /// The rewrites that both gateways and workers make to a plan just before running it.

@@ -255,7 +255,7 @@ impl Attempt {
             for node in nodes_of(original) {
                 steps.push((node.clone(), StepId::AtGateway(steps.len())));
             }
-            ready = measured(&ready, steps, &self.caller.row_counts)?;
+            ready = measured(&ready, steps, &self.caller.row_counts, None)?;
         }
         Ok(ready.execute(0, context)?.boxed())
     }

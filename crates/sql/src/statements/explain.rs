@@ -63,6 +63,7 @@ pub async fn explain(
     explanation.plan.for_each(&|step| {
         step.estimated_rows.take_if(|_| !options.shows_estimates);
         step.processor_time.take_if(|_| !options.shows_times);
+        step.slowest.take_if(|_| !options.shows_times);
         step.elapsed_time.take_if(|_| !options.shows_times);
     });
     explanation.execution_time.take_if(|_| !options.shows_summary);

@@ -102,6 +102,11 @@ async fn explain_estimates_and_measures_each_step_wherever_it_runs() {
         let steps = all_steps(&json[0]["Plan"]);
         let filter = steps.iter().find(|step| step["Node Type"] == "Filter").unwrap();
         assert_eq!(filter["Actual Rows"], scanned / 2, "{json:#}");
+        if shape == "exchanging" {
+            let of_one_task = filter["Slowest Task Rows"].as_u64().unwrap();
+            assert!((1..20000).contains(&of_one_task), "{json:#}");
+            assert!(filter["Slowest Worker"].as_str().unwrap().starts_with("worker-"), "{json:#}");
+        }
         assert_eq!(steps[0]["Actual Rows"], 3, "{json:#}");
         let is_measured =
             |step: &&Value| step["Processor Time"].is_number() && step["Plan Rows"].is_number();

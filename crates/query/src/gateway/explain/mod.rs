@@ -22,6 +22,7 @@ use understudy_planner::Estimator;
 
 use super::Attempt;
 use nodes::{Described, Names};
+use step::SlowestTask;
 pub use step::{Edge, Explanation, Step, milliseconds};
 
 const MAX_WORKERS_NAMED: usize = 4;
@@ -101,6 +102,11 @@ impl<'a> Writer<'a> {
             rows: count.map(|it| it.rows),
             processor_time: count.map(|it| milliseconds(it.processor)),
             elapsed_time: count.map(|it| milliseconds(it.elapsed)),
+            slowest: count.and_then(|it| it.slowest).map(|(time, rows, worker)| SlowestTask {
+                worker: worker.to_string(),
+                rows,
+                processor_time: milliseconds(time),
+            }),
             edge: fragment.map(|fragment| self.edge(fragment, Exchange::of(node).is_some())),
             ..Step::new(kind, detail, inputs)
         };

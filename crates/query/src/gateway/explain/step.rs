@@ -37,12 +37,29 @@ pub struct Step {
     /// From when it was first asked for a row until it gave its last, in its slowest task.
     #[serde(rename = "Actual Total Time", skip_serializing_if = "Option::is_none")]
     pub elapsed_time: Option<f64>,
+    /// Present if workers ran it.
+    #[serde(flatten)]
+    pub slowest: Option<SlowestTask>,
     /// Present if rows leave a fragment here.
     #[serde(flatten)]
     pub edge: Option<Edge>,
     #[serde(rename = "Plans", skip_serializing_if = "Vec::is_empty")]
     pub inputs: Vec<Step>,
 }
+
+/// The task that used the most processor time on a step.
+#[derive(Debug, Serialize)]
+pub struct SlowestTask {
+    #[serde(rename = "Slowest Worker")]
+    pub worker: String,
+    #[serde(rename = "Slowest Task Rows")]
+    pub rows: u64,
+    #[serde(rename = "Slowest Task Processor Time")]
+    pub processor_time: f64,
+}
+
+/// The text leaves out a slowest task that took fewer milliseconds than this.
+const NOTABLE_TIME: f64 = 10.0;
 
 /// What tools look for in a plan of PostgreSQL's. The planner here does not go by it.
 #[derive(Debug, Serialize)]
@@ -134,6 +151,10 @@ impl Step {
             self.estimated_rows.map(|rows| format!("estimated rows={rows}")),
             self.rows.map(|rows| format!("actual rows={rows}")),
             self.processor_time.map(|time| format!("processor={time:.3} ms")),
+            self.slowest.as_ref().filter(|it| it.processor_time >= NOTABLE_TIME).map(|it| {
+                let SlowestTask { worker, rows, processor_time } = it;
+                format!("slowest task={processor_time:.3} ms for {rows} rows on {worker}")
+            }),
             // Elsewhere it would say little, since most steps end when their inputs do.
             (self.elapsed_time.filter(|_| self.edge.is_some()))
                 .map(|time| format!("elapsed={time:.3} ms")),
