@@ -16,7 +16,7 @@ pub struct Plan {
     pub duration: Duration,
     pub analysts: u32,
     pub arrivals: Arrivals,
-    /// The fraction of the reports and ad hoc queries that are sent.
+    /// How many times the usual reports and ad hoc queries are sent.
     pub heavy_share: f64,
     pub asks_extremes: bool,
     pub dashboard_style: DashboardStyle,

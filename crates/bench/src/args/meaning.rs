@@ -46,8 +46,8 @@ impl Workload {
         if !is_night && options.fault.fault_at >= Some(duration) {
             return invalid("--fault-at must be within --duration");
         }
-        if !(0.0..=1.0).contains(&load.heavy_share) {
-            return invalid("--heavy-share must be from 0 to 1");
+        if !(0.0..=1000.0).contains(&load.heavy_share) {
+            return invalid("--heavy-share must be from 0 to 1,000");
         }
         if let Self::Night {
             batch: Batches::Commit,

@@ -153,8 +153,9 @@ struct LoadOptions {
     /// Queries a second, from all analysts together. Not for a stampede.
     #[arg(long, value_name = "N")]
     queries_per_second: Option<u32>,
-    /// Send only this fraction of the reports and ad hoc queries. The dashboards keep their rate.
-    #[arg(long, value_name = "FRACTION", default_value_t = 1.0)]
+    /// Send this many times the usual reports and ad hoc queries: fewer, or more than fit. The
+    /// dashboards keep their rate.
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     heavy_share: f64,
     /// How dashboards are sent.
     #[arg(long, value_enum, value_name = "STYLE", default_value_t)]

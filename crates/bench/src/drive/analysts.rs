@@ -61,19 +61,25 @@ fn mix(run: &Run, stream: u64) -> Mix<'_> {
         .with_extremes(run.plan.asks_extremes)
 }
 
-/// Lets through every dashboard, and evenly the plan's share of the other queries.
+/// Lets through evenly as many of the drawn queries as give the heavy ones the plan's share.
 #[derive(Default)]
 struct Thinning {
-    owed: f64,
+    /// Of the heavy queries, and of the dashboards.
+    owed: [f64; 2],
 }
 
 impl Thinning {
+    /// How many queries must be drawn for each dashboard that is sent.
+    fn surplus(run: &Run) -> f64 {
+        run.plan.heavy_share.max(1.0)
+    }
+
     fn admits(&mut self, run: &Run, query: Query) -> bool {
-        if query.class() == Class::Dashboard {
-            return true;
-        }
-        let due = self.owed + run.plan.heavy_share;
-        self.owed = due.fract();
+        let is_dashboard = query.class() == Class::Dashboard;
+        let share = if is_dashboard { 1.0 } else { run.plan.heavy_share };
+        let owed = &mut self.owed[usize::from(is_dashboard)];
+        let due = *owed + share / Thinning::surplus(run);
+        *owed = due.fract();
         due >= 1.0
     }
 }
@@ -83,6 +89,7 @@ fn schedule(launcher: &Launcher, pool: &Arc<Pool>, stream: u64, rate: f64, stay:
     let mut mix = mix(&launcher.run, stream);
     let mut arrivals = Random::new(launcher.run.data.grocery.seed, Purpose::Arrivals, stream);
     let (mut due, mut thinning) = (stay.start, Thinning::default());
+    let rate = rate * Thinning::surplus(&launcher.run);
     loop {
         due += Duration::from_secs_f64(arrivals.gap() / rate);
         let query = mix.draw(*launcher.run.recent_receipt.lock());
