@@ -1,7 +1,10 @@
 //! Joins that look up a small table's keys give the rows that hash joins do.
 
+use futures::TryStreamExt;
+use understudy_planner::BoundPlan;
+
 use super::shop;
-use super::system::System;
+use super::system::{System, text_of};
 use crate::Tuning;
 
 const TOTALS: &str = "count(*), count(l.sku), sum(amount), min(day), max(l.receipt)";
@@ -41,6 +44,34 @@ async fn lookups_give_the_same_rows_on_blocks_and_on_batches() {
         for tuning in on_workers.clone() {
             system.check(&system.engine.tuned(tuning), &sql).await;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_reused_plan_looks_labels_up_beneath_a_cached_aggregate_and_a_runtime_filter() {
+    let mut system = System::patient(2, 2).await;
+    shop::stock(&mut system, 5_000).await;
+    let engine = system.engine.tuned(Tuning::runtime_filters());
+    let sql = format!("SELECT sum(price) FROM {WITH_PRODUCT}");
+    let shown = system.explain(&engine, &sql, false).await;
+    assert!(
+        shown.contains("Cached for each segment") && shown.contains("Runtime filter"),
+        "{shown}"
+    );
+    let plan = BoundPlan::from(system.prepare(&sql).await.0);
+    let before: i64 = system.expected(&sql).await[0].parse().unwrap();
+    for run in 1..=6 {
+        // No cache has this line, whose product costs 7.
+        let line = format!(
+            "SELECT store, receipt + {run}000000, number, sku, day, amount, note FROM line
+             WHERE receipt = 0 AND number = 3"
+        );
+        assert_eq!(system.insert(&system.engine, "line", &line).await.unwrap(), 1);
+        let (_, view, _transaction) = system.prepare(&sql).await;
+        let rows: Vec<_> = engine.run(plan.clone(), view).try_collect().await.unwrap();
+        assert_eq!(text_of(&rows), [(before + 7 * run).to_string()]);
+        let looked_up = system.workers.iter().filter(|it| it.take_label_indexes()).count();
+        assert!(looked_up > 0, "in run {run}");
     }
 }
 

@@ -48,7 +48,7 @@ pub struct System {
     /// Plain DataFusion, with the functions that the binder calls.
     reference: SessionContext,
     shapes: HashMap<String, Arc<TableShape>>,
-    workers: Vec<Serving>,
+    pub workers: Vec<Serving>,
     nodes: Mutex<HashMap<NodeId, Process>>,
     _directory: TempDir,
 }

@@ -88,6 +88,13 @@ impl Serving {
         self.environment.node.memory_in_use()
     }
 
+    /// Empties the cache of hash tables, and says whether it had an index of labels.
+    #[cfg(test)]
+    pub(crate) fn take_label_indexes(&self) -> bool {
+        let mut tables = self.environment.hash_tables().drain();
+        tables.any(|(_, table)| matches!(table, understudy_operators::HashTable::Labels(_)))
+    }
+
     #[cfg(test)]
     pub(crate) fn node(&self) -> &Node {
         &self.environment.node
