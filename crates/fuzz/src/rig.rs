@@ -95,6 +95,7 @@ impl Rig {
                 temporary_quota: u64::MAX,
                 all_workers_bytes,
                 cores_per_worker: 1.0,
+                gateways: 1,
                 max_connections: 10_000,
                 default_variables: Vec::new(),
             };

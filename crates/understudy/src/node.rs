@@ -221,6 +221,7 @@ async fn start_gateway(
             0 => 1.0,
             workers => crate::runtimes::cores() as f64 / f64::from(workers),
         },
+        gateways: system.topology.machines.iter().map(|machine| u64::from(machine.gateways)).sum(),
         memory_bytes: memory_bytes as usize,
         spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: system.topology.settings.disk_reserve_bytes(),

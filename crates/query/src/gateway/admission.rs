@@ -21,6 +21,9 @@
 //! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
 //! and yet none starves.
 //!
+//! Gateways know nothing of each other's queries, so each has only its share of all these slots.
+//! But a slot is also held while messages travel, so no share is smaller than that calls for.
+//!
 //! A slot is released when rows start to flow, so that a slow client holds none. Transactions that
 //! hold locks have separate slots, or everybody who wants their rows would be waiting for the
 //! readers too. Each class of slot is [shared fairly](FairQueue) between users.
@@ -53,6 +56,8 @@ use crate::UserId;
 const SHORT_TASKS_PER_CORE: f64 = 32.0;
 /// This many short queries may run on every worker at once, however few cores those have.
 const MIN_SHORT_QUERIES: u64 = 2;
+/// A gateway's share of the short queries on every worker is cut no further than to this.
+const LEAST_SHORT_SHARE: u64 = 8;
 /// A waiting task costs its gateway timers and probes, so a backlog of them feeds itself.
 const MAX_SHORT_TASKS: u64 = 1 << 15;
 /// Shapes are hashed to this many lines.
@@ -67,7 +72,8 @@ const TIME_PER_TASK: Duration = Duration::from_micros(500);
 
 /// At most so many queries of a class may run that would each keep all the workers' cores busy for
 /// this time. It is multiplied by the logarithm of the workers, since among many of those a slot is
-/// held longer for messages. See `journal/admission-by-cost.md`.
+/// held longer for messages. One gateway's share of them is at least a third. See
+/// `journal/admission-by-cost.md`.
 const COSTLY_QUERIES: [(u64, Duration); 2] =
     [(3, Duration::from_millis(50)), (6, Duration::from_micros(2500))];
 
@@ -75,6 +81,8 @@ const COSTLY_QUERIES: [(u64, Duration); 2] =
 /// fewer in proportion.
 const MAX_LARGE_QUERIES: f64 = 24.0;
 const MIN_LARGE_QUERIES: u64 = 4;
+/// A gateway's share of those is cut no further than to this.
+const LEAST_LARGE_SHARE: u64 = 6;
 
 /// How long a slot is counted at first. See [`FairQueue`].
 const SHORT_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -204,15 +212,17 @@ impl Drop for InQueue<'_> {
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission::for_workers(1, u64::MAX, 2.0)
+        Admission::for_workers(1, u64::MAX, 2.0, 1)
     }
 }
 
 impl Admission {
-    /// `memory_bytes` and `cores` are what each has.
-    pub fn for_workers(workers: u64, memory_bytes: u64, cores: f64) -> Admission {
+    /// For one of so many `gateways`. `memory_bytes` and `cores` are what each worker has.
+    pub fn for_workers(workers: u64, memory_bytes: u64, cores: f64, gateways: u64) -> Admission {
+        let share = |all: u64, least: u64| all.div_ceil(gateways.max(1)).max(least.min(all));
         let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
         let short = ((SHORT_TASKS_PER_CORE * cores) as u64).min(one_for_each(2).max(8));
+        let short = share(short, LEAST_SHORT_SHARE);
         let short = short.min(MAX_SHORT_TASKS / workers).max(MIN_SHORT_QUERIES);
         let most = ((MAX_LARGE_QUERIES * cores.min(1.0)) as u64).max(MIN_LARGE_QUERIES);
         let large = [
@@ -222,8 +232,10 @@ impl Admission {
         ];
         let scale = cores * workers as f64 * f64::from(workers.ilog2().max(1));
         let queue = |(demand, slots): (Demand, u64)| {
+            let slots = share(slots, LEAST_LARGE_SHARE);
             let with = |most: u64| TimedQueue::new(slots.min(most), SLOT_TIMEOUT);
-            let costly = COSTLY_QUERIES.map(|(most, time)| (time.mul_f64(scale), with(most)));
+            let costly = COSTLY_QUERIES
+                .map(|(most, time)| (time.mul_f64(scale), with(share(most, most / 3))));
             (demand, LargeQueues { costly, all: with(slots) })
         };
         let for_one_shape = ((short - short / 4) * workers) as usize;

@@ -213,16 +213,14 @@ impl Engine {
     }
 
     /// The same engine, which admits no more queries at once than workers with this much memory in
-    /// all, and so many cores each, can take. No plan is sent that is too large for one of them.
-    pub fn for_workers_with(&self, all_workers_bytes: u64, cores_per_worker: f64) -> Engine {
+    /// all, and so many cores each, can take from each of so many gateways. No plan is sent that is
+    /// too large for one of them.
+    pub fn for_workers_with(&self, all_workers_bytes: u64, cores: f64, gateways: u64) -> Engine {
         let workers = self.gateway.node.council.map().layout.worker_count() as u64;
         let worker_bytes = (all_workers_bytes / workers) as usize;
         self.gateway.node.peers.limit_plans(worker_bytes);
-        let admission = Arc::new(Admission::for_workers(
-            workers,
-            all_workers_bytes / workers,
-            cores_per_worker,
-        ));
+        let admission =
+            Arc::new(Admission::for_workers(workers, all_workers_bytes / workers, cores, gateways));
         Engine {
             gateway: Arc::new(Gateway { admission, worker_bytes, ..Gateway::clone(&self.gateway) }),
             ..self.clone()

@@ -54,6 +54,8 @@ pub struct Settings {
     pub all_workers_bytes: u64,
     /// About how many cores each worker has, which bounds how many short queries they are given.
     pub cores_per_worker: f64,
+    /// How many gateways share those workers.
+    pub gateways: u64,
     /// How many sessions the gateway serves. Superusers may open a few more.
     pub max_connections: usize,
     /// The variables with which every session starts, unless its role or its client sets them.
@@ -98,6 +100,7 @@ impl Database {
             temporary_quota,
             all_workers_bytes,
             cores_per_worker,
+            gateways,
             max_connections,
             default_variables,
             file_locations,
@@ -116,7 +119,7 @@ impl Database {
                 threads,
             },
         )
-        .for_workers_with(all_workers_bytes, cores_per_worker);
+        .for_workers_with(all_workers_bytes, cores_per_worker, gateways);
         let registry = Arc::new(SessionRegistry::new(host.clone(), max_connections));
         let services = Services::new(
             coordinator,

@@ -24,7 +24,7 @@ impl Admission {
 
 #[tokio::test(start_paused = true)]
 async fn a_backlog_of_one_shape_holds_up_large_queries_but_no_other_short_one() {
-    let (admission, queueing) = (Admission::for_workers(4, 1 << 30, 2.0), Queueing::default());
+    let (admission, queueing) = (Admission::for_workers(4, 1 << 30, 2.0, 1), Queueing::default());
     let enter = |shape, demand| {
         unconstrained(
             admission.enter(Application { line: shape, ..application(demand) }, &queueing),
@@ -39,7 +39,7 @@ async fn a_backlog_of_one_shape_holds_up_large_queries_but_no_other_short_one() 
 
 #[tokio::test]
 async fn long_readers_hold_up_neither_short_ones_nor_a_holder_of_locks() {
-    let admission = Admission::for_workers(1, 64 << 20, 1.0);
+    let admission = Admission::for_workers(1, 64 << 20, 1.0, 1);
     let try_to_enter = |demand, memory_mode, holds_locks| {
         admission
             .enter_next(demand, memory_mode, &Queueing::default().holding_locks(holds_locks))
@@ -89,7 +89,7 @@ async fn a_query_that_is_crowded_out_has_its_turn_among_those_that_have_grown() 
 async fn short_queries_share_slots_by_the_workers_that_they_visit() {
     for (visited, admitted) in [(400, 8), (4, 800)] {
         let (admission, queueing) =
-            (Admission::for_workers(400, 1 << 30, 0.25), Queueing::default());
+            (Admission::for_workers(400, 1 << 30, 0.25, 1), Queueing::default());
         let enter =
             || admission.enter_next(Demand::Short(visited), MemoryMode::InMemory, &queueing);
         let running = std::iter::from_fn(|| unconstrained(enter()).now_or_never());
@@ -98,8 +98,27 @@ async fn short_queries_share_slots_by_the_workers_that_they_visit() {
 }
 
 #[tokio::test]
+async fn each_gateway_has_its_share_of_the_slots_but_enough_to_wait_for_messages() {
+    let short = (Demand::Short(16), 0);
+    let [cheap, costly, costliest] = [0, 1, 100].map(|seconds| (Demand::Scanning, seconds));
+    for (gateways, slots) in [(1, [64, 24, 6, 3]), (2, [32, 12, 3, 2]), (16, [8, 6, 2, 1])] {
+        let admitted = |(demand, seconds)| {
+            let admission = Admission::for_workers(16, 1 << 30, 2.0, gateways);
+            let cost = Cost { time: Duration::from_secs(seconds), ..Cost::default() };
+            let enter = |line| {
+                let application = Application { line, cost, ..application(demand) };
+                unconstrained(admission.enter(application, &Queueing::default())).now_or_never()
+            };
+            Vec::from_iter((0..).map_while(enter)).len()
+        };
+        assert_eq!([short, cheap, costly, costliest].map(admitted), slots);
+    }
+}
+
+#[tokio::test]
 async fn a_query_of_a_few_workers_does_not_wait_for_a_backlog_of_wide_ones() {
-    let (admission, queueing) = (Admission::for_workers(400, 1 << 30, 0.25), Queueing::default());
+    let (admission, queueing) =
+        (Admission::for_workers(400, 1 << 30, 0.25, 1), Queueing::default());
     let enter = |visited| {
         unconstrained(admission.enter_next(Demand::Short(visited), MemoryMode::InMemory, &queueing))
     };
