@@ -6,6 +6,7 @@
 //! session.
 
 pub mod access;
+pub mod advisory;
 mod definitions;
 pub mod error;
 mod old_formats;

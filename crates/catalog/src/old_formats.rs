@@ -10,6 +10,7 @@ use understudy_rows::{ColumnId, Spread};
 use understudy_syntax::{KeyOrder, Privileges};
 
 use crate::access::{Grant, Link, Rights, Role, RoleSettings, RowSecurity};
+use crate::advisory::Claims;
 use crate::definitions::{
     AddedWith, Conversion, Copying, DatedEntry, FunctionReads, Oid, Relation, Rewind, TimeOfRows,
     ViewOptions, oid_in_key,
@@ -31,6 +32,7 @@ understudy_formats::stored_types! {
     "row-security" => RowSecurity,
     "dated-copyings" => DatedEntry<Copying>,
     "dated-rewinds" => DatedEntry<Rewind>,
+    "advisory-claims" => Claims,
 }
 
 /// For a field whose default means what its absence did.

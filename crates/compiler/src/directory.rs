@@ -42,7 +42,7 @@ fn heading(catalog: &Catalog, oid: Oid) -> Result<Option<Heading>> {
     let Some(relation) = catalog.decoded::<Relation>(catalog::relation_key(oid))? else {
         return Ok(None);
     };
-    let (mut name, mut parts) = (&relation.name, Vec::new());
+    let (name, mut parts) = (relation.routine_name().unwrap_or(&relation.name), Vec::new());
     let (sort, links) = match &relation.body {
         Body::Table(table) => {
             parts = parts_of(table);
@@ -51,10 +51,7 @@ fn heading(catalog: &Catalog, oid: Oid) -> Result<Option<Heading>> {
         }
         Body::View(_) => (Sort::View, Vec::new()),
         Body::Sequence(it) => (Sort::Sequence, it.owner.iter().map(|(table, _)| table.0).collect()),
-        Body::Function(function) => {
-            name = &function.name;
-            (Sort::Function, Vec::new())
-        }
+        Body::Function(_) | Body::Procedure(_) => (Sort::Function, Vec::new()),
     };
     let policies = RowSecurity::of(catalog, oid)?.policies.into_iter();
     parts.extend(policies.map(|policy| (Part::Policy, policy.name.into())));

@@ -12,6 +12,7 @@
 //! | services | [`services`], [`monitor`] | what the gateway's sessions share |
 
 pub mod bulk;
+pub mod call;
 mod directory;
 pub mod expression;
 pub mod key_swaps;

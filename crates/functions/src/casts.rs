@@ -186,7 +186,10 @@ fn value_of_text(call: &Call) -> Result<ArrayRef> {
     for row in 0..call.length {
         // Even a short text can stand for a huge number.
         understudy_values::checkpoint()?;
-        decoder.push((!call.arguments[0].is_null(row)).then(|| text(row).as_bytes()))?;
+        match decoder.push((!call.arguments[0].is_null(row)).then(|| text(row).as_bytes())) {
+            Err(error) if call.excuses(&error) => decoder.push(None)?,
+            outcome => outcome?,
+        }
     }
     let values = decoder.finish();
     assert_eq!(values.data_type(), call.result);

@@ -19,6 +19,7 @@ use datafusion_physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctio
 use datafusion_physical_expr::expressions::Column;
 
 use super::gathering::GATHER_FRAME;
+use super::present::{NTH_PRESENT, Present};
 use super::total::FOLDS;
 
 /// What a frame leaves out. A row's *peers* are the rows that tie with it in the window's order.
@@ -54,7 +55,8 @@ pub static EXCLUDING: LazyLock<Vec<Arc<WindowUDF>>> = LazyLock::new(|| {
     let plain = [count::count_udaf(), min_max::min_udaf(), min_max::max_udaf()];
     let aggregates = plain.into_iter().chain(FOLDS.iter().chain([&*GATHER_FRAME]).cloned());
     let aggregates = aggregates.map(|function| (function.name().to_owned(), Some(function)));
-    let values = ["first_value", "last_value", "nth_value"].map(|name| (name.to_owned(), None));
+    let values = ["first_value", "last_value", "nth_value", NTH_PRESENT.name()];
+    let values = values.map(|name| (name.to_owned(), None));
     let excluding = |(name, aggregate)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
         let function = Excluding { name: format!("{name}_excluding"), aggregate, signature };
@@ -113,6 +115,8 @@ impl WindowUDFImpl for Excluding {
             aggregate: self.aggregate_of(arguments.input_fields())?,
             arguments: arguments.input_fields().len(),
             picks_last: self.name.starts_with("last"),
+            passes_nulls: self.name.starts_with(NTH_PRESENT.name()),
+            present: None,
             row: 0,
             peers: 0..0,
         }))
@@ -125,6 +129,8 @@ struct Evaluator {
     aggregate: Option<AggregateFunctionExpr>,
     arguments: usize,
     picks_last: bool,
+    passes_nulls: bool,
+    present: Option<Present>,
     row: usize,
     /// The current row and its peers.
     peers: Range<usize>,
@@ -163,6 +169,10 @@ impl PartitionEvaluator for Evaluator {
         let exclusion = Exclusion::numbered(arguments[0].as_primitive::<UInt8Type>().value(0));
         let exclusion = exclusion.expect("the binder gives the number");
         let parts = self.next_frame(exclusion, frame, order, arguments[0].len())?;
+        if self.passes_nulls {
+            let present = self.present.get_or_insert_with(|| Present::of(&arguments[1]));
+            return present.pick(&arguments[1..], &parts);
+        }
         let Some(aggregate) = &self.aggregate else {
             let nth = arguments.get(2).map_or(1, |nth| nth.as_primitive::<Int64Type>().value(0));
             let mut rows = parts.into_iter().flatten();

@@ -143,7 +143,7 @@ impl Kernel {
         };
         checkpoint()?;
         let arguments = values.into_iter().map(argument).collect::<Result<_>>()?;
-        let call = Call { arguments, length, result };
+        let call = Call { arguments, length, result, excused: &[] };
         if let Some(results) = self.run_on_distinct(&call)? {
             return Ok(results);
         }
@@ -199,15 +199,15 @@ impl Kernel {
 }
 
 /// Calls the function that the last argument but one names, with the arguments before that. A row
-/// whose values it refuses gets null.
-pub fn null_if_refused(call: &Call) -> Result<ArrayRef> {
+/// whose values it refuses, with an error of one of these classes, gets null.
+pub fn null_if_refused(call: &Call, excused: &'static [&'static str]) -> Result<ArrayRef> {
     let count = call.arguments.len() - 2;
     let function = &super::named(call.argument::<&str>(count)?(0)).kernel;
     let attempt = |start, length| {
-        let mut part = call.slice(start, length);
+        let mut part = Call { excused, ..call.slice(start, length) };
         part.arguments.truncate(count);
         match function.run_checked(&part) {
-            Err(error) if ["22", "54", "0A"].contains(&&error.state.code()[..2]) => Ok(None),
+            Err(error) if part.excuses(&error) => Ok(None),
             outcome => outcome.map(Some),
         }
     };
@@ -336,9 +336,17 @@ pub struct Call<'a> {
     pub arguments: Vec<Argument>,
     pub length: usize,
     pub result: &'a DataType,
+    /// The classes of errors for which a row may be given null. A function that does not do so is
+    /// called again for each row.
+    excused: &'static [&'static str],
 }
 
 impl Call<'_> {
+    #[cold]
+    pub fn excuses(&self, error: &SqlError) -> bool {
+        self.excused.contains(&&error.state.code()[..2])
+    }
+
     fn bytes_per_row(&self) -> usize {
         let bytes = |Argument { array, mask }: &Argument| match array.data_type() {
             DataType::List(_) if *mask == 0 => held_bytes(array),
@@ -352,7 +360,7 @@ impl Call<'_> {
             array: if *mask == 0 { array.clone() } else { array.slice(start, length) },
             mask: *mask,
         };
-        Call { arguments: self.arguments.iter().map(slice).collect(), length, result: self.result }
+        Call { arguments: self.arguments.iter().map(slice).collect(), length, ..*self }
     }
 
     /// Reads the argument at `position` by row.
@@ -430,6 +438,7 @@ impl Call<'_> {
                     checkpoint()?;
                 }
                 compute(row)
+                    .or_else(|error| if self.excuses(&error) { Ok(None) } else { Err(error) })
             },
         )
     }

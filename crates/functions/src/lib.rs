@@ -75,6 +75,7 @@ mod order_statistics;
 mod packed_order;
 mod packing;
 mod patterns;
+mod present;
 mod repeats;
 mod row_format;
 mod series;
@@ -109,6 +110,7 @@ pub use like::{LIKE_FUNCTIONS, like};
 pub use order_statistics::{ORDER_STATISTICS, OrderStatistic};
 pub use packed_order::sorted_positions;
 pub use packing::{pack_column, packed, rounded, unknown_value, unpacked};
+pub use present::{NEXT_PRESENT, NTH_PRESENT};
 pub use row_format::{encoding_bytes, for_each_encoded_row};
 pub use total::{
     Arguments, CHECKED_COUNT, CHECKED_SUM, FOLDS, FramePart, OverFrames, Parking, fold, over_frames,
@@ -155,7 +157,12 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     for marker in ["volatile_operand", "large_operand", "once_per_row"] {
         library.infallible(marker, Returns::LikeLast, |call| call.column(1));
     }
-    library.infallible("null_if_refused", Returns::LikeLast, kernel::null_if_refused);
+    library.infallible("null_if_refused", Returns::LikeLast, |call| {
+        kernel::null_if_refused(call, &["22", "54", "0A"])
+    });
+    library.internal("null_if_invalid", Returns::LikeLast, |call| {
+        kernel::null_if_refused(call, &["22"])
+    });
     library.infallible(PARAMETER, Returns::LikeLast, |call| call.column(1));
     let is_listed = Kernel::new(IS_LISTED.to_owned(), Returns::Always(SqlType::Bool), |_| {
         Err(understudy_values::SqlError::internal("a list was tested before its items were known"))

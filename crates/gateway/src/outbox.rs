@@ -189,6 +189,7 @@ fn fields(severity: &str, error: SqlError) -> Vec<(u8, String)> {
         (b'D', error.detail),
         (b'H', error.hint),
         (b'P', error.position.map(|position| position.to_string())),
+        (b'W', error.context.map(String::from)),
         (b'R', routine),
     ];
     // A message may quote the client's own bytes, and a zero among them would end the field early.

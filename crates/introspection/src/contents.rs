@@ -56,7 +56,7 @@ pub struct Schema {
     pub comment: Option<String>,
 }
 
-/// A function written in SQL.
+/// A function written in SQL, or a procedure.
 #[derive(Clone)]
 pub struct Function {
     pub oid: Oid,
@@ -69,10 +69,23 @@ pub struct Function {
     pub body: String,
     /// Whether it was made with `RETURN`. The body is then `SELECT` and that expression.
     pub has_return: bool,
+    /// Those of its last parameters.
+    pub defaults: Vec<String>,
+    pub procedure: Option<Procedure>,
     /// The relations and functions that it keeps from being dropped.
     pub uses: Vec<Oid>,
     pub comment: Option<String>,
     pub access: ObjectAccess,
+}
+
+/// What only a procedure has.
+#[derive(Clone)]
+pub struct Procedure {
+    /// That of each parameter, as `pg_proc` spells it.
+    pub modes: Vec<&'static str>,
+    pub is_plpgsql: bool,
+    pub is_security_definer: bool,
+    pub settings: Vec<(String, String)>,
 }
 
 /// Anything that has a row in `pg_class`: a table, a view, an index or a sequence.

@@ -98,15 +98,14 @@ const DEFINITIONS: &[Definition] = &[
         answer(constraint_definition(all, it))
     }),
     Definition("pg_get_function_result", &[OID], 0, Text, |all, it| {
-        answer(all.function(it.oid(0)).map(|it| it.result()))
+        answer(all.function(it.oid(0)).filter(|it| it.procedure.is_none()).map(|it| it.result()))
     }),
-    Definition(
-        "pg_get_function_arguments pg_get_function_identity_arguments",
-        &[OID],
-        0,
-        Text,
-        |all, it| answer(all.function(it.oid(0)).map(|it| it.arguments())),
-    ),
+    Definition("pg_get_function_arguments", &[OID], 0, Text, |all, it| {
+        answer(all.function(it.oid(0)).map(|it| it.arguments(true)))
+    }),
+    Definition("pg_get_function_identity_arguments", &[OID], 0, Text, |all, it| {
+        answer(all.function(it.oid(0)).map(|it| it.arguments(false)))
+    }),
     Definition("pg_get_functiondef", &[OID], 0, Text, |all, it| {
         answer(all.function(it.oid(0)).map(|it| it.definition()))
     }),
@@ -253,8 +252,6 @@ const DEFINITIONS: &[Definition] = &[
         Text,
         nothing,
     ),
-    // There are no advisory locks, so there are none to release.
-    Definition("pg_advisory_unlock_all", &[], 0, Text, |_, _| answer("")),
 ];
 
 /// The catalog function with this name that best fits the number of arguments. `catalog` notes a

@@ -34,7 +34,7 @@ pub use cell::Cell;
 pub use conditions::{Condition, Key};
 pub use contents::{
     Column, Constraint, Contents, Described, Describer, Function, Index, KeyOrder, Kind, Layout,
-    Reference, Relation, Rule, Schema, Sequence,
+    Procedure, Reference, Relation, Rule, Schema, Sequence,
 };
 pub use deferred::Deferred;
 pub use directory::{Directory, Heading, Part, Sort};

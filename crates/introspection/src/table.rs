@@ -44,6 +44,8 @@ pub trait SystemTable: Send + Sync {
 
     fn key(&self, column: usize) -> Option<Key>;
 
+    fn rows(&self) -> RowsAre;
+
     /// Computes the rows that meet the conditions, with only the columns at these positions.
     async fn read(
         &self,
@@ -61,7 +63,16 @@ pub trait SystemTable: Send + Sync {
     ) -> Option<BTreeSet<String>>;
 }
 
+#[derive(PartialEq)]
+pub enum RowsAre {
+    Absent,
+    /// From the inventory alone.
+    Computed,
+    Fetched,
+}
+
 enum List<T> {
+    Absent,
     Computed(Compute<T>),
     Fetched(Box<dyn Fn(Arc<Inventory>) -> Fetch<T> + Send + Sync>),
 }
@@ -80,6 +91,11 @@ pub struct Table<T> {
 }
 
 impl<T: Send + 'static> Table<T> {
+    /// Starts one that never has a row.
+    pub fn absent(name: &'static str) -> Table<T> {
+        Table { list: List::Absent, ..Table::new(name, |_| Vec::new()) }
+    }
+
     /// Starts a table whose rows come from the inventory. A name without a schema is in
     /// `pg_catalog`.
     pub fn new(
@@ -162,6 +178,14 @@ impl<T: Send> SystemTable for Table<T> {
         self.keys.iter().find(|(at, _)| *at == column).map(|(_, key)| *key)
     }
 
+    fn rows(&self) -> RowsAre {
+        match self.list {
+            List::Absent => RowsAre::Absent,
+            List::Computed(_) => RowsAre::Computed,
+            List::Fetched(_) => RowsAre::Fetched,
+        }
+    }
+
     fn values(
         &self,
         inventory: &Arc<Inventory>,
@@ -180,6 +204,7 @@ impl<T: Send> SystemTable for Table<T> {
         columns: &[usize],
     ) -> Result<RecordBatch> {
         let rows = match &self.list {
+            List::Absent => Vec::new(),
             List::Computed(list) => list(&inventory),
             List::Fetched(fetch) => fetch(inventory).await?,
         };
@@ -253,7 +278,11 @@ impl Source {
         most: usize,
     ) -> Result<Option<BTreeSet<String>>> {
         let conditions = self.conditions(filters);
-        if conditions.is_empty() || !self.table.columns().get(column).is_some_and(is_comparable) {
+        if self.table.rows() == RowsAre::Absent {
+            return Ok(Some(BTreeSet::new()));
+        } else if conditions.is_empty()
+            || !self.table.columns().get(column).is_some_and(is_comparable)
+        {
             return Ok(None);
         }
         let inventory = match self.has_keys() {
@@ -297,8 +326,13 @@ impl TableProvider for Source {
         Arc::new(arrow_schema(&self.columns()))
     }
 
+    /// A base table gives the same rows each time, so each of its scans keeps its own filters.
     fn table_type(&self) -> TableType {
-        TableType::View
+        match self.table.rows() {
+            RowsAre::Absent => TableType::Base,
+            RowsAre::Computed if self.has_keys() => TableType::Base,
+            _ => TableType::View,
+        }
     }
 
     fn supports_filters_pushdown(

@@ -89,6 +89,10 @@ impl Dialect for Grammar {
         !take_step() || !self.nests_joins
     }
 
+    fn supports_window_function_null_treatment_arg(&self) -> bool {
+        true
+    }
+
     fn supports_table_versioning(&self) -> bool {
         self.reads_history
     }

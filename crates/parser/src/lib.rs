@@ -19,6 +19,7 @@ mod respelling;
 pub mod scanning;
 mod text;
 mod tokens;
+mod variables;
 pub mod walk;
 
 use sqlparser::parser::{Parser, ParserError};
@@ -31,6 +32,7 @@ pub use respelling::{EXCLUSION_MARK, is_table_with_clauses};
 pub use sqlparser::ast;
 pub use text::SqlText;
 pub use tokens::Tokens;
+pub use variables::{Variable, Variables};
 
 /// The whole of `sql` as one expression, such as a stored default or check.
 pub fn parse_expression(sql: &str) -> Result<ast::Expr> {
@@ -56,12 +58,13 @@ fn whole<T: walk::Tree>(
     sql: &str,
     step: fn(&mut Parser<'static>) -> Result<T, ParserError>,
 ) -> Result<T> {
-    let mut tokens = Tokens::new(sql)?;
-    tokens.is_kept = true;
-    tokens.read(|parser| {
-        let tree = step(parser)?;
-        while parser.consume_token(&Token::SemiColon) {}
-        parser.expect_token(&Token::EOF).map(|_| tree)
+    Tokens::either_way(sql, |mut tokens| {
+        tokens.is_kept = true;
+        tokens.read(|parser| {
+            let tree = step(parser)?;
+            while parser.consume_token(&Token::SemiColon) {}
+            parser.expect_token(&Token::EOF).map(|_| tree)
+        })
     })
 }
 

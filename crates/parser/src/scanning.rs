@@ -44,7 +44,7 @@ pub fn comment_end(bytes: &[u8], mut at: usize) -> Option<usize> {
 }
 
 /// The end of a string in which a backslash protects the next byte. `at` is its opening quote.
-fn escaped_end(bytes: &[u8], mut at: usize) -> Option<usize> {
+pub fn escaped_end(bytes: &[u8], mut at: usize) -> Option<usize> {
     loop {
         match bytes.get(at + 1..)? {
             [] => return None,

@@ -108,7 +108,11 @@ impl SqlText {
     /// Where each expression ends, given where each begins, in order. A tree's own spans leave out
     /// parentheses.
     pub fn ends_of_expressions(&self, starts: &[Location]) -> Result<Vec<Location>> {
-        let (own, mut tokens) = (self.tokens()?, super::Tokens::new(&self.0)?);
+        super::Tokens::either_way(&self.0, |tokens| self.ends_among(tokens, starts))
+    }
+
+    fn ends_among(&self, mut tokens: super::Tokens, starts: &[Location]) -> Result<Vec<Location>> {
+        let own = self.tokens()?;
         let next = |tokens: &super::Tokens| {
             let next = tokens.parser.peek_token_ref();
             (next.token != Token::EOF).then_some(next.span.start)

@@ -4,13 +4,14 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use understudy_budget::{catch_stop, or_unwind};
-use understudy_values::{Result, SqlError};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::effort::Effort;
 use super::expressions::keyword;
 use super::grammar::Grammar;
 use super::respelling::respelled;
 use super::scanning::for_tokenizer;
+use super::variables::Variables;
 use super::walk;
 use super::{clauses, depth, invalid, precedence, references, reserved_words, with_position};
 
@@ -25,8 +26,11 @@ pub struct Tokens<'t> {
     pub is_kept: bool,
     /// The error that one of those would otherwise have got.
     pub invalid_form: Option<SqlError>,
+    /// Those of the procedure that the text is a part of. What is kept sees none.
+    pub variables: Variables,
     text: &'t str,
     effort: Effort,
+    may_qualify: bool,
     may_be_deep: bool,
     may_be_misread: bool,
     may_misread_names: bool,
@@ -35,10 +39,34 @@ pub struct Tokens<'t> {
 
 impl<'t> Tokens<'t> {
     pub fn new(text: &'t str) -> Result<Tokens<'t>> {
+        Tokens::with_clauses(text, false)
+    }
+
+    /// Reads the text as PostgreSQL would, to which `QUALIFY` is a name. Only if that fails is it
+    /// tried as a keyword, so no statement that PostgreSQL accepts has another meaning here.
+    pub fn either_way<T>(
+        text: &'t str,
+        mut read: impl FnMut(Tokens<'t>) -> Result<T>,
+    ) -> Result<T> {
+        let tokens = Tokens::new(text)?;
+        let may_qualify = tokens.may_qualify;
+        match read(tokens) {
+            Err(error) if may_qualify && error.state == SqlState::SYNTAX_ERROR => {
+                read(Tokens::with_clauses(text, true)?)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn with_clauses(text: &'t str, has_qualify: bool) -> Result<Tokens<'t>> {
         let mut tokens = respelled(tokenize(text)?)?;
         let truncated_names = super::names::truncate_names(&mut tokens);
         quote_qualified_names(&mut tokens);
+        let clauses = Vec::from_iter((1..tokens.len()).filter(|&at| may_be_qualify(&tokens, at)));
         free_names(&mut tokens);
+        for &at in clauses.iter().filter(|_| has_qualify) {
+            tokens[at].token = Token::make_keyword("QUALIFY");
+        }
         free_lone_words(&mut tokens);
         free_calls(&mut tokens);
         respell(&mut tokens);
@@ -73,8 +101,10 @@ impl<'t> Tokens<'t> {
             truncated_names,
             is_kept: false,
             invalid_form: None,
+            variables: Variables::default(),
             text,
             effort,
+            may_qualify: !clauses.is_empty(),
             may_be_deep,
             may_be_misread,
             may_misread_names,
@@ -114,6 +144,9 @@ impl<'t> Tokens<'t> {
         }
         if self.may_split_clauses {
             let _ = walk::visit_mut(&mut tree, &mut clauses::Repair { is_kept: self.is_kept });
+        }
+        if !self.is_kept {
+            self.variables.mark_in(&mut tree);
         }
         Ok(tree)
     }
@@ -179,6 +212,15 @@ fn quote_qualified_names(tokens: &mut [TokenWithSpan]) {
     }
 }
 
+/// Whether the word stands where the clause could, and not where only a name can.
+fn may_be_qualify(tokens: &[TokenWithSpan], at: usize) -> bool {
+    use Keyword::{AS, BY, FROM, JOIN, QUALIFY, SELECT};
+    let before = &tokens[at - 1].token;
+    keyword(&tokens[at].token) == Some(QUALIFY)
+        && !matches!(before, Token::Period | Token::Comma | Token::LParen)
+        && !matches!(keyword(before), Some(AS | BY | FROM | JOIN | SELECT))
+}
+
 /// Other systems reserve these, and so `sqlparser` will not have them as aliases.
 fn free_names(tokens: &mut [TokenWithSpan]) {
     use Keyword::{
@@ -217,23 +259,31 @@ fn free_lone_words(tokens: &mut [TokenWithSpan]) {
 /// To PostgreSQL these are ordinary calls, and so may be of a user's function, unless keywords
 /// separate their arguments. `sqlparser` would give them forms of their own.
 fn free_calls(tokens: &mut [TokenWithSpan]) {
-    use Keyword::{CEIL, FLOOR, FOR, FROM, OVERLAY, PLACING, SIMILAR, SUBSTR, SUBSTRING};
+    use Keyword::{
+        AS, CEIL, FLOOR, FOR, FROM, OVERLAY, PLACING, SIMILAR, SUBSTR, SUBSTRING, TRY_CAST,
+    };
     // For each open parenthesis, its position and whether such a keyword is directly within it.
     let mut open = Vec::new();
     for at in 0..tokens.len() {
         match &mut tokens[at].token {
             Token::LParen => open.push((at, false)),
             Token::RParen => {
-                if let Some((start @ 1.., false)) = open.pop()
+                if let Some((start @ 1.., has_keyword)) = open.pop()
                     && let Token::Word(name) = &mut tokens[start - 1].token
-                    && matches!(name.keyword, OVERLAY | SUBSTRING)
                 {
-                    name.keyword = Keyword::NoKeyword;
+                    let is_bare = name.quote_style.is_none();
+                    if !has_keyword && matches!(name.keyword, OVERLAY | SUBSTRING | TRY_CAST) {
+                        name.keyword = Keyword::NoKeyword;
+                    } else if has_keyword && is_bare && name.value.eq_ignore_ascii_case("trycast") {
+                        name.keyword = TRY_CAST;
+                    }
                 }
             }
             Token::Word(word) => match (word.keyword, open.last_mut()) {
                 (CEIL | FLOOR | SUBSTR, _) => word.keyword = Keyword::NoKeyword,
-                (FOR | FROM | PLACING | SIMILAR, Some((_, has_keyword))) => *has_keyword = true,
+                (AS | FOR | FROM | PLACING | SIMILAR, Some((_, has_keyword))) => {
+                    *has_keyword = true
+                }
                 _ => {}
             },
             _ => {}

@@ -145,6 +145,7 @@ trees!(
     FunctionArguments,
     JoinOperator,
     Query,
+    ast::Select,
     SelectItem,
     TableWithJoins,
     ObjectName

@@ -17,8 +17,9 @@ use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use understudy_functions::{
-    ANY_ARRAY, COUNT_TEXTS, EXCLUDING, Effects, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS,
-    UNLESS_IT_FAILS, WITH_VALUE, can_fail, has_effect, scalar_functions,
+    ANY_ARRAY, COUNT_TEXTS, EXCLUDING, Effects, FOLDS, GATHER, GATHER_FRAME, NEXT_PRESENT,
+    NTH_PRESENT, ORDER_STATISTICS, UNLESS_IT_FAILS, WITH_VALUE, can_fail, has_effect,
+    scalar_functions,
 };
 
 use crate::Barrier;
@@ -58,7 +59,10 @@ const RULES: [&str; 16] = [
 /// `with_default_features` and `with_config`, on gateways and workers alike.
 pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.scalar_functions().get_or_insert_default().extend(scalar_functions());
-    builder.window_functions().get_or_insert_default().extend(EXCLUDING.iter().cloned());
+    builder
+        .window_functions()
+        .get_or_insert_default()
+        .extend(EXCLUDING.iter().chain([&*NEXT_PRESENT, &*NTH_PRESENT]).cloned());
     builder
         .higher_order_functions()
         .get_or_insert_default()

@@ -263,7 +263,11 @@ pub fn unnested(mut expr: &Expr) -> &Expr {
 
 /// The qualifier, which may be empty, and the name, if `expr` only names a column.
 pub fn column_reference(expr: &Expr) -> Option<(Vec<String>, String)> {
+    let is_variable = |name: &Ident| understudy_parser::Variable::named_by(name).is_some();
     match unnested(expr) {
+        // Only the binder can tell which of the two it means.
+        Expr::Identifier(name) if is_variable(name) => None,
+        Expr::CompoundIdentifier(parts) if is_variable(&parts[0]) => None,
         Expr::Identifier(name) if !is_value_keyword(name) => Some((Vec::new(), identifier(name))),
         Expr::CompoundIdentifier(parts) if let [qualifier @ .., name] = &parts[..] => {
             Some((qualifier.iter().map(identifier).collect(), identifier(name)))

@@ -11,8 +11,7 @@ use super::variables::TABLE_METHOD;
 use super::{Command, Control, Discard, Parsed};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
-const OTHER_STATEMENTS: &str =
-    "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REINDEX SECURITY";
+const OTHER_STATEMENTS: &str = "CHECKPOINT CLUSTER IMPORT LISTEN LOAD NOTIFY REINDEX SECURITY";
 
 impl Reader<'_> {
     pub(super) fn statement(&mut self) -> Result<Parsed> {
@@ -29,7 +28,12 @@ impl Reader<'_> {
             Command::Define(definition) => definition.harmless_text(),
             _ => None,
         };
-        let parsed = Parsed::new(harmless.as_deref().unwrap_or(text), command);
+        let text = harmless.as_deref().unwrap_or(text);
+        // The text is the key of its plans.
+        let parsed = match self.tokens.variables.signature() {
+            none if none.is_empty() => Parsed::new(text, command),
+            signature => Parsed::new(text.to_owned() + &signature, command),
+        };
         let invalid_form = self.tokens.invalid_form.take().map(Box::new);
         Ok(Parsed { bytes: current_bytes().saturating_sub(bytes_before), invalid_form, ..parsed })
     }
@@ -57,6 +61,8 @@ impl Reader<'_> {
             "TRUNCATE" => |reader| Ok(Command::Define(Box::new(reader.truncate()?))),
             "COMMENT" => |reader| Ok(Command::Define(Box::new(reader.comment()?))),
             "REFRESH" => |reader| Ok(Command::Define(Box::new(reader.refresh()?))),
+            "CALL" => Self::call,
+            "DO" => Self::block,
             "COPY" => Self::copy,
             "EXPLAIN" => Self::explain,
             "LOCK" => Self::lock,

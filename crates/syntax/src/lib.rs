@@ -23,8 +23,9 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use datafusion_common::ScalarValue;
+use sqlparser::tokenizer::Token;
 use understudy_binder::LockedTables;
-use understudy_parser::ast;
+use understudy_parser::{Tokens, Variables, ast};
 use understudy_transaction::LockMode;
 use understudy_values::{Result, SqlError, SqlType};
 
@@ -41,6 +42,7 @@ pub use ddl::links::{
 };
 pub use ddl::parse_layout;
 pub use ddl::policies::{PolicyAction, PolicyChange, PolicyClauses};
+pub use ddl::procedures::{Call, Mode, Parameter, ProcedureDefinition};
 pub use lexer::{Lexed, lex};
 pub use literal_rows::LiteralRows;
 pub use privileges::Privileges;
@@ -164,6 +166,8 @@ pub enum Command {
     ModifyingWith(Vec<Arc<Command>>),
     Define(Box<Definition>),
     Control(Control),
+    /// `CALL` or `DO`.
+    Call(Box<Call>),
     CopyFrom {
         table: Name,
         columns: Vec<String>,
@@ -308,17 +312,43 @@ pub enum Discard {
 }
 
 /// Returns at least one statement, which may be the empty one.
+#[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
 pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
-    let mut reader = Reader::new(sql)?;
-    let mut statements = Vec::new();
-    while reader.start_statement() {
-        understudy_values::checkpoint()?;
-        statements.push(reader.statement()?);
-        reader.end_statement()?;
-    }
-    if statements.is_empty() {
-        statements.push(Parsed::new("", Command::Empty));
-    }
-    statements[0].truncated_names = reader.tokens.truncated_names;
+    parse_in_procedure(sql, &mut Variables::default())
+}
+
+/// As in PostgreSQL, only these statements can name a procedure's variables.
+const TAKE_VARIABLES: [&str; 9] =
+    ["SELECT", "WITH", "VALUES", "INSERT", "UPDATE", "DELETE", "MERGE", "CALL", "CREATE"];
+
+/// As [`parse`], and notes which of the variables the text names.
+pub fn parse_in_procedure(sql: &str, variables: &mut Variables) -> Result<Vec<Parsed>> {
+    let read = |tokens| {
+        let (mut reader, mut statements) = (Reader::of(sql, tokens), Vec::new());
+        if *reader.token() == Token::LParen || TAKE_VARIABLES.iter().any(|it| reader.sees(it)) {
+            reader.tokens.variables = variables.clone();
+        }
+        while reader.start_statement() {
+            understudy_values::checkpoint()?;
+            statements.push(reader.statement()?);
+            reader.end_statement()?;
+        }
+        if statements.is_empty() {
+            statements.push(Parsed::new("", Command::Empty));
+        }
+        statements[0].truncated_names = reader.tokens.truncated_names;
+        Ok((statements, reader.tokens.variables))
+    };
+    let statements;
+    (statements, *variables) = Tokens::either_way(sql, read)?;
     Ok(statements)
+}
+
+/// The whole text as the type of a variable or a column, with the decimals of a second that it
+/// keeps.
+pub fn parse_type(text: &str) -> Result<(SqlType, Option<u8>)> {
+    let mut reader = Reader::new(text)?;
+    let data_type = reader.tokens.read(sqlparser::parser::Parser::parse_data_type)?;
+    reader.expect_token(Token::EOF)?;
+    SqlType::with_precision(&data_type)
 }

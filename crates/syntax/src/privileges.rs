@@ -21,6 +21,7 @@ impl Privileges {
     pub const CONNECT: Privileges = Privileges(1 << 7);
     pub const TEMPORARY: Privileges = Privileges(1 << 8);
     pub const REFERENCES: Privileges = Privileges(1 << 9);
+    pub const EXECUTE: Privileges = Privileges(1 << 11);
 
     pub const CHANGING: Privileges = Self::INSERT.with(Self::UPDATE).with(Self::DELETE);
 
@@ -49,6 +50,7 @@ impl Privileges {
     ];
     pub const OF_SEQUENCES: &[(&str, Privileges)] =
         &[("USAGE", Self::USAGE), ("SELECT", Self::SELECT), ("UPDATE", Self::UPDATE)];
+    pub const OF_PROCEDURES: &[(&str, Privileges)] = &[("EXECUTE", Self::EXECUTE)];
     pub const OF_SCHEMAS: &[(&str, Privileges)] =
         &[("USAGE", Self::USAGE), ("CREATE", Self::CREATE)];
     pub const OF_DATABASE: &[(&str, Privileges)] = &[

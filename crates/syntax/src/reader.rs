@@ -20,7 +20,11 @@ const START: (Location, usize) = (Location { line: 1, column: 1 }, 0);
 impl<'t> Reader<'t> {
     #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
     pub fn new(text: &'t str) -> Result<Reader<'t>> {
-        Ok(Reader { tokens: Tokens::new(text)?, text, bookmark: START })
+        Ok(Reader::of(text, Tokens::new(text)?))
+    }
+
+    pub fn of(text: &'t str, tokens: Tokens<'t>) -> Reader<'t> {
+        Reader { tokens, text, bookmark: START }
     }
 
     /// Skips empty statements. False at the end of the text.
@@ -86,6 +90,16 @@ impl<'t> Reader<'t> {
 
     /// Gives `0A000` for a statement that goes on with a word, after `start`.
     pub fn unsupported(&mut self, start: &str) -> SqlError {
+        const PHRASES: &str = "ACCESS METHOD,ATTACH PARTITION,CLUSTER ON,CONSTRAINT TRIGGER,\
+            DEFAULT CONVERSION,DETACH PARTITION,EVENT TRIGGER,FOREIGN DATA WRAPPER,FOREIGN TABLE,\
+            LARGE OBJECT,NO INHERIT,OPERATOR CLASS,OPERATOR FAMILY,PROCEDURAL LANGUAGE,\
+            REPLICA IDENTITY,RESOURCE GROUP,RESOURCE QUEUE,SET ACCESS METHOD,SET COMPRESSION,\
+            SET DISTRIBUTED BY,SET LOGGED,SET SCHEMA,SET STATISTICS,SET STORAGE,SET TABLESPACE,\
+            SET UNLOGGED,SET WITHOUT CLUSTER,TEXT SEARCH,USER MAPPING,VALIDATE CONSTRAINT,\
+            MULTISET TABLE,SET TABLE,VOLATILE TABLE,JOIN INDEX";
+        if let Some(phrase) = PHRASES.split(',').find(|phrase| self.sees(phrase)) {
+            return SqlError::unsupported(format!("{start} {phrase}"));
+        }
         match self.token() {
             Token::Word(word) => {
                 SqlError::unsupported(format!("{start} {}", word.value.to_uppercase()))
@@ -218,17 +232,16 @@ impl<'t> Reader<'t> {
         }
         let (before, query) = self.text[..self.offset()].split_at(start);
         let skipped = before.chars().count() as u32;
-        let read = |mut own: Reader| {
-            own.tokens.is_kept = self.tokens.is_kept;
-            let query = own.tokens.read(|parser| {
+        let read = |mut own: Tokens| {
+            (own.is_kept, own.variables) = (self.tokens.is_kept, self.tokens.variables.clone());
+            let query = own.read(|parser| {
                 let query = parser.parse_query()?;
                 parser.expect_token(&Token::EOF).map(|_| query)
             });
-            self.tokens.invalid_form = own.tokens.invalid_form;
-            query
+            self.tokens.invalid_form = own.invalid_form;
+            query.inspect(|_| self.tokens.variables = own.variables)
         };
-        Reader::new(query)
-            .and_then(read)
+        Tokens::either_way(query, read)
             .map_err(|error| SqlError { position: error.position.map(|at| at + skipped), ..error })
     }
 

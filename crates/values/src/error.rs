@@ -161,6 +161,9 @@ pub struct SqlError {
     /// The name that is at fault, until [`SqlError::located_in`] has found its position.
     #[serde(skip)]
     pub unknown_name: Option<Box<UnknownName>>,
+    /// The places in procedures where it arose, a line for each, innermost first.
+    #[serde(skip)]
+    pub context: Option<Box<str>>,
 }
 
 /// The name that an error is about, and the place that its syntax tree claims for it.
@@ -181,7 +184,14 @@ impl SqlError {
             hint: None,
             position: None,
             unknown_name: None,
+            context: None,
         }
+    }
+
+    /// The error as it leaves a procedure. Its position was in a text that the client did not send.
+    pub fn within(self, place: String) -> SqlError {
+        let context = self.context.map_or(place.clone(), |inner| format!("{inner}\n{place}"));
+        SqlError { context: Some(context.into()), position: None, unknown_name: None, ..self }
     }
 
     /// `0A000`: "`feature` is not supported".

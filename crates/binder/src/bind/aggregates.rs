@@ -38,7 +38,7 @@ pub fn is_aggregate(name: &str) -> bool {
         stddev_samp stddev_pop variance var_samp var_pop corr covar_pop covar_samp regr_avgx \
         regr_avgy regr_count \
         regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy percentile_cont \
-        percentile_disc mode approx_count_distinct approx_percentile \
+        percentile_disc mode median approx_count_distinct approx_percentile \
         json_agg jsonb_agg json_object_agg jsonb_object_agg";
     NAMES.split(' ').any(|known| known == name)
 }
@@ -275,11 +275,13 @@ impl Binder<'_> {
                 if gathering.filter.is_some() {
                     return Err(SqlError::unsupported(format!("{name} with FILTER")));
                 }
-                return binder.window_function(
-                    name,
-                    arguments,
-                    &gathering.window.ok_or_else(needs_over)?,
-                );
+                let window = gathering.window.ok_or_else(needs_over)?;
+                return match super::borrowed::null_treatment(function) {
+                    Some(ast::NullTreatment::IgnoreNulls) => {
+                        binder.ignoring_nulls(name, arguments, &window)
+                    }
+                    _ => binder.window_function(name, arguments, &window),
+                };
             }
             let padded = match (name, list.args.as_slice()) {
                 // A window's argument may be a key of `GROUP BY`, which it must go on matching.
@@ -295,8 +297,12 @@ impl Binder<'_> {
                 [] if name.starts_with("json") => {
                     binder.json_aggregate(name, &arguments, starts_with_record, &gathering)
                 }
+                [] if let ("median", [value]) = (name, &arguments[..]) => {
+                    let value = binder.known(value.clone())?;
+                    binder.median(value, &gathering).map(Some)
+                }
                 [] => binder.aggregate(name, &arguments, &gathering),
-                [order] => binder.ordered_set(name, &arguments, order, gathering.clone()),
+                [order] => binder.ordered_set(name, &arguments, order, &gathering),
                 _ => Ok(None),
             }?;
             if let Some(filter) = &gathering.filter {
@@ -392,7 +398,7 @@ impl Binder<'_> {
     ) -> Result<Gathering> {
         let distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         let order = match list.clauses.as_slice() {
-            [] => Vec::new(),
+            [] | [FunctionArgumentClause::IgnoreOrRespectNulls(_)] => Vec::new(),
             // A subquery that was bound again would not equal itself.
             [FunctionArgumentClause::OrderBy(order)]
                 if distinct

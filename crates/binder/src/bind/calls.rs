@@ -7,6 +7,7 @@ use understudy_parser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumen
 use understudy_rewrite::nodes::text;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
+use super::borrowed::{is_borrowed, null_treatment};
 use super::overloads::no_function;
 use super::{Binder, Typed};
 
@@ -44,6 +45,7 @@ fn plain_call(function: &ast::Function) -> Result<&[FunctionArg]> {
         FunctionArguments::List(list)
             if list.duplicate_treatment.is_none()
                 && list.clauses.is_empty()
+                && function.null_treatment.is_none()
                 && function.filter.is_none()
                 && function.over.is_none()
                 && function.within_group.is_empty() =>
@@ -79,7 +81,12 @@ impl Binder<'_> {
             None if word == "default" => {
                 Err(SqlError::syntax("DEFAULT is not allowed in this context"))
             }
-            _ => self.column(std::slice::from_ref(name)),
+            _ => match self.column(std::slice::from_ref(name)) {
+                Err(error) if error.state == SqlState::UNDEFINED_COLUMN => {
+                    self.aliased_result(&word)?.ok_or(error)
+                }
+                column => column,
+            },
         }
     }
 
@@ -90,8 +97,12 @@ impl Binder<'_> {
 
     fn any_call(&mut self, function: &ast::Function) -> Result<Typed> {
         let name = function_name(&function.name);
-        if function.null_treatment.is_some() || function.parameters != FunctionArguments::None {
+        if function.parameters != FunctionArguments::None {
             return Err(SqlError::unsupported(format!("the call {function}")));
+        } else if let Some(treatment) = null_treatment(function)
+            && !matches!(&*name, "first_value" | "last_value" | "nth_value" | "lag" | "lead")
+        {
+            return Err(SqlError::unsupported(format!("{name} with {treatment}")));
         }
         if binds_own_arguments(&name)
             && let Some(result) = self.call_of_namesake(function)?
@@ -125,6 +136,8 @@ impl Binder<'_> {
         })?;
         if let Some(found) = self.sql_function(&function.name, &arguments)? {
             return self.call_sql_function(&found, &arguments);
+        } else if is_borrowed(&name) {
+            return self.borrowed_call(&name, &arguments);
         }
         // The binder's own functions, such as `add` and `key`, are not for statements to call.
         if !functions::overloads(&name).is_empty()

@@ -87,8 +87,8 @@ pub trait Catalog {
         Ok(None)
     }
 
-    /// The functions written in SQL that have this possibly qualified name and so many parameters,
-    /// in the order of the search path.
+    /// The functions written in SQL that have this possibly qualified name and take so many
+    /// arguments, in the order of the search path.
     fn sql_functions(
         &self,
         _name: &[String],
@@ -99,7 +99,12 @@ pub trait Catalog {
     }
 
     /// Says which of those a call means. It fails if the function may not be called.
-    fn use_function(&self, _name: &[String], _function: &SqlFunction) -> Result<()> {
+    fn use_function(
+        &self,
+        _name: &[String],
+        _arguments: usize,
+        _function: &SqlFunction,
+    ) -> Result<()> {
         Ok(())
     }
 
@@ -149,6 +154,10 @@ pub struct SqlFunction<'c> {
     /// Whether a null argument gives null, or no rows, whatever the body says.
     pub is_strict: bool,
     pub body: Box<ast::Query>,
+    /// Those of its last parameters.
+    pub defaults: Vec<ast::Expr>,
+    /// If its body keeps the meaning that it first had, the oids of the functions that it calls.
+    pub callees: Option<Vec<u64>>,
     /// What the names in the body mean.
     pub catalog: &'c dyn Catalog,
 }

@@ -139,6 +139,13 @@ impl Binder<'_> {
                 array: false,
                 format: None,
             } => self.written_cast(expr, data_type),
+            Form::Cast {
+                kind: ast::CastKind::TryCast,
+                expr,
+                data_type,
+                array: false,
+                format: None,
+            } => self.try_cast(expr, data_type),
             Form::Collate { expr, collation } => {
                 check_collation(&understudy_parser::name_parts(collation))
                     .and_then(|()| self.bind(expr))
@@ -219,6 +226,9 @@ impl Binder<'_> {
             Form::Named { expr, name } if name.value == super::comparison::SPELLED_ALIKE => {
                 let value = self.bind(expr)?;
                 super::comparison::with_one_spelling(self.known(value)?)
+            }
+            Form::Named { name, .. } if name.value == super::borrowed::TRIED => {
+                Ok(self.tried_operand())
             }
             Form::Named { expr, name } => self.shared_value(&name.value, expr),
             _ => self.keyword_call(expr),

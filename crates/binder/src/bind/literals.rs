@@ -63,14 +63,19 @@ impl Binder<'_> {
         if self.parameter_types.len() <= index {
             self.parameter_types.resize(index + 1, None);
         }
-        match (self.parameter_values, self.parameter_types[index]) {
-            (None, sql_type) => Ok(placeholder(index, sql_type.unwrap_or(SqlType::Unknown))),
-            (Some(values), Some(sql_type)) if index < values.len() => {
-                Ok(Typed::constant(values[index].clone(), sql_type))
-            }
-            (Some(_), Some(sql_type)) => Ok(placeholder(index, sql_type)),
-            (Some(_), None) => Err(missing()),
+        match self.known_parameter(index) {
+            None if self.parameter_values.is_none() => Ok(placeholder(index, SqlType::Unknown)),
+            known => known.ok_or_else(missing),
         }
+    }
+
+    /// `None` if its type is not known yet.
+    pub(super) fn known_parameter(&self, index: usize) -> Option<Typed> {
+        let sql_type = (*self.parameter_types.get(index)?)?;
+        Some(match self.parameter_values.and_then(|values| values.get(index)) {
+            Some(value) => Typed::constant(value.clone(), sql_type),
+            None => placeholder(index, sql_type),
+        })
     }
 
     /// `INTERVAL '..' [field [TO field]]`.

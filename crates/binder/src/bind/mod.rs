@@ -12,8 +12,10 @@
 //! - No subquery is left in a finished plan: each has become a join, or a [subplan](subplans).
 
 mod aggregates;
+mod aliases;
 mod arithmetic;
 mod arrays;
+mod borrowed;
 mod calls;
 mod casts;
 mod catalog;
@@ -91,6 +93,7 @@ pub use former_columns::{FORMER_COLUMNS, FORMER_ROWS};
 pub use listed_rows::is_list;
 pub use locked_tables::LockedTables;
 pub use records::NEWER_ROW;
+pub use resolution::{Overload, choose_overload};
 pub use row_order::has_written_order;
 pub use scope::without_table;
 pub use select::column_name;
@@ -173,6 +176,8 @@ pub struct Binder<'a> {
     used_fields: Option<RefCell<BTreeSet<String>>>,
     /// Present only within [`Binder::table_mentions`].
     table_mentions: Option<RefCell<Vec<TableMention>>>,
+    /// The last parts of the names that have meant a procedure's variables.
+    variables_used: RefCell<BTreeSet<String>>,
     pause: Duration,
     /// The queries that enclose what is being bound, outermost first.
     scopes: Vec<Scope>,
@@ -206,6 +211,8 @@ pub struct Binder<'a> {
     assumes_keys: bool,
     /// Whether a limit may stop the query that is being bound before it has given all its rows.
     is_read_in_part: bool,
+    /// That of the operand of the `TRY_CAST` that is being bound.
+    tried_type: SqlType,
 }
 
 impl<'a> Binder<'a> {
@@ -231,6 +238,8 @@ impl<'a> Binder<'a> {
             literal_notes: None,
             used_fields: None,
             table_mentions: None,
+            variables_used: RefCell::default(),
+            tried_type: SqlType::Unknown,
             pause: Duration::ZERO,
             scopes: Vec::new(),
             common_tables: Vec::new(),
@@ -431,6 +440,12 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// The type of an argument, which is unknown for a string, a null or an open parameter.
+    pub fn type_of(mut self, expr: &ast::Expr) -> Result<SqlType> {
+        let (value, _) = self.within(Scope::default(), Clause::SingleRow, |it| it.bind(expr))?;
+        Ok(value.sql_type.unconstrained())
+    }
+
     /// The type of every parameter so far; `42P18` if one was skipped.
     pub fn parameter_types(&self) -> Result<Vec<SqlType>> {
         let undetermined = |index: usize| {
@@ -449,6 +464,11 @@ impl<'a> Binder<'a> {
     /// the time zone stand.
     pub fn is_momentary(&self) -> bool {
         self.momentary
+    }
+
+    /// Whether this name, by itself or qualified, has meant a procedure's variable.
+    pub fn has_used_variable(&self, name: &str) -> bool {
+        self.variables_used.borrow().contains(name)
     }
 
     /// The sum of the calls of `pg_sleep`, each counted once. The caller does the waiting, and so

@@ -6,9 +6,17 @@
 
 use understudy_values::{Result, SqlState, SqlType};
 
-use super::catalog::SqlFunction;
 use super::overloads::converts;
 use super::postgres_signatures::{accepts_all, parameter_lists, spelled};
+
+/// A user's function or procedure that a call may mean.
+pub struct Overload<'o> {
+    pub schema: &'o str,
+    /// Whether it hides a built-in function with the same name and parameters.
+    pub precedes_built_ins: bool,
+    /// Those that the call has arguments for, in the order of the arguments.
+    pub parameters: Vec<SqlType>,
+}
 
 struct Candidate {
     parameters: Vec<String>,
@@ -27,12 +35,16 @@ impl Candidate {
 
 /// The position of the function that gets the call, unless a built-in one does or none can.
 /// `name` is as the call has it, and `functions` are in the order of the search path.
-pub fn choose(name: &str, functions: &[SqlFunction], given: &[SqlType]) -> Result<Option<usize>> {
+pub fn choose_overload(
+    name: &str,
+    functions: &[Overload],
+    given: &[SqlType],
+) -> Result<Option<usize>> {
     let written = |precedes_built_ins: bool| {
         let numbered = functions.iter().enumerate();
         numbered.filter(move |(_, it)| it.precedes_built_ins == precedes_built_ins).map(
             |(position, function)| Candidate {
-                parameters: function.parameters.iter().map(|it| spelled(it.1)).collect(),
+                parameters: function.parameters.iter().map(|&it| spelled(it)).collect(),
                 position: Some(position),
             },
         )
@@ -40,7 +52,12 @@ pub fn choose(name: &str, functions: &[SqlFunction], given: &[SqlType]) -> Resul
     let built_in = parameter_lists(name, given.len()).map(Candidate::built_in);
     let mut candidates = Vec::<Candidate>::new();
     for next in written(true).chain(built_in).chain(written(false)) {
-        let is_hidden = candidates.iter().any(|earlier| earlier.parameters == next.parameters);
+        // Two of one schema can look alike by their defaults, and then neither hides the other.
+        let schema = |candidate: &Candidate| Some(functions[candidate.position?].schema);
+        let is_hidden = candidates.iter().any(|earlier| {
+            earlier.parameters == next.parameters
+                && (next.position.is_none() || schema(earlier) != schema(&next))
+        });
         if !is_hidden && accepts_all(&next.parameters, given, converts) {
             candidates.push(next);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::Field;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Expr, SortExpr};
-use understudy_parser::ast;
+use understudy_parser::{Variable, ast};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::table_names::Unaliased;
@@ -53,6 +53,7 @@ pub struct Scope {
     /// The expressions so far of which all copies have one value, and their results.
     pub shared_values: Vec<(ast::Expr, Vec<Typed>)>,
     pub windows: Vec<ast::NamedWindowDefinition>,
+    pub aliases: super::aliases::Aliases,
     pub clause: Clause,
 }
 
@@ -287,8 +288,28 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// A column of this query or, failing that, of the nearest enclosing one.
+    /// A column, or a variable of the procedure that the statement is a part of.
     pub(super) fn column(&self, parts: &[ast::Ident]) -> Result<Typed> {
+        let column = self.nearest_column(parts);
+        let Some(variable) = parts.first().and_then(Variable::named_by) else { return column };
+        let name = Vec::from_iter(parts.iter().map(understudy_values::identifier));
+        match column {
+            Ok(_) if !variable.yields_to_column => Err(SqlState::AMBIGUOUS_COLUMN
+                .error(format!("column reference \"{}\" is ambiguous", name.join(".")))
+                .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
+            Err(error)
+                if [SqlState::UNDEFINED_COLUMN, SqlState::UNDEFINED_TABLE]
+                    .contains(&error.state) =>
+            {
+                self.variables_used.borrow_mut().extend(name.last().cloned());
+                self.known_parameter(variable.parameter).ok_or(error)
+            }
+            column => column,
+        }
+    }
+
+    /// A column of this query or, failing that, of the nearest enclosing one.
+    fn nearest_column(&self, parts: &[ast::Ident]) -> Result<Typed> {
         let mut qualifier = Vec::from_iter(parts.iter().map(understudy_values::identifier));
         let (name, table) = (qualifier.pop().unwrap_or_default(), qualifier.last().cloned());
         let hidden = parts.last().is_some_and(understudy_parser::is_hidden_identifier);

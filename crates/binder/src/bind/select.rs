@@ -1,5 +1,5 @@
 //! One `SELECT`, in the order of its meaning: `FROM`, `WHERE`, grouping, `HAVING`, windows,
-//! set-returning functions, `DISTINCT`, `ORDER BY`.
+//! `QUALIFY`, set-returning functions, `DISTINCT`, `ORDER BY`.
 
 use std::ops::ControlFlow;
 
@@ -11,6 +11,7 @@ use understudy_rewrite::nodes;
 use understudy_rewrite::subplan::is_subplan;
 use understudy_values::{Result, SqlError, SqlState, SqlType, identifier};
 
+use super::aliases::Aliases;
 use super::calls::function_name;
 use super::comparison::sort_key;
 use super::expression::unparenthesized;
@@ -46,6 +47,7 @@ fn takes_all_rows(select: &ast::Select) -> bool {
     };
     has_group_by(select)
         || select.distinct.is_some()
+        || select.qualify.is_some()
         || walk::visit_expressions(&select.projection, find_aggregate).is_break()
 }
 
@@ -59,6 +61,10 @@ fn find_whole_conditions(condition: &ast::Expr, found: &mut Vec<usize>) {
         ast::Expr::Exists { subquery, .. } => found.push(std::ptr::from_ref(&**subquery).addr()),
         _ => {}
     }
+}
+
+fn is_window(part: &Expr) -> bool {
+    matches!(part, Expr::WindowFunction(_))
 }
 
 fn has_set(expr: &Expr) -> bool {
@@ -188,7 +194,6 @@ impl Binder<'_> {
         refuse(&[
             (select.into.is_some(), "SELECT INTO here"),
             (select.top.is_some(), "TOP"),
-            (select.qualify.is_some(), "QUALIFY"),
             (select.prewhere.is_some(), "PREWHERE"),
             (select.exclude.is_some(), "EXCLUDE"),
             (
@@ -238,8 +243,12 @@ impl Binder<'_> {
         };
         // It meets the `WHERE` of a change before the `SET`.
         let of_change = (clause != Clause::Results).then(|| bind_where(self)).transpose()?;
+        if clause == Clause::Results {
+            self.scope().aliases = Aliases::of(select, order);
+        }
         for item in &select.projection {
             columns.extend(self.in_clause(clause, |binder| binder.select_item(item))?);
+            self.scope().aliases.visible += 1;
         }
         super::volatility::keep_results_apart(&mut columns)?;
         let results = || columns.iter().map(|output| &output.value.expr);
@@ -267,6 +276,8 @@ impl Binder<'_> {
         });
         let mut steps = volatile_steps(columns.iter().map(|output| &output.value.expr));
         let having = having.map(|having| keep_steps_apart(having?, &mut steps)).transpose()?;
+        let qualify = select.qualify.as_ref().map(|it| self.qualification(it, &columns));
+        let qualify = qualify.map(|it| keep_steps_apart(it?, &mut steps)).transpose()?;
         let order_values = order
             .iter()
             .map(|item| self.result_or_input(&item.expr, &columns, "ORDER BY"))
@@ -292,19 +303,19 @@ impl Binder<'_> {
         if has_effects(&columns) {
             let has_sets = grouping.as_ref().is_some_and(Grouping::has_sets);
             let all = columns.iter().map(|it| &it.value).chain(&order_values).map(|it| &it.expr);
-            let windows = nodes::find_all(all, |it| matches!(it, Expr::WindowFunction(_)));
+            let windows = nodes::find_all(all.chain(&qualify), is_window);
             let is_open = |it| !has_sets && may_be_tested_first(it, &windows, &distinct_on);
             fenced.extend((0..columns.len()).filter(|&at| !is_open(&columns[at].value)));
         }
 
-        // Every later step rewrites these, so they are kept in one list, with the `HAVING`
-        // condition last.
+        // Every later step rewrites these, so they are kept in one list, which ends with the
+        // conditions of `QUALIFY` and `HAVING`.
         let values =
             || columns.iter().map(|output| &output.value).chain(&order_values).chain(&distinct_on);
         let types: Vec<SqlType> = values().map(|value| value.sql_type).collect();
         let mut exprs: Vec<Expr> = values().map(|value| value.expr.clone()).collect();
-        let has_having = having.is_some();
-        exprs.extend(having);
+        let (has_qualify, has_having) = (qualify.is_some(), having.is_some());
+        exprs.extend(qualify.into_iter().chain(having));
         let own_count = exprs.len();
         exprs.extend(self.scope().aggregates_for_subqueries.take().into_iter().flatten());
         if grouping.is_some()
@@ -333,6 +344,9 @@ impl Binder<'_> {
         plan = self.join_subqueries(plan, &mut exprs)?;
         plan = self.sorted_again(plan, &order_to_keep)?;
         plan = self.compute_windows(plan, &mut exprs)?;
+        if let Some(qualify) = exprs.pop_if(|_| has_qualify) {
+            plan = self.restrict(plan, qualify)?;
+        }
         // As in PostgreSQL, `DISTINCT ON` and the sort come first if no key needs the sets. Each
         // row's elements then stay in order.
         let postpones_sets = select.distinct != Some(ast::Distinct::Distinct)
@@ -386,6 +400,18 @@ impl Binder<'_> {
         }
         fenced.into_iter().for_each(|at| fence(&mut columns[at]));
         Ok(Rows { plan, columns })
+    }
+
+    /// The condition of `QUALIFY`.
+    fn qualification(&mut self, written: &ast::Expr, results: &[Output]) -> Result<Expr> {
+        let condition = self.condition(written, "QUALIFY")?;
+        refuse(&[(has_set(&condition), "a set-returning function in QUALIFY")])?;
+        let has_window = |expr: &Expr| nodes::contains(expr, is_window);
+        if !has_window(&condition) && !results.iter().any(|it| has_window(&it.value.expr)) {
+            let message = "QUALIFY needs a window function, in itself or in the select list";
+            return Err(SqlState::WINDOWING_ERROR.error(message));
+        }
+        Ok(condition)
     }
 
     /// Sorts by columns, so that no key is computed again where sorted streams merge or as a

@@ -19,13 +19,15 @@ use understudy_rewrite::{Apply, Runs, Subplan};
 use understudy_values::postgres_names::has_function_named;
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
+use super::borrowed::is_borrowed;
 use super::calls::is_called_without_parentheses;
 use super::casts::{Coercion, can_cast};
 use super::catalog::{BuiltInRival, Catalog, Returns, SqlFunction};
 use super::from::Source;
 use super::postgres_signatures::has_signature;
 use super::query::{Output, Rows, refuse, sorted};
-use super::scope::Clause;
+use super::resolution::{Overload, choose_overload};
+use super::scope::{Clause, Scope};
 use super::subquery::is_one_aggregated_row;
 use super::volatility::{with_all_effects_kept, with_effects_for_all_rows};
 use super::{Binder, Typed};
@@ -42,6 +44,8 @@ pub struct Call {
     function: String,
     /// Each with its parameter's name, which may be empty.
     arguments: Vec<(String, Typed)>,
+    /// See [`SqlFunction::callees`].
+    callees: Option<Vec<u64>>,
 }
 
 impl Call {
@@ -85,12 +89,20 @@ impl<'a> Binder<'a> {
             _ => rival_by_name(&parts),
         };
         let mut functions = functions_named(self.catalog, &parts, types.len(), rival)?;
+        if let Some(callees) = self.calls.last().and_then(|call| call.callees.as_ref()) {
+            functions.retain(|function| callees.contains(&function.oid));
+        }
         if functions.is_empty() {
             return Ok(None);
         }
-        let chosen = super::resolution::choose(&parts.join("."), &functions, &types)?;
+        let overloads = Vec::from_iter(functions.iter().map(|function| Overload {
+            schema: &function.schema,
+            precedes_built_ins: function.precedes_built_ins,
+            parameters: function.parameters[..types.len()].iter().map(|it| it.1).collect(),
+        }));
+        let chosen = choose_overload(&parts.join("."), &overloads, &types)?;
         let Some(chosen) = chosen.map(|at| functions.swap_remove(at)) else { return Ok(None) };
-        self.catalog.use_function(&parts, &chosen)?;
+        self.catalog.use_function(&parts, types.len(), &chosen)?;
         self.note_call(name, &chosen.schema);
         Ok(Some(chosen))
     }
@@ -265,7 +277,21 @@ impl<'a> Binder<'a> {
 
     fn arguments_for(&mut self, function: &SqlFunction, given: &[Typed]) -> Result<Vec<Typed>> {
         let pairs = given.iter().zip(&function.parameters).map(|(given, it)| (given, it.1));
-        pairs.map(|(given, wanted)| self.coerce(given.clone(), wanted)).collect()
+        let arguments = pairs.map(|(given, wanted)| self.coerce(given.clone(), wanted));
+        let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let omitted = &function.parameters[given.len()..];
+        for (default, it) in
+            function.defaults[function.defaults.len() - omitted.len()..].iter().zip(omitted)
+        {
+            // A default is no part of the text whose literals are noted, and sees none of its
+            // names.
+            let (notes, scopes) = (self.literal_notes.take(), std::mem::take(&mut self.scopes));
+            let value =
+                self.within(Scope::default(), Clause::SingleRow, |binder| binder.bind(default));
+            (self.literal_notes, self.scopes) = (notes, scopes);
+            arguments.push(self.cast(value?.0, it.1, Coercion::Assignment)?);
+        }
+        Ok(arguments)
     }
 
     /// An argument as a subquery must name it.
@@ -334,7 +360,12 @@ impl<'a> Binder<'a> {
         }
         let names = function.parameters.iter().map(|(name, _)| name.clone());
         let arguments = names.zip(arguments).collect();
-        self.calls.push(Call { oid: function.oid, function: function.name.clone(), arguments });
+        self.calls.push(Call {
+            oid: function.oid,
+            function: function.name.clone(),
+            arguments,
+            callees: function.callees.clone(),
+        });
         let catalog = std::mem::replace(&mut self.catalog, function.catalog);
         let literal_context = std::mem::replace(&mut self.literal_context, self.context);
         let (scopes, tables) =
@@ -368,7 +399,7 @@ fn functions_named<'c>(
 
 fn rival_by_name(name: &[String]) -> BuiltInRival {
     match name {
-        [bare] if is_built_in(bare) => BuiltInRival::SameName,
+        [bare] if is_built_in(bare) && !is_borrowed(bare) => BuiltInRival::SameName,
         _ => BuiltInRival::None,
     }
 }
@@ -390,6 +421,7 @@ pub fn is_built_in(name: &str) -> bool {
     is_syntax(name)
         || has_function_named(name)
         || super::aggregates::is_aggregate(name)
+        || is_borrowed(name)
         || SqlType::from_name(name).is_ok()
 }
 

@@ -1,7 +1,7 @@
 //! The aggregates that describe a distribution: variances, percentiles and the mode.
 
 use datafusion::functions_aggregate::approx_distinct::approx_distinct_udaf;
-use datafusion::logical_expr::{Expr, cast, lit};
+use datafusion::logical_expr::{Expr, SortExpr, cast, lit};
 use understudy_functions::{GATHER, OrderStatistic, call, fold};
 use understudy_parser::ast;
 use understudy_values::{Result, SqlError, SqlType};
@@ -105,15 +105,26 @@ impl Binder<'_> {
         name: &str,
         arguments: &[Typed],
         order: &ast::OrderByExpr,
-        gathering: Gathering,
+        gathering: &Gathering,
     ) -> Result<Option<Typed>> {
-        refuse_distinct(name, &gathering)?;
+        refuse_distinct(name, gathering)?;
         let mut value = self.bind_known(&order.expr)?;
         if name == "percentile_cont" && value.sql_type != SqlType::Interval {
             let Ok(float) = self.coerce(value, SqlType::Float8) else { return Ok(None) };
             value = float;
         }
         let order = super::select::sort_by(&value, order)?;
+        self.order_statistic(name, arguments, value, order, gathering)
+    }
+
+    pub(super) fn order_statistic(
+        &mut self,
+        name: &str,
+        arguments: &[Typed],
+        value: Typed,
+        order: SortExpr,
+        gathering: &Gathering,
+    ) -> Result<Option<Typed>> {
         let present = gathering.without_nulls(&value.expr);
         let of_histogram = |statistic: OrderStatistic, value: Expr, fraction: Expr| {
             gathering.of(statistic.function(), vec![value, fraction, lit(!order.asc)])

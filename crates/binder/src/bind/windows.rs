@@ -464,7 +464,7 @@ impl Binder<'_> {
         })
     }
 
-    fn constant_count(&mut self, name: &str, count: &Typed) -> Result<Expr> {
+    pub(super) fn constant_count(&mut self, name: &str, count: &Typed) -> Result<Expr> {
         let count = self.coerce(count.clone(), SqlType::Int4)?;
         match count.expr {
             Expr::Literal(ScalarValue::Int32(Some(..=0)), _)

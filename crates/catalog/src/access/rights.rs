@@ -96,7 +96,9 @@ impl Object<'_> {
         (kind, schema): (Kind, &str),
     ) -> Result<()> {
         let mut rights = Rights { owner: owner.clone(), grants: Vec::new() };
-        if let Some(kind) = kind.letter_of_defaults() {
+        if kind == Kind::Procedure {
+            rights.add(Grant::of_owner(RoleId::PUBLIC, Privileges::EXECUTE));
+        } else if let Some(kind) = kind.letter_of_defaults() {
             for schema in ["", schema] {
                 let defaults = Object::Future { owner, kind, schema };
                 let grants = defaults.rights(&Relying(transaction.catalog()))?.grants;

@@ -5,7 +5,9 @@
 //! | `schema/S` | its [`Oid`] |
 //! | `name/S.R` | the [`Oid`] of the relation with that name |
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
-//! | `function/S.F/N` | the [`Oid`] of the function of that name that has N parameters |
+//! | `function/S.F/N` | the [`Oid`] of a function of that name that takes N arguments |
+//! | `function/S.F/N/1`, and so on without a gap | those of any others |
+//! | `advisory/KEY` | who holds an [advisory lock](crate::advisory), or waits for it |
 //! | `use/OID/USER` | nothing: a view, or a function made with `RETURN`, needs the relation |
 //! | `grouped/OID/VIEW` | nothing: the table has this incremental view |
 //! | `index/S.I/OID` | nothing: the table has an index or a primary key of that name |
@@ -98,8 +100,11 @@ pub fn name_key(schema: &str, name: &str) -> String {
     format!("name/{}.{}", quote_identifier(schema), quote_identifier(name))
 }
 
-pub fn function_key(schema: &str, name: &str, parameters: usize) -> String {
-    format!("{}{parameters}", functions_prefix(schema, name))
+/// The keys of the functions of this name that take so many arguments. The first that has no entry
+/// ends them, so that a plan can depend on there being no more.
+pub fn function_keys(schema: &str, name: &str, arguments: usize) -> impl Iterator<Item = String> {
+    let first = format!("{}{arguments}", functions_prefix(schema, name));
+    std::iter::once(first.clone()).chain((1..).map(move |nth| format!("{first}/{nth}")))
 }
 
 fn functions_prefix(schema: &str, name: &str) -> String {
@@ -169,6 +174,17 @@ pub fn listed_relations(catalog: &Catalog, temporary_schema: &str) -> Result<Vec
 pub fn relations_in(catalog: &Catalog, schema: &str) -> Result<Vec<Relation>> {
     let names = members_prefix(schema);
     catalog.scan(&names).map(|(_, name)| relation(catalog, decode(&name.value)?)).collect()
+}
+
+/// The functions and procedures of a schema that have this name, whatever their parameters.
+pub fn routines_named(catalog: &Catalog, schema: &str, name: &str) -> Result<Vec<Relation>> {
+    // A signature is always in quotes.
+    let key = name_key(schema, &format!("{name}("));
+    let names = catalog.scan(&key[..key.len() - 1]);
+    let found = names.map(|(_, name)| relation(catalog, decode(&name.value)?));
+    let mut found = found.collect::<Result<Vec<_>>>()?;
+    found.retain(|routine| routine.routine_name().is_some_and(|own| own == name));
+    Ok(found)
 }
 
 /// The relations of the temporary schemas that `is_wanted` accepts.
@@ -335,7 +351,7 @@ pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
 /// Adds a relation, or changes one that keeps its name.
 pub fn store(transaction: &mut Transaction, relation: &Relation) {
     let name = CatalogEntry { value: Encoded::of(&relation.oid), table: None };
-    set_function_name(transaction, relation, Some(name.clone()));
+    set_function_names(transaction, relation, true);
     change(
         transaction,
         relation,
@@ -363,15 +379,30 @@ pub fn remove(transaction: &mut Transaction, relation: &Relation) {
         None,
     );
     set_pointers(transaction, relation, BTreeSet::new());
+    set_function_names(transaction, relation, false);
     change(transaction, relation, Audience::Everybody, relation_key(relation.oid), None);
-    set_function_name(transaction, relation, None);
 }
 
-fn set_function_name(transaction: &mut Transaction, relation: &Relation, to: Option<CatalogEntry>) {
-    if let Some(function) = relation.function() {
-        let key = function_key(&relation.schema, &function.name, function.parameters.len());
-        transaction.note_redirection(&key);
-        transaction.change_catalog(key, to);
+/// Lists a function under each number of arguments that it takes, or takes it off those lists. One
+/// that is replaced never takes fewer.
+fn set_function_names(transaction: &mut Transaction, relation: &Relation, is_listed: bool) {
+    let Some(function) = relation.function() else { return };
+    let is_own = |entry: &CatalogEntry| decode(&entry.value) == Ok(relation.oid);
+    for count in function.argument_counts() {
+        let keys = || function_keys(&relation.schema, &function.name, count);
+        let old = Vec::from_iter(keys().map_while(|key| transaction.catalog().get(&key).cloned()));
+        let mut new = old.clone();
+        if !is_listed {
+            new.retain(|entry| !is_own(entry));
+        } else if !old.iter().any(is_own) {
+            new.push(CatalogEntry { value: Encoded::of(&relation.oid), table: None });
+        }
+        for (at, key) in keys().enumerate().take(old.len().max(new.len())) {
+            transaction.note_redirection(&key);
+            if old.get(at) != new.get(at) {
+                transaction.change_catalog(key, new.get(at).cloned());
+            }
+        }
     }
 }
 

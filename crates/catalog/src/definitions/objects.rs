@@ -11,7 +11,9 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use understudy_parser::{SqlText, ast, walk};
 use understudy_rows::{ColumnId, Spread, TableId, Value};
-use understudy_syntax::{FunctionDefinition, Generated, IndexKind, Kind, Name, Privileges};
+use understudy_syntax::{
+    FunctionDefinition, Generated, IndexKind, Kind, Name, Privileges, ProcedureDefinition,
+};
 use understudy_values::{Result, SqlError, SqlState, SqlType, identifier, quote_identifier};
 
 use super::TEMPORARY_PREFIX;
@@ -46,6 +48,7 @@ pub enum Body {
     View(ViewDefinition),
     Sequence(SequenceDefinition),
     Function(FunctionDefinition),
+    Procedure(ProcedureDefinition),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,6 +185,7 @@ impl Relation {
             Body::View(_) => Kind::View,
             Body::Sequence(_) => Kind::Sequence,
             Body::Function(_) => Kind::Function,
+            Body::Procedure(_) => Kind::Procedure,
         }
     }
 
@@ -206,7 +210,7 @@ impl Relation {
         match &mut self.body {
             Body::View(view) => Some(view),
             Body::Table(table) => table.query.as_mut(),
-            Body::Sequence(_) | Body::Function(_) => None,
+            Body::Sequence(_) | Body::Function(_) | Body::Procedure(_) => None,
         }
     }
 
@@ -227,9 +231,22 @@ impl Relation {
         if let Body::Function(function) = &self.body { Some(function) } else { None }
     }
 
+    pub fn procedure(&self) -> Option<&ProcedureDefinition> {
+        if let Body::Procedure(procedure) = &self.body { Some(procedure) } else { None }
+    }
+
+    /// The name by which a function or a procedure is called.
+    pub fn routine_name(&self) -> Option<&String> {
+        self.function().map(|it| &it.name).or(self.procedure().map(|it| &it.name))
+    }
+
     /// The privileges that can be granted on it.
     pub fn known_privileges(&self) -> &'static [(&'static str, Privileges)] {
-        if self.sequence().is_some() { Privileges::OF_SEQUENCES } else { Privileges::OF_TABLES }
+        match self.body {
+            Body::Sequence(_) => Privileges::OF_SEQUENCES,
+            Body::Procedure(_) => Privileges::OF_PROCEDURES,
+            _ => Privileges::OF_TABLES,
+        }
     }
 
     pub fn is_temporary(&self) -> bool {
@@ -251,7 +268,7 @@ impl Relation {
             Body::Table(table) => {
                 table.columns.iter().map(|column| (column.id, column.name.clone())).collect()
             }
-            Body::Sequence(_) | Body::Function(_) => Vec::new(),
+            Body::Sequence(_) | Body::Function(_) | Body::Procedure(_) => Vec::new(),
             Body::View(view) => {
                 (0..).map(ColumnId).zip(view.columns.iter().map(|(name, _)| name.clone())).collect()
             }

@@ -122,8 +122,13 @@ impl binder::Catalog for Scope {
         self.find_functions(name, arguments, rival)
     }
 
-    fn use_function(&self, name: &[String], function: &binder::SqlFunction) -> Result<()> {
-        self.bind_call(name, function)
+    fn use_function(
+        &self,
+        name: &[String],
+        arguments: usize,
+        function: &binder::SqlFunction,
+    ) -> Result<()> {
+        self.bind_call(name, arguments, function)
     }
 
     fn use_body(&self, function: u64, body: &LogicalPlan) -> Result<()> {
@@ -132,6 +137,7 @@ impl binder::Catalog for Scope {
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {
         let found = (self.sequence_function(name, arguments)?)
+            .or(self.advisory_function(name, arguments)?)
             .map_or_else(|| self.catalog_function(name, arguments), |found| Ok(Some(found)))?;
         if found.iter().any(|it| it.body.signature().volatility == Volatility::Volatile) {
             self.catalog.note_unrepeatable();

@@ -252,6 +252,7 @@ impl Scope {
             Definition::CreateTable(_)
             | Definition::CreateView(_)
             | Definition::CreateFunction { .. }
+            | Definition::CreateProcedure { .. }
             | Definition::CreateSequence { .. }
             | Definition::Access(_) => Ok(()),
             // An index is its table's, and a truncation may cascade, so each is checked where its

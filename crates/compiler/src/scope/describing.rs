@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use understudy_binder::Returns;
 use understudy_catalog::access::{Policy, RowSecurity, ShownRights};
 use understudy_catalog::{
     self as catalog, Body, ColumnDefinition, Entries, Oid, Relation, SequenceDefinition, Subject,
@@ -11,8 +12,10 @@ use understudy_catalog::{
 use understudy_introspection::{self as shown, Deferred, Described, Directory, Rule};
 use understudy_parser::{SqlText, ast};
 use understudy_rows::ColumnId;
-use understudy_syntax::{FunctionDefinition, Generated, IndexKind, Privileges};
-use understudy_values::{Result, SqlError};
+use understudy_syntax::{
+    FunctionDefinition, Generated, IndexKind, Mode, Parameter, Privileges, ProcedureDefinition,
+};
+use understudy_values::{Result, SqlError, SqlType};
 
 use super::Scope;
 use crate::directory::{layout_of, numbers};
@@ -45,7 +48,11 @@ impl shown::Describer for Describer {
         let relation =
             relation.ok_or_else(|| SqlError::internal("the directory is out of date"))?;
         let access = rights.on_relation(&relation)?;
-        if let Some(function) = relation.function() {
+        if let Some(procedure) = relation.procedure() {
+            return Ok(Described::Function(Box::new(
+                scope.show_procedure(&relation, procedure, access),
+            )));
+        } else if let Some(function) = relation.function() {
             return Ok(Described::Function(Box::new(
                 scope.show_function(&relation, function, access),
             )));
@@ -141,7 +148,51 @@ impl Scope {
             volatility,
             body: self.body_text(relation.oid, function).unwrap_or(body).to_string(),
             has_return: function.keeps_names,
+            defaults: function.defaults.iter().map(|text| self.shown(text)).collect(),
+            procedure: None,
             uses: uses(&reads.0),
+            comment: catalog::comment(&self.catalog, Subject::Object(relation.oid)),
+        }
+    }
+
+    fn show_procedure(
+        &self,
+        relation: &Relation,
+        procedure: &ProcedureDefinition,
+        access: shown::ObjectAccess,
+    ) -> shown::Function {
+        let ProcedureDefinition {
+            name,
+            parameters,
+            is_plpgsql,
+            body,
+            is_security_definer,
+            settings,
+        } = procedure.clone();
+        let mode = |parameter: &Parameter| match parameter.mode {
+            Mode::In => "i",
+            Mode::Out => "o",
+            Mode::InOut => "b",
+        };
+        let modes = parameters.iter().map(mode).collect();
+        shown::Function {
+            access,
+            oid: relation.oid.0,
+            schema: relation.schema.clone(),
+            name,
+            defaults: parameters
+                .iter()
+                .flat_map(|it| &it.default)
+                .map(|it| self.shown(it))
+                .collect(),
+            parameters: parameters.into_iter().map(|it| (it.name, it.sql_type)).collect(),
+            returns: Returns::Value(SqlType::Void),
+            is_strict: false,
+            volatility: 'v',
+            body,
+            has_return: false,
+            procedure: Some(shown::Procedure { modes, is_plpgsql, is_security_definer, settings }),
+            uses: Vec::new(),
             comment: catalog::comment(&self.catalog, Subject::Object(relation.oid)),
         }
     }
@@ -163,7 +214,7 @@ impl Scope {
         };
         let layout = if let Body::Table(table) = &body { layout_of(table) } else { None };
         let (kind, columns, constraints) = match body {
-            Body::Function(_) => unreachable!("functions are listed apart"),
+            Body::Function(_) | Body::Procedure(_) => unreachable!("functions are listed apart"),
             Body::Sequence(it) => {
                 let owner = it
                     .owner

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use understudy_catalog::access::{ADMINISTRATOR, Actor, Role, RoleId, denied};
+use understudy_catalog::advisory::AdvisoryLocks;
 use understudy_catalog::{Entries, TEMPORARY_PREFIX};
 use understudy_syntax::variables::{SESSION_USER, Variables};
 use understudy_values::{Result, SqlError};
@@ -31,6 +32,8 @@ pub struct Identity {
     pub process_id: i32,
     pub last_values: Arc<Mutex<LastSequenceValues>>,
     pub exported: Arc<ExportedSnapshots>,
+    /// `None` outside any session.
+    pub advisory: Option<Arc<AdvisoryLocks>>,
     pub temporary_schema: Arc<str>,
 }
 
@@ -48,6 +51,7 @@ impl Identity {
             process_id: 0,
             last_values: Arc::default(),
             exported: Arc::default(),
+            advisory: None,
             // No session has this one.
             temporary_schema: TEMPORARY_PREFIX.into(),
         }
@@ -68,6 +72,12 @@ impl Identity {
         (self.role.oid, self.session.oid) == (self.login.oid, self.login.oid)
             && variables.role().is_none()
             && variables.changed(SESSION_USER) == Some(&self.login.name)
+    }
+
+    /// The same session with the privileges of a procedure's owner.
+    pub fn as_definer(&self, role: RoleId) -> Identity {
+        let caller = (role != self.session).then(|| self.session.clone());
+        Identity { user: role.name.as_str().into(), role, caller, ..self.clone() }
     }
 
     /// The same session with the roles that the variables name, if it may have those.

@@ -21,7 +21,7 @@ const LISTED_PREFIXES: [&str; 6] =
 
 /// The system tables and functions that show nothing of what users have defined. Drivers and pools
 /// use them all day, and a listing can fail another session's `CREATE TABLE AS`.
-const NOT_LISTINGS: [&str; 18] = [
+const NOT_LISTINGS: [&str; 17] = [
     "pg_collation",
     "pg_extension",
     "pg_language",
@@ -30,7 +30,6 @@ const NOT_LISTINGS: [&str; 18] = [
     "pg_type",
     "format_type",
     "getdatabaseencoding",
-    "pg_advisory_unlock_all",
     "pg_client_encoding",
     "pg_encoding_to_char",
     "pg_is_in_recovery",

@@ -13,7 +13,9 @@ use crate::monitor::{Signal, Viewer};
 impl Scope {
     /// The system tables that show more than the catalog.
     pub fn live_tables(&self) -> Vec<Arc<dyn SystemTable>> {
-        self.services.live_system().tables(self.viewer())
+        let mut tables = self.services.live_system().tables(self.viewer());
+        tables.push(self.advisory_table());
+        tables
     }
 
     pub fn signal_function(&self, name: &str) -> Option<ForeignFunction> {

@@ -5,6 +5,7 @@
 //! entries and the [`Environment`] are the same, whatever else has changed. So one analyst's
 //! scratch table does not invalidate everybody's plans.
 
+mod advisory;
 mod binding;
 mod call_names;
 mod checks;
@@ -225,6 +226,11 @@ impl Dependencies {
             && self.views.iter().all(has_same_views)
     }
 
+    /// Whether nothing was looked up, so that any catalog would do.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && !self.is_single_use
+    }
+
     /// The keys whose changes since the snapshot may forbid the plan.
     pub fn keys_of_rules(&self) -> impl Iterator<Item = &String> {
         self.entries.keys().filter(|key| !catalog::is_name(key)).chain(&self.watched_keys)
@@ -377,6 +383,7 @@ impl Scope {
             login: self.identity.login.clone(),
             is_superuser: self.identity.is_superuser,
             process_id: self.identity.process_id,
+            advisory: self.identity.advisory.clone(),
             ..Identity::of(owner, &self.identity.database)
         };
         let environment = Environment {

@@ -190,7 +190,7 @@ fn meaning_of(catalog: &impl Entries, oid: Oid) -> Result<Option<(SqlText, Vec<O
     Ok(match catalog.decoded::<Relation>(relation_key(oid))?.map(|relation| relation.body) {
         Some(Body::Function(function)) => {
             let uses = FunctionReads::of(catalog, oid)?.0.iter().map(|it| it.oid).collect();
-            Some((function.body, uses, function.is_strict))
+            Some((function.body.list(function.defaults), uses, function.is_strict))
         }
         Some(Body::View(view)) => {
             let is_invoker = ViewOptions::of(catalog, oid)?.security_invoker == Some(true);

@@ -22,12 +22,15 @@ use super::call_names::qualify_calls;
 use super::{Needed, Reading, Scope};
 
 impl Scope {
-    /// A schema has at most one function of a name for each number of arguments.
-    pub fn function_in(&self, schema: &str, name: &str, count: usize) -> Result<Option<Relation>> {
-        let key = catalog::function_key(schema, name, count);
-        self.watch_call(name, &key);
-        let oid = self.decoded(key)?;
-        oid.map_or(Ok(None), |oid| self.find_oid(oid))
+    /// Those of a schema that have this name and take so many arguments.
+    fn functions_in(&self, schema: &str, name: &str, count: usize) -> Result<Vec<Relation>> {
+        let mut found = Vec::new();
+        for key in catalog::function_keys(schema, name, count) {
+            self.watch_call(name, &key);
+            let Some(oid) = self.decoded(key)? else { break };
+            found.extend(self.find_oid(oid)?);
+        }
+        Ok(found)
     }
 
     pub(super) fn find_functions(
@@ -43,7 +46,7 @@ impl Scope {
         let searched = if rival == BuiltInRival::ExactMatch { earlier } else { path.len() };
         let (mut usable, mut forbidden) = (Vec::new(), Vec::new());
         for (position, schema) in path.into_iter().enumerate().take(searched) {
-            if let Some(found) = self.function_in(schema, own, arguments)? {
+            for found in self.functions_in(schema, own, arguments)? {
                 let function = self.callable(&found, position < earlier)?;
                 match self.may_call_in(schema) {
                     Ok(()) => usable.extend(function),
@@ -83,9 +86,14 @@ impl Scope {
     }
 
     /// Notes that a call, with this name, means this function.
-    pub(super) fn bind_call(&self, name: &[String], function: &SqlFunction) -> Result<()> {
+    pub(super) fn bind_call(
+        &self,
+        name: &[String],
+        arguments: usize,
+        function: &SqlFunction,
+    ) -> Result<()> {
         self.may_call_in(&function.schema)?;
-        let written = Binding::written_call(name, function.parameters.len());
+        let written = Binding::written_call(name, arguments);
         let binding = Binding { written, oid: Oid(function.oid), columns: Vec::new() };
         let mut notes = self.notes.lock();
         notes.called.push(binding.oid);
@@ -130,9 +138,9 @@ impl Scope {
         let FunctionDefinition { name, parameters, returns, is_strict, body, .. } =
             function.clone();
         let mut body = body.query()?;
-        if function.keeps_names && oid != Oid(0) {
-            self.restore_calls(oid, &mut body)?;
-        }
+        let keeps_calls = function.keeps_names && oid != Oid(0);
+        let callees = keeps_calls.then(|| self.restore_calls(oid, &mut body)).transpose()?;
+        let default = |text: &SqlText| text.expression().map(binder::with_built_ins_qualified);
         Ok(SqlFunction {
             oid: oid.0,
             schema: schema.to_owned(),
@@ -142,23 +150,27 @@ impl Scope {
             returns,
             is_strict,
             body,
+            defaults: function.defaults.iter().map(default).collect::<Result<_>>()?,
+            callees,
             catalog: self,
         })
     }
 
     /// Gives each call in a body the schema and the present name of the function that it meant.
-    fn restore_calls(&self, function: Oid, body: &mut ast::Query) -> Result<()> {
-        let mut meant = HashMap::default();
+    /// Returns the oids of those.
+    fn restore_calls(&self, function: Oid, body: &mut ast::Query) -> Result<Vec<u64>> {
+        let (mut meant, mut callees) = (HashMap::default(), Vec::new());
         for binding in FunctionReads::of(self, function)?.0 {
             if binding.called_name().is_some()
                 && let Relation { schema, body: Body::Function(called), .. } =
                     self.relation_of(binding.oid)?
             {
+                callees.push(binding.oid.0);
                 meant.insert(binding.written, [schema, called.name]);
             }
         }
         qualify_calls(body, &meant);
-        Ok(())
+        Ok(callees)
     }
 
     /// What a name meant when the function was made, unless that has been dropped. It is read as of
@@ -223,7 +235,8 @@ impl Scope {
         }
     }
 
-    /// The function that a statement names, by its signature or, if it has no namesake, without.
+    /// The function or procedure that a statement names, by its signature or, if it has no
+    /// namesake, without.
     pub fn function_named(&self, name: &[String]) -> Result<Option<Relation>> {
         let (schema, own) = self.split(name)?;
         if own.ends_with(')') {
@@ -232,9 +245,7 @@ impl Scope {
         let mut found = Vec::new();
         for schema in schema.map_or_else(|| self.schemas_searched(false).collect(), |it| vec![it]) {
             catalog::rely_on_functions(&self.catalog, schema, own);
-            let mut members = catalog::relations_in(&self.catalog, schema)?;
-            members.retain(|it| it.function().is_some_and(|function| function.name == own));
-            found.extend(members);
+            found.extend(catalog::routines_named(&self.catalog, schema, own)?);
         }
         if found.len() > 1 {
             let message = format!("function name \"{own}\" is not unique");
@@ -243,13 +254,33 @@ impl Scope {
         found.pop().map_or(Ok(None), |function| self.find_oid(function.oid))
     }
 
-    /// As [`Scope::function_named`], for a statement that only the function's owner may run.
-    pub fn own_function(&self, name: &[String]) -> Result<Relation> {
-        let message = || format!("function {} does not exist", name.join("."));
-        let function = self.function_named(name)?;
-        let function = function.ok_or_else(|| SqlState::UNDEFINED_FUNCTION.error(message()))?;
-        function.expect_kind(Kind::Function).and(self.must_own_relation(&function))?;
-        Ok(function)
+    /// As [`Scope::function_named`], for one of this kind that must be there.
+    pub fn routine(&self, kind: Kind, name: &[String]) -> Result<Relation> {
+        let message = || format!("{kind} {} does not exist", name.join("."));
+        let routine = self.function_named(name)?;
+        let routine = routine.ok_or_else(|| SqlState::UNDEFINED_FUNCTION.error(message()))?;
+        routine.expect_kind(kind).map(|()| routine)
+    }
+
+    /// The same, for a statement that only its owner may run.
+    pub fn own_routine(&self, kind: Kind, name: &[String]) -> Result<Relation> {
+        let routine = self.routine(kind, name)?;
+        self.must_own_relation(&routine).map(|()| routine)
+    }
+
+    /// The functions and procedures that a `CALL` may mean, in the order of the search path.
+    pub fn routines_for_call(&self, name: &[String]) -> Result<Vec<Relation>> {
+        let (schema, own) = self.split(name)?;
+        if let Some(schema) = schema {
+            self.require_schemas(&[schema.to_owned()])?;
+            self.may_in_schema(schema, Privileges::USAGE)?;
+        }
+        let path = self.search_path().filter(|schema| self.may_search(self, schema));
+        let mut found = Vec::new();
+        for schema in schema.map_or_else(|| path.collect(), |schema| vec![schema]) {
+            found.extend(catalog::routines_named(&self.catalog, schema, own)?);
+        }
+        Ok(found)
     }
 }
 
@@ -362,7 +393,7 @@ impl BodyScope<'_> {
         &self,
         ours: &[Oid],
         theirs: &[Oid],
-        find_in: impl Fn(&str) -> Result<Option<Relation>>,
+        find_in: impl Fn(&str) -> Result<Vec<Relation>>,
     ) -> Result<bool> {
         if ours.is_empty() || (!theirs.is_empty() && theirs != ours) {
             return Ok(!theirs.is_empty());
@@ -377,7 +408,7 @@ impl BodyScope<'_> {
         let created = catalog::schemas(&self.scope.catalog)?;
         let mut found = HashSet::default();
         for schema in created.iter().map(|(name, _)| &**name).chain(["public"]) {
-            found.extend(find_in(schema)?.map(|it| it.oid));
+            found.extend(find_in(schema)?.into_iter().map(|it| it.oid));
         }
         Ok(found.len() > if are_trusted { ours.len() } else { 1 })
     }
@@ -393,15 +424,15 @@ impl BodyScope<'_> {
     ) -> Result<Vec<SqlFunction<'_>>> {
         let (schema, own) = self.scope.split(name)?;
         if let Some(schema) = schema {
-            let found = self.scope.function_in(schema, own, arguments)?;
-            return found.map_or(Ok(None), |it| self.callable(&it, false)).map(Vec::from_iter);
+            let found = self.overloads_in(schema, own, arguments)?;
+            return found.iter().filter_map(|it| self.callable(it, false).transpose()).collect();
         }
         let mut functions = self.bound_functions(name, arguments)?;
         for schema in ViewDefinition::places_of(self.bindings, own) {
-            if let Some(successor) = self.scope.function_in(schema, own, arguments)?
-                && functions.iter().all(|known| known.oid != successor.oid.0)
-            {
-                functions.extend(self.callable(&successor, true)?);
+            for successor in self.overloads_in(schema, own, arguments)? {
+                if functions.iter().all(|known| known.oid != successor.oid.0) {
+                    functions.extend(self.callable(&successor, true)?);
+                }
             }
         }
         if rival == BuiltInRival::ExactMatch {
@@ -409,14 +440,32 @@ impl BodyScope<'_> {
         }
         for schema in self.scope.call_path(self.calls())? {
             let is_alone = functions.is_empty() && rival == BuiltInRival::None;
-            if let Some(found) = self.scope.function_in(&schema, own, arguments)?
-                && functions.iter().all(|known| known.oid != found.oid.0)
-                && (is_alone || self.is_trusted(&found)?)
-            {
-                functions.extend(self.callable(&found, false)?);
+            for found in self.overloads_in(&schema, own, arguments)? {
+                if functions.iter().all(|known| known.oid != found.oid.0)
+                    && (is_alone || self.is_trusted(&found)?)
+                {
+                    functions.extend(self.callable(&found, false)?);
+                }
             }
         }
         Ok(functions)
+    }
+
+    /// The oldest of a schema's functions that could take a call, and those that may compete with
+    /// it: the trusted ones, and the others of its owner.
+    fn overloads_in(&self, schema: &str, name: &str, arguments: usize) -> Result<Vec<Relation>> {
+        let mut admitted = Vec::<Relation>::new();
+        for function in self.scope.functions_in(schema, name, arguments)? {
+            let is_admitted = match admitted.first() {
+                None => true,
+                Some(oldest) => {
+                    self.scope.owner_of(oldest)? == self.scope.owner_of(&function)?
+                        || self.is_trusted(&function)?
+                }
+            };
+            admitted.extend(is_admitted.then_some(function));
+        }
+        Ok(admitted)
     }
 
     fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<binder::Relation>> {
@@ -431,7 +480,7 @@ impl BodyScope<'_> {
             self.check_guess(name, SqlState::UNDEFINED_TABLE, |reader| {
                 let ours = self.search(name, |name| self.scope.find(name))?.map(|it| it.oid);
                 let theirs = reader.find(name)?.map(|it| it.oid);
-                let find_in = |schema: &str| reader.find_in(schema, &name[0]);
+                let find_in = |schema: &str| reader.find_in(schema, &name[0]).map(Vec::from_iter);
                 self.is_doubtful(ours.as_slice(), theirs.as_slice(), find_in)
             })?;
             found = self.search(name, stored)?;
@@ -500,14 +549,14 @@ impl binder::Catalog for BodyScope<'_> {
         self.check_guess(name, SqlState::UNDEFINED_FUNCTION, |reader| {
             let oids = |all: &[SqlFunction]| Vec::from_iter(all.iter().map(|it| Oid(it.oid)));
             let theirs = oids(&reader.find_functions(name, arguments, rival)?);
-            let find_in = |schema: &str| reader.function_in(schema, &name[0], arguments);
+            let find_in = |schema: &str| reader.functions_in(schema, &name[0], arguments);
             self.is_doubtful(&oids(&functions), &theirs, find_in)
         })?;
         Ok(functions)
     }
 
-    fn use_function(&self, _: &[String], function: &SqlFunction) -> Result<()> {
-        self.scope.bind_call(&[function.schema.clone(), function.name.clone()], function)
+    fn use_function(&self, _: &[String], arguments: usize, function: &SqlFunction) -> Result<()> {
+        self.scope.bind_call(&[function.schema.clone(), function.name.clone()], arguments, function)
     }
 
     fn use_body(&self, function: u64, body: &LogicalPlan) -> Result<()> {

@@ -125,9 +125,8 @@ impl Scope {
                 }
                 Ok(computed(plan, as_known(columns, ids, known)))
             }
-            Body::Function(_) => {
-                Err(SqlState::WRONG_OBJECT_TYPE.error(format!("{} is a function", relation.name)))
-            }
+            Body::Function(_) | Body::Procedure(_) => Err(SqlState::WRONG_OBJECT_TYPE
+                .error(format!("{} is a {}", relation.name, relation.kind()))),
             Body::Sequence(_) => self.sequence_as_table(&relation),
             Body::Table(table) if !table.is_populated && self.needed() == Needed::Rows => {
                 Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(format!(

@@ -10,7 +10,7 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use understudy_sql::{
-    BindPoint, Joining, Parsed, Prepared, Response, SavepointNumber, TransactionStatus,
+    BindPoint, Joining, Parsed, Prepared, Response, SavepointNumber, Session, TransactionStatus,
     changed_result,
 };
 use understudy_values::{Format, ResultColumn, SqlError, SqlState, SqlType};
@@ -231,8 +231,15 @@ impl Connection<'_> {
                 portal.savepoint = self.session.last_savepoint();
                 let parsed = portal.statement.parsed();
                 let is_alone = self.is_sync_next && self.session.is_first_definition(parsed);
-                let mut response =
-                    self.session.execute(&portal.statement, &values, point.as_ref()).await?;
+                let (statement, values, point) = (&portal.statement, &values, point.as_ref());
+                let mut response = match self.session.listen_to(parsed) {
+                    Some(notices) => {
+                        let call =
+                            async |it: &mut Session| it.execute(statement, values, point).await;
+                        Box::pin(self.with_notices(notices, call)).await?
+                    }
+                    None => self.session.execute(statement, values, point).await?,
+                };
                 if is_alone {
                     response = Box::pin(self.session.commit_definition(parsed, response)).await?;
                 }

@@ -6,8 +6,9 @@ use arrow::array::RecordBatch;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
-use understudy_sql::{CopyOut, Response, Rows};
-use understudy_values::{ColumnEncoder, Format, ResultColumn, held_bytes, reserve};
+use tokio::sync::mpsc::Receiver;
+use understudy_sql::{CopyOut, Notice, Response, Rows, Session};
+use understudy_values::{ColumnEncoder, Format, ResultColumn, SqlError, held_bytes, reserve};
 
 use super::{Connection, Expecting};
 use crate::Result;
@@ -50,6 +51,33 @@ fn code_of(format: Format) -> i16 {
 }
 
 impl Connection<'_> {
+    /// Runs a call, and sends its notices as it raises them, since it may take all night.
+    pub async fn with_notices(
+        &mut self,
+        mut notices: Receiver<Notice>,
+        run: impl AsyncFnOnce(&mut Session) -> std::result::Result<Response, SqlError>,
+    ) -> Result<Response> {
+        self.outbox.encoding = self.session.encoding();
+        let (session, outbox) = (&mut self.session, &mut *self.outbox);
+        let running = async {
+            let response = run(session).await;
+            session.stop_listening();
+            response
+        };
+        let sending = async move {
+            while let Some(notice) = notices.recv().await {
+                outbox.put_notice(notice.severity, notice.report)?;
+                if notices.is_empty() || outbox.is_full() {
+                    outbox.flush().await?;
+                }
+            }
+            Result::Ok(())
+        };
+        // The call is not dropped if its client has gone, since it may be in a commit.
+        let (response, sent) = tokio::join!(running, sending);
+        sent.and_then(|()| Ok(response?))
+    }
+
     /// Sends the response, and returns the rows that are not wanted yet.
     pub async fn respond(
         &mut self,

@@ -32,6 +32,10 @@ impl Connection<'_> {
             }
             self.start_queries_before(&statement).await?;
             let response = match self.script.as_ref().is_some_and(VecDeque::is_empty) {
+                _ if let Some(notices) = self.session.listen_to(&statement) => {
+                    Box::pin(self.with_notices(notices, async |it| it.run(&statement).await))
+                        .await?
+                }
                 true => self.session.run_last(&statement).await?,
                 false => self.session.run(&statement).await?,
             };

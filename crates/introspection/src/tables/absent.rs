@@ -16,7 +16,7 @@ pub fn tables() -> Tables {
     };
     let empty = |line: &'static str| {
         let (name, columns) = line.split_once(' ').expect("a table has columns");
-        columns.split(' ').fold(Table::new(name, |_| Vec::new()), with_column).finish()
+        columns.split(' ').fold(Table::absent(name), with_column).finish()
     };
     ABSENT.lines().map(empty).collect()
 }

@@ -13,10 +13,11 @@ use understudy_values::quote_identifier;
 
 use super::Tables;
 use crate::inventory::CATALOG_SCHEMA;
-use crate::{Function, Inventory, Key, Role, SystemTable, Table};
+use crate::{Function, Grant, Inventory, Key, Procedure, Role, SystemTable, Table};
 
 const INTERNAL_LANGUAGE: u32 = 12;
 const SQL_LANGUAGE: u32 = 14;
+const PLPGSQL_LANGUAGE: u32 = 13003;
 const RECORD: u32 = 2249;
 /// PostgreSQL leaves the oids from here to 9,999 unused in its releases.
 const FIRST_BUILT_IN: crate::Oid = 8000;
@@ -75,6 +76,8 @@ impl Routine {
             volatility: 'i',
             body: name.clone(),
             has_return: false,
+            defaults: Vec::new(),
+            procedure: None,
             uses: Vec::new(),
             comment: None,
             access: Default::default(),
@@ -90,10 +93,30 @@ impl Routine {
             .collect()
     }
 
-    /// The parameters and then the columns of `RETURNS TABLE`, if it has those.
+    /// The parameters and then the columns of `RETURNS TABLE`, unless all are plain inputs.
     fn with_results(&self) -> Option<Vec<(&'static str, &(String, SqlType))>> {
+        let Function { parameters, procedure, .. } = &self.function;
+        if let Some(Procedure { modes, .. }) = procedure {
+            let has_outputs = modes.iter().any(|&mode| mode != "i");
+            return has_outputs.then(|| modes.iter().copied().zip(parameters).collect());
+        }
         let results = self.function.named_results()?.iter().map(|it| ("t", it));
-        Some(self.function.parameters.iter().map(|it| ("i", it)).chain(results).collect())
+        Some(parameters.iter().map(|it| ("i", it)).chain(results).collect())
+    }
+
+    fn input_types(&self) -> Vec<SqlType> {
+        let is_input = |&(at, _): &(usize, _)| self.function.mode(at) != Some("o");
+        self.function.parameters.iter().enumerate().filter(is_input).map(|(_, it)| it.1).collect()
+    }
+
+    /// Absent while everybody may call it, and nothing else has been granted.
+    fn acl(&self) -> Option<Vec<String>> {
+        let grants = &self.function.access.grants;
+        let is_default = matches!(&grants[..], [_, public] if public.grantee.is_empty());
+        let (public, others): (Vec<_>, Vec<_>) =
+            grants.iter().partition(|it| it.grantee.is_empty());
+        let items = public.into_iter().chain(others).map(Grant::item);
+        (self.function.procedure.is_some() && !is_default).then(|| items.collect())
     }
 }
 
@@ -105,9 +128,29 @@ impl Function {
         }
     }
 
+    fn mode(&self, parameter: usize) -> Option<&'static str> {
+        Some(self.procedure.as_ref()?.modes[parameter])
+    }
+
     /// As `CREATE FUNCTION` lists them.
-    pub(crate) fn arguments(&self) -> String {
-        listed(&self.parameters)
+    pub(crate) fn arguments(&self, with_defaults: bool) -> String {
+        let first_default = self.parameters.len() - self.defaults.len();
+        let spelled = |(at, parameter): (usize, _)| {
+            let mode = match self.mode(at) {
+                None => "",
+                Some("i") => "IN ",
+                Some("o") => "OUT ",
+                Some(_) => "INOUT ",
+            };
+            let default = at.checked_sub(first_default).filter(|_| with_defaults);
+            let default = default.map(|nth| format!(" DEFAULT {}", self.defaults[nth]));
+            format!(
+                "{mode}{}{}",
+                listed(std::slice::from_ref(parameter)),
+                default.unwrap_or_default()
+            )
+        };
+        Vec::from_iter(self.parameters.iter().enumerate().map(spelled)).join(", ")
     }
 
     /// What follows `RETURNS`.
@@ -134,10 +177,27 @@ impl Function {
             _ => "",
         };
         let as_string = || format!("AS '{}'", self.body.replace('\'', "''"));
+        if let Some(Procedure { is_plpgsql, is_security_definer, settings, .. }) = &self.procedure {
+            let setting = |(name, value): &(String, String)| match &**name {
+                "search_path" if value != "\"\"" => format!(" SET {name} TO {value}\n"),
+                "search_path" => format!(" SET {name} TO ''\n"),
+                _ => {
+                    format!(" SET {} TO '{}'\n", quote_identifier(name), value.replace('\'', "''"))
+                }
+            };
+            return format!(
+                "CREATE OR REPLACE PROCEDURE {name}({})\n LANGUAGE {}\n{}{}{}\n",
+                self.arguments(true),
+                if *is_plpgsql { "plpgsql" } else { "sql" },
+                if *is_security_definer { " SECURITY DEFINER\n" } else { "" },
+                String::from_iter(settings.iter().map(setting)),
+                as_string(),
+            );
+        }
         format!(
             "CREATE OR REPLACE FUNCTION {name}({})\n RETURNS {}\n LANGUAGE sql{volatility}{}\n\
              {}\n",
-            self.arguments(),
+            self.arguments(true),
             self.result(),
             if self.is_strict { " STRICT" } else { "" },
             self.return_clause().unwrap_or_else(as_string),
@@ -164,30 +224,34 @@ fn functions() -> Arc<dyn SystemTable> {
         .column("pronamespace", Oid, |it| it.namespace)
         .key(Key::Schema)
         .column("proowner", Oid, |it| it.owner)
-        .column(
-            "prolang",
-            Oid,
-            move |it| if is_built_in(it) { INTERNAL_LANGUAGE } else { SQL_LANGUAGE },
-        )
+        .column("prolang", Oid, move |it| match &it.function.procedure {
+            _ if is_built_in(it) => INTERNAL_LANGUAGE,
+            Some(procedure) if procedure.is_plpgsql => PLPGSQL_LANGUAGE,
+            _ => SQL_LANGUAGE,
+        })
         .column("procost", Float4, move |it| if is_built_in(it) { 1 } else { 100 })
         .column("prorows", Float4, move |it| if returns_rows(it) { 1000 } else { 0 })
         .fixed("provariadic", Oid, 0)
         .fixed("prosupport", RegProc, 0)
-        .fixed("prokind", Letter, "f")
-        .fixed("prosecdef proleakproof", Bool, false)
+        .column("prokind", Letter, |it| if it.function.procedure.is_some() { "p" } else { "f" })
+        .column("prosecdef", Bool, |it| {
+            it.function.procedure.iter().any(|it| it.is_security_definer)
+        })
+        .fixed("proleakproof", Bool, false)
         .column("proisstrict", Bool, |it| it.function.is_strict)
         .column("proretset", Bool, returns_rows)
         .column("provolatile", Letter, |it| it.function.volatility.to_string())
         .fixed("proparallel", Letter, "u")
-        .column("pronargs", Int2, |it| it.function.parameters.len())
-        .fixed("pronargdefaults", Int2, 0)
+        .column("pronargs", Int2, |it| it.input_types().len())
+        .column("pronargdefaults", Int2, |it| it.function.defaults.len())
         .column("prorettype", Oid, |it| match &it.function.returns {
+            Returns::Value(_) if it.with_results().is_some() => RECORD,
             Returns::Value(sql_type) => sql_type.oid(),
             Returns::Rows(columns) if columns.len() == 1 => columns[0].1.oid(),
             Returns::Rows(_) => RECORD,
         })
         .column("proargtypes", OidVector, |it| {
-            Vec::from_iter(it.function.parameters.iter().map(|it| it.1.oid().to_string())).join(" ")
+            Vec::from_iter(it.input_types().iter().map(|it| it.oid().to_string())).join(" ")
         })
         .column("proallargtypes", Oid.array(), |it| {
             Some(Vec::from_iter(it.with_results()?.iter().map(|(_, it)| it.1.oid())))
@@ -201,21 +265,31 @@ fn functions() -> Arc<dyn SystemTable> {
             Some(Vec::from_iter(names)).filter(|names| names.iter().any(|name| !name.is_empty()))
         })
         .null("protrftypes", Oid.array())
-        .null("proconfig proacl", Text.array())
+        .column("proconfig", Text.array(), |it| {
+            let settings = it.function.procedure.iter().flat_map(|it| &it.settings);
+            let settings = Vec::from_iter(settings.map(|(name, value)| format!("{name}={value}")));
+            (!settings.is_empty()).then_some(settings)
+        })
+        .column("proacl", Text.array(), Routine::acl)
         .column("prosrc", Text, |it| it.function.body.clone())
-        .null("proargdefaults probin", Text)
+        .column("proargdefaults", Text, |it| {
+            (!it.function.defaults.is_empty()).then(|| it.function.defaults.join(", "))
+        })
+        .null("probin", Text)
         .column("prosqlbody", Text, |it| it.function.return_clause())
         .finish()
 }
 
 fn languages() -> Arc<dyn SystemTable> {
-    Table::new("pg_language", |_| vec![(INTERNAL_LANGUAGE, "internal"), (SQL_LANGUAGE, "sql")])
-        .column("oid", Oid, |(oid, _)| *oid)
-        .column("lanname", Name, |(_, name)| *name)
-        .fixed("lanowner", Oid, Role::OWNER)
-        .fixed("lanispl", Bool, false)
-        .column("lanpltrusted", Bool, |(oid, _)| *oid == SQL_LANGUAGE)
-        .fixed("lanplcallfoid laninline lanvalidator", Oid, 0)
-        .null("lanacl", Text.array())
-        .finish()
+    Table::new("pg_language", |_| {
+        vec![(INTERNAL_LANGUAGE, "internal"), (SQL_LANGUAGE, "sql"), (PLPGSQL_LANGUAGE, "plpgsql")]
+    })
+    .column("oid", Oid, |(oid, _)| *oid)
+    .column("lanname", Name, |(_, name)| *name)
+    .fixed("lanowner", Oid, Role::OWNER)
+    .column("lanispl", Bool, |(oid, _)| *oid == PLPGSQL_LANGUAGE)
+    .column("lanpltrusted", Bool, |(oid, _)| *oid != INTERNAL_LANGUAGE)
+    .fixed("lanplcallfoid laninline lanvalidator", Oid, 0)
+    .null("lanacl", Text.array())
+    .finish()
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
-use understudy_catalog::access::lock_policy;
+use understudy_catalog::access::{RoleId, lock_policy};
 use understudy_compiler::scope::{Environment, Identity, Moments};
 use understudy_syntax::variables::{PendingSettings, Variables};
 use understudy_transaction::LockPolicy;
-use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState};
+use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::at_commit::AtCommit;
 use super::memory::Memory;
@@ -29,11 +29,25 @@ pub struct ClientState {
     pub prepared_in: Option<Context>,
     pub moments: Arc<Moments>,
     pub notices: Vec<Notice>,
+    pub calls: Calls,
     pub at_commit: AtCommit,
     pub open_rows: OpenRows,
     pub interrupt: Arc<Interrupt>,
     pub activity: Arc<Activity>,
     pub memory: Memory,
+}
+
+/// What the procedures that are running have to do with their statements.
+#[derive(Default)]
+pub struct Calls {
+    /// How many enclose the running statement.
+    pub depth: usize,
+    /// The owner of the innermost one that is `SECURITY DEFINER`.
+    pub definer: Option<RoleId>,
+    /// The variables that a running `CREATE TABLE AS` names. It is bound without a plan.
+    pub arguments: Vec<(SqlType, datafusion::common::ScalarValue)>,
+    /// Takes the notices of a call to its client before the call has ended.
+    pub listener: Option<tokio::sync::mpsc::Sender<Notice>>,
 }
 
 impl ClientState {
@@ -66,6 +80,7 @@ impl ClientState {
             prepared_in: None,
             moments: Arc::default(),
             notices: Vec::new(),
+            calls: Calls::default(),
             at_commit: AtCommit::default(),
             open_rows: OpenRows::default(),
             interrupt,
@@ -150,7 +165,7 @@ impl ClientState {
         Ok(self.rows(columns, one_batch(batch), Tag::Fixed(tag.to_owned())))
     }
 
-    fn add_notice(&mut self, severity: &'static str, silenced_by: &[&str], report: SqlError) {
+    pub fn add_notice(&mut self, severity: &'static str, silenced_by: &[&str], report: SqlError) {
         if !self
             .variables
             .get("client_min_messages")

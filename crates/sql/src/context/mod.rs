@@ -63,8 +63,8 @@ impl StatementContext<'_> {
     /// heard of. This is done for every statement, so it does not matter how the variables got
     /// their values, and whatever is revoked ends at once.
     pub fn follow_access(&mut self) -> Result<()> {
-        let identity = &self.client.identity;
-        let is_as_at_login = identity.is_as_at_login(&self.client.variables);
+        let (identity, definer) = (&self.client.identity, self.client.calls.definer.clone());
+        let is_as_at_login = definer.is_none() && identity.is_as_at_login(&self.client.variables);
         if !(is_as_at_login && identity.is_administrator()) {
             self.transaction.follow_catalog(changes_of_rules);
         }
@@ -78,6 +78,7 @@ impl StatementContext<'_> {
             };
             let new = identity.following(&self.client.variables, &self.scope());
             let new = new.map_err(|error| error.with_hint(hint))?;
+            let new = definer.map(|role| new.as_definer(role)).unwrap_or(new);
             if new.role != identity.role {
                 self.client.lock_policy = Some(lock_policy(new.role.clone()));
             }

@@ -117,10 +117,13 @@ impl Database {
     }
 }
 
-/// Whether the entry tells of this system's own backups and restores, which concern no other.
+/// Whether the entry tells of this system's own backups, restores and sessions, which concern no
+/// other.
 pub(super) fn is_bookkeeping(key: &str) -> bool {
     [RESTORED, LAST_BACKUP].contains(&key)
-        || [RESTORING, RESTORED_BY].iter().any(|prefix| key.starts_with(prefix))
+        || [RESTORING, RESTORED_BY, catalog::advisory::PREFIX]
+            .iter()
+            .any(|prefix| key.starts_with(prefix))
 }
 
 pub(super) fn named_table(relation: catalog::Relation) -> Result<NamedTable> {

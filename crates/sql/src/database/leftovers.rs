@@ -21,6 +21,9 @@ pub fn sweep(services: &Services, council: Client, of_process: String) {
     });
     let (host, services) = (services.host(), services.clone());
     host.spawn(async move {
+        if let Err(error) = understudy_catalog::advisory::sweep(services.coordinator()).await {
+            tracing::warn!(%error, "the advisory locks of earlier sessions could not be cleared");
+        }
         let (mut seats, mut last) = (council.watch_seats(), None);
         while let Ok(listed) =
             seats.wait_for(|it| listed_prefixes(it) != last).await.map(|it| listed_prefixes(&it))

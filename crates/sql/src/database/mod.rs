@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use understudy_budget::plan::gateway::QUERIES;
 use understudy_catalog::access::{Account, Actor, RoleId};
+use understudy_catalog::advisory::{AdvisoryLocks, Holder};
 use understudy_catalog::error::failed;
 use understudy_compiler::monitor::{Signal, SystemMonitor};
 use understudy_compiler::plan::PlanCache;
@@ -22,7 +23,7 @@ use understudy_compiler::scope::Identity;
 use understudy_compiler::services::Services;
 use understudy_council::Client;
 use understudy_host::Host;
-use understudy_placement::{Incarnation, NodeId};
+use understudy_placement::{Incarnation, NodeId, TransactionId};
 use understudy_query::Engine;
 use understudy_transaction::Coordinator;
 use understudy_values::{Result, SqlState};
@@ -82,6 +83,7 @@ struct Shared {
     default_variables: Vec<(String, String)>,
     /// How the names of this process's temporary schemas begin.
     temporary_prefix: String,
+    incarnation: Incarnation,
     connections: AtomicU64,
 }
 
@@ -132,6 +134,7 @@ impl Database {
             registry,
             default_variables,
             temporary_prefix: of_process.clone(),
+            incarnation,
             connections: AtomicU64::default(),
         }));
         leftovers::sweep(&database.0.services, council, of_process);
@@ -160,12 +163,16 @@ impl Database {
         };
         let key = CancelKey { process_id, secret: self.host().random() as i32 };
         let temporary_schema = format!("{}{connection}", self.0.temporary_prefix).into();
-        let identity = Identity {
+        let mut identity = Identity {
             is_superuser: account.role.is_superuser,
             process_id,
             temporary_schema,
             ..Identity::of(account.role.id.clone(), &login.database)
         };
+        let id = TransactionId { gateway, incarnation: self.0.incarnation, sequence: connection };
+        let (coordinator, author) = (self.0.services.coordinator(), identity.catalog_author());
+        identity.advisory =
+            Some(AdvisoryLocks::new(coordinator.clone(), Holder { id, process_id }, author));
         let interrupt = Arc::new(Interrupt::default());
         let parameters =
             [&self.0.default_variables[..], &account.variables, &login.parameters].concat();

@@ -21,6 +21,9 @@ use crate::statements::Response;
 /// Each holds a query open on the workers.
 const MAX_CURSORS: usize = 256;
 
+/// What counts the rows of a spool, in memory and on disk, for as long as it is kept.
+type Spooled = (Arc<Charge>, KeptOnDisk);
+
 pub(super) struct Cursor {
     name: String,
     /// How many savepoints there were when it was declared.
@@ -32,7 +35,7 @@ pub(super) struct Cursor {
     has_lost_rows: Arc<AtomicBool>,
     draws: Option<RowDraws>,
     /// The rows that a held cursor has in memory, and on disk.
-    _spooled: Option<(Arc<Charge>, KeptOnDisk)>,
+    _spooled: Option<Spooled>,
 }
 
 impl Cursor {
@@ -129,6 +132,21 @@ impl Session {
         }
     }
 
+    /// Runs a query to its end, and has its rows read from a spool.
+    pub(super) async fn spool(&mut self, rows: &mut Rows) -> Result<Spooled> {
+        let mut spool = Spool::new(self.services.engine().state().runtime_env());
+        let user = UserId(self.client.identity.login.oid.0);
+        let mut on_disk = self.services.engine().keep_on_disk(user);
+        while let Some(batch) = rows.batches.next().await.transpose()? {
+            let pushing = move || Ok(user.run(|| spool.push(batch)).map(|()| spool)?);
+            spool = self.services.on_planning_thread(pushing).await?;
+            on_disk.grow_to(spool.bytes_on_disk())?;
+        }
+        let in_memory = self.client.memory.keep(spool.bytes_in_memory())?;
+        rows.batches = futures::stream::iter(spool.drain()?).map(|batch| Ok(batch?)).boxed();
+        Ok((in_memory, on_disk))
+    }
+
     pub(super) async fn declare(
         &mut self,
         name: &str,
@@ -145,20 +163,7 @@ impl Session {
         }
         let mut spooled = None;
         if is_held {
-            let mut spool = Spool::new(self.services.engine().state().runtime_env());
-            let user = UserId(self.client.identity.login.oid.0);
-            let mut on_disk = self.services.engine().keep_on_disk(user);
-            while let Some(batch) = rows.batches.next().await.transpose()? {
-                spool = self
-                    .services
-                    .on_planning_thread(move || {
-                        Ok(user.run(|| spool.push(batch)).map(|()| spool)?)
-                    })
-                    .await?;
-                on_disk.grow_to(spool.bytes_on_disk())?;
-            }
-            spooled = Some((self.client.memory.keep(spool.bytes_in_memory())?, on_disk));
-            rows.batches = futures::stream::iter(spool.drain()?).map(|batch| Ok(batch?)).boxed();
+            spooled = Some(self.spool(&mut rows).await?);
         } else {
             self.leave_open(&mut rows);
         }

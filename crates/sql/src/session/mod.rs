@@ -6,8 +6,10 @@
 //! portals, belongs to the `gateway` crate.
 
 mod binding;
+mod calls;
 mod cursors;
 mod holding;
+mod hosting;
 mod prepared;
 mod run;
 mod transactions;
@@ -309,6 +311,7 @@ impl Drop for Session {
         self.activity().end_statement(&self.registry, Some(cut_short));
         self.registry.disconnect(self.cancel_key);
         self.client.identity.exported.clear();
+        self.client.identity.advisory.iter().for_each(|locks| locks.close());
         (self.request.copy, self.open) = (None, None);
         self.discard_at_commit();
         if self.client.has_temporary_schema {

@@ -6,7 +6,7 @@ use datafusion::common::ScalarValue;
 use understudy_budget::Charge;
 use understudy_compiler::plan::Plan;
 use understudy_compiler::scope::PastTimes;
-use understudy_syntax::{Command, Parsed};
+use understudy_syntax::{Call, Command, Parsed};
 use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::Session;
@@ -158,6 +158,14 @@ impl Session {
         parsed: &Parsed,
         declared: &[Option<SqlType>],
     ) -> Result<Prepared> {
+        if let Command::Call(call) = &*parsed.command
+            && let Call::Procedure { .. } = **call
+        {
+            let bound = Box::pin(self.bind_call(parsed, declared.to_vec(), |it, _| Ok(it))).await?;
+            let (columns, parameter_types) = (bound.columns(), bound.parameter_types);
+            let prepared = Prepared::new(parsed.clone(), None, self.context());
+            return Ok(Prepared { parameter_types, columns, ..prepared });
+        }
         let planned = match &*parsed.command {
             Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => {
                 Some(inner)

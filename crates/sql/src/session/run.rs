@@ -24,13 +24,13 @@ use understudy_catalog::error::failed;
 use understudy_catalog::sequences::DrawnFor;
 use understudy_syntax::{Command, Discard, Parsed, Shortcut};
 use understudy_transaction::MAX_RESTARTS;
-use understudy_values::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::{Prepared, Session};
 use crate::context::StatementContext;
 use crate::statements::{
-    BindPoint, Response, current_plan, execute, make_generic, plan_as_bound, run_candidate,
-    shared_candidate,
+    BindPoint, Response, current_plan, declared, execute, find_plan, make_generic, plan_as_bound,
+    run_candidate, shared_candidate,
 };
 
 /// Two workers share two slices, and the salvage of each ends the snapshots of those who wait.
@@ -44,6 +44,8 @@ pub(super) struct Execution<'e> {
     pub statement: &'e Parsed,
     /// How it, or the `EXPLAIN` or `DECLARE` that holds it, was prepared.
     pub prepared: Option<&'e Prepared>,
+    /// The types of the values, for a statement of a procedure.
+    pub types: &'e [SqlType],
     pub values: &'e [ScalarValue],
     pub bound_at: Option<&'e BindPoint>,
     /// See [`Session::start_early`].
@@ -52,7 +54,14 @@ pub(super) struct Execution<'e> {
 
 impl Execution<'_> {
     pub fn of(statement: &Parsed) -> Execution<'_> {
-        Execution { statement, prepared: None, values: &[], bound_at: None, is_early: false }
+        Execution {
+            statement,
+            prepared: None,
+            types: &[],
+            values: &[],
+            bound_at: None,
+            is_early: false,
+        }
     }
 }
 
@@ -130,17 +139,30 @@ impl Session {
     ) -> Result<Response> {
         let Execution { statement, prepared, .. } = execution;
         assert!(self.holding.is_none(), "statements run in their order");
-        let interrupt = self.start_statement(statement)?;
+        self.start_statement(statement)?;
         prepared.into_iter().for_each(|prepared| self.resume(prepared));
         self.show_running(statement);
         if let Command::Control(control) = &*statement.command {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
+        } else if let Command::Call(call) = &*statement.command {
+            return Box::pin(self.call_for_client(call, &execution)).await;
         }
+        self.attempt_until_told(execution, &mut retries).await
+    }
+
+    /// Runs a statement that has been started, as often as it takes for an outcome to be final.
+    pub(super) async fn attempt_until_told(
+        &mut self,
+        execution: Execution<'_>,
+        retries: &mut Retries,
+    ) -> Result<Response> {
+        let (statement, interrupt) = (execution.statement, self.client.interrupt.clone());
+        self.has_used_advisory_locks();
         loop {
             // Pinned here, since the guard would otherwise copy the large future and hold it twice.
-            let outcome = interrupt.guard(pin!(self.attempt(&execution, &mut retries))).await;
+            let outcome = interrupt.guard(pin!(self.attempt(&execution, retries))).await;
             match outcome {
-                Err(error) if self.may_retry(&statement.command, &error, &mut retries) => {}
+                Err(error) if self.may_retry(&statement.command, &error, retries) => {}
                 // A later error in the pipeline must not bring the last user's state back.
                 Ok(done) if matches!(*statement.command, Command::Discard(Discard::All)) => {
                     return Box::pin(self.sync()).await.map(|()| done);
@@ -246,6 +268,9 @@ impl Session {
         let written = context.as_written(statement)?;
         let plan = match bound_at {
             Some(point) => Box::pin(plan_as_bound(context, &written, parameters, point)).await?,
+            None if !execution.types.is_empty() => {
+                find_plan(context, &written, declared(execution.types), None).await?
+            }
             None => current_plan(context, &written, own_plan).await?,
         };
         execute(context, &written, plan, values).await
@@ -277,6 +302,11 @@ impl Session {
         outcome
     }
 
+    /// Since the last call. A statement that has cannot be run again.
+    fn has_used_advisory_locks(&self) -> bool {
+        self.client.identity.advisory.as_ref().is_some_and(|locks| locks.take_use())
+    }
+
     /// Whether a failed statement is to be run again. If so, its transaction is ready for that.
     pub(super) fn may_retry(
         &mut self,
@@ -287,7 +317,7 @@ impl Session {
         retries.failures += 1;
         self.holding.iter_mut().for_each(|holding| holding.is_outdated = true);
         match error.state {
-            _ if retries.failures > MAX_RESTARTS => false,
+            _ if retries.failures > MAX_RESTARTS || self.has_used_advisory_locks() => false,
             SqlState::SNAPSHOT_TOO_OLD => {
                 retries.lost_snapshots += 1;
                 retries.lost_snapshots <= MAX_SNAPSHOT_RESTARTS && self.restart_transaction()

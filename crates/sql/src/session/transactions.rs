@@ -74,6 +74,10 @@ impl SessionTransaction {
         !self.has_answered && self.savepoints.is_empty()
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        self.has_snapshot
+    }
+
     pub fn depth(&self) -> usize {
         self.savepoints.len()
     }
@@ -124,6 +128,7 @@ impl Session {
                 self.start_clock();
                 let outcome = self.commit().await;
                 self.client.interrupt.go_idle();
+                self.end_advisory_locks().await;
                 outcome
             }
             _ => Ok(()),
@@ -148,7 +153,19 @@ impl Session {
                         .rollback();
                 }
             }
-            _ => self.roll_back(),
+            _ => {
+                self.roll_back();
+                self.end_advisory_locks().await;
+            }
+        }
+    }
+
+    /// Releases those of the transaction that has ended, before its client is told.
+    async fn end_advisory_locks(&self) {
+        let Some(locks) = &self.client.identity.advisory else { return };
+        locks.release_those_of_transaction();
+        if locks.is_unsettled() {
+            Box::pin(locks.settle()).await;
         }
     }
 
@@ -196,8 +213,11 @@ impl Session {
         })
     }
 
-    /// The open transaction, for a statement that makes no sense outside `BEGIN`.
+    /// The open transaction, for a statement that makes no sense outside `BEGIN` or a call.
     fn block(&mut self, what: &str) -> Result<&mut SessionTransaction> {
+        if self.client.calls.depth > 0 {
+            return self.open();
+        }
         self.open.as_mut().filter(|open| open.is_block).ok_or_else(|| {
             SqlState::NO_ACTIVE_SQL_TRANSACTION
                 .error(format!("{what} can only be used in transaction blocks"))
@@ -403,7 +423,6 @@ impl Session {
     }
 
     async fn end(&mut self, commit: bool, chain: bool) -> Result<&'static str> {
-        let read_only = self.client.variables.is_on(READ_ONLY);
         if chain {
             self.block("AND CHAIN")?;
         } else if self.status() == TransactionStatus::Idle {
@@ -411,16 +430,23 @@ impl Session {
                 SqlState::NO_ACTIVE_SQL_TRANSACTION.error("there is no transaction in progress"),
             );
         }
+        self.end_transaction(commit, chain).await?;
+        if chain {
+            self.open()?.is_block = true;
+        }
+        Ok(if commit { "COMMIT" } else { "ROLLBACK" })
+    }
+
+    /// With `chain`, another begins that is as read-only as this one.
+    pub(super) async fn end_transaction(&mut self, commit: bool, chain: bool) -> Result<()> {
+        let (read_only, mut outcome) = (self.client.variables.is_on(READ_ONLY), Ok(()));
         if commit {
-            self.commit().await?;
+            outcome = self.commit().await;
         } else {
             self.roll_back();
         }
-        if chain {
-            self.open()?.is_block = true;
-            self.set_read_only(read_only)?;
-        }
-        Ok(if commit { "COMMIT" } else { "ROLLBACK" })
+        self.end_advisory_locks().await;
+        outcome.and_then(|()| if chain { self.set_read_only(read_only) } else { Ok(()) })
     }
 
     /// Runs the deferred checks and then commits. It can be cancelled or time out until it is
@@ -459,9 +485,13 @@ impl Session {
             for cursor in &mut held {
                 Box::pin(interrupt.guard(cursor.settle_draws().map(Ok))).await?;
             }
+            let locks = self.client.identity.advisory.as_ref();
+            if let Some(locks) = locks.filter(|it| it.has_any() && transaction.has_written()) {
+                Box::pin(interrupt.guard(locks.confirm())).await?;
+            }
             let preparing = std::pin::pin!(transaction.prepare());
             let prepared = interrupt.guard(preparing.map_err(failed)).await?;
-            self.request.may_have_committed.store(prepared.has_changes(), Ordering::Relaxed);
+            self.request.may_have_committed.fetch_or(prepared.has_changes(), Ordering::Relaxed);
             prepared.commit().await.map_err(failed)
         };
         let outcome = outcome.await;

@@ -31,6 +31,7 @@ impl Session {
             | Command::Control(_) => {
                 unreachable!("these are run apart")
             }
+            Command::Call(_) => return Err(SqlError::unsupported("EXECUTE of a CALL or a DO")),
             Command::Empty => return Ok(Response::Empty),
             Command::Define(definition) => {
                 return define(&mut self.statement_context().await?, definition)
@@ -124,6 +125,13 @@ impl Session {
             Command::Maintain { tag, tables } => {
                 maintain(&mut self.statement_context().await?, tables).await.map(|()| *tag)?
             }
+            Command::Set { name, .. } | Command::Reset(Some(name))
+                if self.client.calls.definer.is_some() && ROLE_VARIABLES.contains(&&**name) =>
+            {
+                let message =
+                    format!("cannot set parameter \"{name}\" within a security-definer procedure");
+                return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(message));
+            }
             Command::Set { name, value, local } => {
                 if let Some(value) = value.as_ref().filter(|_| ROLE_VARIABLES.contains(&&**name)) {
                     self.check_role(name, value).await?;
@@ -211,7 +219,8 @@ impl Session {
             // It commits at once, and must not take other statements with it.
             let is_alone =
                 !self.request.is_script && self.open.as_ref().is_none_or(|it| it.is_unseen());
-            if self.status() != TransactionStatus::Idle || !is_alone {
+            if self.status() != TransactionStatus::Idle || !is_alone || self.client.calls.depth > 0
+            {
                 return Err(SqlState::ACTIVE_SQL_TRANSACTION
                     .error("DISCARD ALL cannot run inside a transaction block"));
             }
@@ -219,6 +228,7 @@ impl Session {
             self.reset_all()?;
             ROLE_VARIABLES.iter().try_for_each(|name| self.set(name, None, false))?;
             self.held_cursors.clear();
+            self.client.identity.advisory.iter().for_each(|locks| locks.release_those_of_session());
         }
         if matches!(what, Discard::All | Discard::Sequences) {
             std::mem::take(&mut *self.client.identity.last_values.lock());

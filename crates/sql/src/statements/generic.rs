@@ -143,7 +143,7 @@ impl Catalog for NoCalls<'_, '_> {
         self.scope.get_or_init(|| self.context.scope()).sql_functions(name, arguments, rival)
     }
 
-    fn use_function(&self, _: &[String], _: &SqlFunction) -> Result<()> {
+    fn use_function(&self, _: &[String], _: usize, _: &SqlFunction) -> Result<()> {
         Err(SqlError::unsupported("a function written in SQL in a lifted constant"))
     }
 }

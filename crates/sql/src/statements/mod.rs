@@ -29,8 +29,8 @@ pub use before_commit::before_commit;
 pub use bound_query::{BindPoint, plan_as_bound};
 pub use copy::{CopyIn, CopyOut, export, load, serve_loads};
 pub use ddl::{
-    Refilled, RewindPlan, Salvage, define, drop_relations, drop_temporary_relations, invented_name,
-    lock_all_tables, refill, remove_within, sweep_schemas,
+    Refilled, RewindPlan, Salvage, check_syntax, define, drop_relations, drop_temporary_relations,
+    invented_name, lock_all_tables, program_of, refill, remove_within, sweep_schemas,
 };
 pub use execute::{Candidate, execute, run_candidate};
 pub use explain::{explain, explain_columns};
@@ -38,6 +38,6 @@ pub use generic::{make_generic, shared_candidate};
 pub use held::Held;
 pub use integrity::{validate_foreign_key, validate_unique_index};
 pub use maintenance::{lock_tables, maintain};
-pub use planning::{current_plan, find_plan};
+pub use planning::{current_plan, declared, find_plan};
 pub use response::Response;
 pub use skew::skew_warnings;

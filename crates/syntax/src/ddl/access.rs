@@ -92,6 +92,8 @@ pub enum Target {
     AllIn(Vec<String>),
     Sequences(Vec<Name>),
     AllSequencesIn(Vec<String>),
+    Procedures(Vec<Name>),
+    AllProceduresIn(Vec<String>),
     /// What these roles will make in these schemas. No roles is the current one, and no schemas is
     /// all. The kind is [a letter](Kind::letter_of_defaults).
     Future {

@@ -9,6 +9,7 @@ use understudy_values::SqlType;
 use super::access::AccessChange;
 use super::functions::FunctionDefinition;
 use super::links::{ForeignKeySpec, Generated, IndexSpec, SequenceOptions};
+use super::procedures::ProcedureDefinition;
 use crate::{Command, Name};
 
 /// A statement that changes the catalog.
@@ -23,6 +24,12 @@ pub enum Definition {
         function: FunctionDefinition,
         /// The table or view of `RETURNS SETOF`, whose columns `function` has yet to be given.
         rows_of: Option<Name>,
+    },
+    /// Likewise.
+    CreateProcedure {
+        name: Name,
+        or_replace: bool,
+        procedure: ProcedureDefinition,
     },
     CreateSchema {
         name: String,
@@ -76,6 +83,7 @@ pub enum Kind {
     Sequence,
     Index,
     Function,
+    Procedure,
 }
 
 /// `DISTRIBUTED [BY (columns)] [OVER n WORKERS [PER (columns)]]`.
@@ -239,10 +247,15 @@ pub enum Alteration {
 }
 
 impl Kind {
+    /// Whether it is named by its signature.
+    pub fn is_routine(self) -> bool {
+        matches!(self, Kind::Function | Kind::Procedure)
+    }
+
     /// The kind of default privileges that it gets, as `pg_default_acl` spells that.
     pub fn letter_of_defaults(self) -> Option<char> {
         match self {
-            Kind::Index | Kind::Function => None,
+            Kind::Index | Kind::Function | Kind::Procedure => None,
             Kind::Schema => Some('n'),
             Kind::Sequence => Some('S'),
             _ => Some('r'),
@@ -260,6 +273,7 @@ impl fmt::Display for Kind {
             Kind::Sequence => "sequence",
             Kind::Index => "index",
             Kind::Function => "function",
+            Kind::Procedure => "procedure",
         })
     }
 }
@@ -283,6 +297,7 @@ impl Definition {
             }
             Definition::CreateTable(_) => "CREATE TABLE".to_owned(),
             Definition::CreateFunction { .. } => "CREATE FUNCTION".to_owned(),
+            Definition::CreateProcedure { .. } => "CREATE PROCEDURE".to_owned(),
             Definition::CreateView(_) => "CREATE VIEW".to_owned(),
             Definition::CreateSchema { .. } => "CREATE SCHEMA".to_owned(),
             Definition::Alter { kind, .. } => format!("alter {kind}").to_uppercase(),

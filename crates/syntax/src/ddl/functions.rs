@@ -1,14 +1,17 @@
 //! `CREATE FUNCTION`, and the signatures by which other statements name a function.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 use understudy_binder::Returns;
 use understudy_parser::ast::DataType;
-use understudy_parser::{SqlText, name_parts};
+use understudy_parser::{SqlText, Tokens, name_parts};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::definitions::Definition;
+use super::procedures::{Mode, Parameter};
 use crate::Name;
 use crate::reader::Reader;
 
@@ -31,21 +34,42 @@ pub struct FunctionDefinition {
     /// the function was made. Up to format 9 only its tables were.
     #[serde(deserialize_with = "crate::old_formats::keeps_names")]
     pub keeps_names: bool,
+    /// Those of its last parameters.
+    #[serde(deserialize_with = "crate::old_formats::defaults")]
+    pub defaults: Vec<SqlText>,
+}
+
+impl FunctionDefinition {
+    /// How many arguments a call may have.
+    pub fn argument_counts(&self) -> RangeInclusive<usize> {
+        self.parameters.len() - self.defaults.len()..=self.parameters.len()
+    }
 }
 
 /// What a function is called among its schema's relations, such as `margin(integer, numeric)`.
-pub fn signature(name: &str, parameters: &[(String, SqlType)]) -> String {
-    let types = Vec::from_iter(parameters.iter().map(|(_, sql_type)| sql_type.to_string()));
+pub fn signature(name: &str, parameters: &[Parameter]) -> String {
+    let inputs = parameters.iter().filter(|parameter| parameter.mode != Mode::Out);
+    let types = Vec::from_iter(inputs.map(|parameter| parameter.sql_type.to_string()));
     format!("{name}({})", types.join(", "))
 }
 
 impl Reader<'_> {
     pub(crate) fn create_function(&mut self, or_replace: bool) -> Result<Definition> {
-        let (mut name, parameters) = (self.name()?, self.parameters()?);
+        let (mut name, written) = (self.name()?, self.parameters()?);
+        let parameters = inputs(&written)?;
         self.expect("RETURNS")?;
         let mut rows_of = None;
         let returns = match self.take_any(&["TABLE", "SETOF"]) {
-            Some("TABLE") => Returns::Rows(self.parameters()?),
+            Some("TABLE") => match self.parameters()? {
+                columns if columns.iter().all(|it| it.default.is_none()) => {
+                    Returns::Rows(inputs(&columns)?)
+                }
+                _ => {
+                    return Err(SqlError::syntax(
+                        "a column of RETURNS TABLE cannot have a default",
+                    ));
+                }
+            },
             Some(_) => {
                 let written = self.tokens.read(Parser::parse_data_type)?;
                 match (SqlType::from_ast(&written), written) {
@@ -72,7 +96,11 @@ impl Reader<'_> {
                 }
                 Some("LANGUAGE") => match self.value()?.to_ascii_lowercase().as_str() {
                     "sql" => is_sql = true,
-                    other => return Err(SqlError::unsupported(format!("the language {other}"))),
+                    other => {
+                        let error =
+                            SqlError::unsupported(format!("a function in the language {other}"));
+                        return Err(error.with_hint("Write it in SQL, or as a procedure."));
+                    }
                 },
                 Some("STRICT" | "RETURNS NULL ON NULL INPUT") => is_strict = true,
                 Some("IMMUTABLE") => volatility = 'i',
@@ -89,7 +117,7 @@ impl Reader<'_> {
         }
         let body = body.ok_or_else(|| missing("function body"))??;
         let own = name.pop().expect("a name has a part");
-        name.push(signature(&own, &parameters));
+        name.push(signature(&own, &written));
         let function = FunctionDefinition {
             name: own,
             parameters,
@@ -98,6 +126,7 @@ impl Reader<'_> {
             volatility,
             body,
             keeps_names,
+            defaults: written.into_iter().filter_map(|parameter| parameter.default).collect(),
         };
         Ok(Definition::CreateFunction { name, or_replace, function, rows_of })
     }
@@ -111,7 +140,7 @@ impl Reader<'_> {
         Ok(name)
     }
 
-    fn parameters(&mut self) -> Result<Vec<(String, SqlType)>> {
+    pub(super) fn parameters(&mut self) -> Result<Vec<Parameter>> {
         let parameters = self.parenthesized(|reader| match reader.token() {
             Token::RParen => Ok(Vec::new()),
             _ => reader.list(Self::parameter),
@@ -120,25 +149,59 @@ impl Reader<'_> {
             let message = format!("functions cannot have more than {MAX_PARAMETERS} arguments");
             return Err(SqlState::new("54023").error(message));
         }
+        let invalid = |message: String| Err(SqlState::new("42P13").error(message));
+        for (at, Parameter { name, default, .. }) in parameters.iter().enumerate() {
+            let mut earlier = parameters[..at].iter();
+            if default.is_none() && earlier.clone().any(|it| it.default.is_some()) {
+                return invalid(
+                    "parameters after one with a default must also have defaults".into(),
+                );
+            } else if !name.is_empty() && earlier.any(|it| it.name == *name) {
+                return invalid(format!("parameter name \"{name}\" used more than once"));
+            }
+        }
         Ok(parameters)
     }
 
-    fn parameter(&mut self) -> Result<(String, SqlType)> {
-        self.refuse(&["OUT", "INOUT", "VARIADIC"], "a function's parameters")?;
-        self.take("IN");
+    fn parameter(&mut self) -> Result<Parameter> {
+        let mut mode = self.mode()?;
         let starts_type = TYPES_OF_SEVERAL_WORDS.iter().any(|words| self.sees(words));
-        let is_named = matches!(self.tokens.parser.peek_nth_token_ref(1).token, Token::Word(_));
+        let is_named = matches!(self.tokens.parser.peek_nth_token_ref(1).token, Token::Word(_))
+            && !self.sees_ahead(1, "DEFAULT");
         let name = if is_named && !starts_type { self.identifier()? } else { String::new() };
-        let sql_type = self.plain_type()?;
-        if self.sees("DEFAULT") || *self.token() == Token::Eq {
-            return Err(SqlError::unsupported("a default for a function's parameter"));
+        if mode.is_none() {
+            mode = self.mode()?;
         }
-        Ok((name, sql_type))
+        let (mode, sql_type) = (mode.unwrap_or(Mode::In), self.plain_type()?);
+        let has_default = self.take("DEFAULT") || self.take_token(Token::Eq);
+        let default = has_default.then(|| self.sql_text(Self::expression)).transpose()?;
+        if has_default && mode == Mode::Out {
+            return Err(
+                SqlState::new("42P13").error("only input parameters can have default values")
+            );
+        }
+        Ok(Parameter { name, sql_type, mode, default })
+    }
+
+    fn mode(&mut self) -> Result<Option<Mode>> {
+        self.refuse(&["VARIADIC"], "a list of parameters")?;
+        let modes =
+            [("INOUT", Mode::InOut), ("IN OUT", Mode::InOut), ("IN", Mode::In), ("OUT", Mode::Out)];
+        Ok(modes.into_iter().find(|(words, _)| self.take(words)).map(|(_, mode)| mode))
     }
 
     fn plain_type(&mut self) -> Result<SqlType> {
         Ok(self.sql_type()?.unconstrained())
     }
+}
+
+/// A function has no other parameters.
+fn inputs(parameters: &[Parameter]) -> Result<Vec<(String, SqlType)>> {
+    let input = |parameter: &Parameter| match parameter.mode {
+        Mode::In => Ok((parameter.name.clone(), parameter.sql_type)),
+        _ => Err(SqlError::unsupported("OUT or INOUT in a function's parameters")),
+    };
+    parameters.iter().map(input).collect()
 }
 
 const FUNCTION_OPTIONS: [&str; 14] = [
@@ -168,10 +231,10 @@ const TYPES_OF_SEVERAL_WORDS: [&str; 6] = [
 ];
 
 fn function_body(text: &str) -> Result<SqlText> {
-    let read = || {
-        let mut reader = Reader::new(text)?;
+    let read = |tokens| {
+        let mut reader = Reader::of(text, tokens);
         reader.start_statement();
-        reader.refuse(&["INSERT", "UPDATE", "DELETE", "MERGE"], "a function's body:")?;
+        reader.refuse(&["INSERT", "UPDATE", "DELETE", "MERGE"], "a function's body")?;
         let query = reader.sql_text(Reader::query)?;
         reader.end_statement()?;
         match reader.start_statement() {
@@ -179,5 +242,5 @@ fn function_body(text: &str) -> Result<SqlText> {
             false => Ok(query),
         }
     };
-    read().map_err(|error| SqlError { position: None, ..error })
+    Tokens::either_way(text, read).map_err(|error| SqlError { position: None, ..error })
 }

@@ -113,6 +113,10 @@ impl Reader<'_> {
             return self.list(Self::identifier).map(Target::AllIn);
         } else if self.take("ALL SEQUENCES IN SCHEMA") {
             return self.list(Self::identifier).map(Target::AllSequencesIn);
+        } else if self.take("ALL PROCEDURES IN SCHEMA") {
+            return self.list(Self::identifier).map(Target::AllProceduresIn);
+        } else if self.take("PROCEDURE") {
+            return self.list(Self::function_name).map(Target::Procedures);
         } else if self.take("SEQUENCE") {
             return self.list(Self::name).map(Target::Sequences);
         } else if self.take("SCHEMA") {
@@ -120,7 +124,7 @@ impl Reader<'_> {
         } else if self.take("DATABASE") {
             return self.identifier().map(Target::Database);
         } else if !self.take("TABLE") {
-            self.refuse(&["ALL FUNCTIONS", "FUNCTION", "PROCEDURE", "TYPE"], verb)?;
+            self.refuse(&["ALL FUNCTIONS", "ALL ROUTINES", "FUNCTION", "ROUTINE", "TYPE"], verb)?;
         }
         self.list(Self::name).map(Target::Relations)
     }
@@ -136,6 +140,7 @@ fn privileges_of(on: &Target, has_columns: bool) -> Result<&'static [(&'static s
         Target::Schemas(_) => Privileges::OF_SCHEMAS,
         Target::Relations(_) | Target::AllIn(_) => Privileges::OF_TABLES,
         Target::Sequences(_) | Target::AllSequencesIn(_) => Privileges::OF_SEQUENCES,
+        Target::Procedures(_) | Target::AllProceduresIn(_) => Privileges::OF_PROCEDURES,
         Target::Future { kind, .. } => Privileges::of_future(*kind),
     })
 }

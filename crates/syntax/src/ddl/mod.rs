@@ -6,6 +6,7 @@ pub mod functions;
 pub mod grants;
 pub mod links;
 pub mod policies;
+pub mod procedures;
 
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::tokenizer::Token;
@@ -19,7 +20,7 @@ use self::definitions::{
 use self::links::IndexKind;
 use crate::reader::Reader;
 
-const KINDS: [(&str, Kind); 7] = [
+const KINDS: [(&str, Kind); 8] = [
     ("TABLE", Kind::Table),
     ("VIEW", Kind::View),
     ("MATERIALIZED VIEW", Kind::MaterializedView),
@@ -27,6 +28,7 @@ const KINDS: [(&str, Kind); 7] = [
     ("SEQUENCE", Kind::Sequence),
     ("INDEX", Kind::Index),
     ("FUNCTION", Kind::Function),
+    ("PROCEDURE", Kind::Procedure),
 ];
 const SERIALS: [(&str, SqlType); 6] = [
     ("SMALLSERIAL", SqlType::Int2),
@@ -61,6 +63,8 @@ impl Reader<'_> {
             }))
         } else if !temporary && self.take("FUNCTION") {
             self.create_function(or_replace)
+        } else if !temporary && self.take("PROCEDURE") {
+            self.create_procedure(or_replace)
         } else if !or_replace && let Some(words) = self.take_any(&["TABLE", "UNLOGGED TABLE"]) {
             Ok(Definition::CreateTable(NewTable {
                 is_unlogged: words != "TABLE",
@@ -121,8 +125,10 @@ impl Reader<'_> {
 
     pub(super) fn show_create(&mut self) -> Result<crate::Command> {
         self.expect("CREATE")?;
-        let kind =
-            self.kind(&[Kind::Schema, Kind::Sequence, Kind::Index, Kind::Function], "SHOW CREATE")?;
+        let kind = self.kind(
+            &[Kind::Schema, Kind::Sequence, Kind::Index, Kind::Function, Kind::Procedure],
+            "SHOW CREATE",
+        )?;
         Ok(crate::Command::ShowCreate(kind, self.name()?))
     }
 
@@ -138,7 +144,8 @@ impl Reader<'_> {
         self.expect("ON")?;
         let kind =
             (!self.take("COLUMN")).then(|| self.kind(&[Kind::Index], "COMMENT ON")).transpose()?;
-        let name = if kind == Some(Kind::Function) { self.function_name()? } else { self.name()? };
+        let name =
+            if kind.is_some_and(Kind::is_routine) { self.function_name()? } else { self.name()? };
         self.expect("IS")?;
         let text = if self.take("NULL") { None } else { Some(self.value()?) };
         Ok(Definition::Comment { kind, name, text })
@@ -405,7 +412,7 @@ impl Reader<'_> {
     pub(super) fn alter(&mut self) -> Result<Definition> {
         let kind = self.kind(&[Kind::Schema], "ALTER")?;
         let if_exists = self.take("IF EXISTS");
-        let name = if kind == Kind::Function { self.function_name()? } else { self.table_name()? };
+        let name = if kind.is_routine() { self.function_name()? } else { self.table_name()? };
         if !if_exists && let Some(owner) = self.after("OWNER TO", Self::identifier)? {
             return Ok(Definition::Access(AccessChange::Owner {
                 kind,
@@ -413,8 +420,8 @@ impl Reader<'_> {
                 owner,
             }));
         }
-        let alterations = if kind == Kind::Function {
-            return Err(self.unsupported("ALTER FUNCTION .."));
+        let alterations = if kind.is_routine() {
+            return Err(self.unsupported(&format!("ALTER {kind} ..").to_uppercase()));
         } else if kind == Kind::Sequence {
             vec![self.sequence_alteration()?]
         } else if kind == Kind::View && !self.sees("SET SCHEMA") && self.take("SET") {
@@ -531,11 +538,7 @@ impl Reader<'_> {
         Ok(Definition::Drop {
             kind,
             if_exists,
-            names: self.list(if kind == Kind::Function {
-                Self::function_name
-            } else {
-                Self::name
-            })?,
+            names: self.list(if kind.is_routine() { Self::function_name } else { Self::name })?,
             cascade: self.cascade(),
         })
     }

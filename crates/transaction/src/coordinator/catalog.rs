@@ -54,6 +54,8 @@ struct CatalogReads {
     has_new_listing: bool,
     /// See [`Catalog::note_unrepeatable`].
     is_unrepeatable: bool,
+    /// The keys that owned tables when they were last searched, if there were many.
+    owners: BTreeMap<TableId, String>,
 }
 
 impl CatalogReads {
@@ -364,9 +366,16 @@ impl Catalog {
 
     /// The key of the entry that owns a table, which the transaction must have looked up to use it.
     pub(super) fn key_of_table(&self, table: TableId) -> Option<String> {
-        let owns =
-            |key: &&String| self.committed.get(key).is_some_and(|entry| entry.table == Some(table));
-        self.reads.lock().keys().find(owns).cloned()
+        const FEW: usize = 64;
+        let owned = |key: &String| self.committed.get(key)?.table;
+        let mut reads = self.reads.lock();
+        let likely = reads.owners.get(&table).into_iter().chain(reads.keys().take(FEW));
+        if let Some(key) = { likely }.find(|key| owned(key) == Some(table)) {
+            return Some(key.clone());
+        }
+        let rest = reads.keys().skip(FEW).filter_map(|key| Some((owned(key)?, key.clone())));
+        reads.owners = rest.collect();
+        reads.owners.get(&table).cloned()
     }
 
     /// The keys whose entries the transaction has made different.

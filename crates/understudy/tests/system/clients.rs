@@ -44,6 +44,26 @@ fn psycopg() {
 }
 
 #[test]
+fn a_nightly_job_with_a_procedure() {
+    python("nightly_job.py");
+}
+
+#[test]
+fn random_procedures_and_overloads_get_postgresqls_answers() {
+    let (postgres, system) = (Postgres::start(), System::start(&["--workers", "4"]));
+    let mut python = Command::new(repository().join("target/clients/bin/python"));
+    python.arg(script("with_procedures.py")).args([postgres.database("understudy"), system.url()]);
+    succeed(python.args(["69", "150"]));
+}
+
+#[test]
+fn random_warehouse_sql_gets_duckdbs_answers() {
+    let system = System::start(&["--workers", "4"]);
+    let mut python = Command::new(repository().join("target/clients/bin/python"));
+    succeed(python.arg(script("with_warehouse_sql.py")).args([&system.url(), "69", "400"]));
+}
+
+#[test]
 fn sequences_of_messages() {
     python("with_messages.py");
 }

@@ -1,6 +1,7 @@
 //! Tests of the whole system, on real processes and through real clients.
 
 mod access;
+mod advisory_locks;
 mod as_of;
 mod as_of_columns;
 mod as_of_privileges;
@@ -47,6 +48,7 @@ mod packaging;
 mod parameters;
 mod plan_reuse;
 mod privacy;
+mod procedures;
 mod protocol;
 mod random_roles;
 mod reloads;

@@ -63,7 +63,7 @@ pub(super) async fn alter(
         found => found?,
     };
     // As in PostgreSQL, `ALTER TABLE` may rename a view.
-    if kind != Kind::Table || relation.function().is_some() {
+    if kind != Kind::Table || relation.kind().is_routine() {
         relation.expect_kind(kind)?;
     }
     if relation.table().is_some() {

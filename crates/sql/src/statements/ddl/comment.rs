@@ -17,7 +17,7 @@ pub(super) fn comment_on(
     let scope = context.scope();
     let subject = match (kind, name.as_slice()) {
         (Some(Kind::Schema), _) => Subject::Object(scope.schema_oid(&name.join("."))?),
-        (Some(Kind::Function), _) => Subject::Object(scope.own_function(name)?.oid),
+        (Some(kind), _) if kind.is_routine() => Subject::Object(scope.own_routine(kind, name)?.oid),
         (Some(kind), _) => {
             let relation = scope.require(name)?;
             relation.expect_kind(kind)?;

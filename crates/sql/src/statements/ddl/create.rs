@@ -193,10 +193,12 @@ async fn bind_query(
     needed: Needed,
 ) -> Result<(BoundQuery, Scope)> {
     let scope = context.scope().needing(needed);
+    let (types, values): (Vec<_>, Vec<_>) = context.client.calls.arguments.iter().cloned().unzip();
     let (planned, scope) = (context.services.on_planning_thread(move || {
         let bind = |effects| {
-            let mut binder = Binder::new(&scope, scope.context, &[]).knowing(effects);
-            binder.query(&query).and_then(|planned| without_parameters(&binder).map(|()| planned))
+            let types = Vec::from_iter(types.iter().copied().map(Some));
+            let binder = Binder::new(&scope, scope.context, &types).knowing(effects);
+            binder.with_values(&values).query(&query)
         };
         let planned = scope.bind_statement(bind, |it| &it.plan)?;
         Ok((planned, scope))
@@ -424,6 +426,8 @@ fn ensure_replaceable(old: &Relation, new: &ViewDefinition) -> Result<()> {
             "cannot drop, rename or change the type of a column of view \"{}\"",
             old.name
         ))),
-        Body::Table(_) | Body::Sequence(_) | Body::Function(_) => old.expect_kind(Kind::View),
+        Body::Table(_) | Body::Sequence(_) | Body::Function(_) | Body::Procedure(_) => {
+            old.expect_kind(Kind::View)
+        }
     }
 }

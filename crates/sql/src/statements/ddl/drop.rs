@@ -38,9 +38,9 @@ pub(super) async fn drop_objects(
             to_drop.extend(drop_schema(context, &name.join("."), if_exists, cascade)?);
         } else if kind == Kind::Index {
             drop_index(context, name, if_exists, cascade).await?;
-        } else if kind == Kind::Function {
+        } else if kind.is_routine() {
             let Some(function) = context.scope().function_named(name)? else {
-                let message = format!("function {} does not exist", name.join("."));
+                let message = format!("{kind} {} does not exist", name.join("."));
                 context
                     .client
                     .fail_or_skip(SqlState::UNDEFINED_FUNCTION.error(message), if_exists)?;

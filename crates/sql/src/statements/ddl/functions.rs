@@ -7,6 +7,7 @@ use understudy_compiler::scope::{Needed, Purpose, Scope};
 use understudy_syntax::{FunctionDefinition, Name};
 use understudy_values::{Result, SqlError, SqlState};
 
+use super::columns::compile_default;
 use super::{ensure_free, give_to_user, new_oid, store_relation};
 use crate::context::StatementContext;
 
@@ -44,8 +45,12 @@ pub(super) async fn create_function(
         return Err(SqlError::unsupported("a temporary function"));
     }
     let must_bind = scope.checks_function_bodies()?;
-    let (own_scope, written) = (scope.fork(), function.clone());
+    let (own_scope, mut written) = (scope.fork(), function.clone());
     let defining = move || {
+        let optional = &written.parameters[*written.argument_counts().start()..];
+        for (default, (name, sql_type)) in written.defaults.iter_mut().zip(optional) {
+            *default = compile_default(&own_scope.fork(), name, *sql_type, default)?.0;
+        }
         let checking = |needed| own_scope.fork().with_purpose(Purpose::Checking).needing(needed);
         if must_bind {
             let scope = checking(Needed::Definitions);
@@ -60,29 +65,17 @@ pub(super) async fn create_function(
         }
     };
     let (function, reads) = context.services.on_planning_thread(defining).await?;
-    let old = scope.function_in(&schema, &function.name, function.parameters.len())?;
-    let oid = match &old {
-        Some(old) if old.name != name => {
-            return Err(SqlError::unsupported(
-                "two functions with the same name and number of parameters",
-            ));
+    let old = replaced_routine(context, (&schema, &name), or_replace)?;
+    let oid = match old.as_ref().map(|old| (old.oid, old.function())) {
+        Some((_, Some(old))) if old.returns != function.returns => {
+            return Err(cannot_change("change return type"));
         }
-        Some(_) if !or_replace => {
-            let message = format!("function {name} already exists with same argument types");
-            return Err(SqlState::new("42723").error(message));
+        Some((_, Some(old))) if old.defaults.len() > function.defaults.len() => {
+            return Err(cannot_change("remove parameter defaults"));
         }
-        Some(old) => {
-            scope.must_own_relation(old)?;
-            if old.function().is_none_or(|old| old.returns != function.returns) {
-                let message = "cannot change return type of existing function";
-                return Err(SqlState::new("42P13").error(message));
-            }
-            old.oid
-        }
-        None => {
-            ensure_free(context, &schema, &name)?;
-            new_oid(context).await?
-        }
+        Some((oid, Some(_))) => oid,
+        Some(_) => return Err(other_kind()),
+        None => new_oid(context).await?,
     };
     let relation = Relation { oid, schema, name, body: Body::Function(function) };
     store_relation(context, &relation);
@@ -91,6 +84,31 @@ pub(super) async fn create_function(
         give_to_user(context, &relation)?;
     }
     Ok(())
+}
+
+/// The function or procedure that has this signature already, if the statement may replace it.
+pub(super) fn replaced_routine(
+    context: &StatementContext<'_>,
+    (schema, signature): (&str, &str),
+    or_replace: bool,
+) -> Result<Option<Relation>> {
+    let scope = context.scope();
+    match scope.find_in(schema, signature)?.filter(|old| old.kind().is_routine()) {
+        Some(old) if or_replace => scope.must_own_relation(&old).map(|()| Some(old)),
+        Some(_) => {
+            let message = format!("function {signature} already exists with same argument types");
+            Err(SqlState::new("42723").error(message))
+        }
+        None => ensure_free(context, schema, signature).map(|()| None),
+    }
+}
+
+pub(super) fn cannot_change(how: &str) -> SqlError {
+    SqlState::new("42P13").error(format!("cannot {how} of existing function"))
+}
+
+pub(super) fn other_kind() -> SqlError {
+    SqlState::WRONG_OBJECT_TYPE.error("cannot change routine kind")
 }
 
 /// The function has no oid yet, and no call can mean it.

@@ -181,17 +181,25 @@ pub(super) fn for_each_object(
             };
             names.iter().map(sequence).collect::<Result<_>>()?
         }
-        Target::AllIn(schemas) | Target::AllSequencesIn(schemas) => {
-            let wants_sequences = matches!(target, Target::AllSequencesIn(_));
+        Target::Procedures(names) => {
+            names.iter().map(|name| scope.routine(Kind::Procedure, name)).collect::<Result<_>>()?
+        }
+        Target::AllIn(schemas)
+        | Target::AllSequencesIn(schemas)
+        | Target::AllProceduresIn(schemas) => {
+            let kinds: &[Kind] = match target {
+                Target::AllSequencesIn(_) => &[Kind::Sequence],
+                Target::AllProceduresIn(_) => &[Kind::Procedure],
+                _ => &[Kind::Table, Kind::View, Kind::MaterializedView],
+            };
             scope.require_schemas(schemas)?;
-            schemas.iter().for_each(|schema| catalog::rely_on_members(&scope.catalog, schema));
-            let all = catalog::relations(&scope.catalog)?.into_iter();
-            all.filter(|relation| {
-                schemas.contains(&relation.schema)
-                    && relation.function().is_none()
-                    && relation.sequence().is_some() == wants_sequences
-            })
-            .collect()
+            let mut all = Vec::new();
+            for schema in std::collections::BTreeSet::from_iter(schemas) {
+                catalog::rely_on_members(&scope.catalog, schema);
+                all.extend(catalog::relations_in(&scope.catalog, schema)?);
+            }
+            all.retain(|relation| kinds.contains(&relation.kind()));
+            all
         }
     };
     relations.iter().try_for_each(|relation| {

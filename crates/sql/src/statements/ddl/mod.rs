@@ -21,6 +21,7 @@ mod names;
 mod owners;
 mod policies;
 mod primary_key;
+mod procedures;
 mod refilling;
 mod retyping;
 mod rewinding;
@@ -46,6 +47,7 @@ pub use drop::{drop_relations, drop_temporary_relations, remove_within, sweep_sc
 use indexes::create_index;
 use materialized::{await_turn, refresh};
 pub use names::invented_name;
+pub use procedures::{check_syntax, program_of};
 pub use refilling::{Refilled, Salvage, refill};
 pub use rewinding::{RewindPlan, lock_all_tables};
 pub(super) use rewriting::record_rewrites;
@@ -81,6 +83,9 @@ async fn apply_definition(
         Definition::CreateFunction { name, or_replace, function, rows_of } => {
             let function = &functions::with_rows_of(&context.scope(), function, rows_of.as_ref())?;
             functions::create_function(context, name, *or_replace, function).await?
+        }
+        Definition::CreateProcedure { name, or_replace, procedure } => {
+            procedures::create_procedure(context, name, *or_replace, procedure).await?
         }
         Definition::CreateSchema { name, if_not_exists, owner } => {
             create_schema(context, name, *if_not_exists, owner.as_deref()).await?

@@ -12,7 +12,7 @@ use understudy_compiler::scope::{OWN_NAMES, Scope};
 use understudy_rows::Value;
 use understudy_syntax::variables::{join_values, validate_default};
 use understudy_syntax::{
-    AccessChange, Kind, Name, Password, RoleOption, Target, VariableChange, invalid_grant,
+    AccessChange, Name, Password, RoleOption, Target, VariableChange, invalid_grant,
 };
 use understudy_values::{Format, Result, SqlError, SqlState, SqlType, decode_value};
 
@@ -79,9 +79,10 @@ pub async fn change_access(
         AccessChange::ReassignOwned { roles, owner } => reassign_owned(context, roles, owner),
         AccessChange::DropOwned { roles, cascade } => drop_owned(context, roles, *cascade).await,
         AccessChange::Policy(change) => change_policy(context, change).await,
-        AccessChange::Owner { kind: Kind::Function, of: Target::Relations(names), owner } => {
+        AccessChange::Owner { kind, of: Target::Relations(names), owner } if kind.is_routine() => {
             let scope = context.scope();
-            let in_full = |name: &Name| scope.own_function(name).map(|it| vec![it.schema, it.name]);
+            let in_full =
+                |name: &Name| scope.own_routine(*kind, name).map(|it| vec![it.schema, it.name]);
             let of = Target::Relations(names.iter().map(in_full).collect::<Result<_>>()?);
             change_owner(context, &of, &scope.new_owner(owner)?)
         }
