@@ -68,17 +68,18 @@ pub struct Read {
     pub view: ReadView,
     /// The fragment's scans, encoded.
     pub scans: Bytes,
-    /// The most that one worker may send, for all the scans together.
+    /// The most that one answer may have, for all the scans together.
     pub max_rows: usize,
-    pub workers: usize,
+    /// How many are asked in all.
+    pub tasks: usize,
 }
 
-/// One worker's answer to a [`Read`].
+/// One process's answer to a [`Read`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Scanned {
-    /// The rows of each scan.
-    Rows(WorkerId, Vec<ScannedRows>),
-    /// It must be sent the plan, for these slices.
+    /// The workers whose slices were read, and the rows of each scan.
+    Rows(Vec<WorkerId>, Vec<ScannedRows>),
+    /// This worker must be sent the plan, for these slices.
     TooMany(WorkerId, Vec<(SliceId, Epoch)>),
 }
 
@@ -129,6 +130,12 @@ pub enum Request {
     PinBroadcast(TaskHandle, BroadcastHash),
     /// The same for one that the worker lacks.
     CacheBroadcast(TaskHandle, Bytes),
+    /// Has the worker send its own copy to another, as `CacheBroadcast`.
+    PassBroadcast {
+        handle: TaskHandle,
+        name: BroadcastHash,
+        to: WorkerId,
+    },
     Next(TaskHandle),
     Close(TaskHandle),
     Sample {
@@ -229,6 +236,8 @@ pub struct Page {
 pub struct Count {
     pub rows_read: u64,
     pub rows_sent: u64,
+    /// Those that read slices. They are counted only for `EXPLAIN ANALYZE`.
+    pub tasks: u64,
 }
 
 pub type Counts = BTreeMap<(FragmentId, WorkerId), Count>;
@@ -291,6 +300,7 @@ impl RowCounts {
             let total = totals.entry(key).or_default();
             total.rows_read += count.rows_read;
             total.rows_sent += count.rows_sent;
+            total.tasks += count.tasks;
         }
     }
 
@@ -337,8 +347,8 @@ pub struct ColumnSample {
     /// The values that fill most whole segments, each with those segments' share of the rows.
     pub filling: Vec<(Value, f64)>,
     pub sampled: usize,
-    /// How many different values there were among those sampled.
-    pub different: usize,
+    /// Of the values sampled, other than null.
+    pub tally: super::Tally,
     /// How many of those sampled were null.
     pub nulls: usize,
     /// How many had the most common value other than null.
