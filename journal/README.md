@@ -44,6 +44,8 @@ the chosen option was built, so that no measurement decided it.
 | [How is a summary never stale?](incremental-views.md) | Keep its groups with each segment, and let a scan give one row for a group | Long reports gain up to 50 times on deep workers, and little on wide ones | Yes |
 | [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |
 | [How few rounds can a basket take?](whole-transactions.md) | Statements that arrive together go together, calls to the council overlap, and horizons ride with writes | A basket that is sent whole: 7.8 rounds before, 5.0 after | Yes |
+| [Can a basket that is sent statement by statement take fewer rounds?](receipts.md) | Yes: the gateway also asks each standby, where rounds are long | 10.1 rounds before, 9.1 after | Yes |
+| [What does a changed row cost on 128 workers?](cost-of-a-row.md) | Cold caches more than hand-offs: a home core for each process, and longer batches of settlements | Commit threads: 2.74 cores before, 1.90 after | Yes |
 
 ## Replication and failures
 
@@ -66,7 +68,7 @@ the chosen option was built, so that no measurement decided it.
 | [How does a dead machine get its second copies back?](healing.md) | The council moves its nodes, and keeps their old directories until they are whole | Rows lost in 9 of 20 seeds without those, and in none of 160 with them | Yes |
 | [When may a directory go, or a system be founded?](deleting-and-founding.md) | Once two other disks have read back its files; once every machine says that it has no system | Reasoned | Yes |
 | [How are machines added and removed in service?](resizing.md) | Whole workers move, and their files are copied while they serve | One copy for seconds, where a worker of 375 GB would take 19 minutes to rebuild | Yes |
-| [How much may nodes send to learn whether another works?](health-traffic.md) | One question outstanding, a share of the receiver's budget, and backoff | A gateway paused behind a thin link: 3 new connections, where there were 1,916 | Yes; not yet run on real machines |
+| [How much may nodes send to learn whether another works?](health-traffic.md) | One question outstanding, a share of the receiver's budget, and backoff | A gateway paused behind a thin link: 3 new connections, where there were 1,916 | Yes |
 | [How is no half of a transaction left after a salvage?](rewind.md) | Put every table back to the latest time at which all copies are exact | Of 2,000,000 rows, only the 977 that differed were written | Yes |
 
 ## Storage
@@ -109,6 +111,10 @@ the chosen option was built, so that no measurement decided it.
 | [How is a median computed?](percentiles.md) | From histograms, in two passes for large groups | 3 million rows: `53200` before, 31 ms after | Yes |
 | [What if a worker dies after rows were sent?](rows-exactly-once.md) | Run again, and skip the rows already sent by their hashes | Reasoned | Yes |
 | [Which side of a join is looked up?](dimension-tables.md) | A dimension table, whatever the estimates | A report of 49 days sends 49 kB, and not 4,145 | Yes |
+| [How are tables sampled among thousands of workers?](samples.md) | Several workers' samples are pooled | Ten regions were taken for 12,327 | Yes |
+| [How does a report cost only what is new?](rollups.md) | Stored groups in levels, whose keys may be labels; workers choose them | Reports by label cost 4 to 8 times less than with warm caches, and outlive a restart | Yes |
+| [How many tasks does a process get?](tasks-of-processes.md) | One or a few, for long work and stages too | At full size, a shuffle of two rows had cost 2.5 s of processor time | Yes |
+| [How is the slowest machine kept from setting the pace?](slowest-machine.md) | Hedge stragglers early, and avoid a process that keeps losing | Beside a slowed machine, dashboard p99 was 46 ms, against 42 without | Yes |
 | [Can a function of a time skip segments?](ranges-of-times.md) | It also becomes a range of its column | A month reads 0.4 million rows, and not 10 million | Yes |
 | [Where do a scratch table's rows go?](row-ids-in-windows.md) | Still to every slice; a window of slices was tried | Half the processor time, but an uneven table | Not taken |
 
@@ -131,12 +137,16 @@ the chosen option was built, so that no measurement decided it.
 | [What memory escaped the pool?](memory-of-queries.md) | Count or bound each case that was found | A worker at 20 GB before, 550 MB after | In part: the next row counts all memory |
 | [How is any statement stopped, and its memory counted?](statement-budgets.md) | Checkpoints, and an allocator that tags each block with its owner | An allocation: about 5 ns uncounted, 12 to 14 counted | Yes |
 | [Which large query runs next, and which is refused?](admission-by-cost.md) | The cheapest first, with a quarter of the work for the oldest, and `53000` for what could not finish in time | In a deep overload, dashboard p99 from 465 ms to between 17 and 183, with settings near those that were built | Yes |
-| [Should a machine's workers share a process?](shared-processes.md) | Yes, by a setting: one connection and one short task for each process | At 128 workers, dashboards took half the processor time, and the gateway a quarter of the sockets | Yes; off by default, and not yet run on real machines |
+| [Should a machine's workers share a process?](shared-processes.md) | Yes, by a setting: one connection and one short task for each process | At 128 workers, dashboards took half the processor time, and the gateway a quarter of the sockets | Yes; `plan` turns it on |
+| [What still grew with the workers of a process?](counting-by-process.md) | Connections, pings and routine packets, which are now counted by process | Eight late workers get 1 ping, and got 8 | Yes |
 
 ## SQL
 
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
+| [How does a query of the catalog stay quick among many tables?](large-catalogs.md) | It looks up only the relations that it names | With 3,000 tables, every such query had taken a tenth of a second | Yes |
+| [How do procedures run?](procedures.md) | At the gateway, statement by statement | Reasoned | Yes |
+| [How is other warehouses' SQL added without changing PostgreSQL's?](warehouse-sql.md) | Only in forms that PostgreSQL refuses | Reasoned | Yes |
 | [How are writes planned?](two-write-paths.md) | A fast path for statements by key, and our own writer for the rest | An `UPDATE`: 3.84 ms, against 9.98 by the general path | Yes |
 | [What do loaders' small writes cost?](small-writes.md) | Literal lists run through one template, and a small `COPY` goes by key | A `COPY` of 200 rows: 61 processor ms before, 19 after | Yes |
 | [How do many gateways share a sequence?](sequences.md) | A lease is one addition at the council | 400 gateways: 214 of 715 leases failed before, and none of 800 after | Yes |
@@ -209,6 +219,7 @@ These four entries were written after the fact.
 | [What does the standard day hide?](five-days.md) | Late, deep, wide and crowded days beside it | The wide day completes 221 of 300 queries a second | Yes |
 | [What did the benchmarks measure before `c70c74a5`?](benchmarks-before-c70c74a5.md) | A record, and not a decision | Dashboard p99 of 13 to 46 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [What happened on fifty machines?](fifty-machines.md) | A record, and not a decision | The batch of 4 billion rows in 35 s on 3,200 workers | [In short](../docs/scale.md) |
+| [Where does the time go on 200 machines?](two-hundred-machines.md) | A record, and not a decision | 3,200 workers start, and load 7.2 billion rows | [In short](../docs/scale.md) |
 | [What did `bench day` measure before the council decided commits?](earlier-benchmarks.md) | A record, and not a decision | Dashboard p99 of 40 to 66 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [How is the query engine divided?](query-crates.md) | Into `dispatch`, `operators`, `planner` and `query` | Reasoned | Yes |
 | [What did reviews find in the latest work?](reviews-after-f17cbbe9.md) | A reader and a tester for each fix and redesign | About twenty bugs, most of them made by the changes | A record |
