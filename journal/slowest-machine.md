@@ -39,6 +39,9 @@ not measured apart. Waits are p50; p99, in ms.
 | after, with no slow machine | 5.4; 42 | 18; 237 | 137; 431 | 0 |
 | after | 6.2; 46 | 20; 327 | 182; 716 | 0 |
 
+On 16 real machines, with other changes too, dashboards beside the feed went from 27; 694 to 22; 68.
+An empty request to every machine took 12; 69 in that run.
+
 ## What is left
 
 - A machine's other copies are by default on three machines. If two of those four are slow, a sixth

@@ -50,6 +50,11 @@ single runs of 12 s, and have all of this entry's changes and the next one's tog
 | before | 5.6 | 6.6; 1,723 | 25; 2,432 | 206; 2,039 |
 | after | 4.6 | 5.4; 42 | 18; 237 | 137; 431 |
 
+On 16 real machines of 16 workers, the join with stock had 32 producers and 128 consumers. A
+stage's tasks follow all the rows that it takes in, and those were mostly its own stock. Counting
+only the rows that are exchanged would save three quarters of its 4,096 streams, but make each hash
+table four times as large. That was not tried.
+
 ## One request
 
 A dashboard among shared processes was first asked for its rows by pushback. A process that had too
@@ -86,7 +91,7 @@ was not timed.
 
 ## What failed
 
-A review found these in the first version.
+A review found these in the first version. They are fixed, but no test reaches either.
 
 - A task that could not spill was tried again for a whole process, on another single disk.
 - A pull within a process gave its neighbour up after a disk's wait of 2 s, even for a last copy.
