@@ -69,6 +69,27 @@ A heartbeat is now excused until it is 2 s overdue, while its worker's process a
 in every quarter of a second. At first one reply in half a second was enough. But a machine that has
 gone deaf still sends the replies that it had held back, and a simulated write then took 3.08 s.
 
+## A machine that falls silent
+
+Twelve machines of 8 workers ran on 16 cores, with 150 queries and 2,000 changes a second. One
+machine's process was paused for 8 s. This is one run, and owes more to the hedging of tasks than to
+anything here. No request failed, and no answer was wrong.
+
+| p99, in ms | healthy | as it fails | while it is away |
+| --- | --- | --- | --- |
+| dashboard | 49 | 36 | 24 |
+| basket | 44 | 1,620 | 25 |
+
+One ad hoc query waited 2.3 s.
+
+## The check of the promises
+
+Its scenarios can now run with shared processes, and four are for them alone. These passed with
+their limits on waiting, once each unless a number is given: `shared`, `shared-disks` (2),
+`shared-storm` (2), `shared-riot`, `healed`, `resized`, `planned`, `partial`, `large-packets`,
+`one-port`, `wide`, `exhausted`, `rot`, `survivor`, `lossy`, `everything`, `foreign` and `stutter`.
+They ran on three builds between the start and the end of this work, and found no bug.
+
 ## Handshakes
 
 The [earlier change](health-traffic.md#what-each-change-gains) to X25519 had done nothing. The
@@ -96,7 +117,22 @@ once, and huge pages make all of that resident. A forced collection gave back on
 the real machines a process of 16 had about 300 threads, and stayed within its limit.
 
 A third of the threads had been started to relieve one that was about to open a file or read from
-memory. Such a call now first asks the kernel whether it would wait.
+memory. Such a call now first asks the kernel whether it would wait. The case above then had 6.3 GB
+and 1,808 threads, but on a machine with a load of 120. These runs had 64 workers on 16 quiet cores,
+in turns, with 100 queries a second:
+
+| | resident GB | threads | dashboards' p50; p99, in ms |
+| --- | --- | --- | --- |
+| before | 6.2, 6.6 | 1,229, 1,437 | 4.6; 37 and 5.1; 64 |
+| after | 5.6, 5.3 | 1,075, 1,003 | 4.9; 24 and 4.6; 36 |
+
+So the gain is about a sixth, and **the memory is still about four times the heap.** Beside
+compilers, at a load of 165, the new code's queries waited several times as long as the old code's
+in one run. We take that for the smaller share of the processor that fewer threads get. Without huge
+pages the memory halves, but the feed then costs about a tenth more, so they stay.
+
+A limit on a process's concurrent compactions was considered, and not built. Four machines of three
+cores and 16 workers changed 12 million rows in a batch, and their dashboards' p99 was 34 to 51 ms.
 
 ### The quick allocator for small workers
 
