@@ -58,6 +58,11 @@ workers was from a development build, and within 10 s of a write. Two thirds of 
 tick on its own thread, twice a second. **That was left.** The tick is how a hung thread is told
 from an idle one, and the gain would be 0.2% of a machine of four cores.
 
+A worker that gets a few rows a second wakes about 21 times a second for its timers, half of them to
+look for a flush. [This patch](trials/calm-slices.patch) looks five times less often at a slice that
+has needed none for 10 s. It passes the scenarios of the commit protocol. Its gain should be under
+1% of such a machine, and was not measured, so it is not in.
+
 ## Evictions on saturated machines
 
 The evicted workers' machines had two of four cores stolen, and their network was a tunnel that
