@@ -56,6 +56,10 @@ The model loses an acknowledged commit without the rule `ReceiptsAreNoPrepares`.
 clients ask for receipts in two transactions of three, and it catches `CommitOnReceipts` and
 `ReceiptForEarlierRequest`.
 
+The check of the promises was run once in each of `workers`, `shared`, `machines` and `torment`, on
+a machine that was busy enough to turn receipts on. Its 41,600 transactions took 6,800 of them, and
+no promise was broken. Waits were not judged. On a quiet machine that check may ask for none.
+
 ## A read by key beside its timestamp
 
 This was designed, and not built. The read would go out at the gateway's last timestamp, and be
