@@ -171,7 +171,7 @@ impl Rollup {
         let path = FileName::Stretch(name, filed).path(self.name);
         let body = files::read(&*self.home.host.disk, &path, self.home.store.settings().build);
         let Some(groups) = body.and_then(|body| Groups::decode(&body, stretch.len())) else {
-            probe!("a rollup's file is lost or damaged");
+            probe!("a rollup's file is lost or fails its checksum");
             self.forget(name);
             return Ok(None);
         };

@@ -235,7 +235,7 @@ fn an_incremental_view_equals_its_table_under_every_fault() {
         "probes: a rollup lacks rows that the reader sees",
         "probes: a rollup outlives its worker's restart",
         "probes: a rollup's file is made ahead of its readers",
-        "probes: a rollup's file is lost or damaged",
+        "probes: a rollup's file is lost or fails its checksum",
     ] {
         assert!(totals.counts.contains_key(path), "no seed reached {path}");
     }

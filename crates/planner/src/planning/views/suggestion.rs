@@ -23,6 +23,8 @@ use crate::planning::{Estimator, filter_of};
 
 /// A lookup gives up to so many labels as codes.
 const MAX_LABELS: f64 = u8::MAX as f64;
+/// A column with so many values for each row is taken to have none twice.
+const UNIQUE_SHARE: f64 = 0.99;
 
 /// The first has the table's leading column as a key wherever the query uses it, so that no period
 /// cuts its groups. The second is for a column with too many values for that, such as a time.
@@ -104,7 +106,10 @@ fn is_cheap(traced: &Expr, schema: &DFSchema, state: &SessionState) -> bool {
 /// Whether the lookup is expected to be one in an array, and to find few different labels.
 fn has_few_labels(labels: &Labels, estimator: &Estimator) -> bool {
     let range = || estimator.size(labels.table)?.columns.get(&labels.key)?.range;
-    let slots = max_label_slots(estimator.table_rows(labels.table) as usize) as f64;
-    range().is_some_and(|(least, greatest)| greatest - least < slots)
+    let rows = estimator.table_rows(labels.table);
+    let slots = max_label_slots(rows as usize) as f64;
+    (labels.is_by_primary_key
+        || estimator.distinct(labels.table, labels.key) >= rows * UNIQUE_SHARE)
+        && range().is_some_and(|(least, greatest)| greatest - least < slots)
         && labels.count(estimator).is_some_and(|it| it <= MAX_LABELS)
 }
