@@ -93,7 +93,8 @@ Its scenarios can now run with shared processes, and four are for them alone. Th
 their limits on waiting, once each unless a number is given: `shared`, `shared-disks` (2),
 `shared-storm` (2), `shared-riot`, `healed`, `resized`, `planned`, `partial`, `large-packets`,
 `one-port`, `wide`, `exhausted`, `rot`, `survivor`, `lossy`, `everything`, `foreign` and `stutter`.
-They ran on three builds between the start and the end of this work, and found no bug.
+They ran on three builds between the start and the end of this work, and found no bug. The four for
+shared processes then passed again, on a new seed, with the changes to tasks and commits merged in.
 
 ## Handshakes
 
