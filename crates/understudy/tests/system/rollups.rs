@@ -179,7 +179,7 @@ async fn a_recurring_report_gets_a_rollup_that_both_copies_keep_through_a_restar
     assert_eq!(rows(&client, used).await, ["t t"]);
 
     succeed(&mut system.command("down"));
-    succeed(system.command("up").arg("--detach"));
+    succeed(system.command("up").args(["--detach", "--no-restart"]));
     system.kill("worker-1");
     let client = system.connect().await;
     assert!(is_served(&client, BY_CATEGORY).await);
