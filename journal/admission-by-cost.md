@@ -71,7 +71,7 @@ Only the chosen ones were built.
 
 - A dashboard's first run at a gateway is judged by its rows. If it covers very many, in an overload
   it waits among the large queries once.
-- A gateway knows nothing of the queries of other gateways.
+- A gateway knows nothing of the queries of other gateways, and only has a fixed share.
 - A client that hangs up, and sets no `statement_timeout`, is never refused for time.
 
 ## A burst is no overload
@@ -81,3 +81,39 @@ under a timeout of 1.5 s. Five got `53000` on an idle system, since a shape's co
 without its constants. Learning it for each constant would leave ad hoc queries with no cost at all.
 So a queue now refuses nobody until it has had no free slot for a second. The overload above was not
 run again with that rule.
+
+## The final setting, timed
+
+These are single runs of `0c9e5131` on an idle virtual machine of 32 cores, with the timers of [a
+trial](trials/spans-and-priorities.patch). Waits are p50; p99, in ms. No answer was wrong.
+
+```
+understudy bench day --profile box --seed 142 --patience 5s --duration 20s --analysts 2500 \
+    --heavy-share 8
+understudy bench day --profile box --seed 142 --patience 5s --duration 1s --overload 5 \
+    --overload-for 18s
+```
+
+| load | gateways | slots | dashboard | basket | changes a second | timeouts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 times the heavy queries | 1 | | 51; 583 | 98; 14,456 | 47,423 | 1,150 |
+| the same | 8 | each has all | 250; 1,692 | 9,834; 25,826 | 31,665 | 3,341 |
+| the same | 8 | all divided | 141; 3,455 | 1,739; 22,869 | 39,850 | 1,993 |
+| 5 times all queries | 1 | | 51; 2,381 | 28; 2,023 | | 727 |
+| the same | 8 | each has all | 350; 2,968 | 2,144; 22,550 | | 1,402 |
+| the same | 8 | all divided | 989; 5,354 | 102; 10,647 | | 1,276 |
+
+**The goal, a dashboard p99 of 50 ms with the feed held, is missed.** In the first run short queries
+waited 65 ms for a slot, and 572 at p99. About 630 reports were cheap enough to count as brief, and
+yet read enough rows to start in the steady pool. There each took about 0.9 s, in a *short* slot. So
+they held half of those slots, and no limit on large queries applied to them. **The next thing to
+try** is that whatever starts in the steady pool takes a large slot. The late day must be run with
+that, since its dashboards cover many rows. Scratch tables, which hold locks and have slots of their
+own, seem to have taken three cores more.
+
+**Every gateway used to have all the slots,** so 16 of them could run 768 large scans and joins at
+once. Dividing all the slots helped the feed and let more queries finish. But dashboards then waited
+longer for their 8 short slots, which those reports held. So only the large slots are divided: down
+to 6 of each class, of which 2 may be costly and 1 of the costliest. **That combination was not
+itself timed.** On `e243599f`, dividing only the costly queries' slots took the fifth line's
+dashboards from 492; 3,313 to 377; 2,820.

@@ -71,8 +71,8 @@ A second comparison, on a quiet host, confirmed it:
 
 The reports' p99 has doubled, which suggests admission's limit on costly queries. The medians of all
 classes rose with about 6% more processor time. That suggests the circuits of shared processes, the
-overlapping calls to the council, or calls that are no longer inlined across crates. None of these
-has been tested.
+overlapping calls to the council, or calls that are no longer inlined across crates.
+[The first guess was wrong](standard-day-regained.md).
 
 With `--duration 40s --fault kill` and seed 131, neither code gave a wrong answer or failed a
 request. The dashboards' p99 was 26 ms before and 129 after, in the turn in which the host was

@@ -21,7 +21,7 @@
 //! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
 //! and yet none starves.
 //!
-//! Gateways know nothing of each other's queries, so each has only its share of all these slots.
+//! Gateways know nothing of each other's queries, so each has only its share of the large slots.
 //! But a slot is also held while messages travel, so no share is smaller than that calls for.
 //!
 //! A slot is released when rows start to flow, so that a slow client holds none. Transactions that
@@ -56,8 +56,6 @@ use crate::UserId;
 const SHORT_TASKS_PER_CORE: f64 = 32.0;
 /// This many short queries may run on every worker at once, however few cores those have.
 const MIN_SHORT_QUERIES: u64 = 2;
-/// A gateway's share of the short queries on every worker is cut no further than to this.
-const LEAST_SHORT_SHARE: u64 = 8;
 /// A waiting task costs its gateway timers and probes, so a backlog of them feeds itself.
 const MAX_SHORT_TASKS: u64 = 1 << 15;
 /// Shapes are hashed to this many lines.
@@ -222,7 +220,6 @@ impl Admission {
         let share = |all: u64, least: u64| all.div_ceil(gateways.max(1)).max(least.min(all));
         let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
         let short = ((SHORT_TASKS_PER_CORE * cores) as u64).min(one_for_each(2).max(8));
-        let short = share(short, LEAST_SHORT_SHARE);
         let short = short.min(MAX_SHORT_TASKS / workers).max(MIN_SHORT_QUERIES);
         let most = ((MAX_LARGE_QUERIES * cores.min(1.0)) as u64).max(MIN_LARGE_QUERIES);
         let large = [

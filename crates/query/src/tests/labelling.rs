@@ -52,7 +52,7 @@ async fn a_reused_plan_looks_labels_up_beneath_a_cached_aggregate_and_a_runtime_
     let mut system = System::patient(2, 2).await;
     shop::stock(&mut system, 5_000).await;
     let engine = system.engine.tuned(Tuning::runtime_filters());
-    let sql = format!("SELECT sum(price) FROM {WITH_PRODUCT}");
+    let sql = format!("SELECT sum(price * number)::bigint FROM {WITH_PRODUCT}");
     let shown = system.explain(&engine, &sql, false).await;
     assert!(
         shown.contains("Cached for each segment") && shown.contains("Runtime filter"),
@@ -69,7 +69,7 @@ async fn a_reused_plan_looks_labels_up_beneath_a_cached_aggregate_and_a_runtime_
         assert_eq!(system.insert(&system.engine, "line", &line).await.unwrap(), 1);
         let (_, view, _transaction) = system.prepare(&sql).await;
         let rows: Vec<_> = engine.run(plan.clone(), view).try_collect().await.unwrap();
-        assert_eq!(text_of(&rows), [(before + 7 * run).to_string()]);
+        assert_eq!(text_of(&rows), [(before + 7 * 3 * run).to_string()]);
         let looked_up = system.workers.iter().filter(|it| it.take_label_indexes()).count();
         assert!(looked_up > 0, "in run {run}");
     }

@@ -98,10 +98,10 @@ async fn short_queries_share_slots_by_the_workers_that_they_visit() {
 }
 
 #[tokio::test]
-async fn each_gateway_has_its_share_of_the_slots_but_enough_to_wait_for_messages() {
+async fn each_gateway_has_its_share_of_the_large_slots_but_enough_to_wait_for_messages() {
     let short = (Demand::Short(16), 0);
     let [cheap, costly, costliest] = [0, 1, 100].map(|seconds| (Demand::Scanning, seconds));
-    for (gateways, slots) in [(1, [64, 24, 6, 3]), (2, [32, 12, 3, 2]), (16, [8, 6, 2, 1])] {
+    for (gateways, slots) in [(1, [64, 24, 6, 3]), (2, [64, 12, 3, 2]), (16, [64, 6, 2, 1])] {
         let admitted = |(demand, seconds)| {
             let admission = Admission::for_workers(16, 1 << 30, 2.0, gateways);
             let cost = Cost { time: Duration::from_secs(seconds), ..Cost::default() };
