@@ -38,3 +38,19 @@ it is queried. Its columns are still sampled on two, which may show too narrow a
 leaves one of a million rows on a few slices. It also adds a visit to every worker, whose cost among
 3,200 is unknown. Drawing ids for the task's own slices would be as even as the source is, and needs
 a cheap way to construct them.
+
+## What was done instead
+
+The ids are as they were, so the table is as even as ever. The cost was in the batches, and not in
+the slices. Where each task would give a slice too few rows for a segment, but all together give it
+enough, the rows are first shuffled to their slices. A scratch table of 911,000 rows on 16 workers
+then takes 1.6 to 1.9 s of processor time where it took 4.9 to 5.2, of which its grouping is 0.5.
+[The entry on the hash join](own-hash-join.md) has the method.
+
+On 256 workers of real machines, 96,000 rows took 2 to 7 s on an idle system. By the code, one or
+two tasks wrote all 768 slices, six at a time, each waiting for its syncs. Now a writer with under a
+megabyte in all sends 32 batches at once, and each process writes its own slices. The wait was then
+0.4 s. Those two changes were not measured apart.
+
+Ids that lie in one slice of each worker would need three draws a row and a third of the messages.
+That was not built, since a resize would leave such a table uneven.

@@ -1,16 +1,34 @@
-//! Sets of integers, as bitmaps of which only the words that are not zero are kept.
+//! Sets of integers, as bitmaps.
 //!
-//! Values that lie close together share a word, so the table is often small enough for the cache,
-//! and there is far less to send than a row for each value. Values that lie far apart cost what any
-//! hash table does. A value that repeats the one before it costs no search at all.
+//! While all the sets' values lie in a small range, their words are an array that stays in the
+//! cache. After that the words that are not zero are kept in a hash table, where a value that
+//! repeats the one before it costs no search. Either way, values that lie close together share a
+//! word, so there is far less to send than a row for each.
 
 use arrow::buffer::NullBuffer;
 
 use crate::{CACHED_BYTES, ROWS_FETCHED, place_of, scrambled, select};
 
+const MAX_ARRAY_WORDS: usize = 128 << 10;
+
 /// Any number of sets, which are numbered.
+pub struct Bitmaps(Form);
+
+enum Form {
+    Array(Array),
+    Hashed(Hashed),
+}
+
+/// For each set in turn, so many words from the `first` position on.
 #[derive(Default)]
-pub struct Bitmaps {
+struct Array {
+    first: i64,
+    width: usize,
+    words: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Hashed {
     /// A power of two, of which at most half are in use.
     slots: Vec<Slot>,
     used: usize,
@@ -48,14 +66,118 @@ fn search(slots: &[Slot], set: u32, position: i64) -> usize {
     at
 }
 
+impl Default for Bitmaps {
+    fn default() -> Bitmaps {
+        Bitmaps(Form::Array(Array::default()))
+    }
+}
+
 impl Bitmaps {
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.slots)
+        match &self.0 {
+            Form::Array(array) => size_of_val(&*array.words),
+            Form::Hashed(hashed) => size_of_val(&*hashed.slots),
+        }
     }
 
     /// Adds each value that is not null to the set of its row.
     pub fn add(&mut self, sets: &[u32], values: &[i64], nulls: Option<&NullBuffer>) {
         assert_eq!(sets.len(), values.len(), "each row has a set");
+        let row = |row: usize| (sets[row], values[row]);
+        let is_added = match (&mut self.0, nulls) {
+            (Form::Hashed(hashed), _) => return hashed.add(sets, values, nulls),
+            (Form::Array(array), Some(nulls)) => array.add(|| nulls.valid_indices().map(row)),
+            (Form::Array(array), None) => {
+                array.add(|| sets.iter().copied().zip(values.iter().copied()))
+            }
+        };
+        if !is_added {
+            let mut hashed = Hashed::of(std::mem::take(self).into_words());
+            hashed.add(sets, values, nulls);
+            self.0 = Form::Hashed(hashed);
+        }
+    }
+
+    /// Each word that is not zero, once.
+    pub fn into_words(self) -> Words {
+        match self.0 {
+            Form::Array(Array { first, width, words }) => {
+                let used = select(words.len(), |at| words[at] != 0);
+                let used = used.iter().map(|&at| at as usize);
+                Words {
+                    sets: used.clone().map(|at| (at / width) as u32).collect(),
+                    positions: used.clone().map(|at| first + (at % width) as i64).collect(),
+                    bits: used.map(|at| words[at] as i64).collect(),
+                }
+            }
+            Form::Hashed(Hashed { slots, .. }) => {
+                let used = select(slots.len(), |at| slots[at].bits != 0);
+                let slots = used.iter().map(|&at| &slots[at as usize]);
+                Words {
+                    sets: slots.clone().map(|slot| slot.set).collect(),
+                    positions: slots.clone().map(|slot| slot.position).collect(),
+                    bits: slots.map(|slot| slot.bits as i64).collect(),
+                }
+            }
+        }
+    }
+}
+
+impl Array {
+    /// Adds nothing, and says so, if it would become too large.
+    fn add<Rows: Iterator<Item = (u32, i64)>>(&mut self, rows: impl Fn() -> Rows) -> bool {
+        let widen = |(last_set, least, greatest): (u32, i64, i64), (set, value): (u32, i64)| {
+            (last_set.max(set), least.min(value), greatest.max(value))
+        };
+        let (last_set, least, greatest) = rows().fold((0, i64::MAX, i64::MIN), widen);
+        if least <= greatest && !self.cover(last_set as usize + 1, least >> 6, greatest >> 6) {
+            return false;
+        }
+        let (first, width, words) = (self.first, self.width, &mut self.words[..]);
+        for (set, value) in rows() {
+            words[set as usize * width + ((value >> 6) - first) as usize] |= 1 << (value & 63);
+        }
+        true
+    }
+
+    /// Grows to have so many sets, with the words at these positions, if it may.
+    fn cover(&mut self, sets: usize, least: i64, greatest: i64) -> bool {
+        if self.words.is_empty() {
+            self.first = least;
+        }
+        let (old_first, old_end) = (self.first, self.first + self.width as i64);
+        // With some room to spare, values that keep rising do not move the words for each batch.
+        let spare = self.width as i64 / 4;
+        let first = if least < old_first { least - spare } else { old_first };
+        let end = if greatest >= old_end { greatest + 1 + spare } else { old_end };
+        let (width, sets) =
+            ((end - first) as usize, sets.max(self.words.len() / self.width.max(1)));
+        if width.saturating_mul(sets) > MAX_ARRAY_WORDS {
+            return false;
+        } else if width > self.width {
+            let mut words = vec![0; sets * width];
+            for (new, old) in words.chunks_mut(width).zip(self.words.chunks(self.width.max(1))) {
+                new[(old_first - first) as usize..][..old.len()].copy_from_slice(old);
+            }
+            *self = Array { first, width, words };
+        }
+        self.words.resize(sets * width, 0);
+        true
+    }
+}
+
+impl Hashed {
+    fn of(Words { sets, positions, bits }: Words) -> Hashed {
+        let mut hashed = Hashed { slots: Vec::new(), used: sets.len() };
+        hashed.grow(sets.len());
+        for ((set, position), bits) in sets.into_iter().zip(positions).zip(bits) {
+            let at = search(&hashed.slots, set, position);
+            hashed.slots[at] = Slot { bits: bits as u64, position, set };
+        }
+        hashed
+    }
+
+    fn add(&mut self, sets: &[u32], values: &[i64], nulls: Option<&NullBuffer>) {
         let rows = match nulls {
             Some(nulls) => nulls.inner().set_indices_u32().collect(),
             None => select(values.len(), |row| {
@@ -87,17 +209,6 @@ impl Bitmaps {
                 slots[at] = *slot;
             }
             self.slots = slots;
-        }
-    }
-
-    /// Each word once.
-    pub fn into_words(self) -> Words {
-        let used = select(self.slots.len(), |at| self.slots[at].bits != 0);
-        let slots = used.iter().map(|&at| &self.slots[at as usize]);
-        Words {
-            sets: slots.clone().map(|slot| slot.set).collect(),
-            positions: slots.clone().map(|slot| slot.position).collect(),
-            bits: slots.map(|slot| slot.bits as i64).collect(),
         }
     }
 }

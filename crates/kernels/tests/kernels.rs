@@ -119,13 +119,16 @@ fn an_index_is_not_built_without_its_memory() {
 
 #[test]
 fn bitmaps_hold_just_the_values_that_were_added() {
-    for seed in 0..300 {
+    for seed in 0..600 {
         let random = &mut StdRng::seed_from_u64(seed);
         let (mut bitmaps, mut expected) = (Bitmaps::default(), BTreeSet::new());
-        let start = [0, -100, i64::MIN, i64::MAX - 50][random.random_range(0..4)];
+        let mut start: i64 = [0, -100, i64::MIN, i64::MAX - 50][random.random_range(0..4)];
         let width = [1, 200, 1 << 20, i64::MAX][random.random_range(0..4)];
-        let set_count = [1, 3, u32::MAX][random.random_range(0..3)];
+        let step: i64 = [0, 70, 5000, 1 << 21][random.random_range(0..4)];
         for _ in 0..random.random_range(0..8) {
+            // The range and the sets change, so that an array grows both ways and is outgrown.
+            start = start.wrapping_add(random.random_range(-step..=step));
+            let set_count = [1, 1, 3, 3, 5, 40, u32::MAX][random.random_range(0..7)];
             let (mut sets, mut values) = (Vec::new(), Vec::new());
             for _ in 0..[0, 1, 3000][random.random_range(0..3)] {
                 let value = start.wrapping_add(random.random_range(0..width));
