@@ -24,5 +24,17 @@ program was an optimized build, and the later one a build for tests. Medians, in
 | `format_type` | 114 | 4 |
 | one table's `information_schema.columns` | 190 | 8 |
 | a cast to `regclass` | 105 | 4 |
+| `psql`'s `\d` of one table, with its start | 1,890 | 520 |
+| SQLAlchemy's reflection of one table | 5,260 | 440 |
+| `DROP SCHEMA` | 39,800 | 2,100 |
 
-3,000 idle tables added under 1 MiB to a worker, before as after.
+**What the first version missed.** A subquery makes the planner read a scan twice, and a system
+table was then stored whole beforehand, beneath its filters. The tables that come from the catalog
+alone now count as repeatable. And a join with a table that is always empty, such as `pg_inherits`,
+now wants no rows of its other side.
+
+`DROP SCHEMA` was quadratic because each table's lock searched all the entries that the transaction
+had read for the one that owns it. That search now leaves an index behind.
+
+3,000 empty tables add under 1 MiB to a worker. With four rows each they add 15 KB a table, which is
+still to be cut.

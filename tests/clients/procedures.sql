@@ -229,9 +229,6 @@ SELECT proname, prokind, pronargs, pronargdefaults, proargmodes, proargnames, pr
     pg_get_function_arguments(oid), pg_get_function_identity_arguments(oid)
 FROM pg_proc WHERE pronamespace = 'public'::regnamespace ORDER BY 1, 8
 
-SELECT routine_name, routine_type FROM information_schema.routines
-WHERE routine_schema = 'public' ORDER BY 1
-
 DROP PROCEDURE doubled
 
 DROP FUNCTION doubled(int)
@@ -288,7 +285,13 @@ SET ROLE keeper; REVOKE EXECUTE ON PROCEDURE as_owner FROM PUBLIC; SET ROLE cler
 
 CALL as_owner('SELECT 1')
 
-SET ROLE keeper; GRANT EXECUTE ON ALL PROCEDURES IN SCHEMA public TO clerk; SET ROLE clerk
+RESET ROLE; GRANT EXECUTE ON ALL PROCEDURES IN SCHEMA public TO clerk; SET ROLE clerk
+
+CALL as_owner('SELECT 1')
+
+RESET ROLE; REVOKE ALL ON ALL PROCEDURES IN SCHEMA public FROM clerk; SET ROLE clerk
+
+CALL as_owner('SELECT 1')
 
 SET ROLE keeper; GRANT EXECUTE ON PROCEDURE as_owner(text) TO clerk; SET ROLE clerk
 

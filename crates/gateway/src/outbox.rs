@@ -179,6 +179,7 @@ impl Outbox {
 }
 
 fn fields(severity: &str, error: SqlError) -> Vec<(u8, String)> {
+    let context = error.context().map(str::to_owned);
     // JDBC and asyncpg know this error by the name of the routine that raises it in PostgreSQL.
     let routine = is_changed_result(&error).then(|| "RevalidateCachedQuery".to_owned());
     let fields = [
@@ -189,7 +190,7 @@ fn fields(severity: &str, error: SqlError) -> Vec<(u8, String)> {
         (b'D', error.detail),
         (b'H', error.hint),
         (b'P', error.position.map(|position| position.to_string())),
-        (b'W', error.context.map(String::from)),
+        (b'W', context),
         (b'R', routine),
     ];
     // A message may quote the client's own bytes, and a zero among them would end the field early.

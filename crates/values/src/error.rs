@@ -158,12 +158,17 @@ pub struct SqlError {
     pub hint: Option<String>,
     /// Where in the statement's text, in characters counted from one.
     pub position: Option<u32>,
-    /// The name that is at fault, until [`SqlError::located_in`] has found its position.
     #[serde(skip)]
-    pub unknown_name: Option<Box<UnknownName>>,
-    /// The places in procedures where it arose, a line for each, innermost first.
-    #[serde(skip)]
-    pub context: Option<Box<str>>,
+    pub origin: Option<Box<Origin>>,
+}
+
+/// Where an error arose.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// At this name, until [`SqlError::located_in`] has found its position.
+    Name(UnknownName),
+    /// At these places in procedures, with a line for each, innermost first.
+    Procedures(String),
 }
 
 /// The name that an error is about, and the place that its syntax tree claims for it.
@@ -183,15 +188,19 @@ impl SqlError {
             detail: None,
             hint: None,
             position: None,
-            unknown_name: None,
-            context: None,
+            origin: None,
         }
     }
 
     /// The error as it leaves a procedure. Its position was in a text that the client did not send.
     pub fn within(self, place: String) -> SqlError {
-        let context = self.context.map_or(place.clone(), |inner| format!("{inner}\n{place}"));
-        SqlError { context: Some(context.into()), position: None, unknown_name: None, ..self }
+        let places = self.context().map_or(place.clone(), |inner| format!("{inner}\n{place}"));
+        SqlError { origin: Some(Box::new(Origin::Procedures(places))), position: None, ..self }
+    }
+
+    /// The places that it has been [`within`](Self::within).
+    pub fn context(&self) -> Option<&str> {
+        if let Origin::Procedures(places) = self.origin.as_deref()? { Some(places) } else { None }
     }
 
     /// `0A000`: "`feature` is not supported".

@@ -8,7 +8,7 @@ use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
-use crate::error::UnknownName;
+use crate::error::{Origin, UnknownName};
 use crate::{SqlError, SqlState, identifier};
 
 /// No match is suggested that takes more edits than this, or that changes over half of the name.
@@ -30,14 +30,15 @@ impl SqlError {
     /// Says that the error is about this possibly qualified name.
     pub fn about(self, parts: &[String]) -> SqlError {
         let name = UnknownName { parts: parts.to_vec(), claimed: None };
-        SqlError { unknown_name: Some(Box::new(name)), ..self }
+        SqlError { origin: Some(Box::new(Origin::Name(name))), ..self }
     }
 
     /// Says where the name is written, if the error is about this very name and does not say so
     /// yet.
     pub fn written_as<'i>(mut self, parts: impl IntoIterator<Item = &'i ast::Ident>) -> SqlError {
         let parts = Vec::from_iter(parts);
-        if let Some(name) = self.unknown_name.as_mut().filter(|name| name.claimed.is_none())
+        if let Some(Origin::Name(name @ UnknownName { claimed: None, .. })) =
+            self.origin.as_deref_mut()
             && parts.last().map(|last| identifier(last)).as_ref() == name.parts.last()
         {
             name.parts = parts.iter().map(|part| identifier(part)).collect();
@@ -69,7 +70,10 @@ impl SqlError {
 
     /// Gives an error about a name its position in `text`, which is what the client sent.
     pub fn located_in(mut self, text: &str) -> SqlError {
-        if let Some(name) = self.unknown_name.take().filter(|_| text.len() <= MAX_SEARCHED_BYTES) {
+        let origin = self.origin.take_if(|origin| matches!(**origin, Origin::Name(_)));
+        if let Some(Origin::Name(name)) = origin.as_deref()
+            && text.len() <= MAX_SEARCHED_BYTES
+        {
             self.position = self.position.or_else(|| name.position_in(text));
         }
         self

@@ -19,10 +19,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use understudy_council::Author;
 use understudy_transaction::Coordinator;
-use understudy_values::{Result, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 pub(crate) use claims::Claims;
 pub use claims::{Claim, Holder, Key, Mode, PREFIX, all_claims, sweep};
@@ -31,6 +32,9 @@ use claims::{blockers, change_claims, claims_to, is_deadlocked};
 use crate::error::failed;
 
 const MAX_LOCKS: usize = 1000;
+/// Each keeps one of the threads that run queries, and the holder needs one to let go.
+const MAX_WAITERS: usize = 256;
+static WAITERS: Semaphore = Semaphore::const_new(MAX_WAITERS);
 /// A waiter looks at its gateway's copy of the catalog this often, which costs no message.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// After so long a waiter says what it waits for, so that a circle of waiters can be found.
@@ -70,6 +74,13 @@ struct State {
 impl State {
     fn mode_of(&self, key: Key) -> Option<Mode> {
         self.holds.keys().filter(|hold| hold.key == key).map(|hold| hold.mode).max()
+    }
+
+    fn lose(&mut self, key: Key) -> SqlError {
+        self.release_where(|hold| hold.key == key);
+        SqlState::LOCK_NOT_AVAILABLE
+            .error(format!("the session has lost the advisory lock {key}"))
+            .with_detail("Its gateway was silent for so long that the lock was given up.")
     }
 
     fn release_where(&mut self, is_released: impl Fn(&Hold) -> bool) {
@@ -118,10 +129,17 @@ impl AdvisoryLocks {
         is_wanted: impl Fn() -> bool,
     ) -> Result<bool> {
         let (council, mut asked) = (self.coordinator.council(), Instant::now());
+        let mut place = None;
         while !self.try_once(hold).await? {
             loop {
                 if !is_wanted() || deadline.is_some_and(|deadline| deadline <= Instant::now()) {
                     return Ok(false);
+                } else if place.is_none() {
+                    place = Some(WAITERS.try_acquire().map_err(|_| {
+                        SqlState::INSUFFICIENT_RESOURCES.error(format!(
+                            "{MAX_WAITERS} sessions of this gateway are waiting for advisory locks"
+                        ))
+                    })?);
                 }
                 sleep(POLL_INTERVAL).await;
                 let catalog = council.latest_catalog();
@@ -152,10 +170,14 @@ impl AdvisoryLocks {
             }
             (state.mode_of(hold.key), self.own_claims(&state, hold.key))
         };
-        let mut is_granted = held >= Some(hold.mode);
+        let (mut is_granted, mut is_lost) = (held >= Some(hold.mode), false);
         if !is_granted {
             let claim = |_, claims: &mut Vec<Claim>| {
-                is_granted = blockers(claims, self.holder, hold.mode).next().is_none();
+                is_lost = held.is_some() && !self.is_granted_among(claims);
+                // Until the council has heard from this gateway again, a claim would be void.
+                is_granted = !is_lost
+                    && !self.coordinator.council().is_orphan(self.holder.id)
+                    && blockers(claims, self.holder, hold.mode).next().is_none();
                 let granted = [Claim { holder: self.holder, mode: hold.mode, is_granted }];
                 // What it held before is not claimed again, since that may have been lost.
                 own.retain(|claim| !claim.is_granted);
@@ -164,10 +186,16 @@ impl AdvisoryLocks {
             };
             change_claims(&self.coordinator, self.author, &[hold.key], claim).await?;
         }
-        if is_granted {
+        if is_lost {
+            return Err(self.state.lock().lose(hold.key));
+        } else if is_granted {
             *self.state.lock().holds.entry(hold).or_default() += 1;
         }
         Ok(is_granted)
+    }
+
+    fn is_granted_among(&self, claims: &[Claim]) -> bool {
+        claims.iter().any(|claim| claim.holder == self.holder && claim.is_granted)
     }
 
     fn own_claims(&self, state: &State, key: Key) -> Vec<Claim> {
@@ -272,17 +300,11 @@ impl AdvisoryLocks {
         let council = self.coordinator.council();
         council.timestamp().await.map_err(failed)?;
         let (catalog, mut state) = (council.latest_catalog(), self.state.lock());
-        let mut lost = None;
-        for hold in state.holds.keys() {
-            let is_own = |it: &Claim| it.holder == self.holder && it.is_granted;
-            if !claims::stored_claims(&catalog, hold.key)?.iter().any(is_own) {
-                lost = Some(hold.key);
+        for key in Vec::from_iter(state.holds.keys().map(|hold| hold.key)) {
+            if !self.is_granted_among(&claims::stored_claims(&catalog, key)?) {
+                return Err(state.lose(key));
             }
         }
-        let Some(key) = lost else { return Ok(()) };
-        state.release_where(|hold| hold.key == key);
-        Err(SqlState::LOCK_NOT_AVAILABLE
-            .error(format!("the session has lost the advisory lock {key}"))
-            .with_detail("Its gateway was silent for so long that the lock was given up."))
+        Ok(())
     }
 }

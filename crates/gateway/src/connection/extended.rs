@@ -10,13 +10,13 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use understudy_sql::{
-    BindPoint, Joining, Parsed, Prepared, Response, SavepointNumber, Session, TransactionStatus,
+    BindPoint, Joining, Parsed, Prepared, Response, SavepointNumber, TransactionStatus,
     changed_result,
 };
 use understudy_values::{Format, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::Connection;
-use super::results::{Unsent, Wanted, move_tag};
+use super::results::{Call, Unsent, Wanted, move_tag};
 use crate::Result;
 use crate::encoding::TextIn;
 use crate::failures::Excerpt;
@@ -234,8 +234,7 @@ impl Connection<'_> {
                 let (statement, values, point) = (&portal.statement, &values, point.as_ref());
                 let mut response = match self.session.listen_to(parsed) {
                     Some(notices) => {
-                        let call =
-                            async |it: &mut Session| it.execute(statement, values, point).await;
+                        let call = Call::Bound(statement, values, point);
                         Box::pin(self.with_notices(notices, call)).await?
                     }
                     None => self.session.execute(statement, values, point).await?,

@@ -3,12 +3,13 @@
 use std::num::NonZeroU64;
 
 use arrow::array::RecordBatch;
+use datafusion::common::ScalarValue;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use tokio::sync::mpsc::Receiver;
-use understudy_sql::{CopyOut, Notice, Response, Rows, Session};
-use understudy_values::{ColumnEncoder, Format, ResultColumn, SqlError, held_bytes, reserve};
+use understudy_sql::{BindPoint, CopyOut, Notice, Parsed, Prepared, Response, Rows};
+use understudy_values::{ColumnEncoder, Format, ResultColumn, held_bytes, reserve};
 
 use super::{Connection, Expecting};
 use crate::Result;
@@ -50,17 +51,25 @@ fn code_of(format: Format) -> i16 {
     i16::from(format == Format::Binary)
 }
 
+pub enum Call<'c> {
+    Simple(&'c Parsed),
+    Bound(&'c Prepared, &'c [ScalarValue], Option<&'c BindPoint>),
+}
+
 impl Connection<'_> {
     /// Runs a call, and sends its notices as it raises them, since it may take all night.
     pub async fn with_notices(
         &mut self,
         mut notices: Receiver<Notice>,
-        run: impl AsyncFnOnce(&mut Session) -> std::result::Result<Response, SqlError>,
+        call: Call<'_>,
     ) -> Result<Response> {
         self.outbox.encoding = self.session.encoding();
         let (session, outbox) = (&mut self.session, &mut *self.outbox);
         let running = async {
-            let response = run(session).await;
+            let response = match call {
+                Call::Simple(statement) => session.run(statement).await,
+                Call::Bound(statement, values, at) => session.execute(statement, values, at).await,
+            };
             session.stop_listening();
             response
         };

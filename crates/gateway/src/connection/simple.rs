@@ -7,7 +7,7 @@ use understudy_values::Format;
 
 use understudy_sql::{Joining, Parsed, Response};
 
-use super::results::Wanted;
+use super::results::{Call, Wanted};
 use super::{Connection, Expecting};
 use crate::failures::Excerpt;
 use crate::{Interruption, Result};
@@ -33,8 +33,7 @@ impl Connection<'_> {
             self.start_queries_before(&statement).await?;
             let response = match self.script.as_ref().is_some_and(VecDeque::is_empty) {
                 _ if let Some(notices) = self.session.listen_to(&statement) => {
-                    Box::pin(self.with_notices(notices, async |it| it.run(&statement).await))
-                        .await?
+                    Box::pin(self.with_notices(notices, Call::Simple(&statement))).await?
                 }
                 true => self.session.run_last(&statement).await?,
                 false => self.session.run(&statement).await?,

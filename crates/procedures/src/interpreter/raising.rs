@@ -27,7 +27,7 @@ impl<H: Host> Call<'_, H> {
                 Diagnostic::Message => Datum::text(&*error?.message),
                 Diagnostic::Detail => Datum::text(error?.detail.as_deref().unwrap_or_default()),
                 Diagnostic::Hint => Datum::text(error?.hint.as_deref().unwrap_or_default()),
-                Diagnostic::Context => Datum::text(error?.context.as_deref().unwrap_or_default()),
+                Diagnostic::Context => Datum::text(error?.context().unwrap_or_default()),
             };
             self.frame.assign(self.host, target, datum)?;
         }

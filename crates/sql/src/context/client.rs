@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use understudy_catalog::access::{RoleId, lock_policy};
 use understudy_compiler::scope::{Environment, Identity, Moments};
-use understudy_syntax::variables::{PendingSettings, Variables};
+use understudy_syntax::variables::{PendingSettings, ROLE_VARIABLES, Variables};
 use understudy_transaction::LockPolicy;
 use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
 
@@ -48,6 +48,18 @@ pub struct Calls {
     pub arguments: Vec<(SqlType, datafusion::common::ScalarValue)>,
     /// Takes the notices of a call to its client before the call has ended.
     pub listener: Option<tokio::sync::mpsc::Sender<Notice>>,
+}
+
+impl Calls {
+    /// A definer's role is not a variable, and its caller must get its own back.
+    pub fn may_set(&self, variable: &str) -> Result<()> {
+        let is_role = ROLE_VARIABLES.iter().any(|it| it.eq_ignore_ascii_case(variable));
+        if !is_role || self.definer.is_none() {
+            return Ok(());
+        }
+        let message = format!("cannot set \"{variable}\" within a security-definer procedure");
+        Err(SqlState::INSUFFICIENT_PRIVILEGE.error(message))
+    }
 }
 
 impl ClientState {

@@ -151,6 +151,7 @@ impl Session {
                     self.client.identity.exported.clear();
                     std::mem::replace(&mut open.transaction, self.services.coordinator().begin())
                         .rollback();
+                    self.end_advisory_locks().await;
                 }
             }
             _ => {
@@ -589,6 +590,7 @@ impl Session {
     /// Applies the changes that calls of `set_config` asked for while the last statement ran.
     pub(super) fn apply_pending_settings(&mut self) -> Result<()> {
         self.client.pending_settings.take().into_iter().try_for_each(|((name, local), value)| {
+            self.client.calls.may_set(&name)?;
             match name == READ_ONLY {
                 true => self.set(&name, Some(&[value]), local),
                 false => self.change_variables(local, |variables| variables.set(&name, &value)),

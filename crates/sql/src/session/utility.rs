@@ -126,11 +126,9 @@ impl Session {
                 maintain(&mut self.statement_context().await?, tables).await.map(|()| *tag)?
             }
             Command::Set { name, .. } | Command::Reset(Some(name))
-                if self.client.calls.definer.is_some() && ROLE_VARIABLES.contains(&&**name) =>
+                if let Err(refusal) = self.client.calls.may_set(name) =>
             {
-                let message =
-                    format!("cannot set parameter \"{name}\" within a security-definer procedure");
-                return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(message));
+                return Err(refusal);
             }
             Command::Set { name, value, local } => {
                 if let Some(value) = value.as_ref().filter(|_| ROLE_VARIABLES.contains(&&**name)) {

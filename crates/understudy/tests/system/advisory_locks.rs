@@ -27,9 +27,9 @@ async fn a_lock_keeps_others_out_until_its_holder_lets_go_or_ends() {
     let tries = "SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock(2),
         pg_try_advisory_xact_lock_shared(2), pg_try_advisory_xact_lock(3, 4)";
     assert_eq!(rows(&other, tries).await, ["f f t f"]);
-    rows(&one, "SELECT pg_advisory_unlock(1); ROLLBACK").await;
-    assert_eq!(rows(&other, tries).await, ["f f t t"]);
-    rows(&one, "SELECT pg_advisory_unlock(1)").await;
+    assert_eq!(refusal(&one, "SELECT pg_advisory_unlock(1); SELECT 1 / 0").await.0, "22012");
+    until(&other, tries, &["f f t t"]).await;
+    rows(&one, "ROLLBACK; SELECT pg_advisory_unlock(1)").await;
     assert_eq!(rows(&other, tries).await, ["t f t t"]);
     drop(one);
     until(&other, tries, &["t t t t"]).await;

@@ -8,7 +8,7 @@ use crate::support::{Postgres, System, connect, rows};
 const CASES: [(&str, Option<&str>); 14] = [
     ("SELECT amuont FROM sale", Some("column \"sale.amount\"")),
     ("SELECT 'é', s.amont\n  FROM sale s", Some("column \"s.amount\"")),
-    ("SELECT amount AS total\n  FROM sale -- total\n  WHERE total > 1", None),
+    ("SELECT amount AS total\n  FROM sale -- total\n  WHERE (SELECT total) > 1", None),
     ("SELECT region FROM sale", Some("column \"sale.Region\"")),
     ("SELECT sales.amount FROM sale", Some("table \"sale\"")),
     ("SELECT amount AS sael FROM sael", Some("relation \"sale\"")),

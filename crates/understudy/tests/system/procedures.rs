@@ -81,9 +81,9 @@ fn routines_survive_a_restart_a_backup_and_a_dump() {
         CREATE TABLE secret AS SELECT 40 AS n;
         CREATE FUNCTION more(n int, by int DEFAULT 2) RETURNS int LANGUAGE sql AS 'SELECT n + by';
         CREATE FUNCTION more(n text) RETURNS text LANGUAGE sql AS 'SELECT n || n';
-        CREATE PROCEDURE reveal(INOUT found text DEFAULT 'n=') LANGUAGE plpgsql SECURITY DEFINER
+        CREATE PROCEDURE reveal(INOUT shown text DEFAULT 'n=') LANGUAGE plpgsql SECURITY DEFINER
             SET search_path = public
-            AS $$ BEGIN found := more(found) || (SELECT more(n) FROM secret); END $$;
+            AS $$ BEGIN shown := more(shown) || (SELECT more(n) FROM secret); END $$;
         REVOKE EXECUTE ON PROCEDURE reveal FROM PUBLIC; GRANT EXECUTE ON PROCEDURE reveal TO clerk";
     let check = |url: &str| {
         assert_eq!(succeed(&mut psql(url, &["SET ROLE clerk", "CALL reveal()"])), "n=n=42\n");

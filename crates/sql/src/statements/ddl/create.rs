@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::LogicalPlan;
 use understudy_binder::{Binder, BoundQuery};
 use understudy_catalog::access::Object;
-use understudy_catalog::error::{failed, no_parameter};
+use understudy_catalog::error::failed;
 use understudy_catalog::{
     self as catalog, Binding, Body, MAX_COLUMNS, Relation, Table, TableDefinition, ViewDefinition,
     ViewOptions, without_places,
@@ -389,13 +389,6 @@ pub(super) fn key_name(
 pub(super) fn second_primary_key(table: &str) -> SqlError {
     SqlState::INVALID_TABLE_DEFINITION
         .error(format!("multiple primary keys for table \"{table}\" are not allowed"))
-}
-
-fn without_parameters(binder: &Binder) -> Result<()> {
-    match binder.parameter_types() {
-        Ok(types) if types.is_empty() => Ok(()),
-        _ => Err(no_parameter(1)),
-    }
 }
 
 /// A query's columns as those of a relation, the first of them renamed.
