@@ -67,7 +67,8 @@ tasks of many rows, as on the real machines, a word holds more values.
 | A hash table of words | Built, and measured above. It took 29% of the time, or 45 ns a value, since a task's 40,000 words need 3 MB. |
 | An array while the range is small, and then that table | Built after that profile. The same words need 250 kB. **Its gain has not been measured.** |
 
-The rest of the time is the merging of the words by a text key, and their shuffle.
+The rest of the time is the merging of the words by a text key, and their shuffle. A lone distinct
+count does not get bitmaps, since DataFusion's optimizer has already made it a grouping.
 
 ## Smaller changes
 

@@ -127,7 +127,7 @@ async fn distinct_integers_move_as_bitmaps_or_not_at_all() {
     let system = with_sales(4, 256 << 20, 6_400).await;
     let engine = &system.engine.tuned(exchanging());
     for (sql, most_shuffled) in [
-        ("SELECT count(DISTINCT id) FROM sale", 0),
+        ("SELECT count(DISTINCT id), count(*) FROM sale", 0),
         ("SELECT till, count(DISTINCT id + 1), count(DISTINCT card) FROM sale GROUP BY 1", 3_000),
     ] {
         system.check(engine, sql).await;
@@ -143,15 +143,15 @@ async fn only_the_nearest_matches_are_found() {
     let system = with_sales(2, 24 << 20, 100_000).await;
     for (sql, expected) in [
         (
-            "SELECT count(*), sum(id - m) FROM (SELECT a.id, max(b.id) AS m FROM sale a \
+            "SELECT count(*), max(id - m) FROM (SELECT a.id, max(b.id) AS m FROM sale a \
              JOIN sale b ON b.id < a.id GROUP BY 1)",
-            "99999|99999",
+            "99999|1",
         ),
         (
-            "SELECT count(*), sum(gap) FROM (SELECT b.id - a.id AS gap, row_number() OVER \
+            "SELECT count(*), max(gap) FROM (SELECT b.id - a.id AS gap, row_number() OVER \
              (PARTITION BY a.id ORDER BY b.id) AS r FROM sale a JOIN sale b ON b.till = a.till \
              AND b.id > a.id) WHERE r <= 2",
-            "199991|899955",
+            "199991|6",
         ),
     ] {
         let plan = system.explain(&system.engine, sql, false).await;

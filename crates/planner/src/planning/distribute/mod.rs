@@ -42,6 +42,7 @@ use understudy_operators::{
 };
 use understudy_placement::Hashing;
 use understudy_rewrite::shared::new_id;
+use understudy_rows::ColumnType;
 
 use super::common_subplans::{is_same, repeated_in};
 use super::lineage::{Join, column_of};
@@ -224,7 +225,10 @@ impl Distributor<'_> {
         // Or a slice may get too few rows from each task for a segment, yet enough from them all.
         let tasks = self.context.tasks_for(placed.rows, true) as f64;
         let of_slice = rows / self.context.layout.slices().len() as f64;
-        let makes_segments = (0.5..2.0 * tasks).contains(&(of_slice / scaled(SEGMENT_ROWS)));
+        // An error beneath a shuffle cannot name its row, which is no loss if that has no key.
+        let is_id = |&position: &usize| table.columns[position].column_type == ColumnType::Bytes;
+        let makes_segments = table.key.iter().any(is_id)
+            && (0.5..2.0 * tasks).contains(&(of_slice / scaled(SEGMENT_ROWS)));
         let pays = placed.is_on_workers()
             && (saves_streams || makes_segments || self.context.spools_exchanges);
         match keys.filter(|keys| pays && !keys.is_empty()) {

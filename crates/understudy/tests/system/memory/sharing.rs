@@ -165,7 +165,7 @@ async fn hundreds_of_large_inserts_at_once_take_turns() {
 
 /// Keeps a hash table of tens of megabytes at the gateway, and never ends.
 const ENDLESS_JOIN: &str = "FROM generate_series(1, 1000000000000) b
-    JOIN generate_series(1, 1000000) a ON (b % 1000000) * 1000003::int8 = a * 1000003::int8";
+    JOIN generate_series(1, 2200000) a ON (b % 1000000) * 1000003::int8 = a * 1000003::int8";
 /// It fits the gateway alone, and not beside that.
 const LONG_TEXT: &str =
     "SELECT length(string_agg(repeat(md5(g::text), 32), '')) FROM generate_series(1, 39936) g";
