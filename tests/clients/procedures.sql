@@ -89,6 +89,10 @@ DO $$ BEGIN RAISE NOTICE '% %', 1; END $$
 
 DO $$ BEGIN NULL; EXCEPTION WHEN nonsense THEN NULL; END $$
 
+DO $$ DECLARE began timestamptz := statement_timestamp(); BEGIN
+    COMMIT; ASSERT began = statement_timestamp();
+END $$
+
 -- INTO, and FOUND.
 DO $$ DECLARE a date; b takings.amount%TYPE; r takings%ROWTYPE; x record; BEGIN
     SELECT day, amount + 1.005 INTO a, b FROM takings ORDER BY day;
@@ -303,16 +307,19 @@ DROP ROLE clerk
 
 DROP OWNED BY keeper, clerk; DROP ROLE keeper, clerk
 
--- Functions: defaults, and views that keep the overload that they chose.
+-- Functions: defaults and overloads.
 CREATE FUNCTION with_tax(p numeric, rate numeric DEFAULT 0.2) RETURNS numeric
     LANGUAGE sql AS 'SELECT p * (1 + rate)';
-CREATE VIEW taxed AS SELECT with_tax(10) AS usual, with_tax(10, 0.5) AS high;
 CREATE FUNCTION with_tax(p int) RETURNS numeric LANGUAGE sql AS 'SELECT 0.0';
-CREATE FUNCTION with_tax(p numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 1.0'
+CREATE FUNCTION with_tax(p numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 1.0';
+CREATE FUNCTION net(p numeric, rate numeric DEFAULT 0.2) RETURNS numeric RETURN p * (1 - rate);
+CREATE VIEW taxed AS SELECT net(10) AS usual, with_tax(10, 0.5) AS high
 
 SELECT *, with_tax(10) FROM taxed
 
 SELECT with_tax(10.0)
+
+SET search_path = public, public; CALL halves(7, NULL, NULL); SELECT with_tax(10); RESET search_path
 
 DROP FUNCTION with_tax(numeric, numeric)
 

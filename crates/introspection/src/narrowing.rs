@@ -192,6 +192,11 @@ impl Pass {
                 Some(at) => self.values_at(input, at)?,
                 None => None,
             },
+            Expr::Case(case)
+                if let ([(_, value)], None) = (&case.when_then_expr[..], &case.else_expr) =>
+            {
+                self.values_of(input, value)?
+            }
             _ if let Some(value) = argument_of("or_default", expr) => {
                 let defaults = BTreeSet::from(["0", ""].map(str::to_owned));
                 self.values_of(input, value)?.map(|values| Arc::new(&*values | &defaults))

@@ -3,12 +3,7 @@
 
 use serde::Deserializer;
 use understudy_formats::{Format, changed_in};
-use understudy_parser::SqlText;
 
 pub fn keeps_names<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
     changed_in(Format(10), from, |()| false)
-}
-
-pub fn defaults<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<SqlText>, D::Error> {
-    changed_in(Format(12), from, |()| Vec::new())
 }

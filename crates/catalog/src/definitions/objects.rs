@@ -42,6 +42,7 @@ pub struct Relation {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredBody", into = "StoredBody")]
 #[expect(clippy::large_enum_variant, reason = "most relations are tables")]
 pub enum Body {
     Table(TableDefinition),
@@ -49,6 +50,48 @@ pub enum Body {
     Sequence(SequenceDefinition),
     Function(FunctionDefinition),
     Procedure(ProcedureDefinition),
+}
+
+/// A function without defaults has the bytes that it had before there were any.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Body")]
+enum StoredBody {
+    Table(TableDefinition),
+    View(ViewDefinition),
+    Sequence(SequenceDefinition),
+    Function(FunctionDefinition),
+    Procedure(ProcedureDefinition),
+    FunctionWithDefaults(FunctionDefinition, Vec<SqlText>),
+}
+
+impl From<Body> for StoredBody {
+    fn from(body: Body) -> StoredBody {
+        match body {
+            Body::Table(table) => StoredBody::Table(table),
+            Body::View(view) => StoredBody::View(view),
+            Body::Sequence(sequence) => StoredBody::Sequence(sequence),
+            Body::Procedure(procedure) => StoredBody::Procedure(procedure),
+            Body::Function(mut function) => match std::mem::take(&mut function.defaults) {
+                none if none.is_empty() => StoredBody::Function(function),
+                defaults => StoredBody::FunctionWithDefaults(function, defaults),
+            },
+        }
+    }
+}
+
+impl From<StoredBody> for Body {
+    fn from(stored: StoredBody) -> Body {
+        match stored {
+            StoredBody::Table(table) => Body::Table(table),
+            StoredBody::View(view) => Body::View(view),
+            StoredBody::Sequence(sequence) => Body::Sequence(sequence),
+            StoredBody::Procedure(procedure) => Body::Procedure(procedure),
+            StoredBody::Function(function) => Body::Function(function),
+            StoredBody::FunctionWithDefaults(function, defaults) => {
+                Body::Function(FunctionDefinition { defaults, ..function })
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

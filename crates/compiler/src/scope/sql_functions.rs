@@ -45,8 +45,11 @@ impl Scope {
         let earlier = path.iter().position(|&schema| schema == "pg_catalog").unwrap_or(0);
         let searched = if rival == BuiltInRival::ExactMatch { earlier } else { path.len() };
         let (mut usable, mut forbidden) = (Vec::new(), Vec::new());
+        // A path may name a schema twice, and its functions are no rivals of themselves.
+        let mut seen = HashSet::default();
         for (position, schema) in path.into_iter().enumerate().take(searched) {
-            for found in self.functions_in(schema, own, arguments)? {
+            let functions = self.functions_in(schema, own, arguments)?;
+            for found in functions.into_iter().filter(|it| seen.insert(it.oid)) {
                 let function = self.callable(&found, position < earlier)?;
                 match self.may_call_in(schema) {
                     Ok(()) => usable.extend(function),
@@ -276,10 +279,11 @@ impl Scope {
             self.may_in_schema(schema, Privileges::USAGE)?;
         }
         let path = self.search_path().filter(|schema| self.may_search(self, schema));
-        let mut found = Vec::new();
+        let (mut found, mut seen) = (Vec::new(), HashSet::default());
         for schema in schema.map_or_else(|| path.collect(), |schema| vec![schema]) {
             found.extend(catalog::routines_named(&self.catalog, schema, own)?);
         }
+        found.retain(|routine| seen.insert(routine.oid));
         Ok(found)
     }
 }

@@ -247,7 +247,10 @@ impl Session {
             time_zone,
             is_day_first,
             now,
-            statement_start: self.request.statement_start.max(now),
+            statement_start: match self.client.calls.depth {
+                0 => self.request.statement_start.max(now),
+                _ => self.request.statement_start,
+            },
         }
     }
 

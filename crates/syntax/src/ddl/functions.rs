@@ -34,8 +34,8 @@ pub struct FunctionDefinition {
     /// the function was made. Up to format 9 only its tables were.
     #[serde(deserialize_with = "crate::old_formats::keeps_names")]
     pub keeps_names: bool,
-    /// Those of its last parameters.
-    #[serde(deserialize_with = "crate::old_formats::defaults")]
+    /// Those of its last parameters. The catalog keeps them beside the rest.
+    #[serde(skip)]
     pub defaults: Vec<SqlText>,
 }
 

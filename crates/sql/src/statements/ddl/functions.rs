@@ -4,8 +4,9 @@
 use understudy_binder::{Binder, Returns};
 use understudy_catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition};
 use understudy_compiler::scope::{Needed, Purpose, Scope};
+use understudy_parser::SqlText;
 use understudy_syntax::{FunctionDefinition, Name};
-use understudy_values::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::columns::compile_default;
 use super::{ensure_free, give_to_user, new_oid, store_relation};
@@ -49,7 +50,7 @@ pub(super) async fn create_function(
     let defining = move || {
         let optional = &written.parameters[*written.argument_counts().start()..];
         for (default, (name, sql_type)) in written.defaults.iter_mut().zip(optional) {
-            *default = compile_default(&own_scope.fork(), name, *sql_type, default)?.0;
+            *default = parameter_default(&own_scope.fork(), name, *sql_type, default)?;
         }
         let checking = |needed| own_scope.fork().with_purpose(Purpose::Checking).needing(needed);
         if must_bind {
@@ -66,6 +67,7 @@ pub(super) async fn create_function(
     };
     let (function, reads) = context.services.on_planning_thread(defining).await?;
     let old = replaced_routine(context, (&schema, &name), or_replace)?;
+    refuse_rival_of_used(&context.scope(), (&schema, &name), &function, old.as_ref())?;
     let oid = match old.as_ref().map(|old| (old.oid, old.function())) {
         Some((_, Some(old))) if old.returns != function.returns => {
             return Err(cannot_change("change return type"));
@@ -82,6 +84,49 @@ pub(super) async fn create_function(
     reads.store(context.transaction, oid)?;
     if old.is_none() {
         give_to_user(context, &relation)?;
+    }
+    Ok(())
+}
+
+/// Nothing records what a default uses, and a function's body may repeat it.
+pub(super) fn parameter_default(
+    scope: &Scope,
+    name: &str,
+    sql_type: SqlType,
+    written: &SqlText,
+) -> Result<SqlText> {
+    let (text, compiled) = compile_default(scope, name, sql_type, written)?;
+    if compiled.is_volatile() {
+        return Err(SqlError::unsupported("a volatile default for a parameter"));
+    } else if sql_type.is_alias() {
+        return Err(SqlError::unsupported(format!("a default for a parameter of type {sql_type}")));
+    }
+    Ok(text)
+}
+
+/// A dump has a stored call as it was written, so a later overload could take it on a restore.
+fn refuse_rival_of_used(
+    scope: &Scope,
+    (schema, signature): (&str, &str),
+    function: &FunctionDefinition,
+    replaced: Option<&Relation>,
+) -> Result<()> {
+    let took = replaced.and_then(Relation::function).map(FunctionDefinition::argument_counts);
+    let is_new = |count: &usize| took.as_ref().is_none_or(|counts| !counts.contains(count));
+    for other in understudy_catalog::routines_named(&scope.catalog, schema, &function.name)? {
+        let Some(counts) = other.function().map(FunctionDefinition::argument_counts) else {
+            continue;
+        };
+        let competes = function.argument_counts().any(|it| is_new(&it) && counts.contains(&it));
+        if competes
+            && !(understudy_catalog::dependents_of(&scope.catalog, other.oid)?.is_empty()
+                && scope.policies_using(other.oid, None)?.is_empty())
+        {
+            let what = format!("making {signature} while a definition calls {}", other.name);
+            return Err(SqlError::unsupported(what).with_hint(
+                "Make all the overloads before the views, policies and functions that call one.",
+            ));
+        }
     }
     Ok(())
 }

@@ -6,8 +6,7 @@ use understudy_procedures::{Language, Parameter, Program};
 use understudy_syntax::{Mode, Name, ProcedureDefinition};
 use understudy_values::{Result, SqlError};
 
-use super::columns::compile_default;
-use super::functions::{cannot_change, replaced_routine};
+use super::functions::{cannot_change, parameter_default, replaced_routine};
 use super::{give_to_user, new_oid, store_relation};
 use crate::context::StatementContext;
 
@@ -51,7 +50,7 @@ pub(super) async fn create_procedure(
         for parameter in &mut procedure.parameters {
             if let Some(default) = &mut parameter.default {
                 *default =
-                    compile_default(&own_scope, &parameter.name, parameter.sql_type, default)?.0;
+                    parameter_default(&own_scope, &parameter.name, parameter.sql_type, default)?;
             }
         }
         Ok(procedure)
