@@ -138,7 +138,7 @@ async fn outlives_workers(sql: &str) {
 #[tokio::test]
 async fn a_query_that_shuffles_by_a_random_key() {
     outlives_workers(
-        "SELECT count(*), count(DISTINCT id) FROM (SELECT receipt * 4 + number AS id, \
+        "SELECT count(*), count(DISTINCT id::text) FROM (SELECT receipt * 4 + number AS id, \
          (random() * 99)::int AS lot FROM line) a JOIN (SELECT DISTINCT receipt % 100 AS lot \
          FROM receipt) b USING (lot)",
     )
