@@ -340,3 +340,16 @@ SELECT pg_advisory_unlock(2), pg_advisory_unlock_shared(0, 1)
 DO $$ BEGIN
     IF pg_try_advisory_lock(3) THEN COMMIT; RAISE NOTICE '%', pg_advisory_unlock(3); END IF;
 END $$
+
+-- INTO computes no row after the one that it reads.
+CREATE SEQUENCE drawn_into
+
+DO $$ DECLARE n bigint; BEGIN
+    SELECT nextval('drawn_into') INTO n FROM generate_series(1, 50000);
+    RAISE NOTICE '% %', n, nextval('drawn_into');
+    SELECT 10 / (3 - g) FROM generate_series(1, 5) g INTO n;
+    RAISE NOTICE '%', n;
+    SELECT g INTO n FROM generate_series(1, 5) g ORDER BY g DESC LIMIT 3;
+    RAISE NOTICE '%', n;
+    SELECT 10 / (4 - g) INTO STRICT n FROM generate_series(1, 5) g;
+END $$

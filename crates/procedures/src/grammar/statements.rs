@@ -269,7 +269,17 @@ impl Reader<'_> {
             destination = Some(self.destination()?);
             gap = at..std::mem::replace(&mut self.at, range.end);
         }
-        Ok(Action::Run(Command::Written(self.piece("", range, gap, "")?), destination))
+        let limit = match &destination {
+            Some(it) if self.needs_limit(range.clone())? => {
+                if it.is_strict {
+                    " LIMIT 2"
+                } else {
+                    " LIMIT 1"
+                }
+            }
+            _ => "",
+        };
+        Ok(Action::Run(Command::Written(self.piece("", range, gap, limit)?), destination))
     }
 
     fn diagnostics(&mut self) -> Result<Action> {
