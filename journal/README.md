@@ -115,6 +115,8 @@ the chosen option was built, so that no measurement decided it.
 | [How does a report cost only what is new?](rollups.md) | Stored groups in levels, whose keys may be labels; workers choose them | Reports by label cost 4 to 8 times less than with warm caches, and outlive a restart | Yes |
 | [How many tasks does a process get?](tasks-of-processes.md) | One or a few, for long work and stages too | At full size, a shuffle of two rows had cost 2.5 s of processor time | Yes |
 | [How is the slowest machine kept from setting the pace?](slowest-machine.md) | Hedge stragglers early, and avoid a process that keeps losing | Beside a slowed machine, dashboard p99 was 46 ms, against 42 without | Yes |
+| [How are large joins and distinct counts computed?](own-hash-join.md) | Packed keys behind a Bloom filter, and bitmaps that are shuffled as words | The join with stock: 123 ns a row before, 81 after | Yes; both miss their goals |
+| [How are the latest earlier row, and a recursion by key, found?](nearest-matches.md) | An index that is read from one end, and one that is kept between rounds | 90 s before, 0.07 after; 86 s before, 0.29 after | Yes |
 | [Can a function of a time skip segments?](ranges-of-times.md) | It also becomes a range of its column | A month reads 0.4 million rows, and not 10 million | Yes |
 | [Where do a scratch table's rows go?](row-ids-in-windows.md) | Still to every slice; a window of slices was tried | Half the processor time, but an uneven table | Not taken |
 
@@ -220,6 +222,7 @@ These four entries were written after the fact.
 | [What did the benchmarks measure before `c70c74a5`?](benchmarks-before-c70c74a5.md) | A record, and not a decision | Dashboard p99 of 13 to 46 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [What happened on fifty machines?](fifty-machines.md) | A record, and not a decision | The batch of 4 billion rows in 35 s on 3,200 workers | [In short](../docs/scale.md) |
 | [Where does the time go on 200 machines?](two-hundred-machines.md) | A record, and not a decision | 3,200 workers start, and load 7.2 billion rows | [In short](../docs/scale.md) |
+| [Why had the standard day become slower?](standard-day-regained.md) | A reused report missed the lookup of labels | Reports' p99: 266 to 417 ms before, 95 to 126 after | Yes |
 | [What did `bench day` measure before the council decided commits?](earlier-benchmarks.md) | A record, and not a decision | Dashboard p99 of 40 to 66 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [How is the query engine divided?](query-crates.md) | Into `dispatch`, `operators`, `planner` and `query` | Reasoned | Yes |
 | [What did reviews find in the latest work?](reviews-after-f17cbbe9.md) | A reader and a tester for each fix and redesign | About twenty bugs, most of them made by the changes | A record |

@@ -83,3 +83,10 @@ Each is the least of two runs, on 3 million orders and 9 million items. DuckDB h
 Of 35 such queries, the worst were those two, a quotient of `numeric` values at 5 times DuckDB's
 time, and a grouping into 3 million groups at 4. The first spends its time on the calendar for each
 row, and the last on misses in the final grouping.
+
+## Two tests that the change reached
+
+Both had counted on the old costs, and were given back their premises. The idle cursor's join has
+2.2 million rows in place of one, since its table is now smaller. A query that outlives deaths
+counts texts in place of integers. Its allowance of work is measured in rows that are shuffled, and
+bitmaps had halved those.
