@@ -45,8 +45,8 @@ The ids are as they were, so the table is as even as ever. The cost was in the b
 the slices. Where each task would give a slice too few rows for a segment, but all together give it
 enough, the rows are first shuffled to their slices. A scratch table of 911,000 rows on 16 workers
 then takes 1.6 to 1.9 s of processor time where it took 4.9 to 5.2, of which its grouping is 0.5.
-[The entry on the hash join](own-hash-join.md) has the method. A table with a key is not shuffled for
-this, since an error in computing a row could then no longer name it.
+[The entry on the hash join](own-hash-join.md) has the method. A table with a key is not shuffled
+for this, since an error in computing a row could then no longer name it.
 
 On 256 workers of real machines, 96,000 rows took 2 to 7 s on an idle system. By the code, one or
 two tasks wrote all 768 slices, six at a time, each waiting for its syncs. Now a writer with under a
