@@ -98,3 +98,9 @@ checks by process. The machines were new ones, so the noise differs.
 | the scratch table's wait | 2 to 7 s | 0.4 s |
 
 The join with stock was now half of the heavy work, and the first to time out.
+
+## The second run at full size
+
+**The question.** With right estimates, and tasks and health checks for each process, what now stops
+the day on 200 machines? The rehearsals cannot say, since the first run's worst faults were not in
+them.
