@@ -88,3 +88,29 @@ None of these was kept. A row with fewer runs has the last of the three seeds.
 † On `e243599f` with the fix, on another machine.
 
 The higher priority is the best of these, if something else protects the commits in an overload.
+
+## With rollups, our own join and the cheaper feed
+
+These are release builds of `f17cbbe9` and `88d06e8e`, run alternately on a quiet machine of 32
+cores for 20 s each. Waits are p50; p99, in ms. No answer was wrong, and no request failed.
+
+| seed | code | the run's processor time, s | dashboard | report | ad hoc | basket |
+| --- | --- | --- | --- | --- | --- | --- |
+| 151 | old | 761 | 4.0; 21.9 | 24; 163 | 176; 1,477 | 9.9; 39 |
+| 151 | new | 643 | 4.2; 22.1 | 11; 74 | 57; 554 | 9.1; 28 |
+| 152 | old | 719 | 4.0; 27.5 | 22; 156 | 280; 1,811 | 11.1; 101 |
+| 152 | new | 648 | 3.8; 26.4 | 11; 73 | 124; 736 | 8.7; 44 |
+| 153 | old | 687 | 3.4; 19.9 | 23; 129 | 171; 832 | 8.8; 40 |
+| 153 | new | 616 | 3.4; 18.8 | 10; 68 | 90; 448 | 7.9; 46 |
+
+Heavy queries take half as long, and dashboards no less. The wide day ran for 60 s after each new
+run, in four processes, and **was not held**:
+
+| seed | failed; unsent | queries; changes a second | dashboard | report | basket |
+| --- | --- | --- | --- | --- | --- |
+| 151 | 1,958; 6,134 | 250; 44,270 | 25; over 10 s | 422; over 10 s | 1,559; 55,285 |
+| 152 | 206; 1,833 | 285; 47,907 | 17; 7,600 | 339; over 10 s | 197; 42,995 |
+| 153 | 347; 2,865 | 283; 47,959 | 17; 7,552 | 336; over 10 s | 228; 45,894 |
+
+Each run took about 2,500 processor seconds with its load, so the cores seem to have been full. It
+was not profiled.
