@@ -104,3 +104,56 @@ The join with stock was now half of the heavy work, and the first to time out.
 **The question.** With right estimates, and tasks and health checks for each process, what now stops
 the day on 200 machines? The rehearsals cannot say, since the first run's worst faults were not in
 them.
+
+This was the second rehearsal's program, `0acef901`, on new machines, with the seed 73.
+
+| phase | took | the limit | finished: half; 90%; the last | cores: computing; kernel and network; disk; stolen; idle | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| `up`, from when the last machine began it | 7.2 s | about 2 s | 6.2; 7.0; 7.2 s | | All waited for the council. The machines began within 11 s of each other. |
+| `COPY` of 18 million rows | 18 s | 2 s | 17; 18; 18 s | 0.1; 0.2; 0.0; 0.2; 3.5 | There was no tail. |
+| making the sale lines | about 26 s | 4 s | 15; 18; 25 s | 1.0; 0.9; 0.0; 0.2; 1.8 | Not looked into. |
+| making the stock | about 64 s | 5 s | 56; 58; 62 s | 0.8; 0.9; 0.0; 0.3; 2.0 | Workers of three machines were evicted. Most machines then idled for 18 s, while a few went on sending. |
+
+Dashboards then ran for 15 s beside **the whole feed,** with no reports or ad hoc queries. No
+request failed, and the tables matched. But 2,013 of the feed's transactions were never sent, so
+this was **not held** either.
+
+| request | p50; p99, ms | the limit | machines | cores, as above | TCP segments a second |
+| --- | --- | --- | --- | --- | --- |
+| by key | 45; 725 | 8 | workers | 0.5; 0.6; 0.2; 0.5; 2.2 | 7,200 |
+| a store's day | 136; 1,505 | 59; 200 | gateways | 0.5; 1.0; 0.0; 1.2; 1.4 | 43,000 |
+| a product's day | 137; 1,679 | 59; 200 | the council | 0.3; 0.5; 0.1; 1.2; 1.6 | 5,500 |
+| basket, at 46,700 changes a second | 213; 22,341 | 36, in nine rounds | the bench | 0.3; 1.3; 0.0; 2.9; 3.4 | 29,000 |
+
+The workers mostly waited. Half of the machines answered the empty request in 18 ms, 90% in 26 and
+all in 59. The one that was last most often had 2.8 cores stolen. Even reads by key were slow, so
+the gateways are suspect: they had the most messages and little idle time. The bench's own machine
+lost 2.9 of its 8 cores, which is in all of these waits.
+
+| alone | wait, ms: first run; second | processor seconds: first run; second |
+| --- | --- | --- |
+| a product's day | 249; 76 | 2.1; 0.01 |
+| categories | 275; 123 | 5.1; 2.6 |
+| a category by region | over 8,000; 296 | ; 4.0 |
+| all history | 355; 427 | 34; 38 |
+| distinct counts | 2,995; 801 | 109; 37 |
+| the join with stock | not run; 1,832 | ; 153 |
+| the scratch table | not run; 1,258 | ; 16 |
+
+At the day's rates the heavy queries need about 200 of the workers' 800 cores, and the join with
+stock is nearly half of that. A gateway's first report on products still waits 1.5 s.
+
+**The whole day never began.** Before it, the bench puts the stock back, by an `UPDATE` from a
+grouped subquery of about 400,000 rows. That had not ended after two minutes. A profile showed a
+hash join at the gateway, fed from the network, and an idle worker. So the 4 billion rows of stock
+seem to have been gathered there. Our guess is that the groups were estimated at one row, proved too
+many to broadcast, and were then not deposited, since `with_deposit` in the planner passes over a
+side of one row. That has not been tested. In the first run the same statement had a tenth of the
+rows, and ended.
+
+**What stands in the way,** from the largest:
+
+1. That plan. A wrong estimate must never bring a large table to the gateway.
+2. The feed's rounds, for the busiest stores, and the gateways' messages.
+3. The join with stock, and cheap reports that wait behind it on starved machines.
+4. Bulk writes, which wait for their slowest machines and evict live workers there.
