@@ -52,11 +52,11 @@ the workers' 800 cores or on one core for each stream.
 
 | 15 to 20 s of | request | p50; p99, ms | the limit | cores, as above | failed |
 | --- | --- | --- | --- | --- | --- |
-| dashboards, and a tenth of the feed | by key | 26; 136 | 8, in two rounds | 0.7; 0.6; 0.0; 0.5; 2.1 | 158 |
+| dashboards, and a tenth of the feed | a receipt, by key | 27; 140 | 8, in two rounds | 0.7; 0.6; 0.0; 0.5; 2.1 | 158 |
 | | a store's day | 219; 671 | 95; 523 | | |
 | | a product's day | 10,346; 17,928 | 95; 523 | | |
 | | basket | 137; 579 | 40, in ten rounds | | |
-| the whole day | by key | 95; 600 | 8 | 1.4; 1.2; 0.1; 0.4; 0.8 | 1,687, and 6,847 unsent |
+| the whole day | a receipt, by key | 98; 603 | 8 | 1.4; 1.2; 0.1; 0.4; 0.8 | 1,687, and 6,847 unsent |
 | | a store's day | 731; 2,710 | 98; 266 | | |
 | | a product's day; reports; ad hoc | over 10 s | 98; 266 | | |
 | | basket | 3,043; 29,022 | 40 | | |
@@ -120,7 +120,7 @@ this was **not held** either.
 
 | request | p50; p99, ms | the limit | machines | cores, as above | TCP segments a second |
 | --- | --- | --- | --- | --- | --- |
-| by key | 45; 725 | 8 | workers | 0.5; 0.6; 0.2; 0.5; 2.2 | 7,200 |
+| a receipt, by key | 45; 679 | 8 | workers | 0.5; 0.6; 0.2; 0.5; 2.2 | 7,200 |
 | a store's day | 136; 1,505 | 59; 200 | gateways | 0.5; 1.0; 0.0; 1.2; 1.4 | 43,000 |
 | a product's day | 137; 1,679 | 59; 200 | the council | 0.3; 0.5; 0.1; 1.2; 1.6 | 5,500 |
 | basket, at 46,700 changes a second | 213; 22,341 | 36, in nine rounds | the bench | 0.3; 1.3; 0.0; 2.9; 3.4 | 29,000 |
@@ -134,11 +134,11 @@ lost 2.9 of its 8 cores, which is in all of these waits.
 | --- | --- | --- |
 | a product's day | 249; 76 | 2.1; 0.01 |
 | categories | 275; 123 | 5.1; 2.6 |
-| a category by region | over 8,000; 296 | ; 4.0 |
+| a category by region | over 8,000; 296 | unknown; 4.0 |
 | all history | 355; 427 | 34; 38 |
 | distinct counts | 2,995; 801 | 109; 37 |
-| the join with stock | not run; 1,832 | ; 153 |
-| the scratch table | not run; 1,258 | ; 16 |
+| the join with stock | not run; 1,832 | not run; 153 |
+| the scratch table | not run; 1,258 | not run; 16 |
 
 At the day's rates the heavy queries need about 200 of the workers' 800 cores, and the join with
 stock is nearly half of that. A gateway's first report on products still waits 1.5 s.
