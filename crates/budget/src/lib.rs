@@ -108,6 +108,8 @@ struct Shared {
     times: Times,
     owner: AtomicU64,
     processor_nanoseconds: AtomicU64,
+    /// How many of those have been reported.
+    taken_nanoseconds: AtomicU64,
     watcher: Option<Watcher>,
     turnstile: OnceLock<Turnstile>,
     thread_share: OnceLock<Arc<ThreadShare>>,
@@ -146,6 +148,7 @@ impl Budget {
             times: Times::new(),
             owner: AtomicU64::new(blame::current_owner().unwrap_or(blame::UNNUMBERED)),
             processor_nanoseconds,
+            taken_nanoseconds: AtomicU64::new(0),
             watcher,
             turnstile: OnceLock::new(),
             thread_share: share.map_or_else(OnceLock::new, OnceLock::from),
@@ -169,7 +172,14 @@ impl Budget {
 
     /// The processor time that has been noted since this was last called.
     pub fn take_processor_time(&self) -> Duration {
-        Duration::from_nanos(self.0.processor_nanoseconds.swap(0, Ordering::Relaxed))
+        let all = self.0.processor_nanoseconds.load(Ordering::Relaxed);
+        let taken = self.0.taken_nanoseconds.fetch_max(all, Ordering::Relaxed);
+        Duration::from_nanos(all.saturating_sub(taken))
+    }
+
+    /// All that has been noted, whether or not it has been taken.
+    pub fn processor_time_in_all(&self) -> Duration {
+        Duration::from_nanos(self.0.processor_nanoseconds.load(Ordering::Relaxed))
     }
 
     /// Does `work` under this budget.

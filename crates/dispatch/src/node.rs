@@ -10,7 +10,7 @@ use datafusion_execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::future::try_join_all;
 use understudy_budget::plan::queries::BROADCASTS;
 use understudy_council::Client;
-use understudy_host::Host;
+use understudy_host::{Host, Speeds};
 use understudy_placement::{NodeId, WorkerId};
 
 use crate::deposit::Deposits;
@@ -146,6 +146,11 @@ impl Node {
     /// Whether to carry on without a worker that is merely late.
     pub fn bypasses_late_workers(&self) -> bool {
         !self.is_patient.load(Relaxed)
+    }
+
+    /// How fast the workers' machines run, as far as routing is to go by that.
+    pub fn speeds(&self) -> Arc<Speeds> {
+        if self.bypasses_late_workers() { self.host.speeds() } else { Arc::default() }
     }
 
     /// For tests of plans, whose shapes would otherwise depend on the load.

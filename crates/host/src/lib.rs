@@ -20,6 +20,7 @@ mod retry;
 mod self_check;
 #[cfg(feature = "simulated")]
 pub mod simulated;
+mod speeds;
 mod testing;
 mod timing;
 
@@ -43,6 +44,7 @@ pub use links::{STALL, Unanswered};
 pub use liveness::{PingReply, WaitTimer};
 pub use network::{Handler, MachineId, Network, NetworkError, Pong, ProcessId, Service, SystemId};
 pub use retry::{MAX_CRASHES, Obstacle, Retry, Setback};
+pub use speeds::Speeds;
 pub use testing::{Bug, note_probe};
 pub use timing::*;
 
@@ -99,6 +101,7 @@ pub struct Host {
     latencies: latency::Latencies,
     self_check: self_check::SelfCheck,
     beat: Arc<in_step::Beat>,
+    speeds: speeds::SharedSpeeds,
     bulk_steps: Arc<Semaphore>,
     planted: Option<Bug>,
 }
@@ -113,7 +116,7 @@ impl Host {
     ) -> Host {
         let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
         let bulk_steps = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
-        let (watches, latencies, self_check, beat) = Default::default();
+        let (watches, latencies, self_check, beat, speeds) = Default::default();
         Host {
             node,
             disk,
@@ -124,6 +127,7 @@ impl Host {
             latencies,
             self_check,
             beat,
+            speeds,
             bulk_steps,
             planted: None,
         }

@@ -53,6 +53,8 @@ pub enum Service {
     Cancel,
     /// A ping of all the nodes of one process. The network answers it itself.
     RollCall,
+    /// To a worker, a question about its machine's [speed](crate::Speeds).
+    Speed,
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
@@ -95,6 +97,7 @@ impl Service {
             | Service::Lookup
             | Service::Admin
             | Service::Crashes
+            | Service::Speed
             | Service::Cancel => Channel::Queries,
             Service::Bulk | Service::Transfer | Service::Files | Service::Backup => Channel::Bulk,
         }

@@ -80,6 +80,12 @@ impl Map {
         &self.roles[slice.0 as usize]
     }
 
+    /// Whether the worker has started, and has a current copy of some slice.
+    pub fn has_role(&self, worker: WorkerId) -> bool {
+        let mut copies = self.layout.slices_on(worker).flat_map(|it| self.roles(it.id).copies());
+        copies.any(|copy| copy.worker == worker && copy.incarnation.0 > 0)
+    }
+
     /// The slices that seem to have no copy that is up. A last copy is never evicted, so this goes
     /// by whether its worker has been evicted from another slice.
     pub fn slices_that_seem_down(&self) -> BTreeSet<SliceId> {

@@ -1,9 +1,11 @@
 //! Request routing, with retries and hedging.
 //!
-//! A request first goes to its slice's acting primary, in one message for each worker. If it is not
-//! answered promptly, it is retried along every route that the newest map offers: to a new primary,
-//! to the standby if it is a read, or through a peer if only this node is cut off. Earlier attempts
-//! are left running and the first answer wins. That is safe because every request is idempotent.
+//! A request first goes to its slice's acting primary, in one message for each worker. A read goes
+//! to the standby instead if that one's machine is [much faster](understudy_host::Speeds). If a
+//! request is not answered promptly, it is retried along every route that the newest map offers: to
+//! a new primary, to the standby if it is a read, or through a peer if only this node is cut off.
+//! Earlier attempts are left running and the first answer wins. That is safe because every request
+//! is idempotent.
 //!
 //! The router finds out what is in a request's way, and [`Retry`] says how long to bear with it.
 
@@ -108,7 +110,7 @@ impl Router {
 
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
         let map = self.council.map();
-        let route = Route::direct(map.roles(slice).acting);
+        let route = Route::direct(self.first_copy(&map, slice, request));
         let (requests, groups) = (vec![(slice, request)], SyncGroups::default());
         let message = self.first_message(&map, route, requests, &groups, Pace::ALONE);
         match message.await.remove(0) {
@@ -132,7 +134,8 @@ impl Router {
         max_wait: Duration,
     ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
         let map = self.council.map();
-        let by_worker = by_worker(&map, requests, |roles| Some(roles.acting));
+        let by_worker =
+            by_worker(requests, |slice, request| Some(self.first_copy(&map, slice, request)));
         let extra_delay = PAUSE_PER_REQUEST * requests.len() as u32;
         let look_every = if max_wait > LONGEST_PAUSE { LONGEST_PAUSE } else { LONG_PAUSE };
         let pace = Pace { extra_delay, look_every };
@@ -176,7 +179,21 @@ impl Router {
             };
             reply.map(pair).boxed()
         };
-        self.send_together(by_worker(map, requests, copy).into_iter().map(send))
+        self.send_together(
+            by_worker(requests, |slice, _| copy(map.roles(slice))).into_iter().map(send),
+        )
+    }
+
+    /// A large read always begins at the acting primary, since it must not be hedged for being
+    /// late, and a request that is late is always sent there.
+    fn first_copy(&self, map: &Map, slice: SliceId, request: &Request) -> Member {
+        let Roles { acting, standby, .. } = *map.roles(slice);
+        let is_faster = |standby: &Member| {
+            let speeds = self.host.speeds();
+            speeds.of(acting.worker) < speeds.yielding_to(standby.worker)
+        };
+        let has_choice = request.is_read() && !request.is_large_read();
+        standby.filter(|it| has_choice && is_faster(it)).unwrap_or(acting)
     }
 
     /// Makes the calls, with one write for each process.
@@ -460,14 +477,13 @@ impl Router {
     }
 }
 
-fn by_worker<'r>(
-    map: &Map,
-    requests: &'r BTreeMap<SliceId, Request>,
-    copy: fn(&Roles) -> Option<Member>,
-) -> BTreeMap<Member, Vec<(SliceId, &'r Request)>> {
+fn by_worker(
+    requests: &BTreeMap<SliceId, Request>,
+    copy: impl Fn(SliceId, &Request) -> Option<Member>,
+) -> BTreeMap<Member, Vec<(SliceId, &Request)>> {
     let mut by_worker = BTreeMap::<Member, Vec<_>>::new();
     for (&slice, request) in requests {
-        if let Some(member) = copy(map.roles(slice)) {
+        if let Some(member) = copy(slice, request) {
             by_worker.entry(member).or_default().push((slice, request));
         }
     }

@@ -60,7 +60,9 @@ const TURN: Duration = Duration::from_micros(500);
 /// many, and a gateway has the whole query's planning and merging.
 pub const QUICK_FOR_A_TASK: Duration = Duration::from_millis(5);
 pub(crate) const QUICK_FOR_A_QUERY: Duration = Duration::from_millis(15);
-const STEADY_ALLOWANCE: Duration = Duration::from_millis(300);
+/// What a query may use on a node before it leaves the steady pool, for each of the pool's threads.
+/// All its tasks count together, or one with many would keep cheap queries waiting.
+const STEADY_ALLOWANCE_PER_THREAD: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PriorityPool {
@@ -209,7 +211,9 @@ impl PriorityPools {
         let pool = if is_low && holds_locks { PriorityPool::Locking } else { pool };
         let (allowance, lower) = match pool {
             PriorityPool::Quick => (self.quick_allowance, PriorityPool::Steady),
-            PriorityPool::Steady => (STEADY_ALLOWANCE, PriorityPool::Heavy),
+            PriorityPool::Steady => {
+                (STEADY_ALLOWANCE_PER_THREAD * self.threads as u32, PriorityPool::Heavy)
+            }
             PriorityPool::Heavy | PriorityPool::Locking | PriorityPool::Bulk => {
                 return drop(self.runtime(pool).spawn(charging(budget, work)));
             }
@@ -217,14 +221,19 @@ impl PriorityPools {
         let pools = Arc::downgrade(self);
         let metered = async move {
             let mut used = Duration::ZERO;
+            let shared = budget.as_ref().filter(|_| pool == PriorityPool::Steady);
+            let is_spent = |used| shared.map_or(used, Budget::processor_time_in_all) > allowance;
             let unfinished = poll_fn(|context| {
+                if is_spent(used) {
+                    return Poll::Ready(true);
+                }
                 let (polled, time) =
                     charged(budget.as_ref(), processor_time, || work.poll_unpin(context));
                 if polled.is_ready() {
                     return Poll::Ready(false);
                 }
                 used += time;
-                if used > allowance { Poll::Ready(true) } else { Poll::Pending }
+                if is_spent(used) { Poll::Ready(true) } else { Poll::Pending }
             });
             if unfinished.await
                 && let Some(pools) = pools.upgrade()
@@ -310,6 +319,20 @@ mod tests {
             visited.await.unwrap(),
             [PriorityPool::Quick, PriorityPool::Steady, PriorityPool::Heavy]
         );
+    }
+
+    #[tokio::test]
+    async fn a_query_that_has_used_its_allowance_starts_no_more_tasks_beside_cheap_ones() {
+        let pools = PriorityPools::new(2, QUICK_FOR_A_TASK);
+        let (costly, cheap) = (Budget::until_dropped(), Budget::until_dropped());
+        for _ in 0..3 {
+            costly.budget().add_processor_time(STEADY_ALLOWANCE_PER_THREAD);
+            costly.budget().take_processor_time();
+        }
+        for (query, pool) in [(costly, PriorityPool::Heavy), (cheap, PriorityPool::Steady)] {
+            let task = pools.run(PriorityPool::Steady, async { Ok(CURRENT.get()) });
+            assert_eq!(query.budget().attach(task).await.unwrap(), Some(pool));
+        }
     }
 
     #[tokio::test]

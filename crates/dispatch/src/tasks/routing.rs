@@ -19,6 +19,10 @@ use crate::transport::Copies;
 
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// A laggard counts as having this share of its machine's speed, and so yields all its slices to
+/// machines like its own.
+const LAGGARDS_SPEED: f32 = 0.4;
+
 /// A query returns to a worker that could not spill if its peers fail too. It bears so many such
 /// failures of one worker, and after each waits so long for the peers to come back.
 const MAX_FAILED_SPILLS: usize = 8;
@@ -63,36 +67,45 @@ impl RetryState {
     }
 
     /// Gives each slice to a current copy: the one that has failed least, then one that is not
-    /// suspect, then one that is no laggard, then the acting primary, whose cache is warm.
+    /// suspect, then one that is [much faster](understudy_host::Speeds), then the acting primary,
+    /// whose cache is warm.
     ///
     /// A worker that has failed or is suspect keeps a task to itself, where it can hold up no
     /// other's. Tasks for single workers may be writes, which would gain nothing by avoiding a
-    /// laggard.
+    /// slow machine.
     pub fn choose_copies<'r>(
         &self,
         node: &Node,
         slices: impl Iterator<Item = (SliceId, &'r Roles)>,
         division: Division,
     ) -> Vec<Assignment> {
-        let (laggards, most_tasks) = match division {
-            Division::ByWorker => (Vec::new(), 0),
-            Division::ByProcess { most_tasks } => (node.peers.laggards.current(), most_tasks),
+        let (speeds, laggards, most_tasks) = match division {
+            Division::ByWorker => Default::default(),
+            Division::ByProcess { most_tasks } => {
+                (node.speeds(), node.peers.laggards.current(), most_tasks)
+            }
         };
-        let cost = |worker| {
+        let standing = |worker| {
             let process = (!laggards.is_empty()).then(|| node.peers.process_of(worker)).flatten();
             let lags = process.is_some_and(|it| laggards.binary_search(&it).is_ok());
-            (self.routing_cost(node, worker), lags)
+            (self.routing_cost(node, worker), if lags { LAGGARDS_SPEED } else { 1.0 })
         };
         // A worker's slices mostly come one after another.
-        let mut faultless = None;
+        let mut latest = None;
         let choose = |(slice, roles): (SliceId, &Roles)| {
-            let mut best = roles.acting.worker;
-            if faultless == Some(best) || cost(best) == Default::default() {
-                faultless = Some(best);
-            } else if let Some(standby) = roles.standby.filter(|it| cost(it.worker) < cost(best)) {
-                best = standby.worker;
-            }
-            (best, (slice, roles.epoch))
+            let acting = roles.acting.worker;
+            latest.take_if(|(worker, _)| *worker != acting);
+            let (_, (cost, share)) = *latest.get_or_insert_with(|| (acting, standing(acting)));
+            let is_better = |&standby: &WorkerId| {
+                let is_faster = |its| speeds.of(acting) * share < speeds.yielding_to(standby) * its;
+                // Most slices are settled without a closer look.
+                (cost != (0, false) || is_faster(1.0)) && {
+                    let (its_cost, its_share) = standing(standby);
+                    its_cost < cost || (its_cost == cost && is_faster(its_share))
+                }
+            };
+            let standby = roles.standby.map(|it| it.worker);
+            (standby.filter(is_better).unwrap_or(acting), (slice, roles.epoch))
         };
         let shared_process = |worker| {
             let may_share = division != Division::ByWorker;
@@ -124,11 +137,14 @@ impl RetryState {
     }
 
     /// Workers for up to `count` tasks that read no slice, from a random start so that queries
-    /// share the load. None has two, unless more are wanted than there are workers.
+    /// share the load. None has two, unless more are wanted than there are workers, and none is on
+    /// a slow machine.
     pub fn pick(&self, node: &Node, map: &Map, count: usize, division: Division) -> Vec<WorkerId> {
         let all = map.layout.slices().iter().map(|slice| slice.id);
         let tasks = self.divide(node, map, all, division).into_iter();
-        let mut workers = Vec::from_iter(tasks.map(|(it, _)| (self.routing_cost(node, it), it)));
+        let speeds = node.speeds();
+        let cost = |worker| (self.routing_cost(node, worker), speeds.is_slow(worker));
+        let mut workers = Vec::from_iter(tasks.map(|(it, _)| (cost(it), it)));
         let best = workers.iter().map(|(routing_cost, _)| *routing_cost).min();
         workers.retain(|(routing_cost, _)| Some(*routing_cost) == best);
         let count = count.min(workers.len() * count.div_ceil(map.layout.worker_count()));

@@ -45,7 +45,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_placement::{Roles, SliceId, WorkerId};
 use understudy_transaction::ReadView;
 
@@ -71,8 +71,10 @@ const STRAGGLING: u32 = 8;
 /// The same among several machines, and the least by which it must then be later.
 const STRAGGLING_APART: f64 = 1.5;
 const MIN_LATENESS: Duration = Duration::from_millis(3);
-/// The budget counts tasks and not their work, so longer ones than this are not hedged so readily.
-const MAX_EAGER_TIME: Duration = Duration::from_secs(1);
+/// Only the last to answer are hedged so readily: one task in this many, or else up to so many.
+/// Those that are just a little late would otherwise use up the budget before the latest needed it.
+const TASKS_PER_STRAGGLER: usize = 16;
+const FEW_STRAGGLERS: usize = 3;
 
 /// What all the tasks of a fragment have in common.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -226,6 +228,8 @@ pub struct Scatter<W> {
     median: OnceLock<Duration>,
     /// The same for three quarters.
     usual: SetOnce<Duration>,
+    /// Set once so few are left that each may be a straggler.
+    few_are_left: SetOnce<()>,
 }
 
 fn division_for(work: &impl Work, retry_state: &RetryState) -> Division {
@@ -256,6 +260,7 @@ impl<W: Work> Scatter<W> {
             latest_answer: Mutex::new(Instant::now()),
             median: OnceLock::new(),
             usual: SetOnce::new(),
+            few_are_left: SetOnce::new(),
         });
         let run_with_failover =
             |request| scatter.clone().run_with_failover(request, retry_state.clone());
@@ -407,10 +412,10 @@ impl<W: Work> Scatter<W> {
         let is_eager = self.is_apart && !is_aggregator;
         let straggling = async {
             let usual = *self.usual.wait().await;
-            let mut limit = match is_eager && usual <= MAX_EAGER_TIME {
-                true => usual.mul_f64(STRAGGLING_APART).max(usual + MIN_LATENESS),
-                false => usual.max(MIN_HEDGE_DELAY) * STRAGGLING,
-            };
+            let mut limit = usual.max(MIN_HEDGE_DELAY) * STRAGGLING;
+            if is_eager && timeout_at(sent + limit, self.few_are_left.wait()).await.is_ok() {
+                limit = usual.mul_f64(STRAGGLING_APART).max(usual + MIN_LATENESS);
+            }
             loop {
                 sleep_until(sent + limit).await;
                 match hedge(false) {
@@ -468,6 +473,9 @@ impl<W: Work> Scatter<W> {
         }
         if answered * 4 >= self.requests * 3 && !self.usual.initialized() {
             _ = self.usual.set(self.started.elapsed());
+        }
+        if self.requests - answered <= FEW_STRAGGLERS.max(self.requests / TASKS_PER_STRAGGLER) {
+            _ = self.few_are_left.set(());
         }
     }
 }

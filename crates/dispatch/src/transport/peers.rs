@@ -124,8 +124,11 @@ impl Peers {
         })
     }
 
-    /// For a gateway: keeps learning who shares a process, for as long as this exists.
+    /// For a gateway: keeps learning who shares a process, and how fast the machines run, for as
+    /// long as this exists.
     pub fn keep_census(self: &Arc<Self>) {
+        let peers = Arc::downgrade(self);
+        self.host.follow_speeds(move || Some(peers.upgrade()?.council.map()));
         let peers = Arc::downgrade(self);
         self.host.spawn(async move {
             while peers.upgrade().map(|peers| peers.take_census()).is_some() {
@@ -138,12 +141,7 @@ impl Peers {
         let (map, earlier) = (self.council.map(), self.census.lock().clone());
         let census = earlier.updated(map.layout.workers().map(|it| self.process_of(it)));
         if map.layout.worker_count() > MAX_UNSURVEYED_WORKERS {
-            let is_up = |worker| {
-                let mut copies =
-                    map.layout.slices_on(worker).flat_map(|it| map.roles(it.id).copies());
-                copies.any(|copy| copy.worker == worker && copy.incarnation.0 > 0)
-            };
-            let strangers = census.strangers(&self.machines(), is_up);
+            let strangers = census.strangers(&self.machines(), |worker| map.has_role(worker));
             strangers.into_iter().for_each(|worker| self.tell(worker, &Request::Ping));
         }
         *self.census.lock() = Arc::new(census);

@@ -27,6 +27,7 @@ mod proxy;
 mod roll_call;
 mod scouts;
 mod sockets;
+mod speedometer;
 mod switchboard;
 mod thread_table;
 mod threads;

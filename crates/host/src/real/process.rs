@@ -13,14 +13,15 @@ use understudy_placement::NodeId;
 use super::bulk_cpus::BulkCpuSet;
 use super::directory::Directory;
 use super::network::TcpNetwork;
+use super::speedometer::Speedometer;
 use super::switchboard::Switchboard;
 use super::threads::{Carriers, ProcessThreads, Threads};
 use super::{AddressBook, Life, OpenError, listener};
-use crate::Host;
 use crate::in_step::Beat;
 use crate::liveness::Watches;
 use crate::network::Channel;
 use crate::self_check::SelfCheck;
+use crate::{Host, Service};
 
 /// Its threads last for as long as it does, or any of its hosts.
 pub struct Process {
@@ -30,6 +31,7 @@ pub struct Process {
     watches: Watches,
     self_check: SelfCheck,
     beat: Arc<Beat>,
+    speedometer: Arc<Speedometer>,
     /// Whether a node's own runtime serves only its commits.
     is_divided: bool,
 }
@@ -55,7 +57,17 @@ impl Process {
         let is_divided = !matches!(carriers, Carriers::Undivided);
         let (bulk_cpus, (watches, self_check)) = (Arc::new(BulkCpuSet::new()), Default::default());
         let beat = Arc::new(Beat { origin: is_shared.then(Instant::now), ..Beat::default() });
-        Ok(Process { threads, switchboard, bulk_cpus, watches, self_check, beat, is_divided })
+        let speedometer = Speedometer::new(threads.handles.of(Channel::Heartbeats).clone());
+        Ok(Process {
+            threads,
+            switchboard,
+            bulk_cpus,
+            watches,
+            self_check,
+            beat,
+            speedometer,
+            is_divided,
+        })
     }
 
     /// The host of a node that owns `directory` and listens on `address`, until its `life` ends.
@@ -87,6 +99,8 @@ impl Process {
         };
         let (life, gate) = (life.clone(), Arc::downgrade(&disk.calls));
         let (host, network) = self.host(life.clone(), disk, address)?;
+        let speedometer = self.speedometer.clone();
+        host.serve(Service::Speed, move |_, ()| std::future::ready(speedometer.speed()));
         acceptor.spawn(async move {
             // A lone node's port is closed by the death of its process, and is proof of that.
             if !network.switchboard.is_shared {

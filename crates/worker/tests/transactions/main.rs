@@ -20,6 +20,7 @@ mod regressions;
 mod rounds;
 mod safety_rules;
 mod sick_disks;
+mod slow_machines;
 mod slow_networks;
 mod stalls;
 mod storms;

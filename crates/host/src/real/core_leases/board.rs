@@ -26,6 +26,8 @@ const WINDOW: Micros = 250_000;
 /// Heavy work comes first at one hand-over in this many.
 const HEAVY_FIRST_EVERY: u32 = 4;
 const MAX_LEASES: usize = 480;
+static LEAST: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("TRIAL_LEASES").map_or(0, |it| it.parse().unwrap()));
 
 /// How much processor time some work has had. The shorter is preferred.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,7 +124,10 @@ impl Board {
     /// Short work finds an idle core at once only if about a quarter of them are idle.
     fn limit(&self) -> usize {
         let short = (self.page.short_millicores.load(SeqCst) / 1000) as usize;
-        (self.cores * 3 / 4).saturating_sub(short).max(self.cores.div_ceil(2))
+        (self.cores * 3 / 4)
+            .saturating_sub(short)
+            .max(self.cores.div_ceil(2))
+            .max(self.cores.min(*LEAST))
     }
 
     /// `None` if no lease is needed.

@@ -171,7 +171,7 @@ impl<'a> Lowering<'a> {
             return Ok(self.crossed(producer, Bounds::singly(0..readers.len())));
         };
         // Combining relays run on the first worker of their group, so these take the last.
-        let last = |group| (readers[groups.members(group).end - 1].0, Vec::new());
+        let last = |group| self.relay_among(readers[groups.members(group)].iter().rev());
         let sources = self.crossed(producer, groups.clone());
         let relay = self.relay(sources, (0..groups.groups()).map(last).collect());
         let each = readers.len().div_ceil(groups.groups());
@@ -206,11 +206,18 @@ impl<'a> Lowering<'a> {
         groups: Bounds,
         consumers: usize,
     ) -> (Sources, Vec<Assignment>) {
-        let first = |group| (producer.tasks[groups.members(group).start].0, Vec::new());
+        let first = |group| self.relay_among(producer.tasks[groups.members(group)].iter());
         let tasks = Vec::from_iter((0..groups.groups()).map(first));
         let each = producer.tasks.len().div_ceil(tasks.len());
         let lanes = Lanes::ToGroups(Bounds::of_sizes([consumers]));
         (self.close(producer, lanes, Wiring::Combined(groups), each), tasks)
+    }
+
+    /// A task beside the first of a group that is not on a slow machine, if any is not.
+    fn relay_among<'t>(&self, group: impl Iterator<Item = &'t Assignment>) -> Assignment {
+        let speeds = self.attempt.node().speeds();
+        let worker = group.map(|(worker, _)| *worker).min_by_key(|&it| speeds.is_slow(it));
+        (worker.expect("a group has a task"), Vec::new())
     }
 
     fn relay(&self, sources: Sources, tasks: Vec<Assignment>) -> Producer {
