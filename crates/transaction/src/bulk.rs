@@ -43,6 +43,10 @@ use crate::router::{Router, unexpected};
 use crate::{Participant, Result, TransactionError, sizes};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
+/// Among thousands of slices each gets few rows, and a gateway would only wait for one round trip
+/// and sync after another. So it sends more at once, up to so many bytes and batches.
+const SMALL_BYTES_IN_FLIGHT: usize = 4 << 20;
+const MAX_SMALL_BATCHES_IN_FLIGHT: usize = 512;
 /// Workers all write at once, so each receives as much as it sends, on the threads that must also
 /// answer heartbeats.
 const MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER: usize = 6;
@@ -430,13 +434,20 @@ impl BatchSender {
                     self.send(slice, batch, action, snapshot, BulkRows::Listed(rows)).await
                 }
             };
+            let mut by_slice = Vec::from_iter(gathered.row_indices);
+            // Neighbouring slices share their machines, and every writer would begin with the same.
+            if by_slice.len() > MAX_BATCHES_IN_FLIGHT {
+                by_slice.sort_by_cached_key(|_| self.router.host.random());
+            }
             let at_once = match self.router.host.node {
                 NodeId::Worker(_) if pending.bytes > FEW_BYTES => {
                     MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER
                 }
-                _ => MAX_BATCHES_IN_FLIGHT,
+                NodeId::Worker(_) => MAX_BATCHES_IN_FLIGHT,
+                _ => (SMALL_BYTES_IN_FLIGHT * by_slice.len() / pending.bytes)
+                    .clamp(MAX_BATCHES_IN_FLIGHT, MAX_SMALL_BATCHES_IN_FLIGHT),
             };
-            let counts = stream::iter(gathered.row_indices).map(send).buffer_unordered(at_once);
+            let counts = stream::iter(by_slice).map(send).buffer_unordered(at_once);
             written += counts.try_collect::<Vec<u64>>().await?.into_iter().sum::<u64>();
         }
         Ok(written)

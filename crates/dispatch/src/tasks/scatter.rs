@@ -11,6 +11,11 @@
 //! failed. Among several machines a task straggles much sooner, since its other copies have other
 //! cores, and several of them share its work.
 //!
+//! There a hedge must not feed on itself. Peers that are all overloaded would each be given the
+//! others' work as well, and would stay late after the cause had gone. So unless a worker is
+//! suspect, its task is hedged only to processes that have done their own part of the job, and only
+//! while few of its earlier hedges were in vain.
+//!
 //! A probe costs about as much as a short task, so probing every worker of a slow system would make
 //! it slower still. None is sent while answers are still pouring in, nor to a worker that has
 //! meanwhile answered some other call.
@@ -32,7 +37,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -46,6 +51,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use understudy_host::ProcessId;
 use understudy_placement::{Roles, SliceId, WorkerId};
 use understudy_transaction::ReadView;
 
@@ -218,7 +224,8 @@ pub struct Scatter<W> {
     job: W,
     /// An intermediate aggregator is told the copies of its slices. A gateway follows the map.
     given: Option<BTreeMap<SliceId, Roles>>,
-    requests: usize,
+    /// The worker of each of the first requests, and whether that has had its answer.
+    requests: Vec<(WorkerId, AtomicBool)>,
     /// Whether the workers are on several machines.
     is_apart: bool,
     answered: AtomicUsize,
@@ -249,12 +256,13 @@ impl<W: Work> Scatter<W> {
         retry_state: &RetryState,
     ) -> BoxStream<'static, Result<W::Answer>> {
         caller.node.hedge_budget.earn(requests.len());
+        let requests = Vec::from_iter(requests.into_iter().map(Into::<TaskRequest<W>>::into));
         let scatter = Arc::new(Scatter {
             is_apart: !caller.node.peers.machines().is_single(),
             caller,
             job,
             given,
-            requests: requests.len(),
+            requests: requests.iter().map(|it| (it.assignment.0, false.into())).collect(),
             answered: AtomicUsize::new(0),
             started: Instant::now(),
             latest_answer: Mutex::new(Instant::now()),
@@ -262,13 +270,18 @@ impl<W: Work> Scatter<W> {
             usual: SetOnce::new(),
             few_are_left: SetOnce::new(),
         });
-        let run_with_failover =
-            |request| scatter.clone().run_with_failover(request, retry_state.clone());
+        let run_with_failover = |(nth, request)| {
+            let answers = scatter.clone().run_with_failover(request, retry_state.clone());
+            answers.map(move |answers| (nth, answers))
+        };
         let answers: FuturesUnordered<_> =
-            requests.into_iter().map(Into::into).map(run_with_failover).collect();
+            requests.into_iter().enumerate().map(run_with_failover).collect();
         let streams = |streams: Vec<W::Answer>| futures::stream::iter(streams).map(Ok);
         answers
-            .inspect(move |_| scatter.note_answer())
+            .map(move |(nth, answers)| {
+                scatter.note_answer(nth);
+                answers
+            })
             .map_ok(streams)
             .err_into::<datafusion_common::DataFusionError>()
             .try_flatten()
@@ -331,12 +344,17 @@ impl<W: Work> Scatter<W> {
         copies.filter(|&other| other != worker && node.peers.are_together(worker, other)).collect()
     }
 
-    /// On one machine no process has slower cores than another.
+    /// The process whose races with hedges are recorded. On one machine none has slower cores than
+    /// another.
+    fn racer(&self, worker: WorkerId) -> Option<ProcessId> {
+        self.is_apart.then(|| self.caller.node.peers.process_of(worker)).flatten()
+    }
+
     fn note_race(&self, worker: WorkerId, was_outrun: bool) {
-        let peers = &self.caller.node.peers;
-        match self.is_apart.then(|| peers.process_of(worker)).flatten() {
-            Some(process) if was_outrun => peers.laggards.note_outrun(process),
-            Some(process) => peers.laggards.note_prompt(process),
+        let laggards = &self.caller.node.peers.laggards;
+        match self.racer(worker) {
+            Some(process) if was_outrun => laggards.note_outrun(process),
+            Some(process) => laggards.note_prompt(process),
             None => {}
         }
     }
@@ -388,7 +406,14 @@ impl<W: Work> Scatter<W> {
         let (node, sent) = (&self.caller.node, Instant::now());
         // Most tasks have answered by now, and so cost only this one timer.
         sleep(MIN_LATENESS).await;
-        let hedge = |is_silent: bool| {
+        let hedge = |has_ignored_probe: bool| {
+            // On a real network a busy worker often leaves a probe for some milliseconds.
+            let is_silent =
+                if self.is_apart { node.peers.is_suspect(worker) } else { has_ignored_probe };
+            let racer = self.racer(worker).filter(|_| !is_silent);
+            if racer.is_some_and(|process| !node.peers.laggards.may_hedge(process)) {
+                return None;
+            }
             let mut avoiding = retry_state.clone();
             avoiding.avoid(worker);
             for neighbour in self.neighbours(worker, slices) {
@@ -403,10 +428,16 @@ impl<W: Work> Scatter<W> {
             let elsewhere = self.requests_for(slices, &avoiding);
             let is_late = |other| {
                 let is_its = |&it: &WorkerId| it == other || node.peers.are_together(it, other);
-                is_its(&worker) || late.iter().any(is_its)
+                let is_busy =
+                    || node.peers.is_suspect(other) || (!is_silent && self.is_behind(other));
+                is_its(&worker) || late.iter().any(is_its) || (self.is_apart && is_busy())
             };
             let helps = !elsewhere.iter().any(|request| is_late(request.assignment.0));
-            (helps && node.hedge_budget.spend(elsewhere.len())).then_some((elsewhere, avoiding))
+            if !(helps && node.hedge_budget.spend(elsewhere.len())) {
+                return None;
+            }
+            racer.inspect(|&process| node.peers.laggards.note_hedge(process));
+            Some((elsewhere, avoiding))
         };
         // An aggregator hedges the stragglers of its own group.
         let is_eager = self.is_apart && !is_aggregator;
@@ -465,16 +496,24 @@ impl<W: Work> Scatter<W> {
         }
     }
 
-    fn note_answer(&self) {
+    /// Whether the process of `worker` has yet to answer its own request.
+    fn is_behind(&self, worker: WorkerId) -> bool {
+        let mut awaited = self.requests.iter().filter(|it| !it.1.load(Ordering::Relaxed));
+        awaited.any(|&(it, _)| it == worker || self.caller.node.peers.are_together(it, worker))
+    }
+
+    fn note_answer(&self, nth: usize) {
+        let requests = self.requests.len();
+        self.requests[nth].1.store(true, Ordering::Relaxed);
         *self.latest_answer.lock() = Instant::now();
         let answered = self.answered.fetch_add(1, Ordering::Relaxed) + 1;
-        if answered * 2 >= self.requests {
+        if answered * 2 >= requests {
             self.median.get_or_init(|| self.started.elapsed());
         }
-        if answered * 4 >= self.requests * 3 && !self.usual.initialized() {
+        if answered * 4 >= requests * 3 && !self.usual.initialized() {
             _ = self.usual.set(self.started.elapsed());
         }
-        if self.requests - answered <= FEW_STRAGGLERS.max(self.requests / TASKS_PER_STRAGGLER) {
+        if requests - answered <= FEW_STRAGGLERS.max(requests / TASKS_PER_STRAGGLER) {
             _ = self.few_are_left.set(());
         }
     }

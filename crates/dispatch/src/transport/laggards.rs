@@ -5,6 +5,9 @@
 //! tenants take its machine's cores, and for a while its slices are read from their other copies.
 //! A wide query asks those processes in any case, so that costs no message. It also protects the
 //! tasks of stages, which cannot be hedged.
+//!
+//! A hedge that does not win was *in vain*: its work was done twice. Each process is allowed few of
+//! those, since all its hedges fall on the same few peers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +22,10 @@ const LATEST_WEIGHT: f64 = 0.1;
 const LAGGARDS_SHARE: f64 = 0.22;
 const FORGOTTEN_SHARE: f64 = 0.01;
 
+/// So many hedges for one process may be in vain or under way, and then one for so many tasks.
+const MAX_IN_VAIN: f64 = 3.0;
+const TASKS_PER_VAIN_HEDGE: f64 = 16.0;
+
 /// A laggard gets no tasks by which to clear its name, so it is tried again after this long. If it
 /// is then soon outrun once more, the time doubles: a machine is often slow for minutes.
 const AVOIDED_FOR: Duration = Duration::from_secs(2);
@@ -31,34 +38,53 @@ pub struct Laggards(Mutex<BTreeMap<ProcessId, Record>>);
 
 struct Record {
     outrun_share: f64,
-    outrun_at: Instant,
-    /// From `outrun_at`. It is zero unless the process is a laggard.
+    /// The hedges that have not won, less those that have been forgiven since.
+    in_vain: f64,
+    /// When it was last outrun, or else first hedged.
+    noted_at: Instant,
+    /// From `noted_at`. It is zero unless the process is a laggard.
     avoided_for: Duration,
+}
+
+impl Default for Record {
+    fn default() -> Record {
+        let (outrun_share, in_vain, avoided_for) = Default::default();
+        Record { outrun_share, in_vain, noted_at: Instant::now(), avoided_for }
+    }
 }
 
 impl Record {
     fn is_avoided(&self) -> bool {
-        !self.avoided_for.is_zero() && self.outrun_at.elapsed() < self.avoided_for
+        !self.avoided_for.is_zero() && self.noted_at.elapsed() < self.avoided_for
     }
 }
 
 impl Laggards {
+    pub fn may_hedge(&self, process: ProcessId) -> bool {
+        self.0.lock().get(&process).is_none_or(|it| it.in_vain + 1.0 <= MAX_IN_VAIN)
+    }
+
+    /// It counts as in vain until it has won.
+    pub fn note_hedge(&self, process: ProcessId) {
+        let mut records = self.0.lock();
+        records.retain(|_, record| record.noted_at.elapsed() < KEPT_FOR);
+        records.entry(process).or_default().in_vain += 1.0;
+    }
+
     pub fn note_outrun(&self, process: ProcessId) {
-        let (mut records, now) = (self.0.lock(), Instant::now());
-        records.retain(|_, record| now - record.outrun_at < KEPT_FOR);
-        let earlier = records.get(&process);
+        let mut records = self.0.lock();
+        let record = records.entry(process).or_default();
+        record.in_vain = (record.in_vain - 1.0).max(0.0);
         // A task that was sent before then says nothing new.
-        if earlier.is_some_and(Record::is_avoided) {
+        if record.is_avoided() {
             return;
         }
-        let (before, avoided_for) =
-            earlier.map(|it| (it.outrun_share, it.avoided_for)).unwrap_or_default();
-        let outrun_share = before + LATEST_WEIGHT * (1.0 - before);
-        let avoided_for = match outrun_share >= LAGGARDS_SHARE {
-            true => (avoided_for * 2).clamp(AVOIDED_FOR, MAX_AVOIDED_FOR),
+        record.outrun_share += LATEST_WEIGHT * (1.0 - record.outrun_share);
+        record.noted_at = Instant::now();
+        record.avoided_for = match record.outrun_share >= LAGGARDS_SHARE {
+            true => (record.avoided_for * 2).clamp(AVOIDED_FOR, MAX_AVOIDED_FOR),
             false => Duration::ZERO,
         };
-        records.insert(process, Record { outrun_share, outrun_at: now, avoided_for });
     }
 
     /// Notes a task that was not outrun.
@@ -66,7 +92,8 @@ impl Laggards {
         let mut records = self.0.lock();
         let Some(record) = records.get_mut(&process) else { return };
         record.outrun_share *= 1.0 - LATEST_WEIGHT;
-        if record.outrun_share < FORGOTTEN_SHARE {
+        record.in_vain = (record.in_vain - 1.0 / TASKS_PER_VAIN_HEDGE).max(0.0);
+        if record.outrun_share < FORGOTTEN_SHARE && record.in_vain == 0.0 {
             records.remove(&process);
         }
     }
@@ -85,6 +112,26 @@ impl Laggards {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_process_whose_tasks_are_all_late_gets_few_hedges_unless_they_win() {
+        let hedges = |do_win: bool| {
+            let (laggards, process) = (Laggards::default(), ProcessId(1));
+            let is_hedged = |_: &_| {
+                let may_hedge = laggards.may_hedge(process);
+                if may_hedge {
+                    laggards.note_hedge(process);
+                }
+                match may_hedge && do_win {
+                    true => laggards.note_outrun(process),
+                    false => laggards.note_prompt(process),
+                }
+                may_hedge
+            };
+            (0..160).filter(is_hedged).count()
+        };
+        assert_eq!([false, true].map(hedges), [12, 160]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_process_that_keeps_being_outrun_is_avoided_and_only_for_a_while() {

@@ -35,6 +35,9 @@ const PROBE_INTERVAL_PER_PROCESS: Duration = Duration::from_micros(400);
 /// Those whose turns come first may have had their answers already.
 const MAX_WAIT_FOR_TURN: Duration = Duration::from_millis(1400);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
+/// Among several machines a busy one is often later than that. Its slices must not then go back and
+/// forth, a few at a time, to copies that are as busy and have colder caches.
+const SUSPECT_APART_AFTER: Duration = Duration::from_millis(150);
 const JUDGED_EVERY: Duration = Duration::from_millis(300);
 /// Among thousands of processes one is always late, and losing it may cost the work of all.
 const TIMEOUT_PER_PROCESS: Duration = Duration::from_millis(4);
@@ -187,7 +190,7 @@ impl Peers {
 
     /// For a worker that is silent if another is, so that no task need wait for it too.
     pub fn doubt(self: &Arc<Self>, worker: WorkerId) {
-        drop(self.probe(worker, SUSPECT_AFTER));
+        drop(self.probe(worker, self.grace()));
     }
 
     /// Refuses from now on the plans that are too large for workers with this much memory.
@@ -255,7 +258,7 @@ impl Peers {
         sleep(alone - PROBE_INTERVAL + (interval - alone) * own as u32 / among as u32).await;
         let waiting = self.waiting.clone();
         while self.has_answered_within(worker, alone)
-            || self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err()
+            || self.probe(worker, self.grace()).wait_for(|is_lost| *is_lost).await.is_err()
         {
             sleep(interval.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;
         }
@@ -307,9 +310,12 @@ impl Peers {
             return true;
         }
         let sent = self.probes.lock().get(&worker).map_or_else(Instant::now, |probe| probe.sent);
-        timeout_at(sent + limit, self.probe(worker, SUSPECT_AFTER).wait_for(|_| false))
-            .await
-            .is_ok()
+        timeout_at(sent + limit, self.probe(worker, self.grace()).wait_for(|_| false)).await.is_ok()
+    }
+
+    /// For how long a probe may go unanswered before its worker is suspect.
+    fn grace(&self) -> Duration {
+        if self.machines().is_single() { SUSPECT_AFTER } else { SUSPECT_APART_AFTER }
     }
 
     fn has_answered_within(&self, worker: WorkerId, period: Duration) -> bool {

@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio_postgres::Client;
 
 use crate::faults::load;
 use crate::fleet::{Entry, Fleet, entries};
-use crate::support::{System, rows, succeed};
+use crate::support::{System, eventually, rows, succeed};
 
 const SHUFFLE: &str = "SELECT count(*) FROM t a JOIN t b ON b.k = a.k + 1 AND a.v = b.v";
 
@@ -74,4 +75,37 @@ async fn a_large_table_of_labels_reaches_every_machine() {
     let plan = fleet.psql(&format!("EXPLAIN ANALYZE {query}"));
     assert!(plan.contains("Cached broadcast"), "{plan}");
     assert_eq!(fleet.psql(query).trim(), "1400000");
+}
+
+/// Stages are never hedged, so only the machine's own word can tell the gateway.
+#[test]
+fn stages_leave_a_starved_machine_and_return_once_it_has_recovered() {
+    let mut fleet = Fleet::new(4);
+    fleet.start(&entries(&[1, 0, 0, 0]));
+    fleet.psql("CREATE TABLE t AS SELECT k, k % 50 AS g FROM generate_series(1, 5000) k");
+    let run = |prefix: &str| {
+        let query = "SELECT count(*), sum(n) FROM (SELECT g, count(*) AS n FROM t GROUP BY g) s";
+        fleet.psql(&format!("SET force_plan_shape = exchanging; {prefix} {query}"))
+    };
+    let is_read_by = |workers: usize| {
+        assert_eq!(run("").trim(), "50|5000");
+        let plan = run("EXPLAIN ANALYZE");
+        let edges = Vec::from_iter(plan.lines().filter(|it| it.contains(" workers")));
+        assert!(edges.len() >= 2, "{plan}");
+        edges.iter().all(|edge| edge.contains(&format!("from {workers} workers")))
+    };
+    eventually("every machine has work", || is_read_by(4));
+    let mut nodes = fleet.disks[2].nodes().into_iter();
+    let pid = nodes.find(|it| it["name"] == "worker-2").unwrap()["pid"].as_i64().unwrap();
+    std::thread::scope(|threads| {
+        let asking =
+            threads.spawn(|| eventually("the starved machine is spared", || is_read_by(3)));
+        while !asking.is_finished() {
+            for (signal, milliseconds) in [(Signal::SIGSTOP, 60), (Signal::SIGCONT, 10)] {
+                kill(Pid::from_raw(pid as i32), signal).unwrap();
+                std::thread::sleep(Duration::from_millis(milliseconds));
+            }
+        }
+    });
+    eventually("it has its work back", || is_read_by(4));
 }

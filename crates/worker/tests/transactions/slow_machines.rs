@@ -1,4 +1,4 @@
-//! Reads by key go to the copy whose machine is faster.
+//! Reads by key go to the copy whose machine is faster, and a load waits for no machine in turn.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -7,7 +7,10 @@ use std::time::Duration;
 use tokio::time::sleep;
 use understudy_host::Service;
 use understudy_placement::{NodeId, WorkerId};
+use understudy_rows::batch_of;
+use understudy_transaction::{BulkAction, BulkWriter};
 
+use crate::bulk::many;
 use crate::system::*;
 
 const SPREAD: fn() -> Options = || Options { is_spread: true, ..Options::default() };
@@ -97,4 +100,34 @@ fn a_silent_machine_is_asked_once_and_an_idle_gateway_asks_nobody() {
         sleep(Duration::from_secs(5)).await;
         assert_eq!(asked(WorkerId(0)), 0);
     });
+}
+
+#[test]
+fn a_gateway_sends_a_few_rows_to_many_slices_without_waiting_for_any() {
+    let options = Options { workers: Some(64), ..Options::default() };
+    once_with(
+        options,
+        |_| (),
+        async |system| {
+            let callees = record_calls(&system, Service::Bulk);
+            let hold =
+                |it| system.world.hold_calls(WorkerId(it), Service::Bulk, Duration::from_secs(1));
+            (0..64).for_each(hold);
+            let gateway = system.gateway(0);
+            let loading = system.spawn(0, async move |mut loader| {
+                loader.next_statement().await?;
+                let grant = loader.bulk_grant(&accounts()).await?;
+                let (host, council) = (gateway.host().clone(), gateway.council().clone());
+                let mut writer = BulkWriter::new(host, council, grant, 1 << 20);
+                let rows = batch_of(&accounts(), &many(0..4_000, 1)).unwrap();
+                writer.write(BulkAction::Insert, rows).await?;
+                writer.finish().await?;
+                loader.commit().await.map(drop)
+            });
+            sleep(Duration::from_millis(900)).await;
+            assert_eq!(callees.lock().unwrap().len(), 64 * 3);
+            loading.join().await.unwrap();
+            assert_eq!(system.total().await, 4_000);
+        },
+    );
 }

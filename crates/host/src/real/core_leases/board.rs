@@ -26,8 +26,9 @@ const WINDOW: Micros = 250_000;
 /// Heavy work comes first at one hand-over in this many.
 const HEAVY_FIRST_EVERY: u32 = 4;
 const MAX_LEASES: usize = 480;
-static LEAST: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("TRIAL_LEASES").map_or(0, |it| it.parse().unwrap()));
+/// On a machine of four cores, two holders that are preempted or robbed half of the time cannot keep
+/// up with the day's long queries. See `journal/slowest-machine.md`.
+const MIN_LEASES_IF_ROOM: usize = 3;
 
 /// How much processor time some work has had. The shorter is preferred.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,10 +125,8 @@ impl Board {
     /// Short work finds an idle core at once only if about a quarter of them are idle.
     fn limit(&self) -> usize {
         let short = (self.page.short_millicores.load(SeqCst) / 1000) as usize;
-        (self.cores * 3 / 4)
-            .saturating_sub(short)
-            .max(self.cores.div_ceil(2))
-            .max(self.cores.min(*LEAST))
+        let room = self.cores * 3 / 4;
+        room.saturating_sub(short).max(self.cores.div_ceil(2)).max(room.min(MIN_LEASES_IF_ROOM))
     }
 
     /// `None` if no lease is needed.
@@ -245,7 +244,11 @@ mod tests {
             other.add_short_work(short_cores * WINDOW, nth * WINDOW);
             assert_eq!(take_all(&board, 1).len(), leases);
         }
-        assert_eq!(take_all(&limited(1)[0], 1).len(), 1);
+        for (cores, leases) in [(1, 1), (2, 1), (4, 3), (8, 4)] {
+            let [board, _] = limited(cores);
+            board.add_short_work(30 * WINDOW, WINDOW);
+            assert_eq!(take_all(&board, 1).len(), leases);
+        }
     }
 
     #[test]

@@ -172,8 +172,9 @@ impl<'a> Lowering<'a> {
         };
         // Combining relays run on the first worker of their group, so these take the last.
         let last = |group| self.relay_among(readers[groups.members(group)].iter().rev());
+        let tasks = (0..groups.groups()).map(last).collect();
         let sources = self.crossed(producer, groups.clone());
-        let relay = self.relay(sources, (0..groups.groups()).map(last).collect());
+        let relay = self.relay(sources, tasks);
         let each = readers.len().div_ceil(groups.groups());
         Ok(self.close(relay, Lanes::ToMembers(groups.clone()), Wiring::Spread(groups), each))
     }
