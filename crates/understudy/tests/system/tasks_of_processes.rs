@@ -80,7 +80,7 @@ async fn a_large_table_of_labels_reaches_every_machine() {
 /// Stages are never hedged, so only the machine's own word can tell the gateway.
 #[test]
 fn stages_leave_a_starved_machine_and_return_once_it_has_recovered() {
-    let mut fleet = Fleet::new(4);
+    let fleet = Fleet::new(4);
     fleet.start(&entries(&[1, 0, 0, 0]));
     fleet.psql("CREATE TABLE t AS SELECT k, k % 50 AS g FROM generate_series(1, 5000) k");
     let run = |prefix: &str| {
