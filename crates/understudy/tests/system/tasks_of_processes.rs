@@ -90,9 +90,9 @@ fn stages_leave_a_starved_machine_and_return_once_it_has_recovered() {
     let is_read_by = |workers: usize| {
         assert_eq!(run("").trim(), "50|5000");
         let plan = run("EXPLAIN ANALYZE");
-        let edges = Vec::from_iter(plan.lines().filter(|it| it.contains(" workers")));
-        assert!(edges.len() >= 2, "{plan}");
-        edges.iter().all(|edge| edge.contains(&format!("from {workers} workers")))
+        assert!(plan.contains("Shuffle by g"), "{plan}");
+        plan.contains(&format!("Shuffle by g from {workers} workers"))
+            && plan.contains("worker-2") == (workers == 4)
     };
     eventually("every machine has work", || is_read_by(4));
     let mut nodes = fleet.disks[2].nodes().into_iter();

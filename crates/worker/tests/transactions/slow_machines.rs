@@ -124,7 +124,9 @@ fn a_gateway_sends_a_few_rows_to_many_slices_without_waiting_for_any() {
                 writer.finish().await?;
                 loader.commit().await.map(drop)
             });
-            sleep(Duration::from_millis(900)).await;
+            // All that were held arrive at once, and no answer can have come back yet.
+            system.world.set_latency_ms(20..=20);
+            sleep(Duration::from_millis(1_010)).await;
             assert_eq!(callees.lock().unwrap().len(), 64 * 3);
             loading.join().await.unwrap();
             assert_eq!(system.total().await, 4_000);

@@ -26,8 +26,8 @@ const WINDOW: Micros = 250_000;
 /// Heavy work comes first at one hand-over in this many.
 const HEAVY_FIRST_EVERY: u32 = 4;
 const MAX_LEASES: usize = 480;
-/// On a machine of four cores, two holders that are preempted or robbed half of the time cannot keep
-/// up with the day's long queries. See `journal/slowest-machine.md`.
+/// On a machine of four cores, two holders that are preempted or robbed half of the time cannot
+/// keep up with the day's long queries. See `journal/slowest-machine.md`.
 const MIN_LEASES_IF_ROOM: usize = 3;
 
 /// How much processor time some work has had. The shorter is preferred.
