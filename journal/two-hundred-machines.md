@@ -157,3 +157,9 @@ rows, and ended.
 2. The feed's rounds, for the busiest stores, and the gateways' messages.
 3. The join with stock, and cheap reports that wait behind it on starved machines.
 4. Bulk writes, which wait for their slowest machines and evict live workers there.
+
+## The third run at full size
+
+**The question.** The whole mix has never run with right estimates, rollups and receipts. What stops
+it, and where do a gateway's and a worker's cores go meanwhile? Do 36 gateways, which still keep the
+system under 1,000 cores, take the gateways out of the dashboards' tail?
