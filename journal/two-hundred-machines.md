@@ -163,3 +163,39 @@ rows, and ended.
 **The question.** The whole mix has never run with right estimates, rollups and receipts. What stops
 it, and where do a gateway's and a worker's cores go meanwhile? Do 36 gateways, which still keep the
 system under 1,000 cores, take the gateways out of the dashboards' tail?
+
+This was `ba73b2f1`, on new machines, with the seed 74. `up` took 10 s. The `COPY` took 13 s and the
+rest of the load 44 s, with no eviction. The stock was put back in a few seconds, since the first
+load had changed few rows.
+
+| 25 s of every query, and | a receipt | a wide dashboard | the empty request | report | basket | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 changes a second | 14; 152 | 62; 290 | 54; 323 | 149; 1,782 | 67; 1,665 | 43, with the warm-up |
+| the whole feed | 47; 973 | 2,760; 8,310 | 104; 320 | 7,190; over 10 s | 503; 32,566 | 343, and 4,310 unsent |
+
+| with the whole feed | cores: computing; kernel and network; stolen; idle | our own segments a second: all; with data | our own MB a second |
+| --- | --- | --- | --- |
+| workers | 1.1; 1.1; 0.1; 1.6 | 5,900; 3,900 | 15 |
+| gateways | 0.5; 0.8; 0.2; 2.5 | 9,000; 5,200 | 8.9 |
+| the council's leader | 0.7; 1.1; 0.8; 1.3 | 9,600; 4,900 | 8.8 |
+
+The earlier runs' counts of segments included the tunnel's own. It sends about three for each of
+ours, and one more for each 2 kB, so bytes cost as well as messages.
+
+**The day was not held,** although two fifths of the cores were idle. These were the causes, from
+the largest:
+
+1. **Hedges fed themselves.** One machine lost 1.9 cores for 12 s. The four machines that share its
+   clusters then each computed for 2.0 cores, where the others did 1.1, and had 0.15 idle. They
+   stayed so after the theft had ended, until the load did. A gateway's budget of hedges is a share
+   of all its tasks, so it lets every task of four machines be run twice.
+2. **The join with stock** moved about 6 GB for each query, which was nearly all of the workers'
+   traffic. Most such queries took over 10 s even beside the light feed.
+3. **Only one rollup had been made** after a minute, and it saved little. In 40 s the join with
+   stock took 2,219 processor seconds, a category by region 1,088, distinct counts 670, the scratch
+   table 432 and categories 355.
+4. **The list of unsettled commits** was about 10 kB in each of a wide query's 200 requests.
+5. **The busiest stores' four tills** cannot keep up at these round trips. Each must commit 30
+   baskets a second, and did 10 once the queries had stopped.
+
+Once, beside the light feed, no change committed for 1.5 s while reads went on.
