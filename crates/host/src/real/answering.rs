@@ -7,6 +7,7 @@
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -28,6 +29,13 @@ use crate::{Service, codec};
 
 /// A process of 64 workers needs no more to call another of 64, several times over.
 const MAX_CIRCUITS: usize = 1 << 16;
+
+/// How long a reply waits for the others of its bundle. Its caller needs them all, but takes each
+/// that is much later for a sign of trouble with that node.
+const MAX_WAIT_FOR_BUNDLE: Duration = Duration::from_millis(8);
+
+/// Has a holder for each of some calls that were gathered together, until that is answered.
+type Bundle = Arc<()>;
 
 struct Circuit {
     greeting: Greeting,
@@ -129,7 +137,7 @@ impl Answering<'_> {
     /// While the outbox has no room for another reply the connection is not read, and TCP holds the
     /// caller back.
     async fn dispatch(&self, mut requests: FrameReader<impl AsyncRead + Unpin>) -> io::Result<()> {
-        let mut has_welcomed = false;
+        let (mut has_welcomed, mut open_bundle) = (false, None);
         loop {
             let Frame { call, status, body } = requests.frame().await?;
             let answer = match status {
@@ -141,7 +149,12 @@ impl Answering<'_> {
                         let welcome = self.switchboard.welcome().frame();
                         self.replies.queue(self.replies.reserve().await, welcome);
                     }
-                    self.called(call, body, self.replies.reserve().await);
+                    let bundle = match status {
+                        Status::Bundled => Some(Bundle::clone(open_bundle.get_or_insert_default())),
+                        _ => open_bundle.take(),
+                    };
+                    let (replies, room) = (self.replies.clone(), self.replies.reserve().await);
+                    self.called(OwedReply { replies, call, room: Some(room), bundle }, body);
                     None
                 }
             };
@@ -180,13 +193,12 @@ impl Answering<'_> {
         }
     }
 
-    fn called(&self, call: u64, body: Bytes, room: Reservation) {
-        let mut owed = OwedReply { replies: self.replies.clone(), call, room: Some(room) };
-        let Some((from, node, inbox)) = self.ends_of(circuit_of(call)) else { return };
+    fn called(&self, mut owed: OwedReply, body: Bytes) {
+        let Some((from, node, inbox)) = self.ends_of(circuit_of(owed.call)) else { return };
         if self.switchboard.is_shared && Arc::strong_count(&inbox) > MAX_FRAMES / 2 {
             return owed.give(Status::Congested, Bytes::new(), Outbox::queue);
         }
-        let service = frame::service_of(call);
+        let service = frame::service_of(owed.call);
         let Some(handler) = service.and_then(|service| node.handler(service)) else {
             // A node that has just ended has no handlers either.
             let status = if service.is_some() { Status::Starting } else { Status::Garbled };
@@ -228,12 +240,20 @@ struct OwedReply {
     replies: Arc<Outbox>,
     call: u64,
     room: Option<Reservation>,
+    bundle: Option<Bundle>,
 }
 
 impl OwedReply {
     fn give(&mut self, status: Status, body: Bytes, send: fn(&Arc<Outbox>, Reservation, Frame)) {
-        if let Some(room) = self.room.take() {
-            send(&self.replies, room, Frame { call: self.call, status, body });
+        let Some(room) = self.room.take() else { return };
+        let frame = Frame { call: self.call, status, body };
+        let Some(bundle) = self.bundle.take().filter(|it| Arc::strong_count(it) > 1) else {
+            return send(&self.replies, room, frame);
+        };
+        self.replies.hold(room, frame, MAX_WAIT_FOR_BUNDLE);
+        // The others may have been answered meanwhile.
+        if Bundle::into_inner(bundle).is_some() {
+            self.replies.flush();
         }
     }
 }

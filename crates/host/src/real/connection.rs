@@ -190,7 +190,7 @@ impl Shared {
         let full_packet = calls.take_full_packet(&self.way);
         drop(calls);
         full_packet.into_iter().for_each(|bytes| self.send_test(bytes));
-        self.outbox.send(room, Frame { call, status: Status::Ok, body });
+        self.outbox.call(room, Frame { call, status: Status::Ok, body });
         self.called.notify_one();
         Ok((call, reply))
     }
@@ -374,7 +374,7 @@ impl Shared {
                 }
                 Status::Ok => Ok(body),
                 Status::Starting => Err(NetworkError::Starting),
-                Status::Garbled | Status::Greeting => Err(NetworkError::Garbled),
+                Status::Garbled | Status::Greeting | Status::Bundled => Err(NetworkError::Garbled),
                 Status::TooLarge => Err(NetworkError::TooLarge),
                 Status::Congested => Err(NetworkError::Congested),
                 Status::Gone => {

@@ -124,6 +124,8 @@ pub enum Status {
     Welcome = 7,
     /// The node has too many of this connection's calls to answer.
     Congested = 8,
+    /// A call that was [gathered](crate::Network::gather) with the next one.
+    Bundled = 9,
 }
 
 pub struct Frame {
@@ -243,6 +245,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             6 if length == 0 => Status::Gone,
             7 if length <= limit => Status::Welcome,
             8 if length == 0 => Status::Congested,
+            9 if length <= limit => Status::Bundled,
             _ => {
                 return Err(io::Error::new(
                     io::ErrorKind::InvalidData,

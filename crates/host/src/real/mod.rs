@@ -24,6 +24,7 @@ mod priority;
 pub mod privacy;
 mod process;
 mod proxy;
+mod riding_acks;
 mod roll_call;
 mod scouts;
 mod sockets;

@@ -12,8 +12,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Handle};
 
+use super::riding_acks::RidingAcks;
+
 pub struct Movable {
-    socket: TcpStream,
+    socket: RidingAcks<TcpStream>,
     runtime: runtime::Id,
     /// Reading fails once so many more have been read.
     pub readable_bytes: Option<usize>,
@@ -21,12 +23,14 @@ pub struct Movable {
 
 impl Movable {
     pub fn new(socket: TcpStream) -> Movable {
+        let socket = RidingAcks::new(socket);
         Movable { socket, runtime: Handle::current().id(), readable_bytes: None }
     }
 
-    fn here(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+    fn here(&mut self) -> io::Result<Pin<&mut RidingAcks<TcpStream>>> {
         if self.runtime != Handle::current().id() {
-            self.socket = TcpStream::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?;
+            let socket = &mut self.socket.socket;
+            *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
             self.runtime = Handle::current().id();
         }
         Ok(Pin::new(&mut self.socket))
@@ -61,6 +65,18 @@ impl AsyncWrite for Movable {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.get_mut().socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        pieces: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.get_mut().socket).poll_write_vectored(context, pieces)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

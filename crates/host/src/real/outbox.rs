@@ -3,7 +3,8 @@
 //! A task of the connection's writes them, and gathers all that are waiting into one system call.
 //! But waking that task may mean waking a thread, which costs more than the write itself. So a
 //! caller that finds the connection idle writes its own frame. One that has many calls to make
-//! [gathers](gather) them first, and then writes once to each connection.
+//! [gathers](gather) them first, and then writes once to each connection. Those calls are a *bundle*,
+//! whose early replies are [held](Outbox::hold) for the last.
 //!
 //! The routine calls of a shared process are the exception. Its nodes make them [in
 //! step](crate::in_step), on the connection's own runtime. So the task lets all others that are
@@ -14,23 +15,26 @@
 //! - Whoever is writing holds the sink, and nobody else can write meanwhile.
 //! - A direct write takes the whole queue, and what is left of it goes back to the front. Frames
 //!   therefore leave whole, and in order.
-//! - Whoever puts a frame in an empty queue sees to it that the queue is written.
+//! - Whoever makes the queue *pressing* sees to it that it is written. Until then the task has an
+//!   alarm that rings no later than the first of the held frames is due.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::runtime::{self, Handle};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, Sleep, sleep};
 
-use super::frame::{Frame, GATHER_BYTES};
+use super::frame::{Frame, GATHER_BYTES, Status};
 
 /// How many frames may be queued or reserved.
 pub const MAX_FRAMES: usize = 32_768;
@@ -43,22 +47,32 @@ const PAUSE_BETWEEN_BURSTS: Duration = Duration::from_micros(100);
 
 pub type Sink = Box<dyn AsyncWrite + Send + Unpin>;
 
-thread_local! {
-    /// While this thread gathers, the outboxes that it has yet to write.
-    static GATHERED: RefCell<Option<Vec<Arc<Outbox>>>> = const { RefCell::new(None) };
+/// What a thread has gathered so far.
+struct Gathered {
+    /// No other gathering has the same.
+    number: u64,
+    /// The outboxes that it has yet to write.
+    outboxes: Vec<Arc<Outbox>>,
 }
 
-/// Holds back the frames that this thread sends meanwhile, so that those for one connection share a
+thread_local! {
+    static GATHERED: RefCell<Option<Gathered>> = const { RefCell::new(None) };
+}
+
+/// Holds back the calls that this thread sends meanwhile, so that those for one connection share a
 /// system call, a packet and a wake-up.
 pub fn gather(send: &mut dyn FnMut()) {
-    /// Holds the list of an enclosing call, if there is one.
-    struct Gathering(Option<Vec<Arc<Outbox>>>);
+    static BEGUN: AtomicU64 = AtomicU64::new(0);
+    /// Holds what an enclosing call has gathered, if there is one.
+    struct Gathering(Option<Gathered>);
     impl Drop for Gathering {
         fn drop(&mut self) {
-            GATHERED.replace(self.0.take()).iter().flatten().for_each(|it| it.write_queue());
+            let gathered = GATHERED.replace(self.0.take());
+            gathered.iter().flat_map(|it| &it.outboxes).for_each(|it| it.write_queue());
         }
     }
-    let _gathering = Gathering(GATHERED.replace(Some(Vec::new())));
+    let number = BEGUN.fetch_add(1, Ordering::Relaxed);
+    let _gathering = Gathering(GATHERED.replace(Some(Gathered { number, outboxes: Vec::new() })));
     send();
 }
 
@@ -78,6 +92,8 @@ struct State {
     sink: Option<Sink>,
     queue: Queue,
     writer: Option<Waker>,
+    /// When the task will look at the queue without being woken.
+    alarm: Option<Instant>,
     /// What a direct write failed with, for the task to report.
     failure: Option<io::Error>,
     is_closed: bool,
@@ -89,6 +105,12 @@ struct Queue {
     /// The small frames that follow `pieces`.
     gathered: BytesMut,
     frames: usize,
+    /// Whether any of them is to leave at once.
+    is_pressing: bool,
+    /// When the first of those that are held must leave.
+    due: Option<Instant>,
+    /// If the last frame was gathered, that gathering's number and the place of the frame's status.
+    bundle_end: Option<(u64, usize)>,
 }
 
 impl Queue {
@@ -96,11 +118,29 @@ impl Queue {
         self.frames += 1;
         self.gathered.reserve(frame.bytes().min(GATHER_BYTES));
         frame.put_header(&mut self.gathered);
-        if self.gathered.len() + frame.body.len() <= GATHER_BYTES {
-            self.gathered.extend_from_slice(&frame.body);
-        } else {
-            self.pieces.extend([std::mem::take(&mut self.gathered).freeze(), frame.body]);
+        self.bundle_end = None;
+        // A header that was written by itself would have a packet to itself.
+        let fitting = GATHER_BYTES.saturating_sub(self.gathered.len()).min(frame.body.len());
+        self.gathered.extend_from_slice(&frame.body[..fitting]);
+        if fitting < frame.body.len() {
+            let start = std::mem::take(&mut self.gathered).freeze();
+            self.pieces.extend([start, frame.body.slice(fitting..)]);
         }
+    }
+
+    /// Adds a call to its gathering's bundle, or begins a new one if a frame has come between.
+    fn push_to_bundle(&mut self, call: Frame, gathering: u64) {
+        let bytes = call.body.len();
+        if let Some((_, status)) = self.bundle_end.filter(|(number, _)| *number == gathering) {
+            self.gathered[status] = Status::Bundled as u8;
+        }
+        self.push(call);
+        self.bundle_end = self.gathered.len().checked_sub(bytes + 1).map(|it| (gathering, it));
+    }
+
+    /// Gives whether it was not pressing before.
+    fn press(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_pressing, true)
     }
 }
 
@@ -127,7 +167,20 @@ impl Outbox {
 
     /// Leaves the frame for the connection's task.
     pub fn queue(self: &Arc<Self>, _: Reservation, frame: Frame) {
-        self.change(|state| state.queue.push(frame));
+        self.change(|state| {
+            state.queue.push(frame);
+            state.queue.press();
+        });
+    }
+
+    /// Leaves the frame to go with the next that is sent, or else after `limit`.
+    pub fn hold(&self, _: Reservation, frame: Frame, limit: Duration) {
+        let due = Instant::now() + limit;
+        self.change(|State { queue, .. }| {
+            queue.push(frame);
+            queue.due = Some(queue.due.map_or(due, |earlier| earlier.min(due)));
+            queue.is_pressing |= !queue.pieces.is_empty();
+        });
     }
 
     /// Writes the frame on this thread if the connection is idle, and otherwise queues it. It never
@@ -136,10 +189,29 @@ impl Outbox {
         let is_first = {
             let queue = &mut self.state.lock().queue;
             queue.push(frame);
-            queue.frames == 1
+            queue.press()
         };
-        let hold = |held: &mut Option<Vec<_>>| held.as_mut().map(|it| it.push(self.clone()));
-        if is_first && GATHERED.with_borrow_mut(hold).is_none() {
+        if is_first {
+            self.write_queue();
+        }
+    }
+
+    /// The same for a call, which waits for the others if this thread is gathering.
+    pub fn call(self: &Arc<Self>, room: Reservation, call: Frame) {
+        GATHERED.with_borrow_mut(|gathered| {
+            let Some(Gathered { number, outboxes }) = gathered else {
+                return self.send(room, call);
+            };
+            let queue = &mut self.state.lock().queue;
+            queue.push_to_bundle(call, *number);
+            outboxes.extend(queue.press().then(|| self.clone()));
+        });
+    }
+
+    /// Sends the frames that are held, if they are still here.
+    pub fn flush(&self) {
+        let press = |state: &mut State| state.queue.frames > 0 && state.queue.press();
+        if press(&mut self.state.lock()) {
             self.write_queue();
         }
     }
@@ -169,6 +241,7 @@ impl Outbox {
                 Poll::Pending => {
                     state.queue.pieces.push_front(bytes.freeze());
                     state.queue.frames += queue.frames;
+                    state.queue.press();
                 }
             }
         });
@@ -182,7 +255,9 @@ impl Outbox {
     fn change(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();
         change(&mut state);
-        let has_work = state.queue.frames > 0 || state.failure.is_some() || state.is_closed;
+        let needs_alarm = state.queue.due.is_some_and(|due| state.alarm.is_none_or(|it| due < it));
+        let has_work =
+            state.queue.is_pressing || needs_alarm || state.failure.is_some() || state.is_closed;
         if let Some(writer) = state.writer.take_if(|_| has_work) {
             drop(state);
             writer.wake();
@@ -191,12 +266,11 @@ impl Outbox {
 
     /// The work of the connection's task. Once it ends or is dropped, the sink is dropped too.
     pub async fn write_to(&self, mut sink: Sink) -> io::Result<()> {
-        let _owns_sink = DropSink(self);
+        let (_owns_sink, mut alarm) = (DropSink(self), pin!(sleep(Duration::ZERO)));
         loop {
             self.state.lock().sink = Some(sink);
-            let Some(taken) = std::future::poll_fn(|it| self.take_sink(it)).await? else {
-                return Ok(());
-            };
+            let taking = std::future::poll_fn(|it| self.take_sink(it, alarm.as_mut()));
+            let Some(taken) = taking.await? else { return Ok(()) };
             sink = taken;
             if self.gathers_on.is_some() {
                 tokio::task::yield_now().await;
@@ -212,12 +286,22 @@ impl Outbox {
     }
 
     /// Gives `None` when the outbox is closed and empty.
-    fn take_sink(&self, context: &Context<'_>) -> Poll<io::Result<Option<Sink>>> {
+    fn take_sink(
+        &self,
+        context: &mut Context<'_>,
+        mut alarm: Pin<&mut Sleep>,
+    ) -> Poll<io::Result<Option<Sink>>> {
         let state = &mut *self.state.lock();
         if let Some(failure) = state.failure.take() {
             return Poll::Ready(Err(failure));
         }
-        match state.sink.take_if(|_| state.queue.frames > 0 || state.is_closed) {
+        if let Some(due) = state.queue.due.filter(|&due| state.alarm != Some(due)) {
+            alarm.as_mut().reset(*state.alarm.insert(due));
+        }
+        if state.alarm.take_if(|_| alarm.poll(context).is_ready()).is_some() {
+            state.queue.is_pressing |= state.queue.due.is_some();
+        }
+        match state.sink.take_if(|_| state.queue.is_pressing || state.is_closed) {
             Some(_) if state.queue.frames == 0 => Poll::Ready(Ok(None)),
             Some(sink) => Poll::Ready(Ok(Some(sink))),
             None => {
@@ -284,16 +368,38 @@ mod tests {
         gather(&mut || {
             for call in 1..=3 {
                 let frame = Frame { call, status: Status::Ok, body: Bytes::from(vec![7; 60]) };
-                outbox.send(outbox.try_reserve().unwrap(), frame);
+                outbox.call(outbox.try_reserve().unwrap(), frame);
             }
             assert_eq!(outbox.state.lock().queue.frames, 3, "none is written yet");
         });
-        for call in 1..=3 {
-            assert_eq!(frames.frame().await.unwrap().call, call);
+        for expected in [(1, Status::Bundled), (2, Status::Bundled), (3, Status::Ok)] {
+            let Frame { call, status, .. } = frames.frame().await.unwrap();
+            assert_eq!((call, status), expected);
         }
         outbox.close();
         writing.await.unwrap().unwrap();
         assert_eq!(outbox.room.available_permits(), MAX_FRAMES);
         assert!(frames.frame().await.is_err(), "the sink has been dropped");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_held_frame_leaves_with_the_next_or_at_its_limit() {
+        const LIMIT: Duration = Duration::from_millis(10);
+        let (sink, source) = tokio::io::duplex(1 << 10);
+        let (outbox, mut frames) = (Arc::new(Outbox::new(None)), FrameReader::new(source));
+        let writer = outbox.clone();
+        tokio::spawn(async move { writer.write_to(Box::new(sink)).await });
+        for _ in 0..3 {
+            outbox.hold(outbox.reserve().await, Frame::gone(1), LIMIT);
+            sleep(LIMIT / 2).await;
+            assert_eq!(outbox.state.lock().queue.frames, 1);
+            let sent = Instant::now();
+            outbox.send(outbox.reserve().await, Frame::gone(2));
+            // The alarm of the first is still set, and is not this one's.
+            outbox.hold(outbox.reserve().await, Frame::gone(3), LIMIT);
+            for expected in [(1, Duration::ZERO), (2, Duration::ZERO), (3, LIMIT)] {
+                assert_eq!((frames.frame().await.unwrap().call, sent.elapsed()), expected);
+            }
+        }
     }
 }

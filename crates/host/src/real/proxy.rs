@@ -29,6 +29,7 @@ use understudy_placement::NodeId;
 
 use super::frame::{self, Frame, FrameReader, Greeting, Purpose};
 use super::outbox::Sink;
+use super::riding_acks::RidingAcks;
 use super::sockets::{self, Tuning};
 use super::way::{DIRECT_RETRY, PROXIES_ASKED_ABOUT_A_REFUSAL, PROXIES_TRIED, Way};
 use super::{Peers, Tls, local_users};
@@ -63,11 +64,11 @@ impl Stream for TcpStream {
     /// These halves share no lock, so a thread that writes never holds up the one that reads.
     fn into_halves(self: Box<Self>) -> (Source, Sink) {
         let (source, sink) = self.into_split();
-        (Box::new(source), Box::new(sink))
+        (Box::new(source), Box::new(RidingAcks::new(sink)))
     }
 }
 
-impl Stream for tokio_rustls::client::TlsStream<TcpStream> {
+impl Stream for tokio_rustls::client::TlsStream<RidingAcks<TcpStream>> {
     fn into_halves(self: Box<Self>) -> (Source, Sink) {
         let (source, sink) = tokio::io::split(self);
         (Box::new(source), Box::new(sink))
@@ -374,7 +375,10 @@ async fn shake_hands(
     let packet_bytes = sockets::packet_bytes(&socket)?;
     let name = ServerName::try_from(Tls::NAME).expect("a valid name");
     let mut stream: Box<dyn Stream> = match &peers.tls {
-        Some(tls) => Box::new(TlsConnector::from(tls.client.clone()).connect(name, socket).await?),
+        Some(tls) => {
+            let connector = TlsConnector::from(tls.client.clone());
+            Box::new(connector.connect(name, RidingAcks::new(socket)).await?)
+        }
         None => Box::new(socket),
     };
     frame::write_one(&mut stream, greeting.frame(purpose)).await?;
