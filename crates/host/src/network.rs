@@ -179,8 +179,15 @@ pub trait Network: Send + Sync {
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
 
-    /// Runs `calls`, whose requests may then leave together. It must not wait for anything.
+    /// Runs `calls`, whose requests may then leave together. It must not wait for anything. Their
+    /// replies may wait some milliseconds for each other, so the caller should need them all.
     fn gather(&self, calls: &mut dyn FnMut()) {
+        self.gather_unhurried(Duration::ZERO, calls);
+    }
+
+    /// The same, but each request and then its reply may wait up to `patience`, to share a packet
+    /// with any other message. They keep their order.
+    fn gather_unhurried(&self, _patience: Duration, calls: &mut dyn FnMut()) {
         calls();
     }
 

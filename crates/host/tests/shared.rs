@@ -397,3 +397,23 @@ async fn a_node_that_has_been_moved_cannot_pass_for_its_successor() {
     }
     assert_eq!(*callee.seen.lock(), [(node(1), 1)]);
 }
+
+#[tokio::test]
+async fn a_reply_that_waits_for_company_still_comes_if_there_is_none() {
+    let machine = Machine::new();
+    let (_process, residents) = machine.start_all(0..3).await;
+    let caller = machine.caller_that_expects_sharing();
+    residents[2].host.serve(Service::Transaction, |_, _: u32| std::future::pending::<u32>());
+    assert_eq!(join_all([0, 1].map(|to| echo(&caller, to, 0))).await, [Ok(0), Ok(0)]);
+    for (round, patience) in (1..).zip([0, 0, 1, 20, 500].map(Duration::from_millis)) {
+        let mut calls = Vec::new();
+        let mut call_all = || calls.extend((0..3).map(|to| echo(&caller, to, round)));
+        caller.network.gather_unhurried(patience, &mut call_all);
+        let _never_answered = calls.pop();
+        assert_eq!(join_all(calls).await, [Ok(round), Ok(round)]);
+    }
+    // An unhurried call is not overtaken by the one that takes it along.
+    caller.network.gather_unhurried(Duration::from_secs(3600), &mut || drop(echo(&caller, 0, 6)));
+    assert_eq!(echo(&caller, 0, 7).await, Ok(7));
+    assert!(residents[0].seen.lock().iter().map(|it| it.1).eq(0..8));
+}

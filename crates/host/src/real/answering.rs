@@ -37,6 +37,13 @@ const MAX_WAIT_FOR_BUNDLE: Duration = Duration::from_millis(8);
 /// Has a holder for each of some calls that were gathered together, until that is answered.
 type Bundle = Arc<()>;
 
+/// What a reply may wait for, so as to share a packet.
+enum Company {
+    Bundle(Bundle),
+    /// Any other frame, for so long.
+    Any(Duration),
+}
+
 struct Circuit {
     greeting: Greeting,
     caller: Destination,
@@ -149,12 +156,17 @@ impl Answering<'_> {
                         let welcome = self.switchboard.welcome().frame();
                         self.replies.queue(self.replies.reserve().await, welcome);
                     }
-                    let bundle = match status {
-                        Status::Bundled => Some(Bundle::clone(open_bundle.get_or_insert_default())),
-                        _ => open_bundle.take(),
+                    let company = match status {
+                        Status::Bundled => {
+                            Some(Company::Bundle(Arc::clone(open_bundle.get_or_insert_default())))
+                        }
+                        Status::Unhurried(ms) => {
+                            Some(Company::Any(Duration::from_millis(ms.into())))
+                        }
+                        _ => open_bundle.take().map(Company::Bundle),
                     };
                     let (replies, room) = (self.replies.clone(), self.replies.reserve().await);
-                    self.called(OwedReply { replies, call, room: Some(room), bundle }, body);
+                    self.called(OwedReply { replies, call, room: Some(room), company }, body);
                     None
                 }
             };
@@ -240,20 +252,25 @@ struct OwedReply {
     replies: Arc<Outbox>,
     call: u64,
     room: Option<Reservation>,
-    bundle: Option<Bundle>,
+    company: Option<Company>,
 }
 
 impl OwedReply {
     fn give(&mut self, status: Status, body: Bytes, send: fn(&Arc<Outbox>, Reservation, Frame)) {
         let Some(room) = self.room.take() else { return };
         let frame = Frame { call: self.call, status, body };
-        let Some(bundle) = self.bundle.take().filter(|it| Arc::strong_count(it) > 1) else {
-            return send(&self.replies, room, frame);
-        };
-        self.replies.hold(room, frame, MAX_WAIT_FOR_BUNDLE);
-        // The others may have been answered meanwhile.
-        if Bundle::into_inner(bundle).is_some() {
-            self.replies.flush();
+        match self.company.take() {
+            Some(Company::Any(patience)) if status == Status::Ok => {
+                self.replies.hold(room, frame, patience);
+            }
+            Some(Company::Bundle(bundle)) if Arc::strong_count(&bundle) > 1 => {
+                self.replies.hold(room, frame, MAX_WAIT_FOR_BUNDLE);
+                // The others may have been answered meanwhile.
+                if Bundle::into_inner(bundle).is_some() {
+                    self.replies.flush();
+                }
+            }
+            _ => send(&self.replies, room, frame),
         }
     }
 }

@@ -374,7 +374,9 @@ impl Shared {
                 }
                 Status::Ok => Ok(body),
                 Status::Starting => Err(NetworkError::Starting),
-                Status::Garbled | Status::Greeting | Status::Bundled => Err(NetworkError::Garbled),
+                Status::Garbled | Status::Greeting | Status::Bundled | Status::Unhurried(_) => {
+                    Err(NetworkError::Garbled)
+                }
                 Status::TooLarge => Err(NetworkError::TooLarge),
                 Status::Congested => Err(NetworkError::Congested),
                 Status::Gone => {

@@ -5,6 +5,7 @@
 //! three the [circuit](super::circuit), because several of each share a connection.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
@@ -109,23 +110,50 @@ impl Welcome {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
-    Ok = 0,
-    Starting = 1,
-    Garbled = 2,
+    Ok,
+    Starting,
+    Garbled,
     /// The answer to a greeting that is refused. Its body says why, in words, and so must stay as
     /// it is in every format.
-    Unwelcome = 3,
+    Unwelcome,
     /// Stands in for a reply that fits in no frame.
-    TooLarge = 4,
+    TooLarge,
     /// Opens a further circuit.
-    Greeting = 5,
+    Greeting,
     /// Closes a circuit, from either end. It may stand in for a reply.
-    Gone = 6,
-    Welcome = 7,
+    Gone,
+    Welcome,
     /// The node has too many of this connection's calls to answer.
-    Congested = 8,
+    Congested,
     /// A call that was [gathered](crate::Network::gather) with the next one.
-    Bundled = 9,
+    Bundled,
+    /// A call whose reply may wait for another frame, up to so many milliseconds.
+    Unhurried(u8),
+}
+
+/// This and the higher bytes stand for [`Status::Unhurried`].
+const UNHURRIED: u8 = 128;
+
+impl Status {
+    pub fn unhurried(patience: Duration) -> Status {
+        Status::Unhurried(patience.as_millis().min((u8::MAX - UNHURRIED).into()) as u8)
+    }
+
+    pub fn byte(self) -> u8 {
+        match self {
+            Status::Ok => 0,
+            Status::Starting => 1,
+            Status::Garbled => 2,
+            Status::Unwelcome => 3,
+            Status::TooLarge => 4,
+            Status::Greeting => 5,
+            Status::Gone => 6,
+            Status::Welcome => 7,
+            Status::Congested => 8,
+            Status::Bundled => 9,
+            Status::Unhurried(milliseconds) => UNHURRIED + milliseconds,
+        }
+    }
 }
 
 pub struct Frame {
@@ -151,7 +179,7 @@ impl Frame {
     pub fn put_header(&self, bytes: &mut impl BufMut) {
         bytes.put_u32_le(self.body.len() as u32);
         bytes.put_u64_le(self.call);
-        bytes.put_u8(self.status as u8);
+        bytes.put_u8(self.status.byte());
     }
 
     pub fn encode(&self) -> Bytes {
@@ -246,6 +274,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             7 if length <= limit => Status::Welcome,
             8 if length == 0 => Status::Congested,
             9 if length <= limit => Status::Bundled,
+            byte @ UNHURRIED.. if length <= limit => Status::Unhurried(byte - UNHURRIED),
             _ => {
                 return Err(io::Error::new(
                     io::ErrorKind::InvalidData,

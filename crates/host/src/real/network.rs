@@ -359,8 +359,8 @@ impl Network for TcpNetwork {
         }
     }
 
-    fn gather(&self, calls: &mut dyn FnMut()) {
-        super::outbox::gather(calls);
+    fn gather_unhurried(&self, patience: Duration, calls: &mut dyn FnMut()) {
+        super::outbox::gather(patience, calls);
     }
 
     fn ping(

@@ -51,6 +51,7 @@ pub type Sink = Box<dyn AsyncWrite + Send + Unpin>;
 struct Gathered {
     /// No other gathering has the same.
     number: u64,
+    patience: Duration,
     /// The outboxes that it has yet to write.
     outboxes: Vec<Arc<Outbox>>,
 }
@@ -60,8 +61,8 @@ thread_local! {
 }
 
 /// Holds back the calls that this thread sends meanwhile, so that those for one connection share a
-/// system call, a packet and a wake-up.
-pub fn gather(send: &mut dyn FnMut()) {
+/// system call, a packet and a wake-up. With any `patience`, they are [held](Outbox::hold) so long.
+pub fn gather(patience: Duration, send: &mut dyn FnMut()) {
     static BEGUN: AtomicU64 = AtomicU64::new(0);
     /// Holds what an enclosing call has gathered, if there is one.
     struct Gathering(Option<Gathered>);
@@ -72,7 +73,8 @@ pub fn gather(send: &mut dyn FnMut()) {
         }
     }
     let number = BEGUN.fetch_add(1, Ordering::Relaxed);
-    let _gathering = Gathering(GATHERED.replace(Some(Gathered { number, outboxes: Vec::new() })));
+    let gathered = Gathered { number, patience, outboxes: Vec::new() };
+    let _gathering = Gathering(GATHERED.replace(Some(gathered)));
     send();
 }
 
@@ -132,7 +134,7 @@ impl Queue {
     fn push_to_bundle(&mut self, call: Frame, gathering: u64) {
         let bytes = call.body.len();
         if let Some((_, status)) = self.bundle_end.filter(|(number, _)| *number == gathering) {
-            self.gathered[status] = Status::Bundled as u8;
+            self.gathered[status] = Status::Bundled.byte();
         }
         self.push(call);
         self.bundle_end = self.gathered.len().checked_sub(bytes + 1).map(|it| (gathering, it));
@@ -199,9 +201,13 @@ impl Outbox {
     /// The same for a call, which waits for the others if this thread is gathering.
     pub fn call(self: &Arc<Self>, room: Reservation, call: Frame) {
         GATHERED.with_borrow_mut(|gathered| {
-            let Some(Gathered { number, outboxes }) = gathered else {
+            let Some(Gathered { number, patience, outboxes }) = gathered else {
                 return self.send(room, call);
             };
+            if !patience.is_zero() {
+                let call = Frame { status: Status::unhurried(*patience), ..call };
+                return self.hold(room, call, *patience);
+            }
             let queue = &mut self.state.lock().queue;
             queue.push_to_bundle(call, *number);
             outboxes.extend(queue.press().then(|| self.clone()));
@@ -365,7 +371,7 @@ mod tests {
                 assert!(frame.call == call && frame.body == body);
             }
         }
-        gather(&mut || {
+        gather(Duration::ZERO, &mut || {
             for call in 1..=3 {
                 let frame = Frame { call, status: Status::Ok, body: Bytes::from(vec![7; 60]) };
                 outbox.call(outbox.try_reserve().unwrap(), frame);
