@@ -145,6 +145,17 @@ async fn a_query_that_shuffles_by_a_random_key() {
     .await;
 }
 
+/// Each value has a word of its own, so there are as many rows to shuffle as without bitmaps.
+#[tokio::test]
+async fn a_count_by_bitmaps_of_rows_that_are_shuffled_by_a_random_key() {
+    outlives_workers(
+        "SELECT count(*), count(DISTINCT id * 640) FROM (SELECT receipt * 4 + number AS id, \
+         (random() * 99)::int AS lot FROM line) a JOIN (SELECT DISTINCT receipt % 100 AS lot \
+         FROM receipt) b USING (lot)",
+    )
+    .await;
+}
+
 #[tokio::test]
 async fn a_query_that_reads_random_rows_twice() {
     outlives_workers(

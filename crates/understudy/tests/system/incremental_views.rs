@@ -112,6 +112,16 @@ async fn queries_use_a_view_only_where_it_covers_them_and_pays() {
     compare(&client, "SELECT id % 3, sum(units) FROM sale GROUP BY 1", true).await;
 }
 
+/// Levels are made in the background, and a late worker has its slices read elsewhere.
+async fn until_scan_gives(client: &Client, query: &str, groups: usize) {
+    let (mut scans, wanted) = (Vec::new(), format!("actual rows={groups},"));
+    while !scans.last().is_some_and(|scan: &String| scan.contains(&wanted)) {
+        assert!(scans.len() < 200, "{query} should read {groups} groups: {:?}", scans.last());
+        scans.push(scan_of_view(client, "always", &format!("ANALYZE {query}")).await.unwrap());
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_worker_merges_the_groups_of_its_segments_into_levels() {
     // Small workers have small segments.
@@ -123,18 +133,16 @@ async fn a_worker_merges_the_groups_of_its_segments_into_levels() {
     rows(&client, "SET forbid_result_reuse = on").await;
     let segments = "SELECT min(segments) > 8 FROM understudy.workers";
     assert_eq!(rows(&client, segments).await, ["t"]);
-    // Each of the two slices has seven groups in its level, and in each small segment.
-    let is_merged =
-        |scan: &str| [14, 21, 28].iter().any(|it| scan.contains(&format!("rows={it},")));
-    let mut scans = Vec::new();
-    while !scans.last().is_some_and(|scan: &String| is_merged(scan)) {
-        assert!(scans.len() < 600, "no level has been read: {:?}", scans.last());
-        scans.push(scan_of_view(&client, "always", &format!("ANALYZE {by_store}")).await.unwrap());
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    }
+    rows(&client, TAKINGS).await;
+    // Each of the two slices has seven stores on each of thirty days. The last sale is a day later.
+    until_scan_gives(&client, by_store, 2 * 7).await;
+    until_scan_gives(&client, COVERED[0], 2 * 7 * 30 + 1).await;
     compare(&client, by_store, true).await;
+    compare_all(&client).await;
     rows(&client, "DELETE FROM sale WHERE id % 1000 = 500 OR store = 6").await;
     compare(&client, by_store, true).await;
+    compare_all(&client).await;
+    until_scan_gives(&client, by_store, 2 * 6).await;
 }
 
 #[tokio::test]

@@ -17,6 +17,7 @@ mod outcomes;
 mod queues;
 mod receipts;
 mod regressions;
+mod rollups;
 mod rounds;
 mod safety_rules;
 mod sick_disks;
