@@ -429,7 +429,7 @@ impl<W: Work> Scatter<W> {
             let is_late = |other| {
                 let is_its = |&it: &WorkerId| it == other || node.peers.are_together(it, other);
                 let is_busy =
-                    || node.peers.is_suspect(other) || (!is_silent && self.is_behind(other));
+                    || node.peers.is_suspect(other) || (!is_silent && self.has_no_time(other));
                 is_its(&worker) || late.iter().any(is_its) || (self.is_apart && is_busy())
             };
             let helps = !elsewhere.iter().any(|request| is_late(request.assignment.0));
@@ -496,10 +496,13 @@ impl<W: Work> Scatter<W> {
         }
     }
 
-    /// Whether the process of `worker` has yet to answer its own request.
-    fn is_behind(&self, worker: WorkerId) -> bool {
+    /// Whether the process of `worker` has yet to answer its own request, or may have been given
+    /// none because its machine is slow.
+    fn has_no_time(&self, worker: WorkerId) -> bool {
+        let node = &self.caller.node;
         let mut awaited = self.requests.iter().filter(|it| !it.1.load(Ordering::Relaxed));
-        awaited.any(|&(it, _)| it == worker || self.caller.node.peers.are_together(it, worker))
+        node.speeds().is_slow(worker)
+            || awaited.any(|&(it, _)| it == worker || node.peers.are_together(it, worker))
     }
 
     fn note_answer(&self, nth: usize) {

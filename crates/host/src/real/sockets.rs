@@ -20,6 +20,14 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 /// proxy. On a local network TCP resends as often within this limit as within the other.
 const URGENT_UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(1_500);
 
+/// A socket to another machine holds what it can send in one round trip at this rate, or else so
+/// many bytes. Left alone it grows to megabytes. A few such fill the queues of a machine that is
+/// starved, whose heartbeats then wait for seconds. See `journal/slowest-machine.md`.
+const SENT_BYTES_PER_SECOND: f64 = 128e6;
+const MIN_SEND_BUFFER_BYTES: usize = 512 << 10;
+/// A path that needs more is left to the kernel.
+const MAX_SEND_BUFFER_BYTES: usize = 2 << 20;
+
 const REVIEW_PERIOD: Duration = Duration::from_millis(250);
 
 /// Keeps a slow socket's limit in step with its round trips. It also keeps that socket open.
@@ -37,6 +45,7 @@ pub fn tune(socket: &TcpStream, is_urgent: bool) -> io::Result<Tuning> {
     setsockopt(socket, sockopt::KeepAlive, &true)?;
     setsockopt(socket, sockopt::TcpKeepIdle, &30)?;
     setsockopt(socket, sockopt::TcpKeepInterval, &5)?;
+    limit_send_buffer(socket)?;
     let limit = if is_urgent { URGENT_UNACKNOWLEDGED_LIMIT } else { UNACKNOWLEDGED_LIMIT };
     if set_limit(socket, limit)?.is_zero() {
         return Ok(Tuning { _review: None });
@@ -50,6 +59,17 @@ pub fn tune(socket: &TcpStream, is_urgent: bool) -> io::Result<Tuning> {
     Ok(Tuning { _review: Some(AbortOnDropHandle::new(review)) })
 }
 
+fn limit_send_buffer(socket: &TcpStream) -> io::Result<()> {
+    let (least, usual) = round_trips(socket);
+    let bytes = (least.min(usual).as_secs_f64() * SENT_BYTES_PER_SECOND) as usize;
+    let peer = socket.peer_addr()?.ip();
+    if bytes <= MAX_SEND_BUFFER_BYTES && !peer.is_loopback() && peer != socket.local_addr()?.ip() {
+        // Linux doubles what it is given.
+        setsockopt(socket, sockopt::SndBuf, &(bytes.max(MIN_SEND_BUFFER_BYTES) / 2))?;
+    }
+    Ok(())
+}
+
 /// Gives the allowance that it has added.
 fn set_limit(socket: &impl AsFd, limit: Duration) -> io::Result<Duration> {
     let allowance = slow_round_trip(socket).map_or(Duration::ZERO, allowance_for);
@@ -59,8 +79,14 @@ fn set_limit(socket: &impl AsFd, limit: Duration) -> io::Result<Duration> {
 
 /// The socket's usual round trip, unless it has had a quick one. The kernel's figures include no
 /// wait for a lost packet, nor for a busy process.
-#[allow(unsafe_code)]
 pub fn slow_round_trip(socket: &impl AsFd) -> Option<Duration> {
+    let (least, usual) = round_trips(socket);
+    (least.min(usual) >= SLOW_ROUND_TRIP).then_some(usual)
+}
+
+/// The least and the usual.
+#[allow(unsafe_code)]
+fn round_trips(socket: &impl AsFd) -> (Duration, Duration) {
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `size` bytes of it.
     // What it leaves unwritten stays zero, as for a quick path.
@@ -70,9 +96,7 @@ pub fn slow_round_trip(socket: &impl AsFd) -> Option<Duration> {
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut size);
         info
     };
-    let [least, usual] =
-        [info.tcpi_min_rtt, info.tcpi_rtt].map(|it| Duration::from_micros(it.into()));
-    (least.min(usual) >= SLOW_ROUND_TRIP).then_some(usual)
+    [info.tcpi_min_rtt, info.tcpi_rtt].map(|it| Duration::from_micros(it.into())).into()
 }
 
 /// How many bytes fill one of the socket's packets.
