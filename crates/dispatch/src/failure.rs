@@ -39,6 +39,9 @@ pub enum Failure {
     Transaction(TransactionError),
     #[error(transparent)]
     Sql(SqlError),
+    /// The plan was chosen for far fewer rows than are reaching the gateway.
+    #[error("a query has many more rows than its plan was made for")]
+    Underestimated,
 }
 
 impl Failure {
@@ -53,7 +56,8 @@ impl Failure {
             | Failure::TemplateMissing
             | Failure::MaterializationLost(_)
             | Failure::Transaction(_)
-            | Failure::Sql(_) => None,
+            | Failure::Sql(_)
+            | Failure::Underestimated => None,
         }
     }
 
@@ -117,7 +121,9 @@ impl From<Failure> for SqlError {
             Failure::Refused(_, error) | Failure::Transaction(error) => {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }
-            Failure::BroadcastMissing | Failure::TemplateMissing => SqlError::internal(failure),
+            Failure::BroadcastMissing | Failure::TemplateMissing | Failure::Underestimated => {
+                SqlError::internal(failure)
+            }
             Failure::CannotSpill(_, error)
             | Failure::DamagedAtGateway(error)
             | Failure::Sql(error) => error,

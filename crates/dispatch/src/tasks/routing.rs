@@ -47,6 +47,8 @@ pub struct RetryState {
     pub cannot_deposit: bool,
     /// Set once that disk has damaged a temporary file. A second time ends the statement.
     pub has_met_damage: bool,
+    /// Set once an attempt has been [underestimated](Failure::Underestimated).
+    pub distrusts_estimates: bool,
     pub memory_mode: MemoryMode,
 }
 

@@ -11,7 +11,7 @@ use understudy_host::miniature::scaled;
 use understudy_operators::{Environment, Location, Plan};
 use understudy_placement::{Layout, Timestamp};
 
-use super::distribute::Fetch;
+use super::distribute::{Fetch, Oversized};
 use super::{TableCache, Tuning};
 
 /// A worker with this many rows to read gets a task for each slice, and so several threads.
@@ -62,6 +62,7 @@ pub struct PlanNotes {
     /// The subplans that the query has several copies of, each with an id for those rows.
     pub(super) repeated: Vec<(Plan, u64)>,
     pub(super) fetches: Vec<Fetch>,
+    pub(super) oversized: Vec<Oversized>,
     /// Whether the plan is right only for the rows that were fetched while it was made.
     pub(super) depends_on_rows: bool,
 }

@@ -167,7 +167,7 @@ impl Estimator {
             .observed
             .lock()
             .iter()
-            .find(|(run, _)| Arc::ptr_eq(run, plan))
+            .rfind(|(run, _)| Arc::ptr_eq(run, plan))
             .map(|(_, rows)| *rows);
         Estimate { rows: observed.unwrap_or(estimate.rows), ..estimate }
     }
@@ -180,6 +180,11 @@ impl Estimator {
     /// About how many rows all the scans of a plan give.
     pub(super) fn rows_scanned(&self, plan: &Plan) -> f64 {
         nodes_of(plan).filter(|node| Scan::of(node).is_some()).map(|scan| self.of(scan).rows).sum()
+    }
+
+    /// About how many rows the tables that a plan scans have, whatever its conditions.
+    pub(super) fn rows_stored(&self, plan: &Plan) -> f64 {
+        nodes_of(plan).filter_map(Scan::of).map(|scan| self.table_rows(scan.table.id)).sum()
     }
 
     /// The values, perhaps null, that very many rows have in this column, each with its share.

@@ -64,6 +64,8 @@ pub struct Tuning {
     /// Whether the joins that run at the gateway go through its disk, as those on workers do once a
     /// query has run out of memory. That is left to a [cautious](Self::cautious) plan.
     pub spills_at_gateway: bool,
+    /// Set in a [distrustful](Self::distrustful) plan.
+    pub distrusts_estimates: bool,
     /// Runs even fragments without exchanges as stages. It gains nothing, and is off because short
     /// queries take 1.15 to 1.7 times as long. Turn it on to measure what sending them straight
     /// saves. See `journal/distributing-plans.md`.
@@ -93,6 +95,7 @@ impl Default for Tuning {
             rows_per_stream: 20e3,
             always_spools: false,
             spills_at_gateway: false,
+            distrusts_estimates: false,
             always_staged: false,
         }
     }
@@ -128,6 +131,12 @@ impl Tuning {
             spills_at_gateway: true,
             ..self.clone()
         }
+    }
+
+    /// For a query that has brought the gateway far more rows than were expected. Nothing is then
+    /// gathered, or shuffled to few tasks, only because it is thought to be small.
+    pub fn distrustful(self) -> Tuning {
+        Tuning { gather_rows: 0.0, gather_bytes: 0.0, distrusts_estimates: true, ..self }
     }
 
     /// Runs every plan as it would be run if it were reused. Of small tables, some workers then

@@ -107,10 +107,11 @@ impl Attempt {
         // A transaction that has written sees rows of its own, which no other may be shown.
         // The cache also takes all of a query's tables to be read at its snapshot.
         let uses_cache = may_reuse && view.own.is_none() && view.earlier.is_none();
+        let tuning = if is_cautious { gateway.tuning.cautious() } else { gateway.tuning.clone() };
         let context = PlanContext {
             environment: gateway.environment.clone(),
             layout: node.council.map().layout.clone(),
-            tuning: if is_cautious { gateway.tuning.cautious() } else { gateway.tuning.clone() },
+            tuning: if retry_state.distrusts_estimates { tuning.distrustful() } else { tuning },
             snapshot: view.snapshot,
             executes,
             spills_joins: retry_state.memory_mode > MemoryMode::InMemory,

@@ -194,6 +194,12 @@ impl Query {
         {
             return Ok(());
         }
+        if matches!(failure, Failure::Underestimated)
+            && !std::mem::replace(&mut retry_state.distrusts_estimates, true)
+        {
+            tracing::debug!("a query is planned again, without trust in its estimates");
+            return Ok(());
+        }
         // A new attempt computes every materialization again.
         let failure = match failure {
             Failure::MaterializationLost(worker) => Failure::Lost(worker),
@@ -264,7 +270,8 @@ impl Query {
         // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is
         // not worth keeping.
         let (context, fetcher) = (&attempt.context, Fetcher(&attempt));
-        let may_reuse = sink.is_none() && !context.spills_joins && !self.explains;
+        let is_usual = !context.spills_joins && !context.tuning.distrusts_estimates;
+        let may_reuse = sink.is_none() && is_usual && !self.explains;
         let key = (may_reuse && self.plan.note_run())
             .then(|| PlanKey::of(&self.plan, &estimator, context, self.gateway.tuning_id));
         if let Some(known) = key.as_ref().and_then(|key| self.gateway.plans.get(key))

@@ -112,7 +112,7 @@ async fn cached_or_fetched(
     }
     let schema = whole.table.schema_of(whole.projection.iter().copied());
     let plan = whole.clone().plan(schema.clone(), Vec::new());
-    let fragment = Fragment { id: attempt.context.next_fragment(), plan, rows: MAX_ROWS };
+    let fragment = Fragment::new(attempt.context.next_fragment(), plan, MAX_ROWS);
     let assignments = attempt.route(&fragment, false);
     // A lookup on one worker must not become a request to thousands.
     let max_tasks = tasks.max(attempt.context.tuning.max_workers_for_small_tables);

@@ -159,3 +159,39 @@ async fn only_the_nearest_matches_are_found() {
         assert_eq!(system.ask(&system.engine, sql).await.unwrap(), [expected], "{sql}");
     }
 }
+
+/// Each condition is thought to pass a few rows in ten, and passes all.
+#[tokio::test]
+async fn rows_that_were_thought_few_do_not_all_come_to_the_gateway() {
+    let mut system = with_sales(4, 256 << 20, 20_000).await;
+    system.create_as("copy", 1, &[0], "SELECT 0::bigint AS id, 0::bigint AS total").await;
+    let tuning = Tuning {
+        gather_rows: 100.0,
+        gather_bytes: 1e3,
+        gateway_broadcast_bytes: 1e3,
+        exchange_bytes: 1e3,
+        ..Tuning::default()
+    };
+    let engine = system.engine.tuned(tuning);
+    let all = Vec::from_iter((1..10).map(|it| format!("id + {it} > till"))).join(" AND ");
+    let few = format!("(SELECT id + 1 AS id, sku FROM sale WHERE {all}) few");
+    let groups = format!("SELECT id, sum(sku)::bigint AS total FROM {few} GROUP BY id");
+    let some_groups = format!("(SELECT id % 500 AS id, count(*) FROM {few} GROUP BY 1) few");
+    for (sql, attempts) in [
+        (format!("SELECT count(*), max(total) FROM ({groups}) groups"), 2),
+        (format!("SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id) r FROM {few}) r"), 2),
+        (format!("SELECT count(note) FROM {few} JOIN sale USING (id)"), 1),
+        (format!("SELECT count(note), count(few.id) FROM {few} FULL JOIN sale USING (id)"), 1),
+        (format!("SELECT count(*) FROM sale WHERE id NOT IN (SELECT id FROM {few})"), 1),
+        (format!("SELECT count(note) FROM {some_groups} JOIN sale USING (id)"), 2),
+    ] {
+        let before = engine.plans_made();
+        system.check(&engine, &sql).await;
+        assert!((1..=attempts).contains(&(engine.plans_made() - before)), "{sql}");
+        let plan = system.explain(&engine, &sql, true).await;
+        assert!(plan.contains("Shuffle") || plan.contains("Broadcast"), "{sql}\n{plan}");
+    }
+    let before = engine.plans_made();
+    assert_eq!(system.insert(&engine, "copy", &groups).await.unwrap(), 20_000);
+    assert_eq!(engine.plans_made() - before, 2);
+}

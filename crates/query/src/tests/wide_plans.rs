@@ -3,13 +3,17 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use datafusion::arrow::array::{Int64Array, RecordBatch};
+use datafusion::arrow::compute::cast;
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::displayable;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use understudy_dispatch::Batches;
-use understudy_operators::{Exchange, GatewayBroadcast, Gather, Operation, Plan, Scan, nodes_of};
+use understudy_operators::{
+    Exchange, GatewayBroadcast, Gather, Operation, Plan, RowPartitioning, Scan, nodes_of,
+};
 use understudy_placement::Layout;
 use understudy_planner::{
     Estimator, Executor, Join, Materializations, PlanContext, TableCache, TableSize, arrange,
@@ -23,16 +27,32 @@ use crate::{Tuning, reads};
 const WORKERS: usize = 3200;
 const WORKER_BYTES: usize = 500 << 20;
 
-struct NoRows;
+/// How many rows each fetch of the planner really has, if they are fetched at all.
+struct Truth(Option<usize>);
 
-impl Executor for NoRows {
-    fn fetch<'a>(&'a self, _: &'a Plan) -> BoxFuture<'a, Result<Batches>> {
-        futures::future::ok(futures::stream::empty().boxed()).boxed()
+impl Executor for Truth {
+    fn fetch<'a>(&'a self, plan: &'a Plan) -> BoxFuture<'a, Result<Batches>> {
+        let (schema, rows) = (plan.schema(), self.0.unwrap_or(0) as i64);
+        let is_count = schema.field(0).name() == "count";
+        let values = if is_count { rows..rows + 1 } else { 0..rows };
+        let batch = move |first: i64| {
+            let values = Int64Array::from_iter_values(first..values.end.min(first + 8192));
+            let columns = schema.fields().iter().map(|field| cast(&values, field.data_type()));
+            Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
+        };
+        futures::future::ok(futures::stream::iter(values.step_by(8192)).map(batch).boxed()).boxed()
     }
 }
 
 /// Each table has so many `rows`, and the columns after its key so many `distinct` values.
-async fn plan_for(system: &System, sql: &str, rows: [f64; 2], distinct: f64) -> Result<Plan> {
+async fn plan_for(
+    system: &System,
+    sql: &str,
+    rows: [f64; 2],
+    distinct: f64,
+    workers: usize,
+    truth: Truth,
+) -> Result<Plan> {
     let (logical, ..) = system.prepare(sql).await;
     let mut tables = Vec::from_iter(reads(&logical).into_iter().map(|(table, _)| table.id));
     tables.sort();
@@ -44,7 +64,7 @@ async fn plan_for(system: &System, sql: &str, rows: [f64; 2], distinct: f64) -> 
         Arc::new(size)
     };
     let sizes = HashMap::from_iter(tables.into_iter().zip(rows.map(size)));
-    imagined_plan(system, sql, sizes, WORKERS, None).await
+    imagined_plan(system, sql, sizes, workers, None, truth).await
 }
 
 async fn imagined_plan(
@@ -53,6 +73,7 @@ async fn imagined_plan(
     sizes: HashMap<TableId, Arc<TableSize>>,
     workers: usize,
     table_cache: Option<Arc<TableCache>>,
+    truth: Truth,
 ) -> Result<Plan> {
     let (logical, view, _transaction) = system.prepare(sql).await;
     let context = PlanContext {
@@ -60,7 +81,7 @@ async fn imagined_plan(
         layout: Arc::new(Layout::even(workers, 4).unwrap()),
         tuning: Tuning::default(),
         snapshot: view.snapshot,
-        executes: false,
+        executes: truth.0.is_some(),
         spills_joins: false,
         spools_exchanges: false,
         deposits_rows: false,
@@ -70,10 +91,10 @@ async fn imagined_plan(
     };
     let estimator = Estimator::new(sizes, workers).with_dimensions(&context, WORKER_BYTES);
     let materializations =
-        Materializations::compute(&logical, &estimator, &context, &NoRows).await?;
+        Materializations::compute(&logical, &estimator, &context, &truth).await?;
     let plan = materializations.physical_plan(&logical, context.environment.state()).await?;
     let plan = arrange(plan, &estimator, &context.tuning)?;
-    distribute(&plan, None, &estimator, &context, &NoRows).await
+    distribute(&plan, None, &estimator, &context, &truth).await
 }
 
 /// It is the query of `UPDATE .. FROM` a grouped subquery. Some of these numbers of groups are
@@ -91,11 +112,60 @@ async fn a_large_table_is_not_gathered_to_meet_the_groups_of_another() -> Result
         );
         for groups in [1e1, 1e3, 3e3, 1e4, 1e5, 2e5, 1e6, 1e9] {
             for sales in [groups, 1e3 * groups] {
-                let plan = plan_for(&system, &sql, [4e9, sales], groups).await?;
+                let plan =
+                    plan_for(&system, &sql, [4e9, sales], groups, WORKERS, Truth(None)).await?;
                 let shown = displayable(&*plan).indent(false);
                 assert!(
                     Gather::of(&plan).is_some() && nodes_of(&plan).all(|it| Join::of(it).is_none()),
                     "{groups} groups of {sales} rows:\n{shown}"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The other table is thought to have one row. It has millions, or billions if it is on workers.
+#[tokio::test]
+async fn a_large_table_is_neither_gathered_nor_broadcast_after_a_wrong_estimate() -> Result<()> {
+    let mut system = System::patient(2, 2).await;
+    for table in ["stock", "sale"] {
+        system.create_as(table, 1, &[0], "SELECT 1 AS id, 2 AS item, 3 AS amount").await;
+    }
+    let groups = "(SELECT item, sum(amount) AS amount FROM sale GROUP BY item) sold";
+    let numbered = "(SELECT item, rank() OVER (ORDER BY id) AS amount FROM sale) sold";
+    let joined = |other: &str, kind: &str, key: &str| {
+        format!("SELECT stock.*, sold.amount FROM stock {kind} JOIN {other} ON sold.item = {key}")
+    };
+    let mut cases = vec![
+        (format!("SELECT * FROM stock WHERE item NOT IN (SELECT amount FROM {groups})"), 1.0, 5e6),
+        (format!("SELECT item FROM stock UNION ALL SELECT amount FROM {groups}"), 1.0, 5e6),
+        // The opposite mistake.
+        (joined(numbered, "INNER", "stock.id"), 3e9, 10.0),
+    ];
+    for key in ["stock.id", "stock.item"] {
+        cases.extend(["INNER", "LEFT", "FULL"].map(|kind| (joined(groups, kind, key), 1.0, 2e6)));
+        cases.push((joined("sale sold", "INNER", key), 1.0, 2e10));
+    }
+    for workers in [4, 16, 128, WORKERS] {
+        for (sql, estimate, rows) in &cases {
+            let truth = Truth(Some(*rows as usize));
+            let plan = plan_for(&system, sql, [4e9, *estimate], 1e5, workers, truth).await?;
+            let nodes = all_nodes(&plan);
+            let shown = nodes.iter().map(|it| displayable(&***it).one_line().to_string());
+            let shown = format!("{sql}\n{workers} workers:\n{}", String::from_iter(shown));
+            assert!(Gather::of(&plan).is_some(), "{shown}");
+            if *rows > 4e9 {
+                let exchanges = Vec::from_iter(nodes.iter().copied().filter_map(Exchange::of));
+                let is_shuffle =
+                    |it: &Exchange| matches!(it.partitioning, RowPartitioning::Shuffle(..));
+                assert!(exchanges.iter().copied().all(is_shuffle), "{shown}");
+                assert!(exchanges.iter().any(|it| it.rows == *rows), "{shown}");
+                let join = nodes.iter().copied().find_map(Join::of).unwrap();
+                assert_eq!(
+                    join.sides[0].schema().fields().len(),
+                    3,
+                    "the stock is hashed: {shown}"
                 );
             }
         }
@@ -148,7 +218,7 @@ impl Chain {
         ];
         let cache = TableCache::new(self.system.coordinator.council().clone(), 1 << 20);
         let sizes = self.tables.iter().copied().zip(sizes).collect();
-        imagined_plan(&self.system, sql, sizes, workers, Some(Arc::new(cache))).await
+        imagined_plan(&self.system, sql, sizes, workers, Some(Arc::new(cache)), Truth(None)).await
     }
 
     /// For each gateway broadcast, the positions among the tables of those that it reads.

@@ -34,9 +34,16 @@ pub struct Fragment {
     pub plan: Plan,
     /// About how many rows its tasks take in, all together.
     pub rows: f64,
+    /// Present if it is gathered only because it is thought to give few rows. To give more than
+    /// this ends the attempt.
+    pub max_gathered: Option<usize>,
 }
 
 impl Fragment {
+    pub fn new(id: FragmentId, plan: Plan, rows: f64) -> Fragment {
+        Fragment { id, plan, rows, max_gathered: None }
+    }
+
     /// The slices that it must visit, in order. If it only reads from exchanges there are none.
     pub fn slices(&self, layout: &Layout) -> Vec<SliceId> {
         let scanned =
@@ -85,7 +92,13 @@ impl Operation for Gather {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let batches = provided::<FragmentRunner>(&context)?.0.clone().gather(&self, &context)?;
-        Ok(batches.map(move |batch| relabel(batch?, &schema)).boxed())
+        let mut allowed = self.fragment.max_gathered.unwrap_or(usize::MAX);
+        let counted = move |batch: Result<RecordBatch>| {
+            let batch = batch?;
+            allowed = allowed.checked_sub(batch.num_rows()).ok_or(Failure::Underestimated)?;
+            relabel(batch, &schema)
+        };
+        Ok(batches.map(counted).boxed())
     }
 }
 

@@ -91,7 +91,7 @@ impl Distributor<'_> {
             let merged = self.estimator.of(node).rows * senders as f64;
             if merges && merged <= gather_rows {
                 self.context.expect_work(rows);
-                return self.gather(states, None).under(node);
+                return self.gather_few(states, merged).under(node);
             }
         }
         self.bring_together(states, &groups, rows).under(node)
@@ -177,8 +177,10 @@ impl Distributor<'_> {
         }
         let keys: Vec<_> =
             keys.iter().filter(|key| is_hashable(key, &placed.plan)).cloned().collect();
-        if keys.is_empty() || rows <= self.context.tuning.gather_rows {
+        if keys.is_empty() {
             return self.gather(placed, None);
+        } else if rows <= self.context.tuning.gather_rows {
+            return self.gather_few(placed, rows);
         }
         self.exchange(placed, RowPartitioning::Shuffle(keys, Hashing::OneLevel), rows)
     }

@@ -112,7 +112,7 @@ impl Distributor<'_> {
         recurs: bool,
     ) -> Result<Option<Fetched>> {
         let source = self.gather(placed.clone(), None).plan;
-        if nodes_of(&source).any(|node| LastRound::of(node).is_some()) {
+        if self.is_oversized(placed) || nodes_of(&source).any(|it| LastRound::of(it).is_some()) {
             return Ok(None);
         }
         let fetched = match self.cacheable_scan(placed).zip(outline) {
@@ -169,10 +169,11 @@ impl Distributor<'_> {
         while let Some(batch) = computing.try_next().await? {
             let sizes = batch.columns().iter().map(|column| held_bytes(column));
             bytes += batch.num_rows() + sizes.sum::<usize>();
+            batches.push(batch);
             if bytes as f64 > max_bytes {
+                self.note_oversized(placed, batches.iter().map(RecordBatch::num_rows).sum());
                 return Ok(None);
             }
-            batches.push(batch);
         }
         let rows = concat_batches(&source.schema(), &batches)?;
         let is_sorted = rows.num_rows() > 1 && self.is_cached_by_workers(placed);

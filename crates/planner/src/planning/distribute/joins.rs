@@ -10,9 +10,8 @@
 
 use datafusion::common::{JoinType, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::execution_plan::reset_plan_states;
 use understudy_operators::{
-    Indexing, Location, Operation, Plan, RowPartitioning, Spilling, with_inputs,
+    Indexing, Operation, Plan, RowPartitioning, Spilling, nodes_of, with_inputs,
 };
 use understudy_placement::Hashing;
 
@@ -22,8 +21,8 @@ use super::runtime_filters::Prefetched;
 use super::{Distributor, rebuild};
 use crate::planning::estimate::{Estimate, PAIRS_PER_LOOKUP, matches};
 use crate::planning::lineage::Join;
-use crate::planning::materialized::{can_run_first, scan_of_all};
-use crate::planning::{Tuning, merge_again};
+use crate::planning::materialized::can_run_first;
+use crate::planning::{Tuning, join_order, merge_again};
 
 /// A cached broadcast costs as much as this many copies, at most. Workers are not sent it, and all
 /// hash it at the same time.
@@ -32,9 +31,6 @@ const MAX_CACHED_COPIES: f64 = 16.0;
 /// Setting up an exchange costs its usual amount among this many workers, and more in proportion
 /// among more, since each of them runs a task on both of its sides.
 const WORKERS_OF_USUAL_EXCHANGE: f64 = 16.0;
-
-/// A deposited row is written, fetched and exchanged, where a gathered one is only sent.
-const DEPOSIT_COST: f64 = 3.0;
 
 #[derive(Clone)]
 enum Strategy {
@@ -102,69 +98,73 @@ impl Distributor<'_> {
             && let Some((cached, _)) = self.fetch(&sides, labels, &fetched).await?
         {
             // Each worker sends its own copy of most groups, and only one need be labelled.
-            let groups = self.gather(sides[1 - labels].clone(), None).plan;
+            let groups =
+                self.gather_few(sides[1 - labels].clone(), estimates[1 - labels].rows).plan;
             let mut inputs = vec![merge_again(join.sides[1 - labels], groups)?];
             inputs.insert(labels, cached.plan);
             return Ok(Placed::at_gateway(rebuild(node, inputs)?));
         }
-        let on_workers = async |sides: &[Placed; 2]| {
-            for strategy in self.strategies(&join, sides, &estimates, fetched.is_some()) {
-                let moved =
-                    self.apply(strategy, &join, sides.clone(), &estimates, &fetched).await?;
-                if let Some(moved) = moved {
-                    return self.join_on_workers(node, &join, moved).map(Some);
-                }
+        self.join_apart(node, &join, sides, fetched).await
+    }
+
+    /// Joins sides that have not met, by the cheapest strategy whose premise holds.
+    async fn join_apart(
+        &self,
+        node: &Plan,
+        join: &Join<'_>,
+        mut sides: [Placed; 2],
+        fetched: Option<Fetched>,
+    ) -> Result<Placed> {
+        let estimate = || join.sides.map(|side| self.estimator.of(side));
+        let bytes = |side: usize| estimate()[side].bytes(&join.sides[side].schema());
+        let mut untried = self.strategies(join, &sides, &estimate(), fetched.is_some());
+        loop {
+            let mut has_learned = false;
+            for (node, placed) in join.sides.into_iter().zip(&mut sides) {
+                has_learned |= self.recount(node, placed).await?;
             }
-            Ok(None)
-        };
-        if let Some(placed) = on_workers(&sides).await? {
-            return Ok(placed);
-        } else if let Some(sides) = self.with_deposit(&join, &sides, &estimates).await?
-            && let Some(placed) = on_workers(&sides).await?
-        {
-            return Ok(placed);
+            if !has_learned && !untried.is_empty() {
+                let strategy = untried.remove(0);
+                match self.apply(strategy, join, sides.clone(), &estimate(), &fetched).await? {
+                    Some(moved) => return self.join_on_workers(node, join, moved),
+                    None => continue,
+                }
+            } else if !has_learned {
+                let Some(side) = side_to_deposit(join, &sides).filter(|&side| {
+                    (estimate()[side].rows > 1.0 || self.is_oversized(&sides[side]))
+                        && self.is_worth_depositing(bytes(side), bytes(1 - side))
+                }) else {
+                    break;
+                };
+                sides[side] = self.deposit(&sides[side].plan, &sides[1 - side]).await?;
+                self.estimator.observe(join.sides[side], sides[side].rows);
+            }
+            let cost = |side: usize| estimate()[side].hashing_cost(&join.sides[side].schema());
+            if cost(0) > cost(1)
+                && fetched.is_none()
+                && join.nearest.is_none()
+                && let swapped = join_order::swapped(node)?
+                && !Plan::ptr_eq(&swapped, node)
+            {
+                let inner = nodes_of(&swapped).find(|it| Join::of(it).is_some());
+                let (inner, [left, right]) = (inner.expect("it is a join still"), sides);
+                let join = Join::of(inner).expect("it has been tested");
+                let placed = Box::pin(self.join_apart(inner, &join, [right, left], None)).await?;
+                let has_projection = !Plan::ptr_eq(inner, &swapped);
+                return if has_projection { placed.under(&swapped) } else { Ok(placed) };
+            }
+            untried = self.strategies(join, &sides, &estimate(), fetched.is_some());
         }
-        let gathered = sides.map(|side| self.gather(side, None).plan);
-        let mut plan = rebuild_join(node, gathered, self.indexing(node, &join))?;
+        let has_choice = side_to_deposit(join, &sides).is_some();
+        let gathered = [0, 1].map(|side| match has_choice {
+            true => self.gather_few(sides[side].clone(), estimate()[side].rows).plan,
+            false => self.gather(sides[side].clone(), None).plan,
+        });
+        let mut plan = rebuild_join(node, gathered, self.indexing(node, join))?;
         if self.context.tuning.spills_at_gateway && can_run_first(&plan) {
             plan = Spilling.plan(plan.schema(), vec![plan]);
         }
         Ok(Placed::at_gateway(plan))
-    }
-
-    /// Both sides on workers, if one is at the gateway, and the other is too large to be brought
-    /// to it. The gateway keeps its side in a file, from which tasks fetch a part each.
-    async fn with_deposit(
-        &self,
-        join: &Join<'_>,
-        sides: &[Placed; 2],
-        estimates: &[Estimate; 2],
-    ) -> Result<Option<[Placed; 2]>> {
-        let (small, large) = if sides[0].is_on_workers() { (1, 0) } else { (0, 1) };
-        let bytes = |side: usize| estimates[side].bytes(&join.sides[side].schema());
-        let Distributor { estimator, context, executor, .. } = *self;
-        let plan = &sides[small].plan;
-        if sides[small].is_on_workers()
-            || !sides[large].is_on_workers()
-            || bytes(large) <= DEPOSIT_COST * bytes(small) + context.tuning.exchange_bytes
-            || estimates[small].rows <= 1.0
-            || join.null_aware
-            || (join.preserves(small) && !(0..join.on.len()).any(|nth| can_shuffle_by(join, nth)))
-            || !can_run_first(plan)
-        {
-            return Ok(None);
-        }
-        let batches = executor.fetch(&reset_plan_states(plan.clone())?).await?;
-        let readers = self.close(sides[large].clone());
-        let (location, rows) =
-            Location::deposit(&context.environment.node, batches, &readers).await?;
-        context.notes.lock().deposits.push(location.clone());
-        context.note_materialization(plan.clone());
-        let number = estimator.note_materialized(plan, context.executes.then_some(rows));
-        let mut sides = sides.clone();
-        let plan = scan_of_all(number, location, plan.schema());
-        sides[small] = Placed { rows: estimator.of(&plan).rows, plan, place: Place::Workers(None) };
-        Ok(Some(sides))
     }
 
     /// The side that the gateway can keep, if the other has been aggregated down to less than
@@ -262,6 +262,10 @@ impl Distributor<'_> {
         }
         shuffle(vec![0, 1], (0..join.on.len()).filter(hashable).collect(), Hashing::OneLevel);
         costed.sort_by(|(one, _), (other, _)| one.total_cmp(other));
+        // No other strategy rests on a size that is never checked.
+        if self.context.tuning.distrusts_estimates {
+            costed.sort_by_key(|(_, strategy)| matches!(strategy, Strategy::Broadcast(_)));
+        }
         costed.into_iter().map(|(_, strategy)| strategy).collect()
     }
 
@@ -366,6 +370,17 @@ impl Distributor<'_> {
         }
         Ok(placed)
     }
+}
+
+/// The side that is at the gateway, if it could meet the other on its workers.
+fn side_to_deposit(join: &Join, sides: &[Placed; 2]) -> Option<usize> {
+    let can_shuffle = !join.null_aware && (0..join.on.len()).any(|nth| can_shuffle_by(join, nth));
+    (0..2).find(|&side| {
+        !sides[side].is_on_workers()
+            && sides[1 - side].is_on_workers()
+            && (can_shuffle || !join.preserves(side))
+            && can_run_first(&sides[side].plan)
+    })
 }
 
 fn can_shuffle_by(join: &Join, nth: usize) -> bool {

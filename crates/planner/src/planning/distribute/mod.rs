@@ -16,6 +16,7 @@ mod runtime_filters;
 mod scalar_subqueries;
 mod scan_conditions;
 mod skew;
+mod wrong_estimates;
 
 use std::sync::Arc;
 
@@ -46,11 +47,12 @@ use understudy_rows::ColumnType;
 
 use super::common_subplans::{is_same, repeated_in};
 use super::lineage::{Join, column_of};
-use super::materialized::ReadOften;
+use super::materialized::{ReadOften, can_run_first};
 use super::{Estimator, Executor, PlanContext};
 use placement::{Key, Place, Placed, is_hashable};
 pub(super) use reuse::Fetch;
 pub use reuse::ReusablePlan;
+pub(super) use wrong_estimates::Oversized;
 
 /// A slice logs a smaller batch value by value, which costs several times what a segment does.
 const SEGMENT_ROWS: f64 = 2048.0;
@@ -301,10 +303,22 @@ impl Distributor<'_> {
         }
         // Branches at the gateway would be run at once to move them, and before those that precede.
         let effects = effects_within(branches.iter().map(|branch| &branch.plan));
-        if branches.iter().any(Placed::is_on_workers) && !effects.depends_on_order() {
+        let bytes = |branch: &Placed| self.estimator.of(&branch.plan).bytes(&node.schema());
+        let staying = branches.iter().filter(|it| it.is_on_workers());
+        if let Some(largest) = staying.max_by(|one, other| bytes(one).total_cmp(&bytes(other)))
+            && !effects.depends_on_order()
+        {
             let mut on_workers = Vec::new();
             for branch in &branches {
-                on_workers.extend(self.move_to_workers(branch).await?);
+                on_workers.push(match self.move_to_workers(branch).await? {
+                    Some(moved) => moved,
+                    None if can_run_first(&branch.plan)
+                        && self.is_worth_depositing(bytes(branch), bytes(largest)) =>
+                    {
+                        self.deposit(&branch.plan, largest).await?
+                    }
+                    None => break,
+                });
             }
             if on_workers.len() == branches.len() {
                 let rows = on_workers.iter().map(|branch| branch.rows).sum();
@@ -339,7 +353,7 @@ impl Distributor<'_> {
 
     /// Ends the fragment that has been growing on the workers.
     fn close(&self, placed: Placed) -> Fragment {
-        Fragment { id: self.context.next_fragment(), plan: placed.plan, rows: placed.rows }
+        Fragment::new(self.context.next_fragment(), placed.plan, placed.rows)
     }
 
     /// Brings the rows to the gateway, unless they are there already. `order` merges sorted tasks.
@@ -365,6 +379,11 @@ impl Distributor<'_> {
     ) -> Placed {
         assert!(placed.is_on_workers());
         self.context.expect_work(rows);
+        // The readers are as many as the rows call for.
+        let tuning = &self.context.tuning;
+        let for_all = tuning.rows_per_task * self.estimator.workers as f64;
+        let is_shuffled = matches!(partitioning, RowPartitioning::Shuffle(..));
+        let rows = if tuning.distrusts_estimates && is_shuffled { rows.max(for_all) } else { rows };
         let key = match &partitioning {
             RowPartitioning::Broadcast => None,
             RowPartitioning::Shuffle(keys, hashing) => {

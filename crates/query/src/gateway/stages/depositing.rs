@@ -87,7 +87,7 @@ fn reading_deposits(
         let schema = fragment.plan.schema();
         let columns = (0..schema.fields().len()).collect();
         let plan = MaterializedScan { number: 0, location, columns }.plan(schema, Vec::new());
-        return Ok(Fragment { id: attempt.context.next_fragment(), plan, rows: fragment.rows });
+        return Ok(Fragment::new(attempt.context.next_fragment(), plan, fragment.rows));
     }
     let replace = |node: Plan| {
         let Some(exchange) = Exchange::of(&node) else { return Ok(Transformed::no(node)) };

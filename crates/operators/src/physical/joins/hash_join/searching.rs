@@ -115,7 +115,7 @@ fn with_scan(plan: &Plan, column: usize, scan: Scan, rows: Option<f64>) -> Resul
     let Some(Gather { fragment, order }) = Gather::of(plan) else {
         return with_like_inputs(plan, vec![input]);
     };
-    let fragment = Fragment { id: fragment.id, plan: input, rows: rows.unwrap_or(fragment.rows) };
+    let fragment = Fragment { plan: input, rows: rows.unwrap_or(fragment.rows), ..*fragment };
     Ok(Gather { fragment, order: order.clone() }.in_place_of(plan, Vec::new()))
 }
 
