@@ -37,7 +37,9 @@ pub use batches::{
     unshared,
 };
 pub use deposit::Deposit;
-pub use exchange::{Inlet, Outlet, OutletWriter, Packer, Parcel, Producers, install, install_each};
+pub use exchange::{
+    Inlet, Outlet, OutletWriter, Packer, Parcel, Producers, Sorter, install, install_each,
+};
 pub use failure::Failure;
 pub use memory::{MemoryMode, Round, Savings, Setbacks, is_frugal};
 pub use node::{Node, Resources, Settings};

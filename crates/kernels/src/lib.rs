@@ -6,6 +6,8 @@
 mod bitmaps;
 mod key_index;
 
+use fearless_simd::{Level, dispatch};
+
 pub use bitmaps::{Bitmaps, Words};
 pub use key_index::{Found, KeyIndex};
 
@@ -31,6 +33,29 @@ fn select(count: usize, mut passes: impl FnMut(usize) -> bool) -> Vec<u32> {
         kept += usize::from(passes(position));
     }
     passing.truncate(kept);
+    passing
+}
+
+/// The same, where few pass. The tests are made by vector instructions.
+#[inline(always)]
+fn select_few(codes: &[u64], passes: impl Fn(u64) -> bool + Copy) -> Vec<u32> {
+    let mut verdicts = vec![0_u8; codes.len().next_multiple_of(64)];
+    dispatch!(Level::new(), _ => {
+        for (verdict, &code) in verdicts.iter_mut().zip(codes) {
+            *verdict = u8::from(passes(code));
+        }
+    });
+    // The product has the lowest bit of each byte in its highest byte.
+    let as_bits = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080);
+    let mut passing = Vec::with_capacity(codes.len() / 8);
+    for (first, verdicts) in (0..).step_by(64).zip(verdicts.as_chunks::<64>().0) {
+        let bytes = verdicts.as_chunks().0.iter().rev();
+        let mut bits = bytes.fold(0, |bits, bytes| bits << 8 | as_bits(bytes) >> 56);
+        while bits != 0 {
+            passing.push(first + bits.trailing_zeros());
+            bits &= bits - 1;
+        }
+    }
     passing
 }
 

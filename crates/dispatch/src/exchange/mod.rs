@@ -19,5 +19,5 @@ mod shelf;
 pub use inlet::{Inlet, Producers};
 pub use installing::{install, install_each};
 pub use outlet::{Outlet, OutletWriter};
-pub use parcels::Packer;
 pub use parcels::Parcel;
+pub use parcels::{Packer, Sorter};

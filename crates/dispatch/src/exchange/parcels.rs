@@ -54,7 +54,7 @@ pub struct Packer {
 }
 
 /// Finds the consumer of each row of a shuffle.
-struct Sorter {
+pub struct Sorter {
     shuffle: Shuffle,
     layout: Arc<Layout>,
     consumers: usize,
@@ -112,7 +112,7 @@ impl Packer {
 }
 
 impl Sorter {
-    fn new(shuffle: Shuffle, layout: Arc<Layout>, producer: usize) -> Sorter {
+    pub fn new(shuffle: Shuffle, layout: Arc<Layout>, producer: usize) -> Sorter {
         let ranges = &shuffle.ranges;
         assert!(ranges.is_sorted() && ranges[0].0 == Bucket(0));
         let count = (ranges.len() * CELLS_PER_RANGE).next_power_of_two().min(BUCKETS as usize);
@@ -128,7 +128,7 @@ impl Sorter {
 
     /// The columns that are sent, with their rows in order of consumer, and where each one's end.
     /// The rows that are for all of them come last.
-    fn sort(&self, batch: &RecordBatch) -> Result<(Vec<ArrayRef>, Vec<usize>)> {
+    pub fn sort(&self, batch: &RecordBatch) -> Result<(Vec<ArrayRef>, Vec<usize>)> {
         let Shuffle { keys, hashing, ranges, width, skew } = &self.shuffle;
         let keys = Vec::from_iter(keys.iter().map(|&key| batch.column(key).clone()));
         let buckets = self.layout.buckets_of(*hashing, &keys).map_err(Failure::internal)?;

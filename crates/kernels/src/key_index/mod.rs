@@ -244,6 +244,12 @@ impl Found {
         &self.rows[self.taken.0..]
     }
 
+    /// Gives the rows, and from now on numbers them as if the batch had no others.
+    pub fn renumber(&mut self) -> Vec<u32> {
+        let count = self.rows.len() as u32;
+        std::mem::replace(&mut self.rows, (0..count).collect())
+    }
+
     /// Marks every indexed row that matches. Nothing else may have set any of `is_matched`, so that
     /// each key's rows need be visited only once.
     pub fn mark_matches(&self, index: &KeyIndex, is_matched: &mut [bool]) {

@@ -5,7 +5,7 @@
 
 use super::NO_ROW;
 use super::coding::NO_CODE;
-use crate::{CACHED_BYTES, ROWS_FETCHED, place_of, scrambled, select};
+use crate::{CACHED_BYTES, ROWS_FETCHED, place_of, scrambled, select, select_few};
 
 const EMPTY: u64 = 0;
 const KEYS_IN_A_WORD: usize = 5;
@@ -113,15 +113,16 @@ impl Slots {
 
     /// The positions of the codes that may be here, and for each the first row with it, if any.
     pub fn find(&self, codes: &[u64]) -> [Vec<u32>; 2] {
-        let filter = &self.filter[..];
-        let may_be_here = |row: usize| {
-            let hash = scrambled(codes[row]);
+        let last = self.filter.len() - 1;
+        let filter = &self.filter[..=last];
+        let may_be_here = move |code: u64| {
+            let hash = scrambled(code);
             let bits = bits_of(hash);
-            (filter[place_of(hash, filter.len())] & bits == bits) & (codes[row] < NO_CODE)
+            (filter[place_of(hash, last + 1).min(last)] & bits == bits) & (code < NO_CODE)
         };
-        let sample = (0..codes.len()).step_by(codes.len() / SAMPLED_ROWS + 1);
-        let rows = match 2 * sample.clone().filter(|&row| may_be_here(row)).count() < sample.len() {
-            true => select(codes.len(), may_be_here),
+        let sample = codes.iter().step_by(codes.len() / SAMPLED_ROWS + 1);
+        let rows = match 2 * sample.clone().filter(|&&it| may_be_here(it)).count() < sample.len() {
+            true => select_few(codes, may_be_here),
             false => select(codes.len(), |row| codes[row] < NO_CODE),
         };
 

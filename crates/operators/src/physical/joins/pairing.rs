@@ -69,10 +69,10 @@ impl Pairing {
         Pairing { kind, on, nulls, filter, has_filter, filter_schema, columns, no_rows }
     }
 
-    /// Whether the join gives this column of its left side, or its filter reads it.
-    pub fn needs_left_column(&self, index: usize) -> bool {
+    /// Whether the join gives this column of a side, or its filter reads it.
+    pub fn needs_column(&self, side: JoinSide, index: usize) -> bool {
         let mut all = self.columns.iter().chain(self.filter.column_indices());
-        all.any(|it| it.side == JoinSide::Left && it.index == index)
+        all.any(|it| it.side == side && it.index == index)
     }
 
     /// Those of some pairs of rows that pass the filter.

@@ -134,6 +134,15 @@ impl Rows {
         self.len
     }
 
+    pub fn width(&self) -> usize {
+        self.columns.len()
+    }
+
+    /// That of their block, if a task is reading one.
+    pub fn slice(&self) -> Option<SliceId> {
+        self.stored.as_ref()?.reader.as_ref().map(|(_, slice)| *slice)
+    }
+
     /// What is known of these rows without reading them.
     pub fn zone(&self) -> Option<Zone<'_>> {
         self.stored.as_ref().map(|stored| stored.selection.zone())

@@ -76,6 +76,7 @@ impl Source {
             running,
             shared,
             preferred: None,
+            keeps_slices_apart: false,
             selector: None,
             slice: None,
             sparse: Concatenator::default(),
@@ -92,6 +93,13 @@ impl Source {
     pub fn prefer(&mut self, ranking: Ranking) {
         if let Input::Blocks(blocks) = &mut self.input {
             blocks.preferred = Some(Arc::new(ranking));
+        }
+    }
+
+    /// Asks for all rows to come with [their slice](Rows::slice), however few a block has.
+    pub fn keep_slices_apart(&mut self) {
+        if let Input::Blocks(blocks) = &mut self.input {
+            blocks.keeps_slices_apart = true;
         }
     }
 
@@ -141,7 +149,18 @@ impl Source {
         Poll::Ready(Ok(if is_empty { Turn::Nothing } else { turn }))
     }
 
-    /// The rows that are still to come, decoded.
+    /// The rows that are still to come.
+    pub fn into_rows(mut self) -> impl Stream<Item = Result<Rows>> + Send {
+        in_turns(stream::poll_fn(move |task| {
+            Poll::Ready(match ready!(self.poll_turn(task, &mut |_, _| false))? {
+                Turn::Rows(rows) => Some(Ok(Some(rows))),
+                Turn::Nothing => Some(Ok(None)),
+                Turn::End => None,
+            })
+        }))
+    }
+
+    /// The same, decoded.
     pub fn into_batches(mut self, schema: SchemaRef) -> Batches {
         let mut small = Concatenator::default();
         in_turns(stream::poll_fn(move |task| {
@@ -202,6 +221,7 @@ struct Blocks {
     shared: Arc<Shared>,
     opening: Option<BoxFuture<'static, Result<()>>>,
     preferred: Option<Arc<Ranking>>,
+    keeps_slices_apart: bool,
     selector: Option<Selector>,
     /// That of the part which the selector has open.
     slice: Option<SliceId>,
@@ -296,7 +316,8 @@ impl Blocks {
         if let Some((ranking, last)) = cutoff {
             read(running, slice, || ranking.cut(&mut selection, last))?;
         }
-        if ranking.is_none() && self.preferred.is_none() && selection.is_sparse() {
+        let may_mix = ranking.is_none() && self.preferred.is_none() && !self.keeps_slices_apart;
+        if may_mix && selection.is_sparse() {
             let batch = self.sparse.push(read(running, slice, || selection.to_batch())?)?;
             return Ok(batch.map(Rows::of_batch).map_or(Turn::Nothing, Turn::Rows));
         }

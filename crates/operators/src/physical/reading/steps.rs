@@ -58,6 +58,30 @@ pub(crate) fn scan_of_blocks(plan: &Plan) -> Option<&Plan> {
     if runs_on_blocks && plan.fetch().is_none() { scan_of_blocks(input) } else { None }
 }
 
+/// The column of the node's input that `column` is, if the node takes rows one by one.
+pub(crate) fn column_beneath(plan: &Plan, column: usize) -> Option<usize> {
+    let index_of = |expression: &Expression| expression.downcast_ref().map(Column::index);
+    let column = if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+        index_of(&projection.expr()[column].expr)?
+    } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+        filter.projection().as_ref().map_or(column, |kept| kept[column])
+    } else if let Some(labelling) = Labelling::of(plan) {
+        let width = plan.children()[0].schema().fields().len();
+        index_of(&labelling.projection[column]).filter(|&column| column < width)?
+    } else {
+        keeps_columns(plan).then_some(column)?
+    };
+    plan.fetch().is_none().then_some(column)
+}
+
+/// The scan of whose rows `column` is, and its position in the table.
+pub(crate) fn stored_column(plan: &Plan, column: usize) -> Option<(&Scan, usize)> {
+    match Scan::of(plan) {
+        Some(scan) => scan.groups.is_none().then(|| (scan, scan.projection[column])),
+        None => column_beneath(plan, column).and_then(|it| stored_column(plan.children()[0], it)),
+    }
+}
+
 /// What the nodes from a [scan of blocks](scan_of_blocks) up to `plan` do.
 pub(super) fn steps_up_to(
     plan: &Plan,

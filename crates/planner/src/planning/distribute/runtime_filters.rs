@@ -31,8 +31,8 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_operators::{
-    Barrier, CollectKeys, Concat, DistinctBits, Exchange, GatewayBroadcast, KeyFilter, KeySet,
-    Keys, Operation, Plan, RuntimeFilter, Scan, nodes_of, with_inputs,
+    Barrier, CollectKeys, Concat, DistinctBits, Exchange, Expression, GatewayBroadcast, KeyFilter,
+    KeySet, Keys, Operation, Plan, RuntimeFilter, Scan, nodes_of, with_inputs,
 };
 
 use super::Distributor;
@@ -40,7 +40,7 @@ use super::aggregates::MAX_CACHED_GROUPS;
 use super::gateway_broadcasts::Fetched;
 use super::placement::Placed;
 use crate::planning::join_order;
-use crate::planning::lineage::{Join, column_of, is_repeatable, origin};
+use crate::planning::lineage::{Join, column_of, is_repeatable, origin, scanned_row_by_row};
 
 const MAX_SPARE_KEYS: f64 = 1.5;
 
@@ -244,6 +244,17 @@ impl Distributor<'_> {
     /// Adds local filters: each task of the join filters its own scans by the keys that it has
     /// hashed.
     pub(super) fn add_local_filters(&self, join: &Join, sides: &mut [Placed; 2]) -> Result<()> {
+        // The join tests all its keys at once on such a scan's blocks, and each alone drops less.
+        let is_number = |key: &Expression| {
+            key.data_type(&join.sides[1].schema()).is_ok_and(|it| it.is_primitive())
+        };
+        if join.on.len() > 1
+            && join.keys(1).all(is_number)
+            && scanned_row_by_row(&sides[1].plan).is_some()
+            && !self.context.spills_joins
+        {
+            return Ok(());
+        }
         let mut collected_keys = Vec::new();
         for (ours, theirs) in filter_keys(join) {
             if !self.large_scans(&sides[1].plan, theirs).is_empty() {

@@ -3,12 +3,13 @@
 //! The left side is [built](build) into an index, and the right [streams past it](probe). All the
 //! runs of one node share that index, so a task may run it on each of its threads, or for each of
 //! its segments. Rows come in the order of the right side's, and then any left rows that are given
-//! alone.
+//! alone. A large left side may have an index for [each slice](by_slice) of the right.
 //!
 //! A left side that does not fit in memory fails the attempt. The next one joins it [in
 //! pieces](super::spilled_join).
 
 mod build;
+mod by_slice;
 mod probe;
 mod searching;
 
@@ -20,8 +21,7 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::joins::HashJoinExec;
-use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use understudy_dispatch::{Batches, BroadcastHash, gathered};
 
@@ -29,8 +29,10 @@ use super::pairing::Pairing;
 use crate::physical::{
     GatewayBroadcast, Operation, Payload, Plan, Sink, Spilling, with_like_inputs,
 };
-use build::Built;
 pub use build::MAX_HASH_TABLE_SHARE;
+use build::{Coming, Left, coming};
+use by_slice::Placing;
+use probe::Right;
 pub(crate) use searching::SearchingJoin;
 
 /// For a plan that is about to be run. It is the last rewrite, since the others look for
@@ -51,16 +53,13 @@ pub(crate) fn with_own_hash_joins(plan: &Plan) -> Result<Plan> {
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
 }
 
-type Building = Shared<BoxFuture<'static, Result<Arc<Built>, Arc<DataFusionError>>>>;
-
 /// A clone shares its index.
 #[derive(Clone)]
 pub(crate) struct HashJoin {
     pairing: Arc<Pairing>,
     /// The left side, if it is a cached broadcast whose index may be kept for later queries.
     broadcast: Option<BroadcastHash>,
-    /// It is begun by the first run, and goes on in whichever runs are waiting for it.
-    left: Arc<Mutex<Option<Building>>>,
+    left: Arc<Mutex<Option<Coming<Left>>>>,
 }
 
 impl HashJoin {
@@ -76,13 +75,15 @@ impl HashJoin {
         HashJoin { pairing, broadcast, left: Arc::default() }.in_place_of(join, inputs)
     }
 
-    fn building(&self, left: &Plan, context: &Arc<TaskContext>) -> Result<Building> {
+    fn building(&self, sides: &[Plan], context: &Arc<TaskContext>) -> Result<Coming<Left>> {
         let mut known = self.left.lock();
         if let Some(building) = &*known {
             return Ok(building.clone());
         }
-        let built = Built::of(self.pairing.clone(), left, self.broadcast, context.clone())?;
-        Ok(known.insert(built.map_ok(Arc::new).map_err(Arc::new).boxed().shared()).clone())
+        let (pairing, in_blocks) = (&self.pairing, Right::has_blocks(&self.pairing, &sides[1]));
+        let placing = in_blocks.then(|| Placing::of(pairing, sides, context)).flatten();
+        let left = Left::of(pairing.clone(), &sides[0], self.broadcast, placing, context.clone())?;
+        Ok(known.insert(coming(left)).clone())
     }
 }
 
@@ -95,9 +96,10 @@ impl Operation for HashJoin {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let left = self.building(&inputs[0], &context)?.map_err(DataFusionError::Shared);
+        let left = self.building(inputs, &context)?.map_err(DataFusionError::Shared);
         let batch_rows = context.session_config().batch_size();
-        let (pairing, right) = (self.pairing.clone(), inputs[1].execute(0, context)?);
+        let (pairing, right) =
+            (self.pairing.clone(), Right::of(&self.pairing, &inputs[1], context)?);
         let joined = left.map_ok(move |left| probe::join(pairing, left, right, batch_rows));
         Ok(gathered(joined.try_flatten_stream().boxed(), schema, batch_rows))
     }

@@ -1,38 +1,97 @@
 //! Streaming a hash join's right side past the index of its left.
+//!
+//! A scan is read as stored blocks. Only their keys are decoded at first, and the other columns for
+//! just the rows that the join will give.
 
 use std::future::ready;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, RecordBatch, UInt32Array, UInt32Builder};
-use datafusion::common::Result;
+use datafusion::arrow::array::{
+    Array, ArrayRef, NullArray, RecordBatch, UInt32Array, UInt32Builder,
+};
+use datafusion::common::{DataFusionError, JoinSide, Result};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::expressions::Column;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use understudy_dispatch::{BATCH_ROWS, Batches, yielding};
 use understudy_kernels::Found;
+use understudy_storage::Chosen;
 use understudy_values::checkpoint;
 
-use super::build::Built;
+use super::build::{Built, Left, batch_of};
 use crate::physical::bounds::sort_memory::cut;
 use crate::physical::joins::pairing::{Pairing, Taken};
-use crate::physical::{Expression, columns_for};
+use crate::physical::reading::rows::{Rows, can_compute};
+use crate::physical::reading::source::Source;
+use crate::physical::reading::steps::scan_of_blocks;
+use crate::physical::{Expression, Plan, columns_for};
+
+pub(super) enum Right {
+    Batches(Batches),
+    Blocks(Source),
+}
+
+enum Arrival {
+    Batch(RecordBatch),
+    Block(Rows),
+}
+
+impl Right {
+    /// Keys that may be long are hashed in batches, whose size is bounded.
+    pub fn has_blocks(pairing: &Pairing, plan: &Plan) -> bool {
+        let schema = plan.schema();
+        let suits = |(_, key): &(Expression, Expression)| {
+            can_compute(key, &schema) && key.data_type(&schema).is_ok_and(|it| it.is_primitive())
+        };
+        scan_of_blocks(plan).is_some() && pairing.on.iter().all(suits)
+    }
+
+    pub fn of(pairing: &Pairing, plan: &Plan, context: Arc<TaskContext>) -> Result<Right> {
+        Ok(match Right::has_blocks(pairing, plan) {
+            true => Right::Blocks(Source::of(plan, context)?),
+            false => Right::Batches(plan.execute(0, context)?.boxed()),
+        })
+    }
+
+    fn arrivals(self, left: &Left) -> BoxStream<'static, Result<Arrival>> {
+        match self {
+            Right::Batches(batches) => {
+                let batches = batches.map_ok(|rows| cut(rows, 8 * BATCH_ROWS)).try_flatten();
+                batches.map_ok(Arrival::Batch).boxed()
+            }
+            Right::Blocks(mut source) => {
+                if matches!(left, Left::BySlice(_)) {
+                    source.keep_slices_apart();
+                }
+                source.into_rows().map_ok(Arrival::Block).boxed()
+            }
+        }
+    }
+}
 
 /// No batch repeats left rows more than `batch_rows` times in all.
 pub(super) fn join(
     pairing: Arc<Pairing>,
-    left: Arc<Built>,
-    right: Batches,
+    left: Arc<Left>,
+    right: Right,
     batch_rows: usize,
 ) -> Batches {
-    let (count, kind) = (left.index.rows.num_rows(), pairing.kind);
-    if (count == 0 && kind.empty_build_side_produces_empty_result())
-        || (left.index.keys.is_empty() && kind.empty_map_produces_empty_result())
-    {
-        return stream::empty().boxed();
+    let mut is_matched = Vec::new();
+    if let Left::Whole(whole) = &*left {
+        let (count, kind) = (whole.index.rows.num_rows(), pairing.kind);
+        if (count == 0 && kind.empty_build_side_produces_empty_result())
+            || (whole.index.keys.is_empty() && kind.empty_map_produces_empty_result())
+        {
+            return stream::empty().boxed();
+        }
+        is_matched = vec![false; if pairing.gives_any_alone(0) { count } else { 0 }];
     }
     let run = Run {
         keys: pairing.on.iter().map(|(_, key)| key.clone()).collect(),
-        right: Some(right.map_ok(|rows| cut(rows, 8 * BATCH_ROWS)).try_flatten().boxed()),
+        right: Some(right.arrivals(&left)),
         search: None,
-        is_matched: vec![false; if pairing.gives_any_alone(0) { count } else { 0 }],
+        is_matched,
         settled: 0,
         pairing,
         left,
@@ -45,11 +104,11 @@ pub(super) fn join(
 
 struct Run {
     pairing: Arc<Pairing>,
-    left: Arc<Built>,
+    left: Arc<Left>,
     /// The right side's.
     keys: Vec<Expression>,
     /// `None` once it has ended.
-    right: Option<Batches>,
+    right: Option<BoxStream<'static, Result<Arrival>>>,
     search: Option<Search>,
     /// For each left row, if any may be given alone.
     is_matched: Vec<bool>,
@@ -60,6 +119,7 @@ struct Run {
 
 /// A batch of right rows that is being joined.
 struct Search {
+    left: Arc<Built>,
     rows: RecordBatch,
     found: Found,
     /// For each of them, if any may be given alone.
@@ -83,24 +143,68 @@ impl Run {
             return self.test_pairs(search).map(Some);
         }
         if let Some(right) = &mut self.right {
-            match right.try_next().await? {
-                Some(rows) if rows.num_rows() == 0 => return Ok(Some(self.pairing.no_rows())),
-                Some(rows) => return self.begin(rows).map(Some),
-                None => self.right = None,
-            }
+            let Some(arrival) = right.try_next().await? else {
+                self.right = None;
+                return Ok(Some(self.pairing.no_rows()));
+            };
+            let left = match (&*self.left, &arrival) {
+                (Left::Whole(whole), _) => whole.clone(),
+                (Left::BySlice(pieces), Arrival::Block(rows)) => {
+                    let piece = pieces[&rows.slice().expect("slices are kept apart")].clone();
+                    piece.await.map_err(DataFusionError::Shared)?
+                }
+                (Left::BySlice(_), Arrival::Batch(_)) => unreachable!("only blocks have slices"),
+            };
+            let (rows, found) = match arrival {
+                Arrival::Batch(rows) if rows.num_rows() == 0 => {
+                    return Ok(Some(self.pairing.no_rows()));
+                }
+                Arrival::Batch(rows) => {
+                    let found = left.index.keys.find(&columns_for(&self.keys, &rows)?)?;
+                    (rows, found)
+                }
+                Arrival::Block(rows) => match self.search_block(&left, rows)? {
+                    Some(searched) => searched,
+                    None => return Ok(Some(self.pairing.no_rows())),
+                },
+            };
+            return self.begin(left, rows, found).map(Some);
         }
         let count = self.batch_rows.min(self.is_matched.len() - self.settled);
-        if count == 0 {
-            return Ok(None);
-        }
-        let rows = self.left.index.rows.slice(self.settled, count);
+        let (Left::Whole(left), 1..) = (&*self.left, count) else { return Ok(None) };
+        let rows = left.index.rows.slice(self.settled, count);
         self.settled += count;
         self.pairing.alone(0, &rows, &self.is_matched[self.settled - count..self.settled]).map(Some)
     }
 
-    fn begin(&mut self, rows: RecordBatch) -> Result<RecordBatch> {
-        let (pairing, index) = (&self.pairing, &self.left.index.keys);
-        let found = index.find(&columns_for(&self.keys, &rows)?)?;
+    /// What the join needs of a block, unless that is nothing.
+    fn search_block(&self, left: &Built, mut rows: Rows) -> Result<Option<(RecordBatch, Found)>> {
+        let keys = self.keys.iter().map(|key| rows.evaluate(key)?.into_array());
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let (mut found, mut matching) = (left.index.keys.find(&keys)?, None);
+        if !self.pairing.gives_alone(1, false) && found.rows().len() < rows.len() {
+            if found.rows().is_empty() {
+                return Ok(None);
+            }
+            rows.retain(matching.insert(Chosen::listed(found.renumber())));
+        }
+        let column = |column: usize| -> Result<ArrayRef> {
+            if !self.pairing.needs_column(JoinSide::Right, column) {
+                return Ok(Arc::new(NullArray::new(rows.len())));
+            }
+            let is_it = |key: &Expression| key.downcast_ref().map(Column::index) == Some(column);
+            match (self.keys.iter().position(is_it), &matching) {
+                (Some(nth), Some(matching)) => Ok(matching.pick_array(&keys[nth])),
+                (Some(nth), None) => Ok(keys[nth].clone()),
+                (None, _) => rows.array(column),
+            }
+        };
+        let columns = (0..rows.width()).map(column).collect::<Result<_>>()?;
+        Ok(Some((batch_of(columns, rows.len())?, found)))
+    }
+
+    fn begin(&mut self, left: Arc<Built>, rows: RecordBatch, found: Found) -> Result<RecordBatch> {
+        let (pairing, index) = (&self.pairing, &left.index.keys);
         let mut is_matched =
             vec![false; if pairing.gives_any_alone(1) { rows.num_rows() } else { 0 }];
         if !pairing.has_filter && pairing.needs_one_match(0) {
@@ -110,13 +214,13 @@ impl Run {
             mark(&mut is_matched, found.rows());
             pairing.alone(1, &rows, &is_matched)
         } else {
-            self.test_pairs(Search { rows, found, is_matched, settled: 0 })
+            self.test_pairs(Search { left, rows, found, is_matched, settled: 0 })
         }
     }
 
     /// Takes a batch of pairs, and keeps the search if it has more.
     fn test_pairs(&mut self, mut search: Search) -> Result<RecordBatch> {
-        let (pairing, left) = (&self.pairing, &self.left.index);
+        let (pairing, left) = (&self.pairing, search.left.index.clone());
         let pairs = search.found.take_pairs(&left.keys, self.batch_rows).map(UInt32Array::from);
         let pairs = pairing.filtered([&left.rows, &search.rows], pairs)?;
         mark(&mut self.is_matched, pairs[0].values());

@@ -13,19 +13,16 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{NullEquality, Result};
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_plan::coop::CooperativeExec;
-use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use understudy_dispatch::{Batches, Failure};
 use understudy_host::miniature::{Shortcut, scaled};
 use understudy_placement::Layout;
-use understudy_rows::{ColumnType, Condition, Test, Value, value_at};
+use understudy_rows::{Condition, Test, Value, value_at};
 
 use super::HashJoin;
+use super::by_slice::is_stored_as_compared;
 use crate::environment::{Environment, provided};
-use crate::physical::bounds::checked::Checked;
-use crate::physical::measured::Measured;
+use crate::physical::reading::steps::column_beneath;
 use crate::physical::{
     Expression, Fragment, Gather, Given, Operation, Plan, Scan, nodes_of, with_like_inputs,
 };
@@ -51,11 +48,8 @@ impl SearchingJoin {
             let column = theirs.downcast_ref::<Column>()?.index();
             let (scan, position) = scanned(sides[1], column)?;
             let stored = scan.table.columns[position].column_type;
-            // Values of these types can be equal in a join and yet stored apart.
-            let is_exact =
-                !matches!(stored, ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval);
             let is_alike = key.data_type(&sides[0].schema()).is_ok_and(|it| it == stored.arrow());
-            (key.is::<Column>() && is_exact && is_alike)
+            (key.is::<Column>() && is_stored_as_compared(stored) && is_alike)
                 .then(|| (!leads(scan, position), key.clone(), column))
         };
         let searches = join.pairing.on.iter().filter(|_| is_plain).filter_map(search);
@@ -81,20 +75,10 @@ fn leads(scan: &Scan, position: usize) -> bool {
 
 /// The node's input and the column of it that `column` is, if the node takes rows one by one.
 fn beneath(plan: &Plan, column: usize) -> Option<(&Plan, usize)> {
-    if let Some(gather) = Gather::of(plan) {
-        return Some((&gather.fragment.plan, column));
+    match Gather::of(plan) {
+        Some(gather) => Some((&gather.fragment.plan, column)),
+        None => column_beneath(plan, column).map(|column| (plan.children()[0], column)),
     }
-    let column = if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
-        projection.expr()[column].expr.downcast_ref::<Column>()?.index()
-    } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
-        filter.projection().as_ref().map_or(column, |kept| kept[column])
-    } else {
-        let passes = plan.is::<CooperativeExec>()
-            || Checked::of(plan).is_some()
-            || Measured::of(plan).is_some();
-        passes.then_some(column)?
-    };
-    plan.fetch().is_none().then(|| (plan.children()[0], column))
 }
 
 /// The scan that a column comes from, and its position in the table.
