@@ -6,6 +6,7 @@
 //! word, so there is far less to send than a row for each.
 
 use arrow::buffer::NullBuffer;
+use fearless_simd::{Level, dispatch};
 
 use crate::{CACHED_BYTES, ROWS_FETCHED, place_of, scrambled, select};
 
@@ -50,6 +51,24 @@ pub struct Words {
     pub bits: Vec<i64>,
 }
 
+impl Words {
+    fn each(&self) -> impl Iterator<Item = (u32, i64, u64)> {
+        let numbers = self.positions.iter().zip(&self.bits);
+        self.sets.iter().zip(numbers).map(|(&set, (&position, &bits))| (set, position, bits as u64))
+    }
+}
+
+/// How many sets it takes to have all of these, and the least and the greatest number.
+fn extent_of(sets: &[u32], numbers: &[i64]) -> Option<(usize, i64, i64)> {
+    dispatch!(Level::new(), _ => {
+        let (mut last, mut least, mut greatest) = (0, *numbers.first()?, i64::MIN);
+        for (&set, &number) in sets.iter().zip(numbers) {
+            (last, least, greatest) = (last.max(set), least.min(number), greatest.max(number));
+        }
+        Some((last as usize + 1, least, greatest))
+    })
+}
+
 #[inline(always)]
 fn home(slots: &[Slot], set: u32, position: i64) -> usize {
     place_of(scrambled(position as u64 ^ u64::from(set).rotate_right(24)), slots.len())
@@ -83,19 +102,49 @@ impl Bitmaps {
     /// Adds each value that is not null to the set of its row.
     pub fn add(&mut self, sets: &[u32], values: &[i64], nulls: Option<&NullBuffer>) {
         assert_eq!(sets.len(), values.len(), "each row has a set");
-        let row = |row: usize| (sets[row], values[row]);
-        let is_added = match (&mut self.0, nulls) {
-            (Form::Hashed(hashed), _) => return hashed.add(sets, values, nulls),
-            (Form::Array(array), Some(nulls)) => array.add(|| nulls.valid_indices().map(row)),
-            (Form::Array(array), None) => {
-                array.add(|| sets.iter().copied().zip(values.iter().copied()))
+        let Form::Array(array) = &mut self.0 else { return self.hashed().add(sets, values, nulls) };
+        if let Some(nulls) = nulls {
+            let valid = nulls.valid_indices().map(|row| (sets[row], values[row]));
+            let (sets, values): (Vec<_>, Vec<_>) = valid.unzip();
+            return self.add(&sets, &values, None);
+        }
+        let Some((count, least, greatest)) = extent_of(sets, values) else { return };
+        if !array.cover((count, least >> 6, greatest >> 6)) {
+            return self.hashed().add(sets, values, None);
+        }
+        let (first, width, words) = (array.first, array.width, &mut array.words[..]);
+        for (&set, &value) in sets.iter().zip(values) {
+            words[set as usize * width + ((value >> 6) - first) as usize] |= 1 << (value & 63);
+        }
+    }
+
+    /// Whether its words lie close together.
+    pub fn is_dense(&self) -> bool {
+        matches!(self.0, Form::Array(_))
+    }
+
+    /// Adds all the values of some words.
+    pub fn add_words(&mut self, words: &Words) {
+        let Some(covering) = extent_of(&words.sets, &words.positions) else { return };
+        if let Form::Array(array) = &mut self.0
+            && array.cover(covering)
+        {
+            for (set, position, bits) in words.each() {
+                *array.word(set, position) |= bits;
             }
-        };
-        if !is_added {
-            let mut hashed = Hashed::of(std::mem::take(self).into_words());
-            hashed.add(sets, values, nulls);
+        } else {
+            self.hashed().add_words(words);
+        }
+    }
+
+    fn hashed(&mut self) -> &mut Hashed {
+        if self.is_dense() {
+            let mut hashed = Hashed::default();
+            hashed.add_words(&std::mem::take(self).into_words());
             self.0 = Form::Hashed(hashed);
         }
+        let Form::Hashed(hashed) = &mut self.0 else { unreachable!("it has just been hashed") };
+        hashed
     }
 
     /// Each word that is not zero, once.
@@ -124,24 +173,12 @@ impl Bitmaps {
 }
 
 impl Array {
-    /// Adds nothing, and says so, if it would become too large.
-    fn add<Rows: Iterator<Item = (u32, i64)>>(&mut self, rows: impl Fn() -> Rows) -> bool {
-        let widen = |(last_set, least, greatest): (u32, i64, i64), (set, value): (u32, i64)| {
-            (last_set.max(set), least.min(value), greatest.max(value))
-        };
-        let (last_set, least, greatest) = rows().fold((0, i64::MAX, i64::MIN), widen);
-        if least <= greatest && !self.cover(last_set as usize + 1, least >> 6, greatest >> 6) {
-            return false;
-        }
-        let (first, width, words) = (self.first, self.width, &mut self.words[..]);
-        for (set, value) in rows() {
-            words[set as usize * width + ((value >> 6) - first) as usize] |= 1 << (value & 63);
-        }
-        true
+    fn word(&mut self, set: u32, position: i64) -> &mut u64 {
+        &mut self.words[set as usize * self.width + (position - self.first) as usize]
     }
 
     /// Grows to have so many sets, with the words at these positions, if it may.
-    fn cover(&mut self, sets: usize, least: i64, greatest: i64) -> bool {
+    fn cover(&mut self, (sets, least, greatest): (usize, i64, i64)) -> bool {
         if self.words.is_empty() {
             self.first = least;
         }
@@ -167,14 +204,13 @@ impl Array {
 }
 
 impl Hashed {
-    fn of(Words { sets, positions, bits }: Words) -> Hashed {
-        let mut hashed = Hashed { slots: Vec::new(), used: sets.len() };
-        hashed.grow(sets.len());
-        for ((set, position), bits) in sets.into_iter().zip(positions).zip(bits) {
-            let at = search(&hashed.slots, set, position);
-            hashed.slots[at] = Slot { bits: bits as u64, position, set };
+    fn add_words(&mut self, words: &Words) {
+        self.grow(self.used + words.sets.len());
+        for (set, position, bits) in words.each() {
+            let at = search(&self.slots, set, position);
+            self.used += usize::from(self.slots[at].bits == 0);
+            self.slots[at] = Slot { bits: self.slots[at].bits | bits, position, set };
         }
-        hashed
     }
 
     fn add(&mut self, sets: &[u32], values: &[i64], nulls: Option<&NullBuffer>) {

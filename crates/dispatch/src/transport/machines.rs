@@ -34,6 +34,10 @@ impl Machines {
         Machines { places, count, size: largest.min(WORKERS_PER_MACHINE) }
     }
 
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     pub fn is_single(&self) -> bool {
         self.count == 1
     }

@@ -18,12 +18,13 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::{AggregateUDF, Operator};
-use datafusion::physical_expr::expressions::{BinaryExpr, case, cast, is_null, lit};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, case, cast, is_null, lit};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_functions::COUNT_TEXTS;
+use understudy_host::miniature::scaled;
 use understudy_operators::{Expression, Plan, effects_of};
 
 use super::aggregation::{Call, MAX_KEYS_OF_SETS, aggregate, beside_groups, call, group_by};
@@ -35,6 +36,8 @@ use super::materialized::ReadOften;
 
 /// Sets of so few values in all are small, even if the estimate is a thousand times too low.
 const FEW_VALUES: f64 = 200.0;
+/// The values of a smaller group would seldom share a word, so a lone count gains nothing by bitmaps.
+const MIN_ROWS_OF_GROUP: f64 = 256.0;
 /// Each pass makes the plan deeper.
 const MAX_PASSES: usize = 48;
 
@@ -45,7 +48,11 @@ type Pass = (Expression, Vec<usize>);
 pub(super) fn rewrite(plan: Plan, estimator: &Estimator, max_rows: f64) -> Result<Plan> {
     let split = |node: Plan| {
         let partial = step(&node, AggregateMode::Final).map(AggregateExec::input);
-        let passes = partial.map(|it| in_passes(it, estimator, max_rows)).transpose()?.flatten();
+        let rewritten = |partial| match of_grouped_values(partial, estimator, max_rows)? {
+            None => in_passes(partial, estimator, max_rows),
+            counted => Ok(counted),
+        };
+        let passes = partial.map(rewritten).transpose()?.flatten();
         let Some((joined, columns)) = passes else { return Ok(Transformed::no(node)) };
         let schema = node.schema();
         let named = columns.into_iter().zip(schema.fields().iter().map(|it| it.name().clone()));
@@ -157,11 +164,56 @@ fn in_passes(
         let position = order.iter().position(|&it| it == nth).expect("each call is in a pass");
         let result = column_of(&joined, width + position);
         columns.push(match without_distinct(call) == Some(count_udaf()) {
-            true => case(None, vec![(is_null(result.clone())?, lit(0i64))], Some(result))?,
+            true => or_zero(result)?,
             false => result,
         });
     }
     Ok(Some((joined, columns)))
+}
+
+/// DataFusion's optimizer makes a lone distinct count a count over a grouping by its keys and its
+/// value. If `node` is the first step of such a count, this gives its columns from bitmaps. The
+/// premise is that the lower grouping has no other keys.
+fn of_grouped_values(
+    node: &Plan,
+    estimator: &Estimator,
+    max_rows: f64,
+) -> Result<Option<(Plan, Vec<Expression>)>> {
+    let found = || {
+        let upper = step(node, AggregateMode::Partial)?;
+        let merging = step(upper.input(), AggregateMode::Final)?;
+        let lower = step(merging.input(), AggregateMode::Partial)?;
+        let ([function], [None]) = (upper.aggr_expr(), upper.filter_expr()) else { return None };
+        let mut columns = upper.group_expr().input_exprs();
+        columns.extend(function.expressions());
+        let index_of = |column: &Expression| column.downcast_ref().map(Column::index);
+        let columns = columns.iter().map(index_of).collect::<Option<Vec<_>>>()?;
+        let all = lower.group_expr().input_exprs();
+        let is_plain = function.fun().name() == "count"
+            && function.expressions().len() == 1
+            && lower.aggr_expr().is_empty()
+            && [upper, merging, lower].iter().all(|it| it.limit_options().is_none())
+            && [upper, lower].iter().all(|it| it.group_expr().is_single())
+            && (0..all.len()).all(|it| columns.contains(&it))
+            && !all.iter().any(is_volatile);
+        is_plain.then(|| (lower.input(), Vec::from_iter(columns.iter().map(|&it| all[it].clone()))))
+    };
+    let Some((rows, mut keys)) = found() else { return Ok(None) };
+    let (value, estimate) = (keys.pop().expect("it is counted"), estimator.of(rows));
+    if estimate.rows <= max_rows
+        || estimate.groups(&keys) * scaled(MIN_ROWS_OF_GROUP) > estimate.rows
+        || !distinct_bitmaps::suits(rows, &group_by(&keys), &value)
+    {
+        return Ok(None);
+    }
+    let counts = distinct_bitmaps::counts(rows.clone(), &keys, vec![value], [0].into_iter())?;
+    let mut columns = Vec::from_iter((0..keys.len()).map(|key| column_of(&counts, key)));
+    columns.push(or_zero(column_of(&counts, keys.len()))?);
+    Ok(Some((counts, columns)))
+}
+
+fn or_zero(count: Expression) -> Result<Expression> {
+    case(None, vec![(is_null(count.clone())?, lit(0i64))], Some(count))
 }
 
 /// The keys of each group, and then the results of `calls` over its distinct values.

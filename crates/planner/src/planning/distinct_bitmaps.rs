@@ -58,7 +58,7 @@ pub(super) fn counts(
     let ones: Expression =
         Arc::new(ScalarFunctionExpr::try_new(BIT_COUNT.clone(), word, &schema, Arc::default())?);
     let count = |(nth, argument): (usize, usize)| {
-        let is_own = BinaryExpr::new(column_of(&merged, width), Operator::Eq, lit(argument as i16));
+        let is_own = BinaryExpr::new(column_of(&merged, width), Operator::Eq, lit(argument as i32));
         let total = call(sum_udaf(), vec![ones.clone()], &format!("count_{nth}"), &merged)?;
         Ok((total, (!is_alone).then(|| Arc::new(is_own) as Expression)))
     };

@@ -1,11 +1,15 @@
 //! The planner's thresholds.
 
+use understudy_dispatch::Machines;
 use understudy_host::miniature::scaled;
 
 /// The more workers there are, the more an exchange costs. So for each this many, a cached
 /// broadcast may be as large again as an inline one, up to a limit.
 const WORKERS_PER_ALLOWANCE: f64 = 16.0;
 const MAX_CACHED_ALLOWANCE: f64 = 4.0;
+
+/// A task that reads from more machines than this must have more rows, in proportion.
+const STREAMS_OF_USUAL_TASK: f64 = 8.0;
 
 const MAX_EXCHANGING_TASKS: usize = 400;
 
@@ -106,6 +110,13 @@ impl Tuning {
     pub fn max_exchanging_tasks(&self, rows: f64) -> usize {
         let streams = (rows / self.rows_per_stream) as usize;
         streams.max(self.min_streams).isqrt().min(MAX_EXCHANGING_TASKS)
+    }
+
+    /// How many tasks should share so many rows that come from these machines. Each costs a stream
+    /// from every machine, which takes as long to serve as some thousand rows do.
+    pub fn readers_for(&self, rows: f64, machines: &Machines) -> usize {
+        let streams = (machines.count() as f64 / STREAMS_OF_USUAL_TASK).max(1.0);
+        (rows / (self.rows_per_task * streams)) as usize
     }
 
     /// The most that may go to so many workers as a cached broadcast, if it may be used only once.

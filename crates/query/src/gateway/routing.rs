@@ -36,7 +36,7 @@ impl Attempt {
         };
         let slices = fragment.slices(&map.layout);
         if slices.is_empty() {
-            let wanted = (fragment.rows / self.context.tuning.rows_per_task) as usize;
+            let wanted = self.context.tuning.readers_for(fragment.rows, &node.peers.machines());
             let chosen = self.retry_state.pick(node, &map, wanted.clamp(1, most), division);
             return chosen.into_iter().map(|worker| (worker, Vec::new())).collect();
         }
@@ -74,7 +74,10 @@ impl Attempt {
         }
         let most_tasks = if staged {
             let worthwhile = (fragment.rows / tuning.rows_per_task) as usize;
-            worthwhile.min(tuning.max_exchanging_tasks(fragment.rows))
+            // The rows of its own scans fill no stream that comes to it.
+            let received = fragment.exchanges().map(|it| it.rows).reduce(f64::max);
+            let streamed = received.filter(|_| suits_threads(&fragment.plan));
+            worthwhile.min(tuning.max_exchanging_tasks(streamed.unwrap_or(fragment.rows)))
         } else if self.first_pool(fragment) == PriorityPool::Quick || suits_threads(&fragment.plan)
         {
             0

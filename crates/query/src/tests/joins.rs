@@ -195,3 +195,53 @@ async fn rows_that_were_thought_few_do_not_all_come_to_the_gateway() {
     assert_eq!(system.insert(&engine, "copy", &groups).await.unwrap(), 20_000);
     assert_eq!(engine.plans_made() - before, 2);
 }
+
+/// Each task hashes over 48,000 rows, and reads three slices.
+#[tokio::test]
+async fn a_large_join_on_the_distribution_key_is_made_slice_by_slice() {
+    let mut system = System::start(4, 4).await;
+    let numbers = |count| format!("FROM (SELECT value AS n FROM generate_series(1, {count}))");
+    let stock =
+        format!("SELECT n / 900 AS store, n % 900 AS sku, n % 7 AS aisle {}", numbers(400_000));
+    system.create_as("stock", 2, &[1, 0], &stock).await;
+    let sales = format!(
+        "SELECT n AS id, nullif(n * 7 % 450, 3) AS store, CASE WHEN n % 9 = 0 THEN 5 \
+         ELSE n * n % 1009 END AS sku, 'a note on the sale ' || n AS note {}",
+        numbers(240_000)
+    );
+    system.create_as("sale", 1, &[0], &sales).await;
+    let on = "(l.store, l.sku) = (k.store, k.sku)";
+    for tuning in [Tuning::default(), exchanging()] {
+        let engine = system.engine.tuned(tuning);
+        for sql in [
+            format!(
+                "SELECT aisle, count(*), sum(l.id) FROM sale l JOIN stock k ON {on} GROUP BY 1"
+            ),
+            format!(
+                "SELECT count(*), sum(k.sku), max(note) FROM sale l RIGHT JOIN stock k ON {on}"
+            ),
+            format!("SELECT count(*), count(aisle) FROM sale l LEFT JOIN stock k ON {on}"),
+            format!("SELECT sum(l.id) FROM sale l JOIN stock k ON {on} AND l.id % 7 < aisle"),
+            format!("SELECT sum(aisle) FROM stock k WHERE EXISTS (SELECT FROM sale l WHERE {on})"),
+            format!(
+                "SELECT sum(sku) FROM stock k WHERE NOT EXISTS (SELECT FROM sale l WHERE {on})"
+            ),
+        ] {
+            system.check(&engine, &sql).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_lone_distinct_count_of_many_integers_is_made_of_bitmaps() {
+    let system = with_sales(4, 256 << 20, 300_000).await;
+    for sql in [
+        "SELECT count(DISTINCT card) FROM sale",
+        "SELECT till, count(DISTINCT sku * 1000) FROM sale GROUP BY till",
+        "SELECT till, count(DISTINCT CASE WHEN till > 0 THEN card END) FROM sale GROUP BY 1",
+    ] {
+        let plan = system.explain(&system.engine, sql, false).await;
+        assert!(plan.contains("Bitmaps"), "{plan}");
+        system.check(&system.engine, sql).await;
+    }
+}

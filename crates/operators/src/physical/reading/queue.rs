@@ -16,6 +16,7 @@ use understudy_storage::PartView;
 use super::best::Leaders;
 use super::scan::Parts;
 use crate::environment::{Environment, provided};
+use crate::physical::aggregates::grouping::distinct_bits::Bequests;
 use crate::physical::{Operation, Plan, Scan};
 
 #[derive(Default)]
@@ -27,6 +28,7 @@ pub(crate) struct Shared {
     pub(super) leaders: Mutex<Leaders>,
     /// Rows that stand for parts which have been left out of the queue.
     pub bundles: Mutex<Vec<RecordBatch>>,
+    pub bitmaps: Bequests,
 }
 
 impl Shared {
@@ -47,6 +49,14 @@ impl Shared {
             shared.scan.as_ref().and_then(Scan::of).is_some_and(|it| std::ptr::eq(it, scan))
         };
         context.session_config().get_extension().filter(is_ours).unwrap_or_default()
+    }
+
+    /// The same, for the scan at the end of a pipeline.
+    pub fn of_pipeline(mut plan: &Plan, context: &TaskContext) -> Arc<Shared> {
+        while let Some(input) = plan.children().pop() {
+            plan = input;
+        }
+        Scan::of(plan).map(|scan| Shared::of(scan, context)).unwrap_or_default()
     }
 }
 

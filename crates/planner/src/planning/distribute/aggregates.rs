@@ -11,7 +11,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_functions::OrderStatistic;
 use understudy_operators::{
-    DistinctBits, Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of,
+    DistinctBits, Exchange, Expression, Operation, PerPart, Plan, RowPartitioning, Scan, nodes_of,
     with_inputs,
 };
 use understudy_placement::Hashing;
@@ -19,6 +19,7 @@ use understudy_placement::Hashing;
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
 use crate::planning::early_aggregate::{has_simple_states, reduce};
+use crate::planning::estimate::Domain;
 use crate::planning::lineage::{as_column, column_of, is_deterministic, labels_one_scan};
 use crate::planning::{Tuning, merge_again};
 
@@ -27,6 +28,10 @@ pub(super) const MAX_CACHED_GROUPS: f64 = 10_000.0;
 /// More are cached for many segments together, if a worker has so many rows for each group.
 const MAX_GROUPS_OF_STRETCH: f64 = 100_000.0;
 const ROWS_PER_GROUP: f64 = 8.0;
+/// A state whose group is known takes no memory and little time. The estimate of their number is
+/// also high, since it takes each task to draw its groups at random.
+const MERGES_PER_NEW_GROUP: f64 = 4.0;
+const VALUES_IN_A_DENSE_WORD: f64 = 16.0;
 
 impl Distributor<'_> {
     pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
@@ -94,7 +99,29 @@ impl Distributor<'_> {
                 return self.gather_few(states, merged).under(node);
             }
         }
-        self.bring_together(states, &groups, rows).under(node)
+        let of_all = self.estimator.of(node).rows;
+        let merged = (rows.min(of_all * tasks as f64) / MERGES_PER_NEW_GROUP).max(of_all);
+        self.shuffle_states(states, &groups, rows, merged).under(node)
+    }
+
+    /// As [`bring_together`](Self::bring_together), for states that are as much work to merge as
+    /// `merged` rows would be. Each task that is spared saves a message from every machine.
+    fn shuffle_states(
+        &self,
+        states: Placed,
+        keys: &[Expression],
+        rows: f64,
+        merged: f64,
+    ) -> Placed {
+        let mut together = self.bring_together(states, keys, rows);
+        if Exchange::of(&together.plan).is_some()
+            && !self.context.environment.node.peers.machines().is_single()
+            && !self.context.tuning.distrusts_estimates
+            && !self.context.spills_joins
+        {
+            together.rows = together.rows.min(merged);
+        }
+        together
     }
 
     fn partial(&self, node: &Plan, partial: &AggregateExec, input: Placed) -> Result<Placed> {
@@ -157,7 +184,13 @@ impl Distributor<'_> {
             self.context.expect_work(count);
             return words.under(node);
         }
-        self.bring_together(words, &merging.group_expr().input_exprs(), count).under(node)
+        let (estimate, column) = (self.estimator.of(rows), |column| column_of(rows, column));
+        let tasks = self.context.environment.node.peers.processes() as f64;
+        let sets = estimate.groups(&Vec::from_iter((0..keys).map(column))) * tasks;
+        let of_one = count / (estimate.domains.len() - keys) as f64;
+        let sent = |domain: &Domain| of_one.min(sets * domain.distinct / VALUES_IN_A_DENSE_WORD);
+        let merged = estimate.domains[keys..].iter().map(sent).sum();
+        self.shuffle_states(words, &merging.group_expr().input_exprs(), count, merged).under(node)
     }
 
     pub(super) async fn window(&self, node: &Plan, partition: Vec<Expression>) -> Result<Placed> {

@@ -4,12 +4,15 @@
 //! number of an argument, a word's position in that argument's bitmap, and the word. Like a partial
 //! aggregate, it may give a word many times, so it empties its tables when memory is short. Its
 //! reader merges those with `bit_or`. A group that has only nulls gets a word of zero.
+//!
+//! Where a task's threads share a scan, each would give most of the same words. So a thread that
+//! ends before the others leaves its bitmaps to the last of them.
 
 use std::fmt;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use datafusion::arrow::array::{ArrayRef, Int16Array, Int64Array, RecordBatch, UInt32Array};
+use datafusion::arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::take_arrays;
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::{DataFusionError, Result};
@@ -17,6 +20,7 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_expr::expressions::Column;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_dispatch::{Batches, compact};
 use understudy_host::miniature::{Shortcut, scaled};
@@ -25,6 +29,7 @@ use understudy_storage::Narrow;
 
 use super::groups::Groups;
 use super::table::Pieces;
+use crate::physical::reading::queue::Shared;
 use crate::physical::reading::rows::{Rows, Values};
 use crate::physical::reading::source::{Source, Turn, in_turns};
 use crate::physical::{Expression, Operation, Plan};
@@ -47,7 +52,7 @@ impl DistinctBits {
 
     pub fn over(self, input: Plan) -> Plan {
         let own =
-            [("argument", DataType::Int16), ("word", DataType::Int64), ("bits", DataType::Int64)];
+            [("argument", DataType::Int32), ("word", DataType::Int64), ("bits", DataType::Int64)];
         let mut fields = input.schema().fields()[..self.keys].to_vec();
         fields.extend(own.map(|(name, data_type)| Arc::new(Field::new(name, data_type, false))));
         self.plan(Arc::new(Schema::new(fields)), vec![input])
@@ -77,6 +82,8 @@ impl Operation for DistinctBits {
             arguments,
             schema,
         };
+        let threads = Shared::of_pipeline(&inputs[0], &context);
+        threads.bitmaps.0.lock().running += 1;
         let mut source = Some(Source::of(&inputs[0], context)?);
         let mut leaving: Pieces = Box::new(std::iter::empty());
         let turns = stream::poll_fn(move |task| {
@@ -88,12 +95,31 @@ impl Operation for DistinctBits {
                 Turn::Rows(rows) if tables.add(&rows)? => {}
                 Turn::Rows(_) => leaving = tables.take()?,
                 Turn::Nothing => {}
-                Turn::End => (source, leaving) = (None, tables.take()?),
+                Turn::End => (source, leaving) = (None, tables.finish(&threads.bitmaps)?),
             }
             Poll::Ready(Some(Ok(None)))
         });
         Ok(in_turns(turns).boxed())
     }
+}
+
+/// What the threads of one pipeline have left for the last of them.
+#[derive(Default)]
+pub(crate) struct Bequests(Mutex<Threads>);
+
+#[derive(Default)]
+struct Threads {
+    running: usize,
+    left: Vec<Taken>,
+}
+
+/// The contents of some tables.
+struct Taken {
+    keys: Vec<ArrayRef>,
+    groups: usize,
+    /// For each argument.
+    words: Vec<Words>,
+    memory: MemoryReservation,
 }
 
 struct Tables {
@@ -118,6 +144,10 @@ impl Tables {
             };
             bitmaps.add(&groups, &narrow.values, narrow.nulls.as_ref());
         }
+        self.has_room()
+    }
+
+    fn has_room(&mut self) -> Result<bool> {
         let bytes: usize = self.bitmaps.iter().map(Bitmaps::bytes).sum();
         match self.memory.try_resize(COPIES * bytes + self.groups.memory_bytes()) {
             Err(DataFusionError::ResourcesExhausted(_)) => Ok(false),
@@ -125,37 +155,78 @@ impl Tables {
         }
     }
 
+    /// Gives all the words that no other thread will.
+    fn finish(&mut self, bequests: &Bequests) -> Result<Pieces> {
+        // Only words that lie close together are likely to be in several threads.
+        let are_dense = Vec::from_iter(self.bitmaps.iter().map(Bitmaps::is_dense));
+        let mut threads = bequests.0.lock();
+        threads.running -= 1;
+        if threads.running > 0 {
+            let mut own = self.take_contents()?;
+            let words = own.words.iter_mut().zip(are_dense);
+            let words = words.map(|(it, is_dense)| is_dense.then(|| std::mem::take(it)));
+            let words = words.map(Option::unwrap_or_default).collect();
+            let memory = own.memory.split(own.memory.size() / 2);
+            threads.left.push(Taken { keys: own.keys.clone(), groups: own.groups, words, memory });
+            drop(threads);
+            return Ok(self.pieces(own));
+        }
+        let (left, mut pieces) = (std::mem::take(&mut threads.left), Vec::new());
+        drop(threads);
+        for Taken { keys, groups, mut words, memory: _memory } in left {
+            if groups > 0 {
+                let ours = self.groups.find(&self.keys, &Rows::of_arrays(keys, groups))?;
+                let ours = ours.of_each_row();
+                for (bitmaps, words) in self.bitmaps.iter_mut().zip(&mut words) {
+                    words.sets.iter_mut().for_each(|set| *set = ours[*set as usize]);
+                    bitmaps.add_words(words);
+                }
+                if !self.has_room()? {
+                    pieces.push(self.take()?);
+                }
+            }
+        }
+        pieces.push(self.take()?);
+        Ok(Box::new(pieces.into_iter().flatten()))
+    }
+
     /// Leaves the tables empty.
     fn take(&mut self) -> Result<Pieces> {
+        self.take_contents().map(|taken| self.pieces(taken))
+    }
+
+    fn take_contents(&mut self) -> Result<Taken> {
         let empty = Groups::new(&self.schema.fields()[..self.keys.len()])?;
         let groups = std::mem::replace(&mut self.groups, empty);
-        let mut has_word = vec![false; groups.len()];
-        if has_word.is_empty() {
-            return Ok(Box::new(std::iter::empty()));
-        }
-        let mut all =
-            Vec::from_iter(self.bitmaps.iter_mut().map(|it| std::mem::take(it).into_words()));
+        let words = self.bitmaps.iter_mut().map(|it| std::mem::take(it).into_words()).collect();
+        let (count, memory) = (groups.len(), self.memory.take());
+        let keys = if count == 0 { Vec::new() } else { groups.into_keys()? };
+        Ok(Taken { keys, groups: count, words, memory })
+    }
+
+    fn pieces(&self, Taken { keys, groups, words: mut all, memory }: Taken) -> Pieces {
+        let mut has_word = vec![false; groups];
         all.iter().flat_map(|words| &words.sets).for_each(|&set| has_word[set as usize] = true);
         let Words { sets, positions, bits } = &mut all[0];
         sets.extend((0..).zip(has_word).filter(|(_, has_word)| !has_word).map(|(set, _)| set));
         positions.resize(sets.len(), 0);
         bits.resize(sets.len(), 0);
 
-        let (keys, memory, step) = (groups.into_keys()?, self.memory.take(), self.batch_rows);
+        let step = self.batch_rows;
         let starts = all.iter().enumerate().flat_map(|(argument, words)| {
             (0..words.sets.len()).step_by(step).map(move |start| (argument, start))
         });
         let (starts, schema) = (Vec::from_iter(starts), self.schema.clone());
-        Ok(Box::new(starts.into_iter().map(move |(argument, start)| {
+        Box::new(starts.into_iter().map(move |(argument, start)| {
             let (Words { sets, positions, bits }, _memory) = (&all[argument], &memory);
             let part = start..sets.len().min(start + step);
             let sets = UInt32Array::from(sets[part.clone()].to_vec());
             let mut columns = take_arrays(&keys, &sets, None)?;
-            columns.push(Arc::new(Int16Array::from_value(argument as i16, part.len())));
+            columns.push(Arc::new(Int32Array::from_value(argument as i32, part.len())));
             let numbers = |all: &Vec<i64>| Arc::new(Int64Array::from(all[part.clone()].to_vec()));
             columns.extend([positions, bits].map(|all| numbers(all) as ArrayRef));
             compact(&RecordBatch::try_new(schema.clone(), columns)?)
-        })))
+        }))
     }
 }
 
