@@ -52,6 +52,22 @@ pub struct Words {
 }
 
 impl Words {
+    /// Puts them in the order of so many sets, and gives where the words of each end.
+    pub fn sort_by_set(&mut self, sets: usize) -> Vec<usize> {
+        let (mut next, mut total) = (vec![0; sets], 0);
+        self.sets.iter().for_each(|&set| next[set as usize] += 1);
+        next.iter_mut().for_each(|count| total += std::mem::replace(count, total));
+        let mut sorted =
+            Words { sets: vec![0; total], positions: vec![0; total], bits: vec![0; total] };
+        for (set, position, bits) in self.each() {
+            let at = next[set as usize];
+            (sorted.sets[at], sorted.positions[at], sorted.bits[at]) = (set, position, bits as i64);
+            next[set as usize] += 1;
+        }
+        *self = sorted;
+        next
+    }
+
     fn each(&self) -> impl Iterator<Item = (u32, i64, u64)> {
         let numbers = self.positions.iter().zip(&self.bits);
         self.sets.iter().zip(numbers).map(|(&set, (&position, &bits))| (set, position, bits as u64))

@@ -36,29 +36,31 @@ fn select(count: usize, mut passes: impl FnMut(usize) -> bool) -> Vec<u32> {
     passing
 }
 
-/// The same, where few pass. The tests are made by vector instructions.
-#[inline(always)]
-fn select_few(codes: &[u64], passes: impl Fn(u64) -> bool + Copy) -> Vec<u32> {
-    let mut verdicts = vec![0_u8; codes.len().next_multiple_of(64)];
+/// The positions of the bits that are one, where most are zero.
+fn select_few(words: &[u64]) -> Vec<u32> {
     dispatch!(Level::new(), _ => {
-        for (verdict, &code) in verdicts.iter_mut().zip(codes) {
-            *verdict = u8::from(passes(code));
+        let count = words.iter().fold(0, |count, word| count + word.count_ones() as usize);
+        let (mut passing, mut kept) = (vec![0; count + LISTED_AT_ONCE], 0);
+        for (first, mut bits) in (0..).step_by(64).zip(words.iter().copied()) {
+            let end = kept + bits.count_ones() as usize;
+            loop {
+                for position in &mut passing[kept..][..LISTED_AT_ONCE] {
+                    *position = first + bits.trailing_zeros();
+                    bits &= bits.wrapping_sub(1);
+                }
+                kept = end.min(kept + LISTED_AT_ONCE);
+                if bits == 0 {
+                    break;
+                }
+            }
         }
-    });
-    // The product has the lowest bit of each byte in its highest byte.
-    let as_bits = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080);
-    let mut passing = Vec::with_capacity(codes.len() / 8);
-    for (first, verdicts) in (0..).step_by(64).zip(verdicts.as_chunks::<64>().0) {
-        let bytes = verdicts.as_chunks().0.iter().rev();
-        let mut bits = bytes.fold(0, |bits, bytes| bits << 8 | as_bits(bytes) >> 56);
-        while bits != 0 {
-            passing.push(first + bits.trailing_zeros());
-            bits &= bits - 1;
-        }
-    }
-    passing
+        passing.truncate(count);
+        passing
+    })
 }
 
+/// A short list is written as if it had so many items, which spares a branch on its length.
+const LISTED_AT_ONCE: usize = 8;
 /// A loop that must branch first touches the slots of so many rows.
 const ROWS_FETCHED: usize = 256;
 /// It need not if its table is smaller than this.

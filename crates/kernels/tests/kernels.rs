@@ -139,7 +139,19 @@ fn bitmaps_hold_just_the_values_that_were_added() {
             }
             let valid = NullBuffer::from_iter(values.iter().map(|_| random.random_bool(0.6)));
             let nulls = random.random_bool(0.3).then_some(&valid);
-            bitmaps.add(&sets, &values, nulls);
+            if random.random_bool(0.5) {
+                bitmaps.add(&sets, &values, nulls);
+            } else {
+                let mut other = Bitmaps::default();
+                other.add(&sets, &values, nulls);
+                let mut words = other.into_words();
+                if set_count < u32::MAX {
+                    let ends = words.sort_by_set(set_count as usize);
+                    let end = |set| words.sets.partition_point(|&it| it <= set);
+                    assert!(words.sets.is_sorted() && (0..set_count).map(end).eq(ends));
+                }
+                bitmaps.add_words(&words);
+            }
             let rows = (0..sets.len()).filter(|&row| nulls.is_none_or(|it| it.is_valid(row)));
             expected.extend(rows.map(|row| (sets[row], values[row])));
         }

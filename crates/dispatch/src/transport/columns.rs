@@ -9,14 +9,12 @@
 //!
 //! | type | values |
 //! | --- | --- |
-//! | of 1, 2, 4, 8 or 16 bytes | a width, and each value as a signed integer of that width |
+//! | of 1, 2, 4, 8 or 16 bytes | [packed integers](super::integers) |
 //! | boolean | a bitmap |
-//! | text, bytes or array | the lengths, as integers are, and then the bytes or the elements |
+//! | text or bytes | the lengths, a byte that says if one value stands for all, and the bytes |
+//! | array | the lengths, and then the elements as a column |
 //! | record | each field, as a column |
 //! | any other | the length of an Arrow stream, and the stream |
-//!
-//! The width is the least that loses no bit of any value in the batch, so most keys and amounts
-//! take a half or a quarter of their space.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,15 +24,18 @@ use arrow::array::{
     BooleanBufferBuilder, ListArray, NullArray, RecordBatch, RecordBatchOptions, StringArray,
     StringViewArray, StructArray, make_array, new_empty_array,
 };
-use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion_common::{Result, internal_datafusion_err};
 
+use super::integers::{Integers, is_integer_width};
 use super::{decode_batches, encode_batches};
 
 /// The longest value that a view holds in itself.
 const MAX_INLINE_BYTES: usize = 12;
+/// A reader takes memory for every copy, so a page must not stand for far more than its length.
+const MAX_REPEATED_BYTES: usize = 32;
 
 /// Columns that have been made ready for runs of their rows to be written.
 pub(crate) struct ColumnWriter(Vec<Column>);
@@ -48,14 +49,11 @@ enum Values {
     Integers(Integers),
     Bits(BooleanBuffer),
     Bytes(Extents, Vec<u8>),
+    /// Every row has this short value.
+    Repeated(Extents, Vec<u8>),
     Lists(Extents, Box<Column>),
     Fields(ColumnWriter),
     Other(ArrayRef),
-}
-
-struct Integers {
-    width: usize,
-    bytes: Buffer,
 }
 
 /// Where the bytes or the elements of each row are.
@@ -101,7 +99,7 @@ impl Column {
                     let data = array.to_data();
                     let (start, length) = (data.offset() * width, data.len() * width);
                     let bytes = data.buffers()[0].slice_with_length(start, length);
-                    Values::Integers(Integers::narrowed(width, bytes))
+                    Values::Integers(Integers::new(width, bytes))
                 }
                 None => Values::Other(array.clone()),
             },
@@ -120,7 +118,13 @@ impl Column {
             Values::Bits(bits) => write_bits(bits, rows, out),
             Values::Bytes(extents, bytes) => {
                 let range = extents.write(rows, out);
+                out.push(0);
                 out.extend_from_slice(&bytes[range]);
+            }
+            Values::Repeated(extents, value) => {
+                let is_needed = !extents.write(rows, out).is_empty();
+                out.push(is_needed.into());
+                out.extend(value.iter().filter(|_| is_needed));
             }
             Values::Lists(extents, elements) => elements.write(extents.write(rows, out), out)?,
             Values::Fields(fields) => fields.write(rows, out)?,
@@ -138,7 +142,16 @@ impl Column {
 fn joined<'v>(values: impl Iterator<Item = Option<&'v [u8]>>) -> Values {
     let mut bytes = Vec::new();
     let values = values.map(Option::unwrap_or_default).inspect(|it| bytes.extend_from_slice(it));
-    Values::Bytes(Extents::new(values.map(<[u8]>::len)), bytes)
+    let extents = Extents::new(values.map(<[u8]>::len));
+    let first = extents.offsets.lengths().next().unwrap_or(0);
+    if (1..=MAX_REPEATED_BYTES).contains(&first)
+        && extents.offsets.lengths().all(|length| length == first)
+        && bytes[first..] == bytes[..bytes.len() - first]
+    {
+        bytes.truncate(first);
+        return Values::Repeated(extents, bytes);
+    }
+    Values::Bytes(extents, bytes)
 }
 
 fn write_bits(bits: &BooleanBuffer, rows: Range<usize>, out: &mut Vec<u8>) {
@@ -152,7 +165,7 @@ impl Extents {
     fn new(lengths: impl Iterator<Item = usize>) -> Extents {
         let offsets = OffsetBuffer::from_lengths(lengths);
         let lengths = Vec::from_iter(offsets.lengths().map(|length| length as i32));
-        Extents { offsets, lengths: Integers::narrowed(size_of::<i32>(), lengths.into()) }
+        Extents { offsets, lengths: Integers::new(size_of::<i32>(), lengths.into()) }
     }
 
     /// Writes the rows' lengths, and gives the range of what they hold.
@@ -165,65 +178,6 @@ impl Extents {
 /// The width of a type whose bits can pass for a signed integer's.
 fn integer_width(data_type: &DataType) -> Option<usize> {
     data_type.primitive_width().filter(|&width| is_integer_width(width))
-}
-
-fn is_integer_width(width: usize) -> bool {
-    width.is_power_of_two() && width <= size_of::<i128>()
-}
-
-/// Evaluates an expression in which an integer's width is a constant.
-macro_rules! with_constant {
-    ($name:ident = $width:expr, $body:expr) => {
-        with_constant!($name = $width, $body, 1 2 4 8 16)
-    };
-    ($name:ident = $width:expr, $body:expr, $($each:literal)*) => {
-        match $width {
-            $($each => {
-                const $name: usize = $each;
-                $body
-            })*
-            other => unreachable!("no integer has {other} bytes"),
-        }
-    };
-}
-
-fn signed<const WIDTH: usize>(bytes: &[u8; WIDTH]) -> i128 {
-    let (mut wide, unused_bits) = ([0; 16], 128 - 8 * WIDTH);
-    wide[..WIDTH].copy_from_slice(bytes);
-    i128::from_le_bytes(wide) << unused_bits >> unused_bits
-}
-
-/// Copies integers of one width as integers of another.
-fn convert((from_width, from): (usize, &[u8]), (to_width, to): (usize, &mut [u8])) {
-    fn each<const FROM: usize, const TO: usize>(from: &[u8], to: &mut [u8]) {
-        for (from, to) in from.as_chunks::<FROM>().0.iter().zip(to.as_chunks_mut::<TO>().0) {
-            to.copy_from_slice(&signed(from).to_le_bytes()[..TO]);
-        }
-    }
-    with_constant!(FROM = from_width, with_constant!(TO = to_width, each::<FROM, TO>(from, to)))
-}
-
-impl Integers {
-    fn narrowed(full_width: usize, full: Buffer) -> Integers {
-        let add_bits = |bits: i128, value: i128| bits | (value ^ (value >> 127));
-        let magnitude = with_constant!(
-            WIDTH = full_width,
-            full.as_chunks::<WIDTH>().0.iter().map(signed).fold(0, add_bits)
-        );
-        let bits_with_sign = 129 - magnitude.leading_zeros() as usize;
-        let width = bits_with_sign.div_ceil(8).next_power_of_two();
-        if width == full_width {
-            return Integers { width, bytes: full };
-        }
-        let mut bytes = vec![0; full.len() / full_width * width];
-        convert((full_width, &full), (width, &mut bytes));
-        Integers { width, bytes: bytes.into() }
-    }
-
-    fn write(&self, rows: Range<usize>, out: &mut Vec<u8>) {
-        out.push(self.width as u8);
-        out.extend_from_slice(&self.bytes[rows.start * self.width..rows.end * self.width]);
-    }
 }
 
 /// How many rows a run has, and those of its bytes that have not been read.
@@ -256,8 +210,10 @@ fn read_column(runs: &mut [Run], data_type: &DataType) -> Option<ArrayRef> {
         DataType::Binary | DataType::Utf8 | DataType::BinaryView | DataType::Utf8View => {
             let offsets = read_offsets(runs)?;
             let mut bytes = Vec::with_capacity(offsets[rows] as usize);
-            for (length, (_, unread)) in held_by_each(runs, &offsets).into_iter().zip(runs) {
-                bytes.extend_from_slice(unread.split_off(..length)?);
+            for (length, (rows, unread)) in held_by_each(runs, &offsets).into_iter().zip(runs) {
+                let copies = if *unread.split_off_first()? == 0 { 1 } else { *rows };
+                let value = unread.split_off(..length.checked_div(copies)?)?;
+                (0..copies).for_each(|_| bytes.extend_from_slice(value));
             }
             retyped(BinaryArray::try_new(offsets, bytes.into(), nulls).ok()?, data_type)?
         }
@@ -276,7 +232,7 @@ fn read_column(runs: &mut [Run], data_type: &DataType) -> Option<ArrayRef> {
         }
         _ if let Some(width) = integer_width(data_type) => {
             let data = ArrayData::builder(data_type.clone()).len(rows).nulls(nulls);
-            make_array(data.add_buffer(read_integers(runs, width)?).build().ok()?)
+            make_array(data.add_buffer(Integers::read(runs, width)?).build().ok()?)
         }
         _ if runs.is_empty() => new_empty_array(data_type),
         _ => {
@@ -324,20 +280,8 @@ fn read_bits((rows, unread): &mut Run, bits: &mut BooleanBufferBuilder) -> Optio
     unread.split_off(..rows.div_ceil(8)).map(|packed| bits.append_packed_range(0..*rows, packed))
 }
 
-fn read_integers(runs: &mut [Run], full_width: usize) -> Option<Buffer> {
-    let mut values = MutableBuffer::new(rows_in(runs) * full_width);
-    values.resize(rows_in(runs) * full_width, 0);
-    let mut unfilled = values.as_slice_mut();
-    for (rows, unread) in runs {
-        let width = Some(*unread.split_off_first()? as usize).filter(|&it| is_integer_width(it))?;
-        let from = (width, unread.split_off(..*rows * width)?);
-        convert(from, (full_width, unfilled.split_off_mut(..*rows * full_width)?));
-    }
-    Some(values.into())
-}
-
 fn read_offsets(runs: &mut [Run]) -> Option<OffsetBuffer<i32>> {
-    let lengths = read_integers(runs, size_of::<u32>())?;
+    let lengths = Integers::read(runs, size_of::<u32>())?;
     Some(OffsetBuffer::from_lengths(lengths.typed_data::<u32>().iter().map(|&it| it as usize)))
 }
 
@@ -375,6 +319,8 @@ mod tests {
             Decimal128Array::from_iter(integers).with_precision_and_scale(38, 0).unwrap();
         let long = if bits.is_multiple_of(2) { "longer than a view can hold" } else { "short" };
         let texts = StringViewArray::from_iter(choices().map(|it| Some(["", "é", long, "a"][it?])));
+        let label =
+            StringViewArray::from_iter_values(choices().map(|_| &long[bits as usize % 6..]));
         let floats = choices().map(|it| Some([-0.0, f64::NAN, 5e-324, 1.5][it?]));
 
         use DataType::*;
@@ -393,6 +339,7 @@ mod tests {
         columns.extend([make_array(intervals), Arc::new(fixed), Arc::new(integers)]);
         columns.push(Arc::new(Float64Array::from_iter(floats)));
         columns.push(Arc::new(NullArray::new(ROWS)));
+        columns.push(Arc::new(label));
 
         let field = |of: &ArrayRef| Arc::new(Field::new("f", of.data_type().clone(), true));
         let records =
@@ -426,6 +373,20 @@ mod tests {
             let (rows, bytes) = &written[0];
             assert!(read_runs(&mut [(*rows, &bytes[..bytes.len() - 1])], one.schema()).is_err());
             assert_eq!(read_runs(&mut [], one.schema())?.num_rows(), 0);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_value_takes_only_the_bits_in_which_those_of_its_batch_differ() -> Result<()> {
+        for least in [0, -5, i64::MIN, i64::MAX - 31, 1 << 40].map(i128::from) {
+            let amounts = Decimal128Array::from_iter_values((0..800).map(|it| least + it * 7 % 32));
+            let regions = StringViewArray::from_iter_values(["Borders"; 800]);
+            let columns: [(_, ArrayRef); 2] = [("a", Arc::new(amounts)), ("r", Arc::new(regions))];
+            let (batch, mut out) = (RecordBatch::try_from_iter(columns)?, Vec::new());
+            ColumnWriter::new(batch.columns()).write(0..800, &mut out)?;
+            assert!(out.len() <= 800 * 5 / 8 + 24, "{}", out.len());
+            assert_eq!(read_runs(&mut [(800, &out)], batch.schema())?, batch);
         }
         Ok(())
     }

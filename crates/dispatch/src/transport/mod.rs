@@ -9,6 +9,7 @@ mod census;
 mod columns;
 mod handout;
 mod hedge_budget;
+mod integers;
 mod laggards;
 mod machines;
 mod pages;

@@ -63,7 +63,13 @@ where
 {
     let widen = |[least, greatest]: [T; 2], value: T| [least.min(value), greatest.max(value)];
     let bounds = match nulls {
-        None => values.iter().copied().fold([*values.first()?; 2], widen),
+        None => dispatch!(Level::new(), _ => {
+            let mut bounds = [*values.first()?; 2];
+            for &value in values {
+                bounds = widen(bounds, value);
+            }
+            Some(bounds)
+        })?,
         Some(nulls) => {
             let mut valid = nulls.valid_indices().map(|row| values[row]);
             let first = valid.next()?;
@@ -131,6 +137,8 @@ impl Digit {
         let each = codes.iter_mut().zip(keys);
         match nulls {
             None => dispatch!(Level::new(), _ => {
+                // Only a copy of its own is known not to change as the codes are written.
+                let with_value = with_value;
                 for (code, &key) in each {
                     *code = with_value(*code, key);
                 }

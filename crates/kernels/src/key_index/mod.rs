@@ -15,7 +15,7 @@ use datafusion_common::utils::normalize_float_zero;
 use datafusion_common::{NullEquality, Result, resources_err};
 use understudy_values::checkpoint;
 
-use crate::select;
+use crate::{LISTED_AT_ONCE, select};
 use coding::{Coding, NO_CODE};
 use slots::{Slots, row_bits};
 
@@ -43,7 +43,8 @@ enum Directory {
     Hashed(Slots),
 }
 
-/// The rows of first row `n` are `rows[starts[n]..starts[n + 1]]`, in order.
+/// The rows of first row `n` are `rows[starts[n]..starts[n + 1]]`, in order. Some padding follows
+/// the last.
 struct Duplicates {
     starts: Vec<u32>,
     rows: Vec<u32>,
@@ -118,9 +119,6 @@ impl KeyIndex {
             directory.insert(&codes, &mut firsts, equality.as_ref());
         }
         let distinct_keys = firsts.iter().zip(0..).filter(|&(&first, row)| first == row).count();
-        if let Directory::Hashed(slots) = &mut directory {
-            slots.finish(distinct_keys);
-        }
         let mut duplicates = None;
         if distinct_keys < firsts.iter().filter(|&&first| first != NO_ROW).count() {
             reserve(2 * count * size_of::<u32>())?;
@@ -220,7 +218,7 @@ impl Duplicates {
             *end = total;
         }
         checkpoint()?;
-        let mut rows = vec![0; total as usize];
+        let mut rows = vec![0; total as usize + LISTED_AT_ONCE];
         for (row, &first) in listed().rev() {
             starts[first as usize] -= 1;
             rows[starts[first as usize] as usize] = row as u32;
@@ -264,22 +262,28 @@ impl Found {
     /// batch's rows, and then of the index's.
     pub fn take_pairs(&mut self, index: &KeyIndex, most: usize) -> [Vec<u32>; 2] {
         let (start, count) = (self.taken.0, self.rows().len().min(most));
-        if index.duplicates.is_none() {
+        let Some(Duplicates { starts, rows }) = &index.duplicates else {
             self.taken.0 += count;
             return [&self.firsts, &self.rows].map(|all| all[start..][..count].to_vec());
-        }
-        let [mut ours, mut theirs] = [(); 2].map(|()| Vec::with_capacity(count));
+        };
+        let [mut ours, mut theirs] =
+            [(); 2].map(|()| Vec::with_capacity(2 * count + LISTED_AT_ONCE));
+        let list_of = |&first: &u32| [first, first + 1].map(|it| starts[it as usize] as usize);
         // Looking for all the lists first lets those misses overlap.
         for firsts in self.firsts[start..].chunks(most.clamp(1, crate::ROWS_FETCHED)) {
-            for list in Vec::from_iter(firsts.iter().map(|first| index.rows_like(first))) {
+            for [begin, end] in Vec::from_iter(firsts.iter().map(list_of)) {
                 let (nth, given) = self.taken;
-                let (rest, row) = (&list[given..], self.rows[nth]);
-                let fitting = rest.len().min(most - ours.len());
-                for &own in &rest[..fitting] {
-                    ours.push(own);
-                    theirs.push(row);
+                let (begin, row, before) = (begin + given, self.rows[nth], ours.len());
+                let fitting = (end - begin).min(most - before);
+                if fitting <= LISTED_AT_ONCE {
+                    ours.extend_from_slice(&rows[begin..][..LISTED_AT_ONCE]);
+                    theirs.extend_from_slice(&[row; LISTED_AT_ONCE]);
+                    ours.truncate(before + fitting);
+                } else {
+                    ours.extend_from_slice(&rows[begin..][..fitting]);
                 }
-                if fitting < rest.len() {
+                theirs.resize(before + fitting, row);
+                if fitting < end - begin {
                     self.taken.1 += fitting;
                     return [ours, theirs];
                 }

@@ -3,6 +3,8 @@
 //! A slot holds a whole code beside its row, so a search reads nothing else. The filter is a tenth
 //! of the table's size, and spares most rows that have no match from reading the table at all.
 
+use fearless_simd::{Level, dispatch};
+
 use super::NO_ROW;
 use super::coding::NO_CODE;
 use crate::{CACHED_BYTES, ROWS_FETCHED, place_of, scrambled, select, select_few};
@@ -36,7 +38,8 @@ impl Slots {
     }
 
     pub fn new(rows: usize) -> Slots {
-        Slots { slots: vec![EMPTY; 2 * rows + 1], row_bits: row_bits(rows), filter: Vec::new() }
+        let filter = vec![0; rows / KEYS_IN_A_WORD + 1];
+        Slots { slots: vec![EMPTY; 2 * rows + 1], row_bits: row_bits(rows), filter }
     }
 
     pub fn bytes(&self) -> usize {
@@ -88,6 +91,10 @@ impl Slots {
 
     /// Takes the rows that follow those of `firsts`, and adds the first row that has each's code.
     pub fn insert(&mut self, codes: &[u64], firsts: &mut Vec<u32>) {
+        let filter = &mut self.filter[..];
+        for hash in codes.iter().filter(|&&code| code < NO_CODE).map(|&code| scrambled(code)) {
+            filter[place_of(hash, filter.len())] |= bits_of(hash);
+        }
         for codes in codes.chunks(ROWS_FETCHED) {
             if self.bytes() > CACHED_BYTES {
                 let homes = codes.iter().map(|&code| self.slots[self.home(code)]);
@@ -101,28 +108,34 @@ impl Slots {
         }
     }
 
-    /// Makes the filter, once all of so many keys are in. Both are in the order of the hashes.
-    pub fn finish(&mut self, keys: usize) {
-        let words = keys / KEYS_IN_A_WORD + 1;
-        self.filter = vec![0; words];
-        for &slot in &self.slots {
-            let hash = scrambled(slot >> self.row_bits);
-            self.filter[place_of(hash, words)] |= if slot == EMPTY { 0 } else { bits_of(hash) };
-        }
+    /// A bit for each code, which is one if it passes the filter.
+    fn may_have(&self, codes: &[u64]) -> Vec<u64> {
+        let mut verdicts = vec![0; codes.len().div_ceil(64)];
+        dispatch!(Level::new(), _ => {
+            // A loop is vectorized only if it writes nothing, and plainly stays within the filter.
+            let filter = &self.filter[..];
+            let (Some(last), words) = (filter.len().checked_sub(1), filter.len() as u32) else {
+                return;
+            };
+            for (verdicts, codes) in verdicts.iter_mut().zip(codes.chunks(64)) {
+                let mut passing = 0;
+                for (nth, &code) in codes.iter().enumerate() {
+                    let hash = scrambled(code);
+                    let (word, bits) = (place_of(hash, words as usize).min(last), bits_of(hash));
+                    passing |= u64::from((filter[word] & bits == bits) & (code < NO_CODE)) << nth;
+                }
+                *verdicts = passing;
+            }
+        });
+        verdicts
     }
 
     /// The positions of the codes that may be here, and for each the first row with it, if any.
     pub fn find(&self, codes: &[u64]) -> [Vec<u32>; 2] {
-        let last = self.filter.len() - 1;
-        let filter = &self.filter[..=last];
-        let may_be_here = move |code: u64| {
-            let hash = scrambled(code);
-            let bits = bits_of(hash);
-            (filter[place_of(hash, last + 1).min(last)] & bits == bits) & (code < NO_CODE)
-        };
-        let sample = codes.iter().step_by(codes.len() / SAMPLED_ROWS + 1);
-        let rows = match 2 * sample.clone().filter(|&&it| may_be_here(it)).count() < sample.len() {
-            true => select_few(codes, may_be_here),
+        let sample = Vec::from_iter(codes.iter().copied().step_by(codes.len() / SAMPLED_ROWS + 1));
+        let passing = self.may_have(&sample).first().map_or(0, |it| it.count_ones() as usize);
+        let rows = match 2 * passing < sample.len() {
+            true => select_few(&self.may_have(codes)),
             false => select(codes.len(), |row| codes[row] < NO_CODE),
         };
 

@@ -36,7 +36,7 @@ use super::materialized::ReadOften;
 
 /// Sets of so few values in all are small, even if the estimate is a thousand times too low.
 const FEW_VALUES: f64 = 200.0;
-/// The values of a smaller group would seldom share a word, so a lone count gains nothing by bitmaps.
+/// The values of a smaller group would seldom share a word, so bitmaps would gain nothing.
 const MIN_ROWS_OF_GROUP: f64 = 256.0;
 /// Each pass makes the plan deeper.
 const MAX_PASSES: usize = 48;

@@ -38,6 +38,7 @@ use crate::physical::{Expression, Operation, Plan};
 const MAX_BYTES: usize = 32 << 20;
 /// A table that grows has its old slots beside twice as many new ones.
 const COPIES: usize = 3;
+const MIN_WORDS_OF_OWN_BATCH: usize = 2048;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DistinctBits {
@@ -212,14 +213,20 @@ impl Tables {
         positions.resize(sets.len(), 0);
         bits.resize(sets.len(), 0);
 
-        let step = self.batch_rows;
-        let starts = all.iter().enumerate().flat_map(|(argument, words)| {
-            (0..words.sets.len()).step_by(step).map(move |start| (argument, start))
-        });
-        let (starts, schema) = (Vec::from_iter(starts), self.schema.clone());
-        Box::new(starts.into_iter().map(move |(argument, start)| {
+        let (mut parts, schema) = (Vec::new(), self.schema.clone());
+        for (argument, words) in all.iter_mut().enumerate() {
+            // A batch of one group is sent without a copy of its keys for each word.
+            let ends = match groups * scaled(MIN_WORDS_OF_OWN_BATCH) <= words.sets.len() {
+                true => words.sort_by_set(groups),
+                false => vec![words.sets.len()],
+            };
+            for (&start, &end) in [0].iter().chain(&ends).zip(&ends) {
+                let starts = (start..end).step_by(self.batch_rows);
+                parts.extend(starts.map(|it| (argument, it..end.min(it + self.batch_rows))));
+            }
+        }
+        Box::new(parts.into_iter().map(move |(argument, part)| {
             let (Words { sets, positions, bits }, _memory) = (&all[argument], &memory);
-            let part = start..sets.len().min(start + step);
             let sets = UInt32Array::from(sets[part.clone()].to_vec());
             let mut columns = take_arrays(&keys, &sets, None)?;
             columns.push(Arc::new(Int32Array::from_value(argument as i32, part.len())));
