@@ -21,6 +21,7 @@ mod rollups;
 mod rounds;
 mod safety_rules;
 mod sick_disks;
+mod slow_machines;
 mod slow_networks;
 mod stalls;
 mod storms;
