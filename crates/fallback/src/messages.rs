@@ -64,10 +64,32 @@ pub struct Append {
     /// How far this message and the earlier ones reach.
     pub upto: Position,
     pub replicated: Position,
-    /// Whether the ack stands for durability, or only for memory.
-    pub sync: bool,
-    /// The sync may wait until one of these is complete, unless there are none.
+    pub purpose: Purpose,
+    /// A prompt sync may wait until one of these is complete, unless there are none.
     pub groups: Vec<SyncGroup>,
+}
+
+/// What the ack of a message stands for, and whether anybody is waiting for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The entries are in memory.
+    Receive,
+    /// They are durable.
+    Sync,
+    /// The same, but the message and the sync may each wait to share another's.
+    SyncAtLeisure,
+    /// Like `Receive`, for a message that only says how far the log is replicated.
+    AnnounceAtLeisure,
+}
+
+impl Purpose {
+    pub fn syncs(self) -> bool {
+        matches!(self, Purpose::Sync | Purpose::SyncAtLeisure)
+    }
+
+    pub fn is_at_leisure(self) -> bool {
+        matches!(self, Purpose::SyncAtLeisure | Purpose::AnnounceAtLeisure)
+    }
 }
 
 /// Entries for the third worker, which the evicted copy is missing.

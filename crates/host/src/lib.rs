@@ -11,6 +11,7 @@ mod health_budget;
 mod in_step;
 mod inquiries;
 mod latency;
+mod leisure;
 mod links;
 mod liveness;
 pub mod miniature;

@@ -184,6 +184,12 @@ pub trait Network: Send + Sync {
         calls();
     }
 
+    /// The same for calls that nobody waits for. Each, and then its reply, waits for up to
+    /// `patience` to leave with some other.
+    fn gather_unhurried(&self, _patience: Duration, calls: &mut dyn FnMut()) {
+        self.gather(calls);
+    }
+
     fn serve(&self, service: Service, handler: Handler);
 
     /// An empty call of [`Service::Ping`]. If `node` shares its process, the answer may be one that
@@ -219,6 +225,12 @@ pub trait Network: Send + Sync {
     /// What that is for a worker.
     fn workers(&self) -> usize {
         self.nodes().iter().filter(|it| matches!(it, NodeId::Worker(_))).count()
+    }
+
+    /// How long the work that nobody waits for may be put off, so as to share a packet or a sync.
+    /// It is zero in a small system.
+    fn leisure(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// About how many processes the askers are in.

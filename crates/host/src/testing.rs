@@ -34,6 +34,8 @@ pub enum Bug {
     CommitOnReceipts,
     /// A standby answers for a statement with the counts of the one before.
     ReceiptForEarlierRequest,
+    /// A primary's late answer to one statement counts as the prepare of the next.
+    PrepareByEarlierAnswer,
     /// A lock on a row does not wait for the additions to it.
     LockPastAdditions,
     /// A range lock does not keep out new rows and additions that are sent as operations.
@@ -163,6 +165,7 @@ impl Bug {
         Bug::ForgetSkippedOperations,
         Bug::CommitOnReceipts,
         Bug::ReceiptForEarlierRequest,
+        Bug::PrepareByEarlierAnswer,
         Bug::LockPastAdditions,
         Bug::OperatePastRanges,
         Bug::SkipPendingAmounts,

@@ -5,17 +5,16 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
-use futures::future::{OptionFuture, join, join_all};
+use futures::future::{OptionFuture, join_all, join3};
 use tokio::time::{Instant, sleep, sleep_until};
 use understudy_council::{Client, Config};
-use understudy_host::MachineId;
 use understudy_host::simulated::{self, DiskFaults, World};
-use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, Site, WorkerId};
+use understudy_host::{MachineId, Service};
+use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, Site, Timestamp, WorkerId};
 use understudy_rows::{Column, ColumnId, ColumnType, Filter, Key, TableId, TableShape, Value};
 use understudy_transaction::{AddedColumn, Operation, Operations, StatementHistory};
 use understudy_transaction::{Coordinator, Result, Together, Transaction};
@@ -28,6 +27,8 @@ const PRODUCTS: usize = 20_000;
 const LINES: i64 = 10;
 const TILLS: u64 = 4;
 const MACHINES: u32 = 4;
+/// How long a write may go on causing messages.
+const AFTERMATH: Duration = Duration::from_secs(9);
 
 /// Sells baskets, each of which inserts ten lines and takes ten products from stock. A store sends
 /// them through four tills, one at a time on each, and they are timed from when they were due.
@@ -57,6 +58,12 @@ struct Arguments {
     /// Each basket arrives whole, as in one text or one pipeline
     #[arg(long)]
     whole: bool,
+    /// Each worker has a machine, so that statements ask for receipts
+    #[arg(long)]
+    apart: bool,
+    /// In place of that which so many workers have
+    #[arg(long)]
+    leisure_ms: Option<u64>,
     /// What happens after a second of baskets. The nodes are then spread over four machines
     #[arg(long)]
     fault: Option<Fault>,
@@ -174,7 +181,7 @@ struct System {
     arguments: Arguments,
     world: World,
     gateways: Vec<Coordinator>,
-    messages: Arc<AtomicU64>,
+    messages: Arc<Mutex<BTreeMap<Service, u64>>>,
     /// The longest that one sale has taken, not counting its wait for the till.
     longest: Cell<Duration>,
 }
@@ -184,6 +191,11 @@ impl System {
         let layout = Layout::even(arguments.workers as usize, 4).expect("a layout");
         let config = Config { members: 3, layout: Arc::new(layout) };
         let mut settings = Settings::new(config.clone());
+        world.suppose_workers(arguments.workers as usize);
+        arguments.leisure_ms.inspect(|&it| world.set_leisure(Duration::from_millis(it)));
+        if arguments.apart {
+            (0..arguments.workers).for_each(|id| world.place(WorkerId(id), MachineId(id.into())));
+        }
         if arguments.fault.is_some() {
             let machine = |id| MachineId(u64::from(id % MACHINES));
             (0..config.members).for_each(|id| world.place(CouncilId(id), machine(id)));
@@ -212,9 +224,10 @@ impl System {
         for node in world.running() {
             world.disk(node).set_faults(DiskFaults { sync_ms: 1..=1, ..DiskFaults::default() });
         }
-        let messages = Arc::<AtomicU64>::default();
+        let messages = Arc::<Mutex<BTreeMap<_, _>>>::default();
         let counter = messages.clone();
-        world.eavesdrop(move |_, _| _ = counter.fetch_add(1, Ordering::Relaxed));
+        world
+            .eavesdrop(move |service, _| *counter.lock().unwrap().entry(service).or_default() += 1);
         System { arguments, world, gateways, messages, longest: Cell::default() }
     }
 
@@ -254,10 +267,16 @@ impl System {
         }
     }
 
-    /// The messages and the syncs so far.
-    fn work(&self) -> [f64; 2] {
+    /// So far: all messages, those of three services, those that may ride with others, and syncs.
+    fn work(&self) -> [f64; 6] {
         let syncs = self.world.running().into_iter().map(|node| self.world.disk(node).syncs());
-        [self.messages.load(Ordering::Relaxed), syncs.sum()].map(|count| count as f64)
+        let messages = self.messages.lock().unwrap();
+        let [calls, copies, questions] =
+            [Service::Transaction, Service::Replication, Service::Coordinator]
+                .map(|service| messages.get(&service).copied().unwrap_or(0));
+        let riding = 2 * self.world.unhurried_calls();
+        [messages.values().sum(), calls, copies, questions, riding, syncs.sum()]
+            .map(|count| count as f64)
     }
 
     /// How many entries the slices' logs have, as far as the council has heard.
@@ -275,6 +294,7 @@ impl System {
         let round_trip = || sleep(Duration::from_millis(round_trip_ms));
         let began = Instant::now();
         let mut transaction = self.gateways[client % self.gateways.len()].begin();
+        transaction.expect_client_to_pause(!whole);
         let lines = |receipt| Vec::from_iter((0..LINES).map(|line| key(receipt, line)));
         if let Some(receipt) = receipt.filter(|_| whole) {
             count_together(&mut transaction, &lines(receipt), keys).await?;
@@ -302,17 +322,21 @@ impl System {
         let keys = Vec::from_iter(keys.into_iter().cloned());
         count(&mut loading, stock(), &keys, (true, true)).await.expect("no error");
         loading.commit().await.expect("no error");
-        sleep(Duration::from_secs(2)).await;
+        sleep(AFTERMATH).await;
 
         let entries_before = self.log_entries().await;
         let before_idling = self.work();
         sleep(Duration::from_secs(1)).await;
         let (before, began) = (self.work(), Instant::now());
         let fault = OptionFuture::from(self.arguments.fault.map(|fault| self.strike(fault)));
-        let (mut sales, _) = join(clients(began), fault).await;
+        let listing = async {
+            sleep(Duration::from_secs(self.arguments.seconds) * 2 / 3).await;
+            self.gateways[0].council().outcomes(None, Timestamp(u64::MAX)).iter().count()
+        };
+        let (mut sales, _, listed) = join3(clients(began), fault, listing).await;
+        let selling = began.elapsed().as_secs_f64();
+        sleep(AFTERMATH).await;
         let (after, seconds) = (self.work(), began.elapsed().as_secs_f64());
-
-        sleep(Duration::from_secs(1)).await;
         let entries = self.log_entries().await - entries_before;
 
         let mut audit = self.gateways[0].begin();
@@ -324,7 +348,7 @@ impl System {
         sales.sort();
         let commits = sales.len() as f64;
         let [p50, p99] = [50, 99].map(|percent| sales[(sales.len() - 1) * percent / 100].0);
-        let [messages, syncs] = [0, 1].map(|nth| {
+        let [messages, calls, copies, questions, riding, syncs] = std::array::from_fn(|nth| {
             (after[nth] - before[nth] - (before[nth] - before_idling[nth]) * seconds) / commits
         });
         if self.arguments.fault.is_some() {
@@ -334,8 +358,10 @@ impl System {
         println!(
             "{:.0} commits a second, p50 {p50:?}, p99 {p99:?}; \
              {messages:.1} messages, {:.1} log entries and {syncs:.1} syncs each, \
-             above those of an idle system",
-            commits / seconds,
+             above those of an idle system\n\
+             {calls:.1} messages are between gateways and slices, {copies:.1} between copies and \
+             {questions:.1} about orphans; {riding:.1} may ride; {listed} commits were unsettled",
+            commits / selling,
             entries / commits
         );
     }

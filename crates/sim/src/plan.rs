@@ -136,6 +136,8 @@ pub struct Plan {
     /// The clocks of the council's members are set back and forth.
     pub has_wrong_clocks: bool,
     pub has_views: bool,
+    /// That of a large system, or none.
+    pub leisure: Duration,
     pub scrub_rest: Duration,
     pub rebuild_bytes_per_second: u64,
 }
@@ -147,6 +149,8 @@ impl Plan {
         // No history, history that expires during the run, or all of it.
         let history_retention = Duration::from_secs([0, 10, 3_600][(seed % 3) as usize]);
         let plan = Plan { history_retention, has_wrong_clocks: seed % 9 == 8, ..Plan::draw(dice) };
+        let leisure_ms = [0, 0, 0, 100, 0, 20, 100][(seed % 7) as usize];
+        let plan = Plan { leisure: Duration::from_millis(leisure_ms), ..plan };
         if seed < FIRST_LOSSY_SEED {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
@@ -296,6 +300,7 @@ impl Plan {
             history_retention: Duration::ZERO,
             has_wrong_clocks: false,
             has_views: false,
+            leisure: Duration::ZERO,
             scrub_rest: Duration::from_millis(dice.pick(&[200, 2_000, 600_000])),
             rebuild_bytes_per_second: u64::MAX,
         }

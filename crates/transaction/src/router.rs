@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::{Client, CouncilError};
 use understudy_fallback::SyncGroups;
 use understudy_host::{
-    Bug, DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry,
+    Bug, DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry, Service,
     TAKEOVER_TIMEOUT, WaitTimer, coarsely, codec, probe,
 };
 use understudy_placement::{Map, Member, NodeId, Roles, SliceId, WorkerId};
@@ -41,6 +41,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Both pauses grow by this for each request sent at the same time, or thousands would swamp their
 /// sender.
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(75);
+
+/// A request that nobody waits for is kept waiting at each of its steps. It is late only after so
+/// many times the leisure.
+const LEISURELY_STEPS: u32 = 6;
 
 const REFRESH_GAP: Duration = Duration::from_millis(200);
 
@@ -69,12 +73,15 @@ impl Route {
 /// How long a request is left alone while it is under way.
 #[derive(Clone, Copy)]
 struct Pace {
+    /// How long its first message, and the answer, may wait to leave with others.
+    patience: Duration,
     extra_delay: Duration,
     look_every: Duration,
 }
 
 impl Pace {
-    const ALONE: Pace = Pace { extra_delay: Duration::ZERO, look_every: LONG_PAUSE };
+    const ALONE: Pace =
+        Pace { patience: Duration::ZERO, extra_delay: Duration::ZERO, look_every: LONG_PAUSE };
 }
 
 /// The failures that one request has met so far.
@@ -131,16 +138,43 @@ impl Router {
         requests: &'r BTreeMap<SliceId, Request>,
         max_wait: Duration,
     ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
+        let look_every = if max_wait > LONGEST_PAUSE { LONGEST_PAUSE } else { LONG_PAUSE };
+        self.ask_all_at(requests, Pace { look_every, ..Pace::ALONE })
+    }
+
+    /// The same for settlements, which the slices sync at leisure. Unless they are urgent, they
+    /// also wait to leave with other requests.
+    pub fn ask_all_to_settle<'r>(
+        &'r self,
+        requests: &'r BTreeMap<SliceId, Request>,
+        is_urgent: bool,
+    ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
+        let leisure = self.host.network.leisure();
+        let patience = if is_urgent { Duration::ZERO } else { leisure };
+        let extra_delay = LEISURELY_STEPS * leisure;
+        self.ask_all_at(requests, Pace { patience, extra_delay, ..Pace::ALONE })
+    }
+
+    /// Sends the worker an empty message, with which any requests that are waiting for one leave.
+    pub fn nudge(&self, worker: WorkerId) {
+        let to = Member { worker, incarnation: Default::default() };
+        let empty = codec::encode(&Envelope::<Request> { to, requests: Vec::new() });
+        drop(self.host.network.call(worker.into(), Service::Transaction, empty));
+    }
+
+    fn ask_all_at<'r>(
+        &'r self,
+        requests: &'r BTreeMap<SliceId, Request>,
+        mut pace: Pace,
+    ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
         let map = self.council.map();
         let by_worker = by_worker(&map, requests, |roles| Some(roles.acting));
-        let extra_delay = PAUSE_PER_REQUEST * requests.len() as u32;
-        let look_every = if max_wait > LONGEST_PAUSE { LONGEST_PAUSE } else { LONG_PAUSE };
-        let pace = Pace { extra_delay, look_every };
+        pace.extra_delay += PAUSE_PER_REQUEST * requests.len() as u32;
         let groups = self.sync_groups(&map, requests);
         let send = |(member, requests)| {
             self.first_message(&map, Route::direct(member), requests, &groups, pace)
         };
-        let mut messages = self.send_together(by_worker.into_iter().map(send));
+        let mut messages = self.send_together(pace.patience, by_worker.into_iter().map(send));
         let (mut replied, mut retries) = (Vec::new().into_iter(), FuturesUnordered::new());
         futures::stream::poll_fn(move |context| {
             loop {
@@ -176,13 +210,17 @@ impl Router {
             };
             reply.map(pair).boxed()
         };
-        self.send_together(by_worker(map, requests, copy).into_iter().map(send))
+        self.send_together(Duration::ZERO, by_worker(map, requests, copy).into_iter().map(send))
     }
 
     /// Makes the calls, with one write for each process.
-    fn send_together<Call>(&self, mut calls: impl Iterator<Item = Call>) -> FuturesUnordered<Call> {
+    fn send_together<Call>(
+        &self,
+        patience: Duration,
+        mut calls: impl Iterator<Item = Call>,
+    ) -> FuturesUnordered<Call> {
         let mut made = FuturesUnordered::new();
-        self.host.network.gather(&mut || made.extend(&mut calls));
+        self.host.network.gather_unhurried(patience, &mut || made.extend(&mut calls));
         made
     }
 
@@ -291,7 +329,7 @@ impl Router {
         request: &Request,
         mut retry_state: RetryState,
         first: Option<(Route, Attempt)>,
-        (started, Pace { extra_delay, look_every }): (Instant, Pace),
+        (started, Pace { extra_delay, look_every, .. }): (Instant, Pace),
     ) -> Result<Answer> {
         let (mut under_way, mut attempts): (BTreeSet<_>, FuturesUnordered<_>) =
             first.into_iter().unzip();

@@ -16,36 +16,11 @@
 //! that had been issued when the list was copied.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{SliceId, Timestamp, TransactionId};
 
-/// A transaction's place in the serial order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stamp {
-    /// It commits at this timestamp, if at all.
-    pub timestamp: Timestamp,
-    /// It has committed. Otherwise it is still validating its reads at that timestamp.
-    pub is_decided: bool,
-}
-
-/// The part of the list that one request needs. It is cheap to clone.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Outcomes(Arc<[(TransactionId, Stamp)]>);
-
-impl Outcomes {
-    /// `None` if the transaction is not listed.
-    pub fn of(&self, transaction: TransactionId) -> Option<Stamp> {
-        let found = self.0.binary_search_by_key(&transaction, |(listed, _)| *listed);
-        found.ok().map(|nth| self.0[nth].1)
-    }
-
-    /// The listed transactions, in the order of their ids.
-    pub fn iter(&self) -> impl Iterator<Item = (TransactionId, Stamp)> {
-        self.0.iter().copied()
-    }
-}
+use super::outcomes::{Outcomes, Stamp};
 
 /// A superset of a transaction's slices, in one word however many there are.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -107,7 +82,9 @@ impl Unsettled {
             listed.stamp.timestamp <= upto && slice.is_none_or(|it| listed.slices.may_include(it))
         };
         let wanted = self.iter().filter(|(_, listed)| is_wanted(listed));
-        Outcomes(wanted.map(|(transaction, listed)| (transaction, listed.stamp)).collect())
+        Outcomes::in_order(
+            wanted.map(|(transaction, listed)| (transaction, listed.stamp)).collect(),
+        )
     }
 
     pub fn insert(&mut self, transaction: TransactionId, listed: Listed) {

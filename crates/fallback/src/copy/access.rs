@@ -122,8 +122,9 @@ impl<M: Machine> SliceCopy<M> {
                 &mut primary.committed
             };
             let Some(waiting) = watermark.wait_for(ticket.position.index) else { return Ok(()) };
-            let needs_sync =
-                awaited == Awaited::Committed || (awaited == Awaited::Received && is_alone);
+            let is_ack_slow = ticket.position.index <= primary.sent_at_leisure;
+            let needs_sync = awaited == Awaited::Committed
+                || (awaited == Awaited::Received && (is_alone || is_ack_slow));
             if needs_sync && primary.sync_upto < ticket.position.index {
                 self.request_sync(state);
                 self.propagate(state);
@@ -131,7 +132,7 @@ impl<M: Machine> SliceCopy<M> {
                 primary.send_upto = ticket.position.index;
                 self.propagate(state);
             } else if awaited == Awaited::CommittedEventually
-                && primary.sync_upto < ticket.position.index
+                && primary.any_sync_upto() < ticket.position.index
                 && primary.lazy_since.is_none()
             {
                 primary.lazy_since = Some(Instant::now());

@@ -314,6 +314,19 @@ impl<M: Machine> SliceCopy<M> {
         }
     }
 
+    /// The same for entries that nobody is waiting for.
+    pub(crate) fn request_sync_at_leisure(&self, state: &mut State<M>) {
+        let has_leisure = !self.node.host.network.leisure().is_zero();
+        let record = state.last_record();
+        match &mut state.primary {
+            Some(primary) if has_leisure && primary.standby().is_some() => {
+                primary.request_sync_at_leisure();
+                self.node.sync_at_leisure(record);
+            }
+            _ => self.request_sync(state),
+        }
+    }
+
     /// Called when the worker's write-ahead log has become durable up to this record.
     pub(crate) fn log_synced(&self, record: u64) {
         let state = &mut *self.state.lock();

@@ -24,7 +24,7 @@ use understudy_placement::{Epoch, Member, Position, Roles, SliceId, WorkerId};
 use crate::copy::peer_progress::PeerProgress;
 use crate::copy::stream::{SentMessage, Stream};
 use crate::entry::Entry;
-use crate::messages::{Ack, Append, Missed, Refusal, Session};
+use crate::messages::{Ack, Append, Missed, Purpose, Refusal, Session};
 use crate::settings::QUIET_TICKS;
 use crate::sync_group::SyncGroup;
 
@@ -139,9 +139,14 @@ pub struct PrimaryState {
     quiet_ticks: u32,
     /// The entries up to here are to be synced without delay.
     pub sync_upto: u64,
+    /// Those up to here are to be synced with others, since nobody is waiting for them. Only a
+    /// standby is asked for that, so without one this is not above `sync_upto`.
+    pub leisurely_upto: u64,
+    /// The last entry that has gone in such a message, whose ack may be slow to come.
+    pub sent_at_leisure: u64,
     /// The groups of the entries that the standby has yet to be asked to sync.
     unsent_groups: Vec<SyncGroup>,
-    /// When the first entry after `sync_upto` was appended.
+    /// When the first entry after both of those was appended.
     pub lazy_since: Option<Instant>,
     /// The entries up to here are to be sent without delay. Later ones wait to share a message.
     pub send_upto: u64,
@@ -187,6 +192,8 @@ impl PrimaryState {
             announcement_due: false,
             quiet_ticks: 0,
             sync_upto: last.index + 1,
+            leisurely_upto: 0,
+            sent_at_leisure: 0,
             unsent_groups: Vec::new(),
             lazy_since: None,
             send_upto: 0,
@@ -201,6 +208,7 @@ impl PrimaryState {
     /// Continues as the primary in a new epoch.
     pub fn continue_under(&mut self, roles: &Roles) {
         (self.phase, self.is_stranded) = (Phase::Normal, false);
+        self.sync_upto = self.any_sync_upto();
         self.peer_progress = PeerProgress::default();
         self.third_worker = Stream::after(self.committed.index, self.new_attempt());
         let attempt = self.new_attempt();
@@ -232,7 +240,7 @@ impl PrimaryState {
         assert!(joined_at >= self.replicated.index, "the live log has been released");
         let mut stream = Stream::after(joined_at, self.new_attempt());
         // The returning copy has promised nothing about its disk until it is asked to sync.
-        (stream.durable, stream.sync_requested) = (0, 0);
+        (stream.durable, stream.sync_requested, stream.sync_offered) = (0, 0, 0);
         self.follower = Some(Follower { member, joining: Some((session, Stage::Backlog)), stream });
     }
 
@@ -250,6 +258,16 @@ impl PrimaryState {
             self.unsent_groups.push(group);
         }
         (self.sync_upto, self.lazy_since) = (self.last.index, None);
+    }
+
+    pub fn request_sync_at_leisure(&mut self) {
+        assert!(self.standby().is_some(), "a third worker is asked to sync at leisure");
+        (self.leisurely_upto, self.lazy_since) = (self.last.index, None);
+    }
+
+    /// The entries up to here will be synced without being asked for again.
+    pub fn any_sync_upto(&self) -> u64 {
+        self.sync_upto.max(self.leisurely_upto)
     }
 
     /// True once the no-op is replicated. Until then this primary commits nothing.
@@ -336,21 +354,30 @@ impl PrimaryState {
         self.tail.iter().skip_while(|entry| entry.position.index <= self.committed.index)
     }
 
-    fn owes_follower(&self) -> bool {
-        self.follower.as_ref().is_some_and(|Follower { joining, stream, .. }| {
-            let must_wait = match joining {
-                Some((_, Stage::Backlog)) => true,
-                // It takes entries without their files. If this copy were lost, it could get only
-                // those of committed entries, from the third worker.
-                Some((_, Stage::Live)) => self.files_named_at > self.committed.index,
-                Some((_, Stage::Ready(_))) | None => false,
-            };
-            !must_wait
-                && stream.has_room()
-                && (stream.sent < self.send_upto.max(self.sync_upto)
-                    || stream.sync_requested < self.sync_upto
-                    || self.announcement_due)
-        })
+    /// What the next message to the follower is for, if one is due.
+    fn owed_to_follower(&self) -> Option<Purpose> {
+        let Follower { joining, stream, .. } = self.follower.as_ref()?;
+        let must_wait = match joining {
+            Some((_, Stage::Backlog)) => true,
+            // It takes entries without their files. If this copy were lost, it could get only
+            // those of committed entries, from the third worker.
+            Some((_, Stage::Live)) => self.files_named_at > self.committed.index,
+            Some((_, Stage::Ready(_))) | None => false,
+        };
+        if must_wait || !stream.has_room() {
+            None
+        } else if stream.sync_requested < self.sync_upto {
+            Some(Purpose::Sync)
+        } else if stream.sent < self.send_upto.max(self.sync_upto) {
+            Some(Purpose::Receive)
+        } else if stream.sync_offered < self.leisurely_upto {
+            Some(Purpose::SyncAtLeisure)
+        } else {
+            // A message that has entries may be the one that a lock comes to wait for.
+            let is_bare = joining.is_none() && stream.sent == self.last.index;
+            let purpose = if is_bare { Purpose::AnnounceAtLeisure } else { Purpose::Receive };
+            self.announcement_due.then_some(purpose)
+        }
     }
 
     /// A returning copy is the standby from the moment that the council promotes it, whether or not
@@ -369,7 +396,7 @@ impl PrimaryState {
     }
 
     pub fn has_messages(&self) -> bool {
-        self.owes_follower() || self.owes_third_worker()
+        self.owed_to_follower().is_some() || self.owes_third_worker()
     }
 
     pub fn next_append(
@@ -377,17 +404,19 @@ impl PrimaryState {
         slice: SliceId,
         roles: Roles,
     ) -> Option<(Member, Append, SentMessage)> {
-        let sent = self.follower.as_ref().filter(|_| self.owes_follower())?.stream.sent;
+        let (purpose, sent) = (self.owed_to_follower()?, self.follower.as_ref()?.stream.sent);
         let entries = self.entries_after(sent);
         let upto = entries.last().map_or(self.last, |entry| entry.position);
+        if purpose == Purpose::SyncAtLeisure {
+            self.sent_at_leisure = upto.index;
+        }
         (self.announced, self.announcement_due, self.quiet_ticks) =
             (self.replicated.index, false, 0);
         let Follower { member, joining, stream } = self.follower.as_mut()?;
-        let (session, sync) =
-            (joining.map(|(session, _)| session), stream.sync_requested < self.sync_upto);
+        let session = joining.map(|(session, _)| session);
         let (replicated, groups) = (self.replicated, std::mem::take(&mut self.unsent_groups));
-        let append = Append { slice, roles, session, entries, upto, replicated, sync, groups };
-        Some((*member, append, stream.record_sent(upto.index, sync)))
+        let append = Append { slice, roles, session, entries, upto, replicated, purpose, groups };
+        Some((*member, append, stream.record_sent(upto.index, purpose)))
     }
 
     pub fn next_missed(
@@ -411,7 +440,7 @@ impl PrimaryState {
             entries,
             upto,
         };
-        Some((to.worker, missed, self.third_worker.record_sent(upto.index, true)))
+        Some((to.worker, missed, self.third_worker.record_sent(upto.index, Purpose::Sync)))
     }
 
     pub fn take_ack(&mut self, message: SentMessage, ack: Ack) {
@@ -437,7 +466,7 @@ impl PrimaryState {
 
     /// Whether entries have waited long enough for a write that would take them along.
     pub fn has_overdue_entries(&self) -> bool {
-        self.sync_upto < self.last.index && self.is_done_waiting()
+        self.any_sync_upto() < self.last.index && self.is_done_waiting()
     }
 
     /// Only a standby that has heard of every file can be left uninformed.
@@ -456,9 +485,10 @@ impl PrimaryState {
             && self.announced < self.replicated.index
             && self.is_done_waiting();
         let (congested, established) = (self.is_congested(), self.is_established());
+        let sync_upto = self.any_sync_upto();
         if let Some(Follower { joining, stream, .. }) = &mut self.follower {
             let in_backlog = matches!(joining, Some((_, Stage::Backlog)));
-            stream.tick(if in_backlog { congested } else { stream.durable < self.sync_upto });
+            stream.tick(if in_backlog { congested } else { stream.durable < sync_upto });
         }
         let is_awaited = matches!(self.redundancy, Redundancy::ThirdCopy { .. })
             && self.third_worker.durable < self.sync_upto.min(self.replicated.index);

@@ -4,6 +4,7 @@
 //! Messages are pipelined. When one fails, everything after the last ack is sent again as a new
 //! *attempt*, and acks of the earlier attempt are ignored.
 
+use crate::messages::Purpose;
 use crate::settings::STALL_TICKS;
 
 const MAX_IN_FLIGHT: u32 = 64;
@@ -15,6 +16,8 @@ pub struct Stream {
     in_flight: u32,
     pub sent: u64,
     pub sync_requested: u64,
+    /// The same for syncs of either kind, prompt or at leisure.
+    pub sync_offered: u64,
     pub received: u64,
     pub durable: u64,
     /// The receiver will take no more in this epoch.
@@ -42,6 +45,7 @@ impl Stream {
             in_flight: 0,
             sent: index,
             sync_requested: index,
+            sync_offered: index,
             received: index,
             durable: index,
             refused: false,
@@ -56,13 +60,16 @@ impl Stream {
         !self.refused && self.in_flight < if self.backfilled.is_some() { 1 } else { MAX_IN_FLIGHT }
     }
 
-    pub fn record_sent(&mut self, upto: u64, sync: bool) -> SentMessage {
+    pub fn record_sent(&mut self, upto: u64, purpose: Purpose) -> SentMessage {
         self.in_flight += 1;
         self.sent = upto;
-        if sync {
+        if purpose == Purpose::Sync {
             self.sync_requested = upto;
         }
-        SentMessage { attempt: self.attempt, upto, sync }
+        if purpose.syncs() {
+            self.sync_offered = upto;
+        }
+        SentMessage { attempt: self.attempt, upto, sync: purpose.syncs() }
     }
 
     pub fn owns(&self, message: SentMessage) -> bool {
@@ -79,7 +86,8 @@ impl Stream {
 
     pub fn rewind(&mut self, attempt: u64) {
         (self.attempt, self.in_flight, self.refused) = (attempt, 0, false);
-        (self.sent, self.sync_requested) = (self.received, self.durable);
+        (self.sent, self.sync_requested, self.sync_offered) =
+            (self.received, self.durable, self.durable);
     }
 
     /// A receiver that keeps fetching is not stalled, however long that takes.

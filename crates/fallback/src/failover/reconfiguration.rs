@@ -129,7 +129,7 @@ fn count_tick<M: Machine>(copy: &SliceCopy<M>) {
     if let Some(primary) = &mut state.primary {
         primary.tick();
         if primary.lazy_since.is_none() && primary.has_overdue_entries() {
-            copy.request_sync(state);
+            copy.request_sync_at_leisure(state);
         }
         copy.propagate(state);
     }

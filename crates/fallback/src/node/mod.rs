@@ -67,6 +67,8 @@ pub struct Node {
     pub outbox_filled: Notify,
     pub appended_lazily: Notify,
     pub sync_groups: Mutex<IncompleteGroups>,
+    /// The last record of the log that is to be synced at leisure.
+    pub leisurely_record: watch::Sender<u64>,
     /// Some slice's roles may need to change.
     pub review_roles: Notify,
     pub disk_space: DiskMeasurements,
@@ -104,6 +106,12 @@ impl Node {
             0 => self.appended_lazily.notify_one(),
             _ => self.log.request_sync(groups.last_held),
         }
+    }
+
+    /// Has the record synced after a while, unless some other sync takes it along.
+    pub fn sync_at_leisure(&self, record: u64) {
+        let raise = |last: &mut u64| std::mem::replace(last, record.max(*last)) < record;
+        self.leisurely_record.send_if_modified(raise);
     }
 
     pub fn is_idle(&self) -> bool {

@@ -11,7 +11,7 @@ use crate::copy::{SliceCopy, State};
 use crate::entry::{Body, Entry};
 use crate::files::{compare, transfer};
 use crate::machine::{FilePath, Machine, Role};
-use crate::messages::{Ack, Append, Item, Refusal, ReplicationRequest};
+use crate::messages::{Ack, Append, Item, Purpose, Refusal, ReplicationRequest};
 use crate::sync_group::SyncGroup;
 use crate::third_worker;
 
@@ -35,7 +35,9 @@ pub(crate) fn serve_replication<M: Machine>(local: &LocalCopies<M>) {
         let groups = Vec::from_iter(request.iter().flat_map(sync_groups).copied());
         let taken: Vec<_> = request.into_iter().map(|item| take_item(&local, item)).collect();
         let last_record = taken.iter().flatten().map(|taken| taken.record).max().unwrap_or(0);
-        if !groups.is_empty() {
+        if groups.is_empty() {
+            local.node.sync_at_leisure(last_record);
+        } else {
             let groups = groups.iter().map(|group| (group.call, group.on_standby));
             local.node.sync_with_groups(last_record, groups);
         }
@@ -48,10 +50,12 @@ pub(crate) fn serve_replication<M: Machine>(local: &LocalCopies<M>) {
     });
 }
 
-/// There is at least one if the item is to be synced.
+/// There is at least one if the item is to be synced promptly.
 fn sync_groups(item: &Item) -> &[SyncGroup] {
     match item {
-        Item::Append(append) if !append.sync || !append.groups.is_empty() => &append.groups,
+        Item::Append(append) if append.purpose != Purpose::Sync || !append.groups.is_empty() => {
+            &append.groups
+        }
         Item::Append(_) | Item::Missed(_) => &[SyncGroup::ALONE],
     }
 }
@@ -103,7 +107,7 @@ fn take_append<M: Machine>(copy: &Arc<SliceCopy<M>>, append: Append) -> Result<T
         return Err(if is_contiguous { Refusal::Unwilling } else { Refusal::Gap });
     }
     state.note_permanent(append.replicated);
-    Ok(if append.sync {
+    Ok(if append.purpose.syncs() {
         Taken { record: state.last_record(), valid_in: Some((copy.slice.id, append.roles.epoch)) }
     } else {
         Taken::default()

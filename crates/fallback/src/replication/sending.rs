@@ -2,9 +2,11 @@
 //!
 //! One task sends for all slices, so everything that is waiting for one worker travels in one
 //! request. Entries that need only be received travel apart from those that must be synced, so that
-//! a row lock never waits for another slice's disk.
+//! a row lock never waits for another slice's disk. So do those that nobody waits for, which leave with
+//! the next packet that this process sends to the other.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -17,7 +19,8 @@ use understudy_placement::{SliceId, WorkerId};
 use crate::copy::local::LocalCopies;
 use crate::copy::stream::SentMessage;
 use crate::machine::Machine;
-use crate::messages::{Ack, Item, Refusal, ReplicationRequest};
+use crate::messages::{Ack, Item, Purpose, Refusal, ReplicationRequest};
+use crate::node::Node;
 
 const RESEND_DELAY: Duration = Duration::from_millis(20);
 /// How often the entries that have waited in vain for somebody else's sync are given their own.
@@ -25,6 +28,8 @@ const RESEND_DELAY: Duration = Duration::from_millis(20);
 const LAZY_PERIOD: Duration = Duration::from_millis(30);
 /// Younger ones are left for the next time.
 const MIN_LAZY_WAIT: Duration = Duration::from_millis(10);
+/// A process has few peers and sends them much, so a message to one gets this part of the leisure.
+const SHARE_OF_LEISURE: u32 = 3;
 
 type Sent = (SliceId, SentMessage);
 
@@ -42,9 +47,10 @@ pub(crate) async fn send_entries<M: Machine>(local: LocalCopies<M>) {
 }
 
 fn empty_outbox<M: Machine>(local: &LocalCopies<M>) -> Vec<Call> {
-    let mut requests: BTreeMap<(bool, WorkerId), (ReplicationRequest, Vec<Sent>)> = BTreeMap::new();
-    let mut add = |sync, worker, item, sent| {
-        let (items, messages) = requests.entry((sync, worker)).or_default();
+    let mut requests: BTreeMap<(Purpose, WorkerId), (ReplicationRequest, Vec<Sent>)> =
+        BTreeMap::new();
+    let mut add = |purpose, worker, item, sent| {
+        let (items, messages) = requests.entry((purpose, worker)).or_default();
         items.push(item);
         messages.push(sent);
     };
@@ -53,14 +59,21 @@ fn empty_outbox<M: Machine>(local: &LocalCopies<M>) -> Vec<Call> {
         let state = &mut *local.copies[&slice].state.lock();
         let Some(primary) = &mut state.primary else { continue };
         while let Some((to, append, message)) = primary.next_append(slice, state.roles) {
-            add(append.sync, to.worker, Item::Append(append), (slice, message));
+            add(append.purpose, to.worker, Item::Append(append), (slice, message));
         }
         while let Some((to, missed, message)) = primary.next_missed(slice, &state.roles) {
-            add(true, to, Item::Missed(missed), (slice, message));
+            add(Purpose::Sync, to, Item::Missed(missed), (slice, message));
         }
     }
+    let (network, mut calls) = (&local.node.host.network, Vec::new());
     let send = |((_, to), (items, sent))| send_request(local, to, &items, sent);
-    requests.into_iter().map(send).collect()
+    calls.extend(requests.extract_if(.., |(purpose, _), _| !purpose.is_at_leisure()).map(send));
+    if !requests.is_empty() {
+        let mut unhurried = requests.into_iter().map(send);
+        let patience = network.leisure() / SHARE_OF_LEISURE;
+        network.gather_unhurried(patience, &mut || calls.extend(&mut unhurried));
+    }
+    calls
 }
 
 fn send_request<M: Machine>(
@@ -115,9 +128,18 @@ pub(crate) async fn sync_lazy_entries<M: Machine>(local: LocalCopies<M>) {
             if since.elapsed() < MIN_LAZY_WAIT {
                 local.node.appended_lazily.notify_one();
             } else {
-                copy.request_sync(state);
+                copy.request_sync_at_leisure(state);
                 copy.propagate(state);
             }
         }
+    }
+}
+
+/// The workers of a process wake together for this, so that their answers share packets.
+pub(crate) async fn sync_at_leisure(node: Arc<Node>) {
+    let mut records = node.leisurely_record.subscribe();
+    while records.changed().await.is_ok() {
+        node.sleep_aligned(node.host.network.leisure().max(MIN_LAZY_WAIT)).await;
+        node.log.request_sync(*records.borrow_and_update());
     }
 }

@@ -95,6 +95,7 @@ impl<M: Machine> Fallback<M> {
             outbox_filled: Default::default(),
             appended_lazily: Default::default(),
             sync_groups: Default::default(),
+            leisurely_record: Default::default(),
             review_roles: Default::default(),
             disk_space: Default::default(),
             leaving: Default::default(),
@@ -203,6 +204,7 @@ fn start_replication<M: Machine>(local: &LocalCopies<M>, damaged: bool) {
     local.node.serve_heartbeats();
     host.spawn(sending::send_entries(local.clone()));
     host.spawn(sending::sync_lazy_entries(local.clone()));
+    host.spawn(sending::sync_at_leisure(local.node.clone()));
     host.spawn(reconfiguration::follow_council(local.clone()));
     host.spawn(reconfiguration::review_roles(local.clone()));
     host.spawn(reconfiguration::confirm_loss_of_other_machines(local.clone()));

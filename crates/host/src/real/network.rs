@@ -16,13 +16,14 @@ use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
-use understudy_placement::NodeId;
+use understudy_placement::{NodeId, WorkerId};
 
 use super::Life;
 use super::circuit::{Approach, Circuit};
 use super::frame::Greeting;
 use super::scouts::Scouting;
 use super::switchboard::Switchboard;
+use crate::leisure::leisure_among;
 use crate::network::Channel;
 use crate::{Handler, MachineId, Network, NetworkError, Pong, ProcessId, Service, SystemId};
 
@@ -180,6 +181,7 @@ pub struct TcpNetwork {
     max_files: usize,
     askers: usize,
     asking_processes: usize,
+    leisure: Duration,
     handlers: RwLock<foldhash::HashMap<Service, Handler>>,
 }
 
@@ -201,6 +203,7 @@ impl TcpNetwork {
             first_seat: seat_at(address),
             askers,
             asking_processes,
+            leisure: leisure_among(peers.askers_like(WorkerId(0).into())),
             switchboard,
             identity,
             circuits,
@@ -407,6 +410,10 @@ impl Network for TcpNetwork {
 
     fn asking_processes(&self) -> usize {
         self.asking_processes
+    }
+
+    fn leisure(&self) -> Duration {
+        self.leisure
     }
 
     fn nodes(&self) -> Vec<NodeId> {

@@ -28,6 +28,7 @@ pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use left_behind::LeftBehind;
 pub use process::{Scheduling, current_node};
 
+use crate::leisure::leisure_among;
 use crate::{Bug, Host, MachineId, Service};
 use network::SimulatedNetwork;
 use process::{Panics, Process};
@@ -94,6 +95,8 @@ struct State {
     filter: Option<CallFilter>,
     scheduling: Scheduling,
     supposed_workers: usize,
+    leisure: Duration,
+    unhurried_calls: u64,
     held_until: BTreeMap<(NodeId, Service), tokio::time::Instant>,
     planted: Option<Bug>,
     eavesdropper: Option<Eavesdropper>,
@@ -148,6 +151,8 @@ impl World {
             filter: None,
             scheduling: Scheduling::default(),
             supposed_workers: 0,
+            leisure: Duration::ZERO,
+            unhurried_calls: 0,
             held_until: BTreeMap::new(),
             planted: None,
             eavesdropper: None,
@@ -326,9 +331,21 @@ impl World {
         self.state.lock().distances.insert(machine, Duration::from_millis(one_way));
     }
 
-    /// Has each worker keep to the share of health traffic that it would have among so many.
+    /// Has each worker keep to the share of health traffic that it would have among so many, and
+    /// gives every node the leisure of such a system.
     pub fn suppose_workers(&self, count: usize) {
         self.state.lock().supposed_workers = count;
+        self.set_leisure(leisure_among(count));
+    }
+
+    /// See [`Network::leisure`](crate::Network::leisure).
+    pub fn set_leisure(&self, leisure: Duration) {
+        self.state.lock().leisure = leisure;
+    }
+
+    /// How many calls so far have been [unhurried](crate::Network::gather_unhurried).
+    pub fn unhurried_calls(&self) -> u64 {
+        self.state.lock().unhurried_calls
     }
 
     /// For every node booted from now on.

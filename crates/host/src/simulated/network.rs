@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_placement::{NodeId, WorkerId};
 
 use super::process::{Process, reporting};
@@ -28,6 +28,8 @@ pub struct SimulatedNetwork {
     process: Arc<Process>,
     connections: Mutex<BTreeMap<(NodeId, Service), Wire>>,
     replies: Arc<Mutex<BTreeMap<NodeId, u64>>>,
+    /// That of the calls which are being gathered.
+    patience: Mutex<Duration>,
 }
 
 /// The way to one service of one node.
@@ -35,9 +37,19 @@ pub struct SimulatedNetwork {
 struct Wire {
     calls: mpsc::Sender<Call>,
     tcp: Arc<Mutex<Connection>>,
+    /// Changes with each call that leaves at once, and so takes the unhurried ones along.
+    departures: watch::Sender<()>,
+}
+
+/// The wait of an unhurried call, which is lost if its process dies meanwhile.
+struct Ride {
+    until: Instant,
+    departures: watch::Receiver<()>,
+    caller: Arc<Process>,
 }
 
 struct Call {
+    ride: Option<Ride>,
     arrival: Instant,
     /// Packet loss breaks the connection before the call arrives.
     is_lost: bool,
@@ -50,8 +62,8 @@ struct Call {
 
 impl SimulatedNetwork {
     pub fn new(world: World, node: NodeId, process: Arc<Process>) -> Arc<SimulatedNetwork> {
-        let (connections, replies) = Default::default();
-        Arc::new(SimulatedNetwork { world, node, process, connections, replies })
+        let (connections, replies, patience) = Default::default();
+        Arc::new(SimulatedNetwork { world, node, process, connections, replies, patience })
     }
 }
 
@@ -73,13 +85,24 @@ impl Network for SimulatedNetwork {
                 world.panics.clone(),
                 carry(world.clone(), from, to, service, calls),
             ));
-            Wire { calls: connection, tcp: Arc::default() }
+            Wire { calls: connection, tcp: Arc::default(), departures: watch::Sender::new(()) }
         };
-        let Wire { calls, tcp } =
+        let Wire { calls, tcp, departures } =
             self.connections.lock().entry((to, service)).or_insert_with(connect).clone();
         let delivery = deliver(&world, &tcp, Direction::Request, from, to);
         let arrival = delivery.unwrap_or_else(|broken_at| broken_at) + world.latency(from, to);
+        let patience = Some(*self.patience.lock()).filter(|it| !it.is_zero());
+        world.state.lock().unhurried_calls += u64::from(patience.is_some());
+        let ride = patience.map(|patience| Ride {
+            until: arrival + patience,
+            departures: departures.subscribe(),
+            caller: self.process.clone(),
+        });
+        if ride.is_none() {
+            departures.send_replace(());
+        }
         let call = Call {
+            ride,
             arrival,
             is_lost: delivery.is_err(),
             listener: world.listener(&self.process, from, to),
@@ -94,9 +117,12 @@ impl Network for SimulatedNetwork {
             }
             let reply = reply.await.unwrap_or(Err(NetworkError::Broken(to)));
             reply.iter().for_each(|reply| world.overhear(service, reply));
+            if let Some(patience) = patience {
+                sleep(world.dice.delay(0..=patience.as_millis() as u64)).await;
+            }
             let rate = world.state.lock().reply_bytes_per_second;
             if let (Ok(reply), Some(rate)) = (&reply, rate) {
-                tokio::time::sleep(Duration::from_millis(reply.len() as u64 * 1000 / rate)).await;
+                sleep(Duration::from_millis(reply.len() as u64 * 1000 / rate)).await;
             }
             let delivery = deliver(&world, &tcp, Direction::Reply, to, from);
             sleep_until(delivery.unwrap_or_else(|broken_at| broken_at) + world.latency(to, from))
@@ -105,6 +131,16 @@ impl Network for SimulatedNetwork {
             *replies.lock().entry(to).or_default() += u64::from(arrives && reply.is_ok());
             if arrives { reply } else { Err(NetworkError::Broken(to)) }
         })
+    }
+
+    fn gather_unhurried(&self, patience: Duration, calls: &mut dyn FnMut()) {
+        *self.patience.lock() = patience;
+        calls();
+        *self.patience.lock() = Duration::ZERO;
+    }
+
+    fn leisure(&self) -> Duration {
+        self.world.state.lock().leisure
     }
 
     fn serve(&self, service: Service, handler: Handler) {
@@ -193,9 +229,15 @@ async fn carry(
     service: Service,
     mut calls: mpsc::Receiver<Call>,
 ) {
-    while let Some(Call { arrival, is_lost, listener, identity, request, caller }) =
+    while let Some(Call { ride, arrival, is_lost, listener, identity, request, caller }) =
         calls.recv().await
     {
+        if let Some(Ride { until, mut departures, caller }) = ride {
+            _ = timeout_at(until, departures.changed()).await;
+            if !caller.is_alive() {
+                continue;
+            }
+        }
         let held_until = world.state.lock().held_until.get(&(to, service)).copied();
         sleep_until(held_until.map_or(arrival, |it| it.max(arrival))).await;
         if is_lost || !passes(&world, from, to, arrival).await {

@@ -62,6 +62,7 @@ pub struct System {
 impl System {
     pub fn start(world: World, plan: Plan, start_clients: StartClients) -> Arc<System> {
         world.set_scheduling(plan.scheduling.clone());
+        world.set_leisure(plan.leisure);
         let operator_host = world.boot(NodeId::Operator);
         let system = Arc::new(System {
             dice: Dice::new(&world),

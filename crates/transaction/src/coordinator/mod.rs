@@ -182,7 +182,7 @@ impl Coordinator {
     async fn answer(&self, from: NodeId, question: GatewayRequest) -> Bytes {
         match question {
             GatewayRequest::Hurry(transactions) => {
-                self.hurry(&transactions);
+                self.hurry(from, &transactions);
                 codec::encode(&())
             }
             GatewayRequest::Knows(transactions) => {

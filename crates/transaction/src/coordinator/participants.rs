@@ -47,6 +47,11 @@ pub(super) struct SliceProgress {
 }
 
 impl SliceProgress {
+    /// It is not prepared, and no answer is on its way to say that it is.
+    pub fn needs_prepare(&self) -> bool {
+        !self.is_prepared && self.awaited_prepare.is_none()
+    }
+
     fn note_sent(&mut self) {
         (self.is_prepared, self.awaited_prepare) = (false, None);
     }
@@ -100,10 +105,16 @@ impl Participants {
         self.slices.values().any(|progress| progress.awaited_prepare.is_some())
     }
 
-    /// Takes a primary's answer to the latest call that asked for receipts.
-    pub fn note_late_answer(&mut self, slice: SliceId, answer: Option<Answer>) {
+    /// Takes a primary's answer to a call that asked for receipts, and whose last number was
+    /// `call`. It says nothing of a later call's request.
+    pub fn note_late_answer(
+        &mut self,
+        call: RequestNumber,
+        slice: SliceId,
+        answer: Option<Answer>,
+    ) {
         let progress = self.slices.entry(slice).or_default();
-        if let Some(prepare) = progress.awaited_prepare.take()
+        if let Some(prepare) = progress.awaited_prepare.take_if(|awaited| *awaited <= call)
             && let Some(Answer::Durable(position) | Answer::Applied { position, .. }) = answer
         {
             (progress.acknowledged, progress.is_prepared) = (prepare, true);

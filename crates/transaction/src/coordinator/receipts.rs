@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::select_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 use understudy_host::{Bug, probe};
@@ -28,7 +29,7 @@ use understudy_placement::{Map, Member, SliceId};
 
 use super::Transaction;
 use crate::Result;
-use crate::protocol::{Answer, Request, WriteRequest};
+use crate::protocol::{Answer, Request, RequestNumber, WriteRequest};
 use crate::router::Replies;
 
 /// A larger call spends its time on rows and messages.
@@ -66,8 +67,9 @@ impl Rounds {
 #[derive(Default)]
 pub(super) struct Receipts {
     pub client_will_pause: bool,
-    /// The primaries' answers to the latest call. The lock only makes a transaction `Sync`.
-    owed: Mutex<Option<Replies>>,
+    /// The primaries' answers to each call, with its last number. The lock only makes a transaction
+    /// `Sync`.
+    owed: Mutex<Vec<(RequestNumber, Replies)>>,
 }
 
 impl Transaction {
@@ -84,7 +86,7 @@ impl Transaction {
         mut requests: BTreeMap<SliceId, Request>,
     ) -> Result<Vec<(SliceId, Answer)>> {
         let (map, mut answers) = (self.council().map(), Vec::new());
-        if self.are_receipts_worthwhile(&map, &requests) {
+        if self.are_receipts_worthwhile(&map, requests.keys()) {
             answers = Box::pin(self.send_to_both_copies(&map, &mut requests)).await;
             if requests.is_empty() || answers.last().is_some_and(|(_, it)| it.gives_way()) {
                 return Ok(answers);
@@ -94,16 +96,30 @@ impl Transaction {
         Ok(answers)
     }
 
-    fn are_receipts_worthwhile(&self, map: &Map, requests: &BTreeMap<SliceId, Request>) -> bool {
+    /// Whether a statement had better not defer its sync. With receipts nobody waits for that, and
+    /// in a large system no later statement would share it, or the message that asks for it.
+    pub(super) fn syncs_behind_receipts<'s>(
+        &self,
+        slices: impl ExactSizeIterator<Item = &'s SliceId>,
+    ) -> bool {
+        !self.coordinator.host().network.leisure().is_zero()
+            && self.are_receipts_worthwhile(&self.council().map(), slices)
+    }
+
+    fn are_receipts_worthwhile<'s>(
+        &self,
+        map: &Map,
+        mut slices: impl ExactSizeIterator<Item = &'s SliceId>,
+    ) -> bool {
         let machine_of = |it: Member| self.coordinator.host().network.machine_of(it.worker.into());
         let are_apart = |&slice| {
             let roles = map.roles(slice);
             roles.standby.is_some_and(|standby| machine_of(standby) != machine_of(roles.acting))
         };
         self.receipts.client_will_pause
-            && requests.len() <= MAX_SLICES
+            && slices.len() <= MAX_SLICES
             && self.coordinator.0.rounds.lock().are_long()
-            && requests.keys().all(are_apart)
+            && slices.all(are_apart)
     }
 
     /// Sends each request once, and takes out of `requests` those that need not be sent again.
@@ -129,6 +145,7 @@ impl Transaction {
             _ => true,
         });
         let (mut answers, mut is_sent_in_vain) = (Vec::new(), false);
+        let call = self.participants.last_request();
         while !requests.is_empty() && !is_sent_in_vain {
             let next = async {
                 tokio::select! {
@@ -142,7 +159,7 @@ impl Transaction {
             for (slice, answer) in replies {
                 match answer {
                     _ if is_of_primary && !requests.contains_key(&slice) => {
-                        self.participants.note_late_answer(slice, answer);
+                        self.participants.note_late_answer(call, slice, answer);
                     }
                     Some(answer @ Answer::Received { .. }) => {
                         let Some(request) = requests.remove(&slice) else { continue };
@@ -164,7 +181,7 @@ impl Transaction {
                 }
             }
         }
-        *self.receipts.owed.get_mut() = Some(primaries);
+        self.receipts.owed.get_mut().push((call, primaries));
         answers
     }
 
@@ -182,12 +199,18 @@ impl Transaction {
 
     /// Waits a little for the primaries' answers that are still owed. They have usually come.
     pub(super) async fn collect_prepares(&mut self) {
-        let Some(mut owed) = self.receipts.owed.get_mut().take() else { return };
+        let calls = std::mem::take(self.receipts.owed.get_mut());
+        let Some(&(latest, _)) = calls.last() else { return };
         let deadline = self.coordinator.0.rounds.lock().deadline();
+        let numbered = |(call, replies): (_, Replies)| replies.map(move |it| (call, it));
+        let mut owed = select_all(calls.into_iter().map(numbered));
         while self.participants.awaits_prepares()
-            && let Ok(Some(replies)) = timeout_at(deadline, owed.next()).await
+            && let Ok(Some((call, replies))) = timeout_at(deadline, owed.next()).await
         {
-            replies.into_iter().for_each(|(at, it)| self.participants.note_late_answer(at, it));
+            let call = if self.planted(Bug::PrepareByEarlierAnswer) { latest } else { call };
+            for (slice, answer) in replies {
+                self.participants.note_late_answer(call, slice, answer);
+            }
         }
     }
 }

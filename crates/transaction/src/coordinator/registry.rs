@@ -68,6 +68,10 @@ pub struct ActiveTransaction {
 }
 
 impl ActiveTransaction {
+    pub fn has_ended(&self) -> bool {
+        matches!(self.phase, Phase::Ended(_))
+    }
+
     pub fn as_waiter(&self) -> Waiter {
         let waits = self.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_EXPIRY);
         let age = waits.clone().map(|wait| wait.reported.elapsed()).max().unwrap_or_default();
@@ -191,7 +195,7 @@ impl Registry {
 
     pub fn set_phase(&mut self, transaction: TransactionId, phase: Phase) {
         self.update(transaction, |active| {
-            assert!(!matches!(active.phase, Phase::Ended(_)), "a transaction ends once");
+            assert!(!active.has_ended(), "a transaction ends once");
             if let Phase::Ended(Outcome::Committed(_)) = phase {
                 let was_proposed = active.phase == Phase::Proposed;
                 assert!(was_proposed, "a transaction commits only by the council's decision");
@@ -228,11 +232,7 @@ impl Registry {
             bulk_rows: active.bulk.as_ref().map(|bulk| bulk.rows),
             blockers: active.as_waiter().blockers.iter().map(|it| it.transaction).collect(),
         };
-        self.open
-            .iter()
-            .filter(|(_, active)| !matches!(active.phase, Phase::Ended(_)))
-            .map(describe)
-            .collect()
+        self.open.iter().filter(|(_, active)| !active.has_ended()).map(describe).collect()
     }
 
     /// False if the writer has outlived its statement.

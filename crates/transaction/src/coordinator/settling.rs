@@ -6,6 +6,10 @@
 //! transaction that others may be waiting for is settled at once: one that has met
 //! contention, or one that a slice has found to be in somebody's way.
 //!
+//! Among thousands of workers no two commits of a batch share a slice. So each message, and each
+//! sync, also waits for up to the system's [leisure](understudy_host::Network::leisure) for one
+//! that is needed anyway.
+//!
 //! The invariants are these:
 //!
 //! 1. A commit is sent to its slices under a map that is at least as new as its decision.
@@ -29,7 +33,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::{Client, CouncilError, Positions, Settled};
 use understudy_host::{Bug, probe};
-use understudy_placement::{Epoch, GatewayId, Map, Outcome, Position, SliceId, TransactionId};
+use understudy_placement::{
+    Epoch, GatewayId, Map, NodeId, Outcome, Position, SliceId, TransactionId,
+};
 
 use super::Coordinator;
 use super::registry::Phase;
@@ -167,16 +173,29 @@ impl Coordinator {
     }
 
     /// Has these transactions settled without waiting for a batch, now or when they end.
-    pub(super) fn hurry(&self, transactions: &[TransactionId]) {
+    pub(super) fn hurry(&self, asker: NodeId, transactions: &[TransactionId]) {
         let Queue { waiting, wake } = &self.0.unsettled;
         let (mut waiting, mut registry) = (waiting.lock(), self.registry());
+        let mut on_their_way = 0_usize;
         for &transaction in transactions {
-            registry.update(transaction, |active| active.is_awaited = true);
+            registry.update(transaction, |active| {
+                active.is_awaited = true;
+                on_their_way += usize::from(active.has_ended());
+            });
         }
         for (completion, _) in waiting.iter_mut().filter(|(it, _)| transactions.contains(&it.id)) {
             probe!("transaction: a settlement is hurried");
             completion.is_urgent = true;
+            on_their_way = on_their_way.saturating_sub(1);
             wake.notify_one();
+        }
+        drop((waiting, registry));
+        if let NodeId::Worker(worker) = asker
+            && on_their_way > 0
+            && !self.host().network.leisure().is_zero()
+        {
+            probe!("transaction: a settlement that has left its batch is hurried");
+            self.router().nudge(worker);
         }
     }
 
@@ -316,7 +335,8 @@ impl Coordinator {
         }
 
         let (mut failed, mut logged) = (BTreeSet::new(), BTreeMap::new());
-        let mut answers = self.router().ask_all(&requests);
+        let is_urgent = batch.iter().any(|(completion, _)| completion.is_urgent);
+        let mut answers = self.router().ask_all_to_settle(&requests, is_urgent);
         while let Some((slice, answer)) = answers.next().await {
             match answer {
                 Ok(_) if self.host().planted(Bug::SettleWithoutPositions) => {}

@@ -54,6 +54,11 @@ const REPRIEVE: Duration = Duration::from_secs(1);
 /// this many sweeps.
 const SWEEPS_BETWEEN_CHECKS: u64 = 25;
 
+/// One that blocks nobody is not checked at all until it is so many times older than the system's
+/// leisure. In a large system most transactions outlast a sweep, if only in waiting to be settled,
+/// and a question from each of their copies would double the gateway's messages.
+const GRACE_IN_LEISURES: u32 = 16;
+
 /// How often the transactions of a gateway that has been found silent are looked at.
 const SILENT_SWEEP_EVERY: Duration = Duration::from_millis(50);
 
@@ -103,12 +108,16 @@ impl Participant {
             let mut by_gateway = BTreeMap::<GatewayId, Vec<OrphanCandidate>>::new();
             // The gateways whose own work, or a waiter, has just given cause for a question.
             let mut with_news = BTreeSet::new();
+            let grace = GRACE_IN_LEISURES * self.host().network.leisure();
+            let sweeps_of_grace = grace.div_duration_f32(SWEEP_EVERY) as u64;
             for candidate in self.orphan_candidates() {
                 let OrphanCandidate { slice, transaction, is_prepared, is_urgent, is_pressing } =
                     candidate;
                 let first_seen = seen_before.get(&(slice, transaction)).copied().unwrap_or(sweep);
                 seen.insert((slice, transaction), first_seen);
-                let mut is_news = sweep == first_seen + 1;
+                let grace = if is_urgent || is_pressing { 0 } else { sweeps_of_grace };
+                let age = (sweep - first_seen).saturating_sub(grace);
+                let mut is_news = age == 1;
                 if is_urgent && is_pressing {
                     let since =
                         urgent_before.get(&transaction).copied().unwrap_or_else(Instant::now);
@@ -118,9 +127,9 @@ impl Participant {
                 with_news.extend(is_news.then_some(transaction.gateway));
                 let is_due = is_urgent
                     || is_prepared
-                    || (sweep - first_seen).is_power_of_two()
+                    || age.is_power_of_two()
                     || sweep % SWEEPS_BETWEEN_CHECKS == 0;
-                if is_due && sweep > first_seen {
+                if is_due && age > 0 {
                     by_gateway.entry(transaction.gateway).or_default().push(candidate);
                 }
             }

@@ -8,6 +8,7 @@ mod deferred_syncs;
 mod evicted_copies;
 mod failures;
 mod isolation;
+mod leisure;
 mod limits;
 mod locking;
 mod lossy_machines;

@@ -84,6 +84,40 @@ fn no_receipt_is_asked_for_if_the_commit_follows_at_once() {
 }
 
 #[test]
+fn in_a_large_system_a_statement_is_synced_behind_its_receipt_and_holds_up_no_other() {
+    transcript_with(Options { supposed_workers: 3_200, ..Options::default() }, async |system| {
+        system.open(0..10).await;
+        move_apart(&system).await;
+        set_sync_time(&system, SLOW_SYNC_MS);
+        let other = (1..10).find(|&it| system.slice_of(it).id != system.slice_of(0).id).unwrap();
+        let mut adder = system.begin(0).await;
+        adder.next_statement().await.unwrap();
+        adder.expect_client_to_pause(true);
+        let (take_counts, began) =
+            (count_messages(&system, [Service::Transaction]), Instant::now());
+        add_one(&mut adder, 0, &StatementHistory::always_followed()).await;
+        add_one(&mut adder, other, &StatementHistory::default()).await;
+        assert_eq!(began.elapsed().as_millis() as u64, 3 * ROUND_TRIP_MS);
+        adder.commit().await.unwrap();
+        assert_eq!(take_counts(), [8], "a request and a question for each, and their answers");
+    });
+}
+
+#[test]
+fn the_answer_to_one_statement_is_no_prepare_of_the_next() {
+    catches(Bug::PrepareByEarlierAnswer, (true, false), async |system| {
+        system.open(0..10).await;
+        let mut adder = adder_with_receipt(&system).await;
+        sleep(Duration::from_millis(2 * SLOW_SYNC_MS)).await;
+        add_one(&mut adder, 0, &StatementHistory::default()).await;
+        let answered = Instant::now();
+        adder.commit().await.unwrap();
+        let has_waited = answered.elapsed() >= Duration::from_millis(SLOW_SYNC_MS);
+        cut_all_power(&system).await == Some(vec![102]) && has_waited
+    });
+}
+
+#[test]
 fn it_outlives_either_copy() {
     for victim in [0, 1] {
         transcript(async |system| {

@@ -284,15 +284,15 @@ impl Transaction {
         statements: &[Operating],
         defers_sync: bool,
     ) -> Result<Result<Admitted, Answer>> {
-        self.collect_prepares().await;
         let mut shares = self.shares_of(statements);
+        let defers_sync = defers_sync && !self.syncs_behind_receipts(shares.keys());
         statements.iter().for_each(|it| self.note_write(it.operations.table.id));
         // The rest of the transaction is prepared meanwhile, so that the commit has nothing to do.
         let mut edits = self.buffered_edits()?;
         for (table, key) in self.writes.buffer.keys() {
             self.writes.sent.by_key.entry(table).or_default().entry(key.clone()).or_default();
         }
-        for slice in self.participants.such_that(|it| !it.is_prepared) {
+        for slice in self.participants.such_that(|it| it.needs_prepare()) {
             if !defers_sync && !shares.contains_key(&slice) {
                 edits.entry(slice).or_default();
             }

@@ -1,0 +1,80 @@
+//! In a large system, what nobody waits for shares the packets and the syncs of what somebody does.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_host::Service;
+use understudy_placement::{Timestamp, WorkerId};
+use understudy_transaction::StatementHistory;
+
+use crate::deferred_syncs::add_one;
+use crate::rounds::count_messages;
+use crate::system::*;
+
+const LEISURE: Duration = Duration::from_millis(100);
+
+fn in_large_system<Run: Future<Output = ()>>(script: impl Fn(System) -> Run) {
+    transcript_with(Options { supposed_workers: 3_200, ..Options::default() }, async |system| {
+        system.open(0..10).await;
+        sleep(Duration::from_secs(15)).await;
+        script(system).await;
+    });
+}
+
+async fn sell(system: &System, id: i64) {
+    let mut adder = system.begin(0).await;
+    add_one(&mut adder, id, &StatementHistory::default()).await;
+    adder.commit().await.unwrap();
+}
+
+async fn unsettled(system: &System) -> usize {
+    system.gateway(0).timestamp().await.unwrap();
+    system.gateway(0).council().outcomes(None, Timestamp(u64::MAX)).iter().count()
+}
+
+#[test]
+fn every_message_after_a_commit_may_ride_and_nobody_asks_about_it() {
+    in_large_system(async |system| {
+        let services = [Service::Transaction, Service::Replication, Service::Coordinator];
+        let take_counts = count_messages(&system, services);
+        let mut adder = system.begin(0).await;
+        add_one(&mut adder, 0, &StatementHistory::default()).await;
+        sleep(5 * LEISURE).await;
+        adder.commit().await.unwrap();
+        assert_eq!(take_counts(), [2, 2, 0]);
+        let unhurried = system.world.unhurried_calls();
+        sleep(Duration::from_secs(15)).await;
+        let [to_slices, between_copies, questions] = take_counts();
+        assert_eq!((to_slices, questions), (2, 0));
+        assert_eq!(2 * (system.world.unhurried_calls() - unhurried), to_slices + between_copies);
+        assert_eq!(unsettled(&system).await, 0);
+    });
+}
+
+#[test]
+fn a_settlement_shares_the_syncs_of_later_writes() {
+    in_large_system(async |system| {
+        let syncs = || (0..WORKERS).map(|it| system.world.disk(WorkerId(it)).syncs()).sum::<u64>();
+        let before = syncs();
+        for _ in 0..100 {
+            sell(&system, 0).await;
+            sleep(LEISURE * 2 / 3).await;
+        }
+        // Each write is synced on two workers. So would each settlement be.
+        assert!(syncs() - before < 250, "{}", syncs() - before);
+        assert!(unsettled(&system).await < 10);
+    });
+}
+
+#[test]
+fn whoever_waits_for_a_row_does_not_wait_for_the_leisure() {
+    for delay_ms in [0, 25, 60, 140, 170, 220] {
+        in_large_system(async |system| {
+            sell(&system, 0).await;
+            sleep(Duration::from_millis(delay_ms)).await;
+            let (mut other, began) = (system.begin(1).await, Instant::now());
+            other.lock(&accounts(), &[key(0)]).await.unwrap();
+            assert!(began.elapsed() < LEISURE / 2, "{:?}", began.elapsed());
+        });
+    }
+}
