@@ -36,6 +36,14 @@ pub struct ReadView {
     pub earlier: Option<(Timestamp, Vec<TableId>)>,
 }
 
+impl ReadView {
+    /// The same view for a task that reads no other slices, and so needs few of the outcomes.
+    pub fn for_slices(&self, slices: &[(SliceId, Epoch)]) -> ReadView {
+        let outcomes = self.outcomes.for_slices(slices.iter().map(|(slice, _)| *slice));
+        ReadView { outcomes, ..self.clone() }
+    }
+}
+
 /// The strength of a range lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockMode {

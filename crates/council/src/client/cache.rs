@@ -15,7 +15,7 @@ use super::watched::WatchedTables;
 use crate::catalog::Catalog;
 use crate::quarantine::Quarantine;
 use crate::seats::Seats;
-use crate::state::Unsettled;
+use crate::state::ListCopy;
 use crate::state::updates::{Cursor, GatewayStatus, Subscription, Update};
 
 pub(super) struct StateCache {
@@ -27,7 +27,7 @@ pub(super) struct StateCache {
     pub catalog: RwLock<Catalog>,
     pub holds: Holds,
     pub timestamps: TimestampCalls,
-    pub unsettled: RwLock<Unsettled>,
+    pub unsettled: RwLock<ListCopy>,
     pub reservations: Mutex<Reservations>,
     pub watched: Mutex<WatchedTables>,
     pub rest: RwLock<OtherState>,

@@ -80,8 +80,8 @@ impl Client {
 
     /// Proposes a commit. The proposal is queued before this returns, but those that are under way
     /// together may be decided in any order. After an error it may still commit, at any later time.
-    /// With a decision, the map, the catalog and the list of unsettled transactions are at least as
-    /// new as that decision.
+    /// With a decision, the map and the catalog are at least as new as that decision. With an early
+    /// stamp, so is the list of unsettled transactions.
     pub fn commit(
         &self,
         proposal: Proposal,
@@ -96,7 +96,7 @@ impl Client {
     }
 
     /// The unsettled transactions with timestamps up to `upto`, on one slice or on all. None is
-    /// missing up to the newest timestamp or decision that this client has obtained. A request that
+    /// missing up to the newest timestamp or early stamp that this client has obtained. A request that
     /// carries them must take its epochs from the map *afterwards*.
     pub fn outcomes(&self, slice: Option<SliceId>, upto: Timestamp) -> Outcomes {
         self.cache.unsettled.read().outcomes(slice, upto)

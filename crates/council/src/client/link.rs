@@ -85,8 +85,6 @@ struct Route {
     reached_at: Instant,
     /// When a full test last found both the council and a caller out of reach, since then.
     cut_off_at: Option<Instant>,
-    /// For a gateway, the workers of other machines that last asked it before it was overdue.
-    last_callers: [Option<NodeId>; 2],
 }
 
 impl Link {
@@ -100,7 +98,6 @@ impl Link {
             answered_at: now,
             reached_at: now,
             cut_off_at: None,
-            last_callers: [None; 2],
         };
         let cluster = layout
             .clusters()
@@ -317,7 +314,6 @@ impl Link {
     pub async fn can_call_nobody(&self, caller: NodeId) -> bool {
         // This spares a gateway that is well from pinging all who call it.
         if self.unanswered_for() < OVERDUE_AFTER {
-            self.note_caller(caller);
             return false;
         }
         if self.fails_full_test(caller) {
@@ -329,27 +325,32 @@ impl Link {
             && self.host.round_trip(caller, BRIEF_TEST + self.host.allowance()).await.is_err()
     }
 
-    fn note_caller(&self, caller: NodeId) {
-        if matches!(caller, NodeId::Worker(_)) && self.host.is_remote(caller) {
-            let callers = &mut self.route.lock().last_callers;
-            if callers[0] != Some(caller) {
-                *callers = [Some(caller), callers[0]];
-            }
-        }
+    /// Two workers of other machines, at random, if there are any.
+    fn draw_workers(&self) -> Vec<NodeId> {
+        let mut workers = self.host.network.nodes();
+        workers.retain(|&it| matches!(it, NodeId::Worker(_)) && self.host.is_remote(it));
+        let draw = || {
+            let nth = (self.host.random() as usize).checked_rem(workers.len())?;
+            Some(workers.swap_remove(nth))
+        };
+        std::iter::from_fn(draw).take(2).collect()
     }
 
     /// The workers of a large system ask too seldom to begin the full test in time. So a gateway
-    /// begins it by itself, with the last two that asked.
+    /// begins it by itself, with any two of them.
     pub async fn test_whenever_overdue(self: Arc<Link>) {
         // In a small one it would only cost a gateway that is cut off more connections.
         if self.host.share_of_workers() <= OWN_TEST_STEP {
             return;
         }
+        let mut tested = None;
         loop {
             sleep(OVERDUE_AFTER.saturating_sub(self.unanswered_for()).max(OWN_TEST_STEP)).await;
             if (OVERDUE_AFTER..OWN_TEST_UNTIL).contains(&self.unanswered_for()) {
-                let callers = self.route.lock().last_callers;
-                callers.into_iter().flatten().for_each(|it| _ = self.fails_full_test(it));
+                let workers = tested.get_or_insert_with(|| self.draw_workers());
+                workers.iter().for_each(|&it| _ = self.fails_full_test(it));
+            } else {
+                tested = None;
             }
         }
     }

@@ -372,7 +372,7 @@ impl LeaderState {
                     _ => Some(self.large_turn.lock().await),
                 };
                 let answer = self.proposals.call(command.clone()).await?;
-                Some(encode(&(answer, machine.state().update(Subscription::MapAndCatalog, known))))
+                Some(encode(&(answer, machine.state().update_after(command, known))))
             }
         }
     }

@@ -59,6 +59,7 @@ pub use self::lineage::Mark;
 pub(crate) use self::lineage::Witness;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
+pub(crate) use self::outcomes::SliceMask;
 pub use self::outcomes::{Outcomes, Stamp};
 pub use self::past_tables::{PastTable, SerialPlace};
 use self::positions::UnsettledWrites;
@@ -72,7 +73,7 @@ pub use self::saved_past::{Past, PastTimes};
 use self::slices::Slices;
 use self::timestamps::{TIMED_RANGE_SIZE, TIMESTAMP_RANGE_SIZE, TimestampRange};
 use self::unsettled::Listed;
-pub(crate) use self::unsettled::{ListUpdate, SliceMask, Unsettled};
+pub(crate) use self::unsettled::{ListCopy, ListUpdate, Unsettled};
 use self::updates::{Cursor, Subscription, Update};
 pub use self::usage::Resource;
 use self::usage::Usage;
@@ -464,9 +465,23 @@ impl State {
             quarantine: (self.quarantine.version > known.quarantine)
                 .then(|| self.quarantine.clone()),
             unsettled: wants_catalog
-                .then(|| self.unsettled.update_since(known.unsettled))
+                .then(|| self.unsettled.update_since(known.unsettled, &self.unsettled_writes))
                 .flatten(),
         }
+    }
+
+    /// The update that comes with the answer to a gateway's command. Nobody reads at the timestamp
+    /// of a commit that is decided at once, so the list is left to the next snapshot. But whoever
+    /// hears of a backdated commit, by the catalog or the reservations, must find it there.
+    pub fn update_after(&self, command: &Command, mut known: Cursor) -> Update {
+        let now = self.cursor();
+        if let Command::Commit { proposals, .. } = command
+            && proposals.iter().all(|proposal| matches!(proposal.when, When::Now { .. }))
+            && (known.catalog, known.reservations) == (now.catalog, now.reservations)
+        {
+            known.unsettled = now.unsettled;
+        }
+        self.update(Subscription::MapAndCatalog, known)
     }
 
     fn allocate_ids(&mut self, count: u32) -> u64 {

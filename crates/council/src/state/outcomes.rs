@@ -1,7 +1,8 @@
 //! The part of the [list of unsettled transactions](super::unsettled) that a read carries.
 //!
-//! A query of a large system takes hundreds of them to each of hundreds of processes. So they are
-//! encoded once, as the steps from each of a gateway's transactions to its next.
+//! A query of a large system takes hundreds of them to each of hundreds of processes. So a task
+//! gets only those that may have rows on its slices, and they are encoded once, as the steps from
+//! each of a gateway's transactions to its next.
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_host::codec;
-use understudy_placement::{Timestamp, TransactionId};
+use understudy_placement::{SliceId, Timestamp, TransactionId};
 
 use super::GatewayProcess;
 
@@ -23,6 +24,20 @@ pub struct Stamp {
     pub is_decided: bool,
 }
 
+/// A superset of some slices, in one word however many there are.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SliceMask(u64);
+
+impl SliceMask {
+    pub fn of(slices: impl IntoIterator<Item = SliceId>) -> SliceMask {
+        SliceMask(slices.into_iter().fold(0, |mask, slice| mask | 1 << (slice.0 % u64::BITS)))
+    }
+
+    pub fn may_include(self, slice: SliceId) -> bool {
+        self.0 & SliceMask::of([slice]).0 != 0
+    }
+}
+
 /// The part of the list that one request needs. It is cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct Outcomes(Arc<Shared>);
@@ -30,15 +45,42 @@ pub struct Outcomes(Arc<Shared>);
 #[derive(Debug, Default)]
 struct Shared {
     listed: Vec<(TransactionId, Stamp)>,
+    /// For each of those, where it has rows, if that is known. This is not sent.
+    rows_on: Vec<RowsOn>,
+    /// The slices to which it has been narrowed.
+    only_for: Option<SliceMask>,
     encoded: OnceLock<Bytes>,
 }
+
+type RowsOn = Option<Arc<[SliceId]>>;
 
 /// How a transaction's number and timestamp differ from those before it, and whether it is decided.
 type Step = (u64, i64, bool);
 
 impl Outcomes {
-    pub(super) fn in_order(listed: Vec<(TransactionId, Stamp)>) -> Outcomes {
-        Outcomes(Arc::new(Shared { listed, encoded: OnceLock::new() }))
+    pub(super) fn in_order(all: impl Iterator<Item = ((TransactionId, Stamp), RowsOn)>) -> Outcomes {
+        let (listed, rows_on) = all.unzip();
+        Outcomes(Arc::new(Shared { listed, rows_on, ..Shared::default() }))
+    }
+
+    /// The part that a read of only these slices needs.
+    pub fn for_slices(&self, slices: impl Iterator<Item = SliceId> + Clone) -> Outcomes {
+        let Shared { listed, rows_on, .. } = &*self.0;
+        if rows_on.is_empty() {
+            return self.clone();
+        }
+        let mut is_read = vec![false; slices.clone().max().map_or(0, |last| last.0 as usize + 1)];
+        slices.clone().for_each(|slice| is_read[slice.0 as usize] = true);
+        let is_read = |slice: &SliceId| is_read.get(slice.0 as usize) == Some(&true);
+        let is_met = |on: &RowsOn| on.as_ref().is_none_or(|on| on.iter().any(is_read));
+        let listed = listed.iter().zip(rows_on).filter(|(_, on)| is_met(on)).map(|it| *it.0);
+        let (listed, only_for) = (listed.collect(), Some(SliceMask::of(slices)));
+        Outcomes(Arc::new(Shared { listed, only_for, ..Shared::default() }))
+    }
+
+    /// False if it has been narrowed to other slices, though that is not always noticed.
+    pub fn may_serve(&self, slice: SliceId) -> bool {
+        self.0.only_for.is_none_or(|slices| slices.may_include(slice))
     }
 
     /// `None` if the transaction is not listed.
@@ -66,7 +108,7 @@ impl Outcomes {
                 };
                 runs.push((process(&run[0].0), run.iter().map(step).collect()));
             }
-            codec::encode(&runs)
+            codec::encode(&(runs, self.0.only_for))
         })
     }
 }
@@ -94,7 +136,7 @@ impl Serialize for Outcomes {
 impl<'de> Deserialize<'de> for Outcomes {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Outcomes, D::Error> {
         let encoded = Bytes::deserialize(from)?;
-        let runs: Vec<(GatewayProcess, Vec<Step>)> =
+        let (runs, only_for): (Vec<(GatewayProcess, Vec<Step>)>, _) =
             codec::decode(&encoded).map_err(D::Error::custom)?;
         let mut listed = Vec::with_capacity(runs.iter().map(|(_, steps)| steps.len()).sum());
         let mut timestamp = Timestamp(0);
@@ -106,7 +148,7 @@ impl<'de> Deserialize<'de> for Outcomes {
                 listed.push((id, Stamp { timestamp, is_decided }));
             }
         }
-        Ok(Outcomes(Arc::new(Shared { listed, encoded: encoded.into() })))
+        Ok(Outcomes(Arc::new(Shared { listed, rows_on: Vec::new(), only_for, encoded: encoded.into() })))
     }
 }
 
@@ -127,10 +169,26 @@ mod tests {
             (id, Stamp { timestamp, is_decided: !nth.is_multiple_of(9) })
         };
         for count in [0, 1, 500] {
-            let sent = Outcomes::in_order((0..count).map(commit).collect());
+            let sent = Outcomes::in_order((0..count).map(|nth| (commit(nth), None)));
             let bytes = codec::encode(&sent);
             assert_eq!(codec::decode::<Outcomes>(&bytes).unwrap(), sent);
             assert!(bytes.len() as u64 <= 20 + count * 13 / 2, "{}", bytes.len());
         }
+    }
+
+    #[test]
+    fn a_task_gets_the_commits_on_its_slices_and_those_whose_slices_are_not_named() {
+        let (gateway, incarnation) = (GatewayId(0), Incarnation(1));
+        let stamp = Stamp { timestamp: Timestamp(1), is_decided: true };
+        let places = [Some(&[1, 2][..]), Some(&[3, 9_000]), None, Some(&[]), Some(&[66, 130])];
+        let commit = |(sequence, on): (u64, Option<&[u32]>)| {
+            let on = on.map(|on| on.iter().copied().map(SliceId).collect());
+            ((TransactionId { gateway, incarnation, sequence }, stamp), on)
+        };
+        let all = Outcomes::in_order((0..).zip(places).map(commit));
+        let part = all.for_slices([SliceId(2), SliceId(3)].into_iter());
+        let sent: Outcomes = codec::decode(&codec::encode(&part)).unwrap();
+        assert_eq!(Vec::from_iter(sent.iter().map(|(id, _)| id.sequence)), [0, 1, 2]);
+        assert!(sent.may_serve(SliceId(3)) && !sent.may_serve(SliceId(4)));
     }
 }

@@ -112,8 +112,8 @@ impl UnsettledWrites {
     }
 
     /// `None` if it has yet to be decided.
-    pub fn slices_of(&self, transaction: TransactionId) -> Option<impl Iterator<Item = SliceId>> {
-        Some(self.0.get(&transaction)?.iter().map(|(slice, _)| slice))
+    pub fn slices_of(&self, transaction: TransactionId) -> Option<impl ExactSizeIterator<Item = SliceId>> {
+        Some(self.0.get(&transaction)?.0.keys().map(|(slice, _)| *slice))
     }
 
     /// The commits of which a log that ends at `last` lacks some write.

@@ -16,25 +16,16 @@
 //! that had been issued when the list was copied.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{SliceId, Timestamp, TransactionId};
 
-use super::outcomes::{Outcomes, Stamp};
+use super::outcomes::{Outcomes, SliceMask, Stamp};
+use super::positions::UnsettledWrites;
 
-/// A superset of a transaction's slices, in one word however many there are.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct SliceMask(u64);
-
-impl SliceMask {
-    pub fn of(slices: impl IntoIterator<Item = SliceId>) -> SliceMask {
-        SliceMask(slices.into_iter().fold(0, |mask, slice| mask | 1 << (slice.0 % u64::BITS)))
-    }
-
-    pub fn may_include(self, slice: SliceId) -> bool {
-        self.0 & SliceMask::of([slice]).0 != 0
-    }
-}
+/// A commit on more slices than this concerns many of a query's tasks in any case.
+const MAX_NAMED_SLICES: usize = 24;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Listed {
@@ -55,12 +46,27 @@ pub(crate) struct Unsettled {
     recent: VecDeque<ListChange>,
 }
 
+/// What a client is told of a listed transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Told {
+    pub listed: Listed,
+    /// The slices on which it has rows, if it is decided and they are few.
+    pub rows_on: Option<Arc<[SliceId]>>,
+}
+
 /// What brings a copy of the list up to the version that comes with it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ListUpdate {
-    /// The last changes before that version.
-    Changes(Vec<ListChange>),
-    Whole(BTreeMap<TransactionId, Listed>),
+    /// The transactions of the last changes before that version, as it has them.
+    Changes(Vec<(TransactionId, Option<Told>)>),
+    Whole(BTreeMap<TransactionId, Told>),
+}
+
+/// A client's copy of the list.
+#[derive(Clone, Default)]
+pub(crate) struct ListCopy {
+    listed: BTreeMap<TransactionId, Told>,
+    version: u64,
 }
 
 impl Unsettled {
@@ -74,17 +80,6 @@ impl Unsettled {
 
     pub fn iter(&self) -> impl Iterator<Item = (TransactionId, Listed)> {
         self.listed.iter().map(|(&transaction, &listed)| (transaction, listed))
-    }
-
-    /// The transactions with timestamps up to `upto`, on one slice or on all.
-    pub fn outcomes(&self, slice: Option<SliceId>, upto: Timestamp) -> Outcomes {
-        let is_wanted = |listed: &Listed| {
-            listed.stamp.timestamp <= upto && slice.is_none_or(|it| listed.slices.may_include(it))
-        };
-        let wanted = self.iter().filter(|(_, listed)| is_wanted(listed));
-        Outcomes::in_order(
-            wanted.map(|(transaction, listed)| (transaction, listed.stamp)).collect(),
-        )
     }
 
     pub fn insert(&mut self, transaction: TransactionId, listed: Listed) {
@@ -106,26 +101,52 @@ impl Unsettled {
     }
 
     /// `None` if nothing has changed since that version.
-    pub fn update_since(&self, known: u64) -> Option<ListUpdate> {
+    pub fn update_since(&self, known: u64, writes: &UnsettledWrites) -> Option<ListUpdate> {
         let missed = self.version.checked_sub(known).filter(|&missed| missed > 0)?;
+        let tell = |id, listed| {
+            let few = writes.slices_of(id).filter(|slices| slices.len() <= MAX_NAMED_SLICES);
+            Told { listed, rows_on: few.map(Iterator::collect) }
+        };
+        let as_now = |&(id, _): &ListChange| (id, self.listed.get(&id).map(|&it| tell(id, it)));
         Some(match self.recent.len().checked_sub(missed as usize) {
-            Some(first) => ListUpdate::Changes(self.recent.range(first..).copied().collect()),
-            None => ListUpdate::Whole(self.listed.clone()),
+            Some(first) => ListUpdate::Changes(self.recent.range(first..).map(as_now).collect()),
+            None => ListUpdate::Whole(self.iter().map(|(id, it)| (id, tell(id, it))).collect()),
         })
     }
+}
 
-    /// For a client's copy. Updates may arrive in any order, but each was asked for when this copy
-    /// was no newer than it is now.
+impl ListCopy {
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (TransactionId, Listed)> {
+        self.listed.iter().map(|(&transaction, told)| (transaction, told.listed))
+    }
+
+    /// The transactions with timestamps up to `upto`, on one slice or on all.
+    pub fn outcomes(&self, slice: Option<SliceId>, upto: Timestamp) -> Outcomes {
+        let is_wanted = |Told { listed, rows_on }: &Told| {
+            let has_rows_on = |slice| rows_on.as_ref().is_none_or(|it| it.contains(&slice));
+            listed.stamp.timestamp <= upto
+                && slice.is_none_or(|slice| listed.slices.may_include(slice) && has_rows_on(slice))
+        };
+        let wanted = self.listed.iter().filter(|(_, told)| is_wanted(told));
+        Outcomes::in_order(wanted.map(|(&id, it)| ((id, it.listed.stamp), it.rows_on.clone())))
+    }
+
+    /// Updates may arrive in any order, but each was asked for when this copy was no newer than it
+    /// is now.
     pub fn learn(&mut self, version: u64, update: ListUpdate) {
         let Some(missed) = version.checked_sub(self.version) else { return };
         self.version = version;
         match update {
             ListUpdate::Whole(listed) => self.listed = listed,
-            ListUpdate::Changes(changes) => {
+            ListUpdate::Changes(mut changes) => {
                 let known = changes.len().checked_sub(missed as usize);
-                for &(transaction, listed) in &changes[known.expect("an update leaves no gap")..] {
-                    match listed {
-                        Some(listed) => self.listed.insert(transaction, listed),
+                for (transaction, told) in changes.drain(known.expect("an update leaves no gap")..) {
+                    match told {
+                        Some(told) => self.listed.insert(transaction, told),
                         None => self.listed.remove(&transaction),
                     };
                 }
@@ -157,16 +178,19 @@ mod tests {
             }
             history.push(list);
         }
-        let all = |list: &Unsettled| list.outcomes(None, Timestamp(u64::MAX));
+        let learn = |copy: &mut ListCopy, list: &Unsettled, known| {
+            if let Some(update) = list.update_since(known, &UnsettledWrites::default()) {
+                copy.learn(list.version, update);
+            }
+        };
         for (asked, known) in history.iter().enumerate() {
             for (first, second) in (asked..13).flat_map(|a| (asked..13).map(move |b| (a, b))) {
-                let mut copy = known.clone();
-                for list in [&history[first], &history[second]] {
-                    if let Some(update) = list.update_since(known.version) {
-                        copy.learn(list.version, update);
-                    }
-                }
-                assert_eq!(all(&copy), all(&history[first.max(second)]));
+                let mut copy = ListCopy::default();
+                learn(&mut copy, known, 0);
+                learn(&mut copy, &history[first], known.version);
+                learn(&mut copy, &history[second], known.version);
+                let newest = history[first.max(second)].iter().map(|(id, it)| (id, it.stamp));
+                assert!(copy.outcomes(None, Timestamp(u64::MAX)).iter().eq(newest));
             }
         }
     }

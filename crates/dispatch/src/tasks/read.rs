@@ -29,7 +29,10 @@ impl Work for Read {
     ) -> Result<Vec<Scanned>, Failure> {
         let (read, (worker, slices)) = (self.clone(), request.assignment);
         let request = match request.for_aggregator {
-            None => Request::Read { read, slices },
+            None => {
+                let read = Read { view: read.view.for_slices(&slices), ..read };
+                Request::Read { read, slices }
+            }
             Some(copies) => Request::ReadGroup { read, query: caller.query, copies },
         };
         match caller.node.peers.call(worker, &request).await? {

@@ -174,7 +174,7 @@ impl Work for Job {
         let (slices, plan) =
             for_aggregator.map_or_else(|| (slices, self.plan.clone()), |plan| (Vec::new(), plan));
         let leads = slices.iter().any(|&(slice, _)| slice == leader);
-        let task = Task { fragment, view: view.clone(), slices, leads, pool };
+        let task = Task { fragment, view: view.for_slices(&slices), slices, leads, pool };
         let run = |handle, plan: &Bytes| {
             let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
             Request::Run {

@@ -110,6 +110,9 @@ impl Node {
 
     /// Has the record synced after a while, unless some other sync takes it along.
     pub fn sync_at_leisure(&self, record: u64) {
+        if self.host.network.leisure().is_zero() {
+            return self.log.request_sync(record);
+        }
         let raise = |last: &mut u64| std::mem::replace(last, record.max(*last)) < record;
         self.leisurely_record.send_if_modified(raise);
     }

@@ -204,7 +204,9 @@ fn start_replication<M: Machine>(local: &LocalCopies<M>, damaged: bool) {
     local.node.serve_heartbeats();
     host.spawn(sending::send_entries(local.clone()));
     host.spawn(sending::sync_lazy_entries(local.clone()));
-    host.spawn(sending::sync_at_leisure(local.node.clone()));
+    if !host.network.leisure().is_zero() {
+        host.spawn(sending::sync_at_leisure(local.node.clone()));
+    }
     host.spawn(reconfiguration::follow_council(local.clone()));
     host.spawn(reconfiguration::review_roles(local.clone()));
     host.spawn(reconfiguration::confirm_loss_of_other_machines(local.clone()));

@@ -37,6 +37,9 @@ use crate::statements::{
 const MAX_SNAPSHOT_RESTARTS: usize = 2;
 /// Each is for another commit of DDL, of which dbt may have one under way in each of its threads.
 const MAX_DEFINITION_RESTARTS: usize = 8;
+/// A `CREATE TABLE AS` that locks its source stops all who write to it. One chance listing of the
+/// catalog must not bring that about, though a tool that keeps listing it has to.
+const MAX_UNLOCKED_FAILURES: usize = 2;
 
 /// A statement, and what it is to be run with.
 #[derive(Clone, Copy)]
@@ -70,8 +73,14 @@ impl Execution<'_> {
 pub(super) struct Retries {
     failures: usize,
     lost_snapshots: usize,
-    /// Whether a `CREATE TABLE AS` must lock what it reads, having failed without that.
-    locks_sources: bool,
+    /// How often a `CREATE TABLE AS` has failed for not locking what it reads.
+    unlocked_failures: usize,
+}
+
+impl Retries {
+    fn locks_sources(&self) -> bool {
+        self.unlocked_failures >= MAX_UNLOCKED_FAILURES
+    }
 }
 
 impl Session {
@@ -115,14 +124,17 @@ impl Session {
         parsed: &Parsed,
         mut response: Response,
     ) -> Result<Response> {
+        let mut unlocked_failures = 0;
         for _ in 0..MAX_DEFINITION_RESTARTS {
-            let locks_sources =
+            let is_unlocked =
                 self.open.as_ref().is_some_and(|open| open.transaction.is_unlocked_creation());
             match self.sync().await {
                 Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {}
                 committed => return committed.map(|()| response),
             }
-            let retries = Retries { locks_sources, ..Retries::default() };
+            unlocked_failures += usize::from(is_unlocked);
+            let retries = Retries { unlocked_failures, ..Retries::default() };
+            let locks_sources = retries.locks_sources();
             response = Box::pin(self.answer(Execution::of(parsed), retries)).await?;
             if locks_sources {
                 break;
@@ -188,7 +200,7 @@ impl Session {
             self.start_provisionally()?;
         }
         self.client.moments.draws.lock().clear();
-        if retries.locks_sources {
+        if retries.locks_sources() {
             self.open()?.transaction.lock_sources();
         }
         let outcome = self.dispatch(execution).await;
@@ -211,9 +223,9 @@ impl Session {
     ) -> Result<()> {
         let Some(open) = self.open.as_mut().filter(|open| open.is_unseen()) else { return Ok(()) };
         match (&*execution.statement.command, response) {
-            (Command::Define(_), _) if !retries.locks_sources => {
+            (Command::Define(_), _) if !retries.locks_sources() => {
                 let checked = Box::pin(open.transaction.check_creation()).await;
-                checked.map_err(failed).inspect_err(|_| retries.locks_sources = true)?
+                checked.map_err(failed).inspect_err(|_| retries.unlocked_failures += 1)?
             }
             // A streamed query reads nothing until its rows are asked for. The caller would ask
             // next in any case, unless the columns are no longer those that were prepared.

@@ -84,6 +84,7 @@ pub struct Budgets {
 enum BackgroundJob {
     Repair(String),
     CheckOrphans(GatewayId),
+    LookUpOutcome(SliceId, TransactionId),
     Resolve(SliceId, TransactionId),
 }
 

@@ -11,6 +11,9 @@
 //! gateway often fails together with a worker, and the two waits must not add up. So a standby asks
 //! too, though it can resolve nothing.
 //!
+//! A transaction that has been decided, and was only waiting to be settled, need not sit out that
+//! silence. So if it is waited for and its gateway is late, the council is asked about it once.
+//!
 //! The invariants are these:
 //!
 //! 1. A slice aborts a transaction by itself only if it has not prepared it. That keeps the
@@ -30,7 +33,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use understudy_council::{CouncilError, Hearsay};
+use understudy_council::{CouncilError, Decision, Hearsay};
 use understudy_fallback::Role;
 use understudy_host::{Bug, HUNG_AFTER, NetworkError, Service, codec, probe};
 use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, TransactionId};
@@ -57,7 +60,7 @@ const SWEEPS_BETWEEN_CHECKS: u64 = 25;
 /// One that blocks nobody is not checked at all until it is so many times older than the system's
 /// leisure. In a large system most transactions outlast a sweep, if only in waiting to be settled,
 /// and a question from each of their copies would double the gateway's messages.
-const GRACE_IN_LEISURES: u32 = 16;
+const GRACE_IN_LEISURES: u32 = 8;
 
 /// How often the transactions of a gateway that has been found silent are looked at.
 const SILENT_SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -77,6 +80,7 @@ const MESSAGES_PER_MEASUREMENT: u32 = 7;
 const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 
 /// A transaction that is open on a slice of which this worker has a current copy.
+#[derive(Clone, Copy)]
 struct OrphanCandidate {
     slice: SliceId,
     transaction: TransactionId,
@@ -94,6 +98,7 @@ impl Participant {
         // The sweep at which each was first seen.
         let mut seen = BTreeMap::new();
         let mut urgent_since = BTreeMap::new();
+        let mut looked_up = BTreeSet::new();
         let mut asked_at = BTreeMap::<GatewayId, Instant>::new();
         for sweep in 0_u64.. {
             let fallback = &self.0.fallback;
@@ -123,6 +128,12 @@ impl Participant {
                         urgent_before.get(&transaction).copied().unwrap_or_else(Instant::now);
                     urgent_since.insert(transaction, since);
                     is_news |= since.elapsed() < NEW_WAITER_PERIOD;
+                    if is_prepared
+                        && self.is_being_asked(transaction.gateway)
+                        && looked_up.insert((slice, transaction))
+                    {
+                        self.resolve_if_decided(candidate);
+                    }
                 }
                 with_news.extend(is_news.then_some(transaction.gateway));
                 let is_due = is_urgent
@@ -133,6 +144,7 @@ impl Participant {
                     by_gateway.entry(transaction.gateway).or_default().push(candidate);
                 }
             }
+            looked_up.retain(|it| seen.contains_key(it));
             for (gateway, candidates) in by_gateway {
                 let share = self.host().health_share();
                 let is_early = asked_at.get(&gateway).is_some_and(|at| at.elapsed() < share);
@@ -153,6 +165,21 @@ impl Participant {
                 );
             }
         }
+    }
+
+    fn is_being_asked(&self, gateway: GatewayId) -> bool {
+        self.0.background_jobs.lock().contains(&BackgroundJob::CheckOrphans(gateway))
+    }
+
+    fn resolve_if_decided(&self, candidate: OrphanCandidate) {
+        let job = BackgroundJob::LookUpOutcome(candidate.slice, candidate.transaction);
+        self.spawn_unless_running(job, |participant| async move {
+            let decision = participant.0.router.council.outcome(candidate.transaction).await;
+            if let Ok(Decision::Decided(_)) = decision {
+                probe!("transaction: a late gateway's decided transaction is resolved");
+                participant.resolve_in_background(candidate);
+            }
+        });
     }
 
     fn orphan_candidates(&self) -> Vec<OrphanCandidate> {

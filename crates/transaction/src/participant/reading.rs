@@ -172,6 +172,9 @@ impl SliceRequest<'_> {
         let ReadView { snapshot, own, ref outcomes, ref earlier, .. } = *reader.view;
         let earlier = earlier.as_ref().filter(|(_, tables)| tables.contains(&table.id));
         let snapshot = earlier.filter(|_| table.as_of.is_none()).map_or(snapshot, |(at, _)| *at);
+        if !outcomes.may_serve(self.slice) {
+            return Err(TransactionError::Misuse(format!("a view is not for {}", self.slice)));
+        }
         let state = self.current()?;
         if let Some((transaction, _)) = own {
             state.transactions.require_live(self.slice, transaction)?;
