@@ -78,7 +78,7 @@ pub enum Purpose {
     Sync,
     /// The same, but the message and the sync may each wait to share another's.
     SyncAtLeisure,
-    /// Like `Receive`, for a message that only says how far the log is replicated.
+    /// Like `Receive`, for a message that is sent only to say how far the log is replicated.
     AnnounceAtLeisure,
 }
 

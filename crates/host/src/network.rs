@@ -191,12 +191,6 @@ pub trait Network: Send + Sync {
         calls();
     }
 
-    /// The same for calls that nobody waits for. Each, and then its reply, waits for up to
-    /// `patience` to leave with some other.
-    fn gather_unhurried(&self, _patience: Duration, calls: &mut dyn FnMut()) {
-        self.gather(calls);
-    }
-
     fn serve(&self, service: Service, handler: Handler);
 
     /// An empty call of [`Service::Ping`]. If `node` shares its process, the answer may be one that

@@ -157,8 +157,11 @@ impl Scan<'_> {
             let round_began = Instant::now();
             for &worker in &workers {
                 let epoch = self.gateway.council().map().roles(slice).epoch;
-                let (view, table, filter) =
-                    (self.view.for_slices(&[(slice, epoch)]), self.table.clone(), self.filter.clone());
+                let (view, table, filter) = (
+                    self.view.for_slices(&[(slice, epoch)]),
+                    self.table.clone(),
+                    self.filter.clone(),
+                );
                 let request = Request::Scan { slice, epoch, view, table, filter };
                 let call = self.gateway.host().call(worker.into(), Service::Query, &request);
                 match timeout(patience, call).await {

@@ -58,7 +58,9 @@ type RowsOn = Option<Arc<[SliceId]>>;
 type Step = (u64, i64, bool);
 
 impl Outcomes {
-    pub(super) fn in_order(all: impl Iterator<Item = ((TransactionId, Stamp), RowsOn)>) -> Outcomes {
+    pub(super) fn in_order(
+        all: impl Iterator<Item = ((TransactionId, Stamp), RowsOn)>,
+    ) -> Outcomes {
         let (listed, rows_on) = all.unzip();
         Outcomes(Arc::new(Shared { listed, rows_on, ..Shared::default() }))
     }
@@ -148,7 +150,12 @@ impl<'de> Deserialize<'de> for Outcomes {
                 listed.push((id, Stamp { timestamp, is_decided }));
             }
         }
-        Ok(Outcomes(Arc::new(Shared { listed, rows_on: Vec::new(), only_for, encoded: encoded.into() })))
+        Ok(Outcomes(Arc::new(Shared {
+            listed,
+            rows_on: Vec::new(),
+            only_for,
+            encoded: encoded.into(),
+        })))
     }
 }
 

@@ -112,7 +112,10 @@ impl UnsettledWrites {
     }
 
     /// `None` if it has yet to be decided.
-    pub fn slices_of(&self, transaction: TransactionId) -> Option<impl ExactSizeIterator<Item = SliceId>> {
+    pub fn slices_of(
+        &self,
+        transaction: TransactionId,
+    ) -> Option<impl ExactSizeIterator<Item = SliceId>> {
         Some(self.0.get(&transaction)?.0.keys().map(|(slice, _)| *slice))
     }
 

@@ -144,7 +144,8 @@ impl ListCopy {
             ListUpdate::Whole(listed) => self.listed = listed,
             ListUpdate::Changes(mut changes) => {
                 let known = changes.len().checked_sub(missed as usize);
-                for (transaction, told) in changes.drain(known.expect("an update leaves no gap")..) {
+                for (transaction, told) in changes.drain(known.expect("an update leaves no gap")..)
+                {
                     match told {
                         Some(told) => self.listed.insert(transaction, told),
                         None => self.listed.remove(&transaction),

@@ -142,7 +142,7 @@ pub struct PrimaryState {
     /// Those up to here are to be synced with others, since nobody is waiting for them. Only a
     /// standby is asked for that, so without one this is not above `sync_upto`.
     pub leisurely_upto: u64,
-    /// The last entry that has gone in such a message, whose ack may be slow to come.
+    /// The last entry that has gone in a message at leisure, whose ack may be slow to come.
     pub sent_at_leisure: u64,
     /// The groups of the entries that the standby has yet to be asked to sync.
     unsent_groups: Vec<SyncGroup>,
@@ -373,9 +373,7 @@ impl PrimaryState {
         } else if stream.sync_offered < self.leisurely_upto {
             Some(Purpose::SyncAtLeisure)
         } else {
-            // A message that has entries may be the one that a lock comes to wait for.
-            let is_bare = joining.is_none() && stream.sent == self.last.index;
-            let purpose = if is_bare { Purpose::AnnounceAtLeisure } else { Purpose::Receive };
+            let purpose = joining.map_or(Purpose::AnnounceAtLeisure, |_| Purpose::Receive);
             self.announcement_due.then_some(purpose)
         }
     }
@@ -407,7 +405,7 @@ impl PrimaryState {
         let (purpose, sent) = (self.owed_to_follower()?, self.follower.as_ref()?.stream.sent);
         let entries = self.entries_after(sent);
         let upto = entries.last().map_or(self.last, |entry| entry.position);
-        if purpose == Purpose::SyncAtLeisure {
+        if purpose.is_at_leisure() {
             self.sent_at_leisure = upto.index;
         }
         (self.announced, self.announcement_due, self.quiet_ticks) =

@@ -139,7 +139,8 @@ pub(crate) async fn sync_lazy_entries<M: Machine>(local: LocalCopies<M>) {
 pub(crate) async fn sync_at_leisure(node: Arc<Node>) {
     let mut records = node.leisurely_record.subscribe();
     while records.changed().await.is_ok() {
+        let record = *records.borrow_and_update();
         node.sleep_aligned(node.host.network.leisure()).await;
-        node.log.request_sync(*records.borrow_and_update());
+        node.log.request_sync(record);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use understudy_host::Service;
-use understudy_placement::{Timestamp, WorkerId};
+use understudy_placement::{GatewayId, Timestamp, WorkerId};
 use understudy_transaction::StatementHistory;
 
 use crate::deferred_syncs::add_one;
@@ -77,4 +77,17 @@ fn whoever_waits_for_a_row_does_not_wait_for_the_leisure() {
             assert!(began.elapsed() < LEISURE / 2, "{:?}", began.elapsed());
         });
     }
+}
+
+#[test]
+fn a_commit_that_a_paused_gateway_has_yet_to_settle_is_looked_up_at_the_council() {
+    in_large_system(async |system| {
+        sell(&system, 0).await;
+        system.world.pause(GatewayId(0));
+        let (mut other, began) = (system.begin(1).await, Instant::now());
+        let rows = other.lock(&accounts(), &[key(0)]).await.unwrap();
+        assert_eq!(rows, [Some(account(0, 101))]);
+        assert!((LEISURE..Duration::from_secs(1)).contains(&began.elapsed()));
+        system.world.resume(GatewayId(0));
+    });
 }

@@ -207,29 +207,36 @@ async fn a_copy_that_was_found_missing_is_made_again_from_its_new_source() {
     let (system, administrator, ann) = start().await;
     let feed = system.connect().await;
     rows(&feed, "GRANT CREATE ON SCHEMA public TO ann").await;
-    // It runs until the sequence is set to a negative number.
+    // Its first two attempts each run until a sequence is set to a negative number.
     let copy = "BEGIN; CREATE TABLE fresh AS SELECT k, v FROM a,
-        (SELECT 1 FROM generate_series(1, 1000000000000) WHERE nextval('gate') < 0 LIMIT 1) g";
+        (SELECT 1 FROM generate_series(1, 1000000000000)
+            WHERE CASE (SELECT nextval('attempts'))
+                WHEN 1 THEN nextval('gate1') ELSE nextval('gate2') END < 0
+            LIMIT 1) g";
     for copier in [&administrator, &ann] {
         rows(&feed, TABLES).await;
-        rows(&feed, "CREATE SEQUENCE gate MINVALUE -1000000000 START 1").await;
-        rows(&feed, "GRANT ALL ON gate TO ann; REVOKE ALL ON a FROM ann; GRANT SELECT ON a TO ann")
-            .await;
+        for name in ["attempts", "gate1", "gate2"] {
+            rows(&feed, &format!("CREATE SEQUENCE {name} MINVALUE -1000000000 START 1")).await;
+            rows(&feed, &format!("GRANT ALL ON {name} TO ann")).await;
+        }
+        rows(&feed, "REVOKE ALL ON a FROM ann; GRANT SELECT ON a TO ann").await;
         let interfere = async {
-            until(&feed, "SELECT is_called FROM gate", &["t"]).await;
-            rows(&feed, "UPDATE a SET v = 1 WHERE k = 1").await;
-            assert_eq!(answer(&feed, "SELECT to_regclass('fresh')").await, "NULL");
-            rows(&feed, "SELECT setval('gate', -1000000000)").await
+            for attempt in [1, 2] {
+                until(&feed, &format!("SELECT is_called FROM gate{attempt}"), &["t"]).await;
+                rows(&feed, &format!("UPDATE a SET v = {attempt} WHERE k = 1")).await;
+                assert_eq!(answer(&feed, "SELECT to_regclass('fresh')").await, "NULL");
+                rows(&feed, &format!("SELECT setval('gate{attempt}', -1000000000)")).await;
+            }
         };
         tokio::join!(rows(copier, copy), interfere);
         if std::ptr::eq(copier, &administrator) {
-            // The second attempt has locked the source, so nothing can fail it again.
-            let update = "SET LOCAL lock_timeout = 1; UPDATE a SET v = 2 WHERE k = 1";
+            // The third attempt has locked the source, so nothing can fail it again.
+            let update = "SET LOCAL lock_timeout = 1; UPDATE a SET v = 3 WHERE k = 1";
             assert_eq!(answer(&feed, update).await, "55P03");
         }
         rows(copier, "COMMIT").await;
-        assert_eq!(answer(&feed, "SELECT sum(v) FROM fresh").await, "1");
-        rows(&feed, "DROP SEQUENCE gate").await;
+        assert_eq!(answer(&feed, "SELECT sum(v) FROM fresh").await, "2");
+        rows(&feed, "DROP SEQUENCE attempts, gate1, gate2").await;
     }
 }
 
