@@ -4,6 +4,7 @@ use std::io;
 
 use tokio::runtime::Runtime;
 use understudy_budget::MAX_THREADS;
+use understudy_host::real::home_core::Place;
 use understudy_host::real::{Carriers, Life, ThreadKind};
 use understudy_placement::NodeId;
 
@@ -19,8 +20,10 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// On all the machines.
 fn worker_processes(system: &System) -> usize {
-    (system.machine.workers as usize).div_ceil(system.topology.settings.workers_per_process())
+    let most = system.topology.settings.workers_per_process();
+    system.topology.machines.iter().map(|it| (it.workers as usize).div_ceil(most)).sum()
 }
 
 /// Whether this machine has so many workers that their timers alone would keep its cores busy. A
@@ -44,12 +47,13 @@ pub fn carriers(system: &System, node: NodeId, sharers: Option<usize>) -> Carrie
     }
 }
 
-/// The [home core](understudy_host::real::home_core) of the shared process of `node`. It has one
+/// The [home cores](understudy_host::real::home_core) of the shared process of `node`. It has them
 /// only among several, since the threads of a lone process have few other cores to be woken on.
-pub fn home_of(system: &System, node: NodeId) -> Option<usize> {
+pub fn home_of(system: &System, node: NodeId) -> Option<Place> {
     let processes =
         system.worker_processes().ok().filter(|it| (2..=cores()).contains(&it.len()))?;
-    processes.iter().position(|workers| workers.iter().any(|&worker| node == worker.into()))
+    let nth = processes.iter().position(|workers| workers.iter().any(|&it| node == it.into()))?;
+    Some(Place { nth, processes: processes.len() })
 }
 
 /// The part of the machine's cores that falls to so many of its workers.

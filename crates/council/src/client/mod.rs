@@ -569,10 +569,7 @@ async fn fetch_timestamps(
     let wanted = TimestampRequest { count, known, watched: watched.clone(), gateway };
     let asked = cache.clock.uptime();
     let TimestampReply { first, update, last_changed, under, now, time } =
-        match fast_path.timestamps(wanted.clone(), &link.seen).await {
-            Some(issued) => issued,
-            None => link.ask(Question::Timestamps(wanted)).await,
-        };
+        fast_path.timestamps(wanted, &link).await;
     fast_path.learn(under);
     cache.clock.learn(asked, now, link.host.time_of_day());
     cache.reservations.lock().note_start(first);

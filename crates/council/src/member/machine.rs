@@ -97,6 +97,10 @@ impl RaftStateMachine<Types> for StateMachine {
         Ok(())
     }
 
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<StateMachine> {
+        (force || !self.store.is_snapshot_premature()).then(|| self.clone())
+    }
+
     async fn get_snapshot_builder(&mut self) -> StateMachine {
         self.clone()
     }

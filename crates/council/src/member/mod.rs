@@ -306,7 +306,8 @@ impl MemberContext {
             Request::Ask(question, witness) | Request::Forwarded(question, witness)
                 if self.has_recovered() =>
             {
-                let reply = self.route(&question, witness, may_forward);
+                // Boxed, so that a request for timestamps need not copy so large a future.
+                let reply = Box::pin(self.route(&question, witness, may_forward));
                 if let Ok(Some(reply)) = timeout(HUNG_AFTER, reply).await {
                     return reply;
                 }

@@ -30,6 +30,9 @@ const MAX_QUEUED_WRITES: usize = 1_024;
 const MAX_PREALLOCATED_BYTES: u64 = 256 << 10;
 /// The log is too long when it has grown by this much, and by more than a new snapshot would take.
 const MAX_GROWTH_BYTES: usize = 32 << 20;
+const LARGE_SNAPSHOT_BYTES: usize = 1 << 20;
+/// A restart applies so many small ones in well under a second.
+const MAX_ENTRIES: usize = 20_000;
 
 struct Write {
     /// The encoding of a [`Record`], or of the [`Image`] that replaces the file.
@@ -69,6 +72,15 @@ impl Store {
     /// When the latest vote became durable, and how long that took.
     pub fn last_vote(&self) -> Option<(Instant, Duration)> {
         *self.last_vote.lock()
+    }
+
+    /// Whether the log is still short beside a large snapshot. Every commit waits while the members
+    /// write a new one, so that had better be seldom.
+    pub fn is_snapshot_premature(&self) -> bool {
+        let image = self.image();
+        image.snapshot.as_ref().is_some_and(|it| it.1.bytes().len() > LARGE_SNAPSHOT_BYTES)
+            && self.growth.load(Relaxed) <= MAX_GROWTH_BYTES
+            && image.entries.len() < MAX_ENTRIES
     }
 
     /// Whether a write is queued behind one that the disk has yet to finish.

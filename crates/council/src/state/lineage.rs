@@ -154,8 +154,6 @@ impl State {
 
     /// Whether so many workers have registered that the rest could not outnumber them as strangers.
     pub fn has_most_workers(&self) -> bool {
-        let layout = self.slices.layout();
-        let registered = layout.workers().filter(|&it| self.nodes.has_registered(it.into()));
-        2 * registered.count() > layout.worker_count()
+        2 * self.nodes.registered_workers() > self.slices.layout().worker_count()
     }
 }

@@ -62,6 +62,11 @@ impl Nodes {
         self.newest.get(&node).is_some_and(|newest| newest.process.is_some())
     }
 
+    pub fn registered_workers(&self) -> usize {
+        let registered = self.newest.iter().filter(|(_, newest)| newest.process.is_some());
+        registered.filter(|(node, _)| matches!(node, NodeId::Worker(_))).count()
+    }
+
     pub fn is_newest(&self, member: Member) -> bool {
         self.newest.get(&member.worker.into()).copied().unwrap_or_default().incarnation
             == member.incarnation

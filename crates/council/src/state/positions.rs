@@ -21,11 +21,22 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use understudy_placement::{Epoch, Position, SliceId, Timestamp, TransactionId};
 
 /// Older gaps are merged, which can only refuse a transaction that has outlived this many claims.
 const MAX_GAPS: usize = 8;
+
+/// Every commit looks up each of its slices in several of these, among thousands.
+pub(super) type BySlice<T> = foldhash::HashMap<SliceId, T>;
+
+/// Equal states must have equal snapshots.
+pub(super) fn in_order<T: Serialize, S: Serializer>(
+    map: &BySlice<T>,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    BTreeMap::from_iter(map).serialize(to)
+}
 
 /// The positions at which slices have acknowledged some writes. Of those in one slice and epoch
 /// only the highest is kept, since a log that has it has the others.
@@ -127,7 +138,7 @@ impl UnsettledWrites {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct RecordedPositions(BTreeMap<SliceId, SliceLog>);
+pub(crate) struct RecordedPositions(#[serde(serialize_with = "in_order")] BySlice<SliceLog>);
 
 impl RecordedPositions {
     pub fn of(&self, slice: SliceId) -> Position {

@@ -10,13 +10,14 @@
 //! command's effect depends on them: the answer comes back in the salvage's
 //! [`Claim`](super::Claim).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Member, Outcome, Position, SliceId, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::changes::slot_of;
+use super::positions::{BySlice, in_order};
 use super::{Change, ChangeResult, Decision, Positions, State};
 
 /// About a quarter of a second. A slice that is written more often has no more readings than this.
@@ -82,7 +83,8 @@ impl SalvagedSlice {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Salvages {
-    readings: BTreeMap<SliceId, Vec<Reading>>,
+    #[serde(serialize_with = "in_order")]
+    readings: BySlice<Vec<Reading>>,
     survey: Survey,
     /// In order. The last is never forgotten.
     pub done: Vec<SalvagedSlice>,

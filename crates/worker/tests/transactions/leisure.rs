@@ -39,31 +39,33 @@ fn every_message_after_a_commit_may_ride_and_nobody_asks_about_it() {
         let take_counts = count_messages(&system, services);
         let mut adder = system.begin(0).await;
         add_one(&mut adder, 0, &StatementHistory::default()).await;
-        sleep(5 * LEISURE).await;
+        sleep(2 * LEISURE).await;
         adder.commit().await.unwrap();
         assert_eq!(take_counts(), [2, 2, 0]);
         let unhurried = system.world.unhurried_calls();
-        sleep(Duration::from_secs(15)).await;
-        let [to_slices, between_copies, questions] = take_counts();
-        assert_eq!((to_slices, questions), (2, 0));
-        assert_eq!(2 * (system.world.unhurried_calls() - unhurried), to_slices + between_copies);
+        sleep(Duration::from_millis(1_500)).await;
+        assert_eq!(take_counts(), [2, 2, 0]);
+        assert_eq!(system.world.unhurried_calls() - unhurried, 2);
         assert_eq!(unsettled(&system).await, 0);
     });
 }
 
 #[test]
 fn a_settlement_shares_the_syncs_of_later_writes() {
-    in_large_system(async |system| {
-        let syncs = || (0..WORKERS).map(|it| system.world.disk(WorkerId(it)).syncs()).sum::<u64>();
-        let before = syncs();
+    let sell_steadily = async |system: System| {
+        system.open(0..10).await;
         for _ in 0..100 {
             sell(&system, 0).await;
             sleep(LEISURE * 2 / 3).await;
         }
-        // Each write is synced on two workers. So would each settlement be.
-        assert!(syncs() - before < 250, "{}", syncs() - before);
         assert!(unsettled(&system).await < 10);
+        (0..WORKERS).map(|it| system.world.disk(WorkerId(it)).syncs()).sum::<u64>()
+    };
+    let [alone, shared] = [0, 3_200].map(|supposed_workers| {
+        once_with(Options { supposed_workers, ..Options::default() }, |_| {}, sell_steadily)
     });
+    // Alone, each settlement is synced on two workers.
+    assert!(shared + 150 < alone, "{shared} against {alone}");
 }
 
 #[test]
