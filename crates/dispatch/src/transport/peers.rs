@@ -277,7 +277,7 @@ impl Peers {
 
     async fn is_evicted(&self, worker: WorkerId) -> bool {
         // Only a gateway is told of every change to the map.
-        if matches!(self.host.node, NodeId::Worker(_)) {
+        if matches!(self.host.node, NodeId::Worker(_)) && self.may_ask_council() {
             let slices =
                 self.council.map().layout.slices_on(worker).map(|slice| slice.id).collect();
             _ = timeout(PROBE_INTERVAL, self.council.refresh_slices(slices)).await;
@@ -286,6 +286,13 @@ impl Peers {
         map.layout
             .slices_on(worker)
             .any(|slice| map.roles(slice.id).copies().all(|copy| copy.worker != worker))
+    }
+
+    /// Every worker finds the same ones late, and their questions would fill the leader's time. So
+    /// they are left to chance, and together keep to a quarter of the health budget.
+    fn may_ask_council(&self) -> bool {
+        let turn = 4 * self.host.health_share() * self.probes.lock().len() as u32;
+        u128::from(self.host.random()) % turn.as_micros().max(1) < JUDGED_EVERY.as_micros()
     }
 
     /// Sends a request whose loss does no harm.
