@@ -45,6 +45,8 @@ the chosen option was built, so that no measurement decided it.
 | [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |
 | [How few rounds can a basket take?](whole-transactions.md) | Statements that arrive together go together, calls to the council overlap, and horizons ride with writes | A basket that is sent whole: 7.8 rounds before, 5.0 after | Yes |
 | [Can a basket that is sent statement by statement take fewer rounds?](receipts.md) | Yes: the gateway also asks each standby, where rounds are long | 10.1 rounds before, 9.1 after | Yes |
+| [Can settlements cost nothing among thousands of workers?](leisure.md) | Nearly: each message and sync waits up to 100 ms for one that is needed anyway | A fifth fewer syncs, and two fifths of the messages may ride | Yes |
+| [Why was the council's leader full on 200 machines?](busy-leader.md) | One thread by mistake, and workers' questions about late peers | 19,500 such calls a second before, 500 after | Yes |
 | [What does a changed row cost on 128 workers?](cost-of-a-row.md) | Cold caches more than hand-offs: a home core for each process, and longer batches of settlements | Commit threads: 2.74 cores before, 1.90 after | Yes |
 
 ## Replication and failures

@@ -75,13 +75,25 @@ and the rest in settling. That is 0.19 ms a row, so the goal is missed. **It is 
 been measured.** The home core's own code has only been seen to keep the threads home under the
 mix, and to let them go on an overloaded machine.
 
+## A home of several cores
+
+The wide day then went to four processes of 32 workers, which need more than one core each, so they
+had no home. One run of it, at 40,000 changes a second on 16 cores, had its threads for commits
+moved from outside every three seconds.
+
+| cores for each process | free | 4 | 3 | 2 | 4, each thread on one | 3, likewise |
+| --- | --- | --- | --- | --- | --- | --- |
+| cores that the workers took | 6.8, 6.9, 7.3 | 6.0 | 5.4 | 5.0 | 5.5 | 5.4 |
+| the slowest commit in a second, ms | 23 to 61 | 23 to 42 | 18 to 42 | 23 to 81 | 35 to 81 | 29 to 57 |
+
+So a home now has as many cores as keep it under four fifths full. `SCHED_BATCH`, under which a
+woken thread does not displace its waker, made no difference.
+
 ## What is left
 
 - **Each worker has its own log,** so a row still costs about one sync. One log for each process
   would let one thread take a frame for all of its workers, sync once, and answer in one frame. An
   upload would then be about 130 messages and 64 syncs, where it is over 500 and 250. That changes
   what a worker's directory holds, and what a hung disk stops.
-- **Among 3,200 workers, settling is half of the feed's messages and syncs,** since no two commits
-  of a batch share a slice. Outcomes could wait half a second for their slice's next write. But
-  every wide query would then carry about 8 KB of unsettled commits to each of 200 processes. The
-  list must first name each commit's slices exactly, so that a process gets only its own part.
+- **Among 3,200 workers, settling was half of the feed's messages and syncs.** [A later
+  entry](leisure.md) deals with that.
