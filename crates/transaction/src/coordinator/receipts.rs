@@ -40,6 +40,9 @@ const SLOW_TIMESTAMP: Duration = Duration::from_micros(800);
 const SLOW_TIMESTAMPS: u32 = 8;
 /// Beyond its rounds, a call is given this long before it is made in the ordinary way.
 const PATIENCE: Duration = Duration::from_millis(100);
+/// And so many times the system's leisure. Among hundreds of machines one is always that late, and
+/// a new request would only wait for it afresh.
+const PATIENCE_IN_LEISURES: u32 = 3;
 
 /// How long a gateway's network rounds are, as its calls for timestamps show.
 #[derive(Default)]
@@ -57,10 +60,6 @@ impl Rounds {
 
     fn are_long(&self) -> bool {
         self.slow_in_a_row >= SLOW_TIMESTAMPS
-    }
-
-    fn deadline(&self) -> Instant {
-        Instant::now() + PATIENCE + 2 * self.latest_timestamp.min(PATIENCE)
     }
 }
 
@@ -122,14 +121,19 @@ impl Transaction {
             && slices.all(are_apart)
     }
 
+    fn deadline_of_answers(&self) -> Instant {
+        let rounds = 2 * self.coordinator.0.rounds.lock().latest_timestamp.min(PATIENCE);
+        let leisure = self.coordinator.host().network.leisure();
+        Instant::now() + PATIENCE + PATIENCE_IN_LEISURES * leisure + rounds
+    }
+
     /// Sends each request once, and takes out of `requests` those that need not be sent again.
     async fn send_to_both_copies(
         &mut self,
         map: &Map,
         requests: &mut BTreeMap<SliceId, Request>,
     ) -> Vec<(SliceId, Answer)> {
-        let (router, deadline) =
-            (self.coordinator.router(), self.coordinator.0.rounds.lock().deadline());
+        let (router, deadline) = (self.coordinator.router(), self.deadline_of_answers());
         let question = |(&slice, request): (_, &Request)| match request {
             Request::Operate(operations) => Some((slice, Request::Receipt(operations.caller))),
             _ => None,
@@ -201,7 +205,7 @@ impl Transaction {
     pub(super) async fn collect_prepares(&mut self) {
         let calls = std::mem::take(self.receipts.owed.get_mut());
         let Some(&(latest, _)) = calls.last() else { return };
-        let deadline = self.coordinator.0.rounds.lock().deadline();
+        let deadline = self.deadline_of_answers();
         let numbered = |(call, replies): (_, Replies)| replies.map(move |it| (call, it));
         let mut owed = select_all(calls.into_iter().map(numbered));
         while self.participants.awaits_prepares()
