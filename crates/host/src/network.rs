@@ -231,6 +231,12 @@ pub trait Network: Send + Sync {
         self.nodes().iter().filter(|it| matches!(it, NodeId::Worker(_))).count()
     }
 
+    /// How long the work that nobody waits for may be put off, so as to share a packet or a sync.
+    /// It is zero in a small system.
+    fn leisure(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// About how many processes the askers are in.
     fn asking_processes(&self) -> usize {
         self.askers()
