@@ -96,6 +96,7 @@ impl Rig {
                 all_workers_bytes,
                 cores_per_worker: 1.0,
                 gateways: 1,
+                workers_per_process: 1,
                 max_connections: 10_000,
                 default_variables: Vec::new(),
             };

@@ -55,6 +55,8 @@ shortcuts! {
     CorrectedRollup,
     RollupLevel,
     CorrectedRollupLevel,
+    RollupBand,
+    CorrectedRollupBand,
     LabelledRollup,
     RollupOfOtherLabels,
     AutomaticRollup,

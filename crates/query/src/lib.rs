@@ -32,8 +32,8 @@ mod tests;
 mod worker;
 
 pub use gateway::{
-    Edge, Engine, Explanation, MessageTurn, Queueing, Reuse, Rows, Step, Usage, WriteError,
-    milliseconds,
+    Edge, Engine, Explanation, MessageTurn, Queueing, Reuse, Rows, Sharing, Step, Usage,
+    WriteError, milliseconds,
 };
 pub use understudy_budget::UserId;
 pub use understudy_dispatch::{KeptOnDisk, Setbacks, Settings, Spool};

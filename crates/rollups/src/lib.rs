@@ -7,7 +7,8 @@
 //!
 //! A rollup has a file for each segment, and above those *levels*, whose files are for a *stretch*
 //! of neighbouring segments. Queries make the files of single segments as they read them, and the
-//! worker makes the others, for all its copies, in [passes](Pass).
+//! worker makes the others, for all its copies, in [passes](Pass). Small slices share their groups, as
+//! a [`Band`].
 //!
 //! # Why a rollup equals the scan
 //!
@@ -27,6 +28,7 @@
 
 #![warn(missing_docs)]
 
+mod band;
 mod classes;
 mod definition;
 mod demand;
@@ -36,9 +38,10 @@ mod registry;
 mod rollup;
 mod stretch;
 
+pub use band::{Band, slices_in_band};
 pub use classes::{Classes, Lookup, NO_MATCH};
 pub use definition::{Definition, Grouper, Labelled, Refusal};
 pub use pass::Pass;
 pub use registry::{Listed, Offer, Rollups};
-pub use rollup::AtHand;
+pub use rollup::{AtHand, OfBand};
 pub use stretch::Segment;

@@ -3,13 +3,13 @@
 //! So a fallback has its groups before it is read, and so has a segment that a flush, a compaction
 //! or a catch-up has brought. Any rows will do, since a file says which it is of.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use understudy_host::probe;
-use understudy_rows::{Filter, TableShape};
+use understudy_rows::TableShape;
 use understudy_storage::TableView;
 
 use crate::rollup::Rollup;
@@ -30,12 +30,15 @@ pub struct Pass {
     segments: Vec<Segment>,
     /// Those that need files, each after its pieces.
     due: std::vec::IntoIter<Range<usize>>,
+    /// The [bands](crate::Band) that readers have asked for, by their keys.
+    bands: BTreeMap<u128, Vec<Segment>>,
 }
 
 impl Pass {
     pub(crate) fn new(rollup: Arc<Rollup>, is_idle: bool) -> Pass {
         let (filed, (segments, due)) = (rollup.stretches(), Default::default());
-        Pass { rollup, is_idle, filed, segments, due }
+        let bands = std::mem::take(&mut rollup.bands.lock().due);
+        Pass { rollup, is_idle, filed, segments, due, bands }
     }
 
     /// The table of which it needs views, unless the rollup cannot be computed.
@@ -48,8 +51,7 @@ impl Pass {
     pub fn plan(&mut self, copies: &[(TableView, bool)]) -> usize {
         let mut due = Vec::new();
         for (view, is_readable) in copies {
-            let parts = view.parts(&Filter::default());
-            let (full, small) = in_order(parts.iter().filter_map(Segment::of).collect());
+            let (full, small) = in_order(Segment::all_of(view));
             let mut own = Vec::new();
             for stretch in [&full[..]].into_iter().chain(small.chunks(1)) {
                 self.visit(stretch, self.segments.len(), &mut own);
@@ -67,7 +69,7 @@ impl Pass {
         let is_repaid = demand.rows >= wanted.map(stored_rows).sum::<usize>().max(1) as u64;
         if !self.is_idle && (is_repaid || self.rollup.is_ordered.load(Relaxed)) {
             self.due = due.into_iter();
-            self.rollup.has_had_pass.fetch_or(!self.has_steps(), Relaxed);
+            self.rollup.has_had_pass.fetch_or(self.due.len() == 0, Relaxed);
         }
         self.segments.len()
     }
@@ -88,11 +90,14 @@ impl Pass {
 
     /// Whether any step is left.
     pub fn has_steps(&self) -> bool {
-        self.due.len() > 0
+        self.due.len() + self.bands.len() > 0
     }
 
-    /// Makes one file. One that cannot be made now is tried again by the next pass.
+    /// Makes one band or file. A file that cannot be made now is tried again by the next pass.
     pub fn step(&mut self) {
+        if let Some((key, segments)) = self.bands.pop_first() {
+            return self.rollup.make_band(key, segments);
+        }
         match self.due.next().filter(|_| self.rollup.has_room()) {
             Some(span) => {
                 if self.rollup.refresh(&self.segments[span]).is_ok() {

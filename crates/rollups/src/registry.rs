@@ -19,11 +19,12 @@ use understudy_host::{Host, probe};
 use understudy_rows::TableId;
 use understudy_storage::Store;
 
+use crate::band::Band;
 use crate::classes::{Classes, Fit, Lookup};
 use crate::definition::{Definition, Grouper};
 use crate::files::{self, FOLDER, FileName};
 use crate::pass::Pass;
-use crate::rollup::{AtHand, Home, Rollup};
+use crate::rollup::{AtHand, Home, OfBand, Rollup};
 use crate::stretch::{Segment, in_order, name_of, pieces};
 
 /// So many queries must have lacked a rollup, with the same classes, before it is made.
@@ -358,6 +359,16 @@ impl Offer {
             }
         }
         stretches
+    }
+
+    /// What there is for a band. Every reader of it should ask the same one of its workers.
+    pub fn of_band<Slice>(&self, band: &Band<Slice>) -> OfBand {
+        self.0.of_band(band)
+    }
+
+    /// Notes that the reader must examine so many rows which the band's groups would have spared.
+    pub fn note_lack_of<Slice>(&self, band: Band<Slice>, rows: usize) {
+        self.0.note_lack_of(band, rows)
     }
 
     /// What the cache has for a stretch.

@@ -14,6 +14,7 @@ use understudy_host::{Bug, Host, probe};
 use understudy_storage::{PartView, Store};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::band::{Band, Bands, Made};
 use crate::classes::Classes;
 use crate::definition::{Definition, Grouper, Refusal};
 use crate::demand::Demand;
@@ -27,6 +28,8 @@ const FEW_GROUPS_OF_LEVEL: usize = 4096;
 /// A file has at most so many groups, and at most one for each so many bytes of the cache.
 const MAX_GROUPS: usize = 256 << 10;
 const CACHE_BYTES_PER_GROUP: u64 = 2 << 10;
+/// A band may have so many files' worth, since it stands for several workers.
+const BAND_FILES: usize = 2;
 /// A level is made of at most so many segments that have no groups, and so many files' worth of
 /// groups. That keeps each step short.
 const MAX_PIECES: usize = 64;
@@ -55,6 +58,7 @@ pub(crate) struct Rollup {
     /// Stands for all that decides its groups of given rows.
     pub name: u128,
     pub demand: Mutex<Demand>,
+    pub bands: Mutex<Bands>,
     /// Whether the worker makes its files even if queries have not yet asked for so many rows.
     pub is_ordered: AtomicBool,
     /// Whether a pass has made all that it could, or has found no room for more.
@@ -82,6 +86,16 @@ pub enum AtHand {
     Unknown,
 }
 
+/// What a rollup has for a band.
+pub enum OfBand {
+    /// The cache has groups for these of its segments, though perhaps of other rows.
+    Stretch(Vec<Segment>),
+    /// Its groups are too many.
+    Refused,
+    /// They have yet to be made.
+    Lacking,
+}
+
 /// While it lives, nobody else makes the stretch's groups.
 struct Claim<'r>(&'r Rollup, u128);
 
@@ -96,9 +110,20 @@ impl Rollup {
         let mut name = Xxh3::new();
         (definition.table, definition.fingerprint).hash(&mut name);
         classes.iter().for_each(|classes| classes.name().hash(&mut name));
-        let (demand, is_ordered, has_had_pass, grouper, index) = Default::default();
+        let (demand, bands, is_ordered, has_had_pass, grouper, index) = Default::default();
         let (name, home) = (name.digest128(), home.clone());
-        Rollup { definition, classes, name, demand, is_ordered, has_had_pass, home, grouper, index }
+        Rollup {
+            definition,
+            classes,
+            name,
+            demand,
+            bands,
+            is_ordered,
+            has_had_pass,
+            home,
+            grouper,
+            index,
+        }
     }
 
     pub fn grouper(&self) -> Result<&dyn Grouper, Refusal> {
@@ -141,8 +166,8 @@ impl Rollup {
                 self.make(stretch, name)?
             }
         };
-        let (batch, bytes) = (groups.batch.clone(), groups.memory_bytes());
-        stretch[0].part.keep_derived(self.name ^ name, groups, bytes);
+        let batch = groups.batch.clone();
+        self.keep(stretch, name, groups);
         Ok(batch)
     }
 
@@ -154,6 +179,46 @@ impl Rollup {
             None => _ = self.make(stretch, name)?,
         }
         Ok(())
+    }
+
+    pub fn of_band<Slice>(&self, band: &Band<Slice>) -> OfBand {
+        let made = self.bands.lock().made(band);
+        match made {
+            Some(Made::Stretch(it)) if self.in_cache(&it, name_of(&it)).is_some() => {
+                OfBand::Stretch(it)
+            }
+            Some(Made::Refused) => OfBand::Refused,
+            _ => OfBand::Lacking,
+        }
+    }
+
+    pub fn note_lack_of<Slice>(&self, band: Band<Slice>, rows: usize) {
+        if self.bands.lock().note_lack(band, rows) {
+            self.home.has_work.notify_one();
+        }
+    }
+
+    /// Puts a band's groups in the cache of the worker that has its first segment.
+    pub fn make_band(&self, key: u128, mut stretch: Vec<Segment>) {
+        // This order spreads the rollups over the workers.
+        stretch.sort_by_key(|segment| segment.name() ^ self.name);
+        let worthwhile = FEW_GROUPS.max(stored_rows(&stretch) / self.definition.rows_per_group);
+        let most = worthwhile.min(BAND_FILES * self.most_groups());
+        let (name, rows) = (name_of(&stretch), stretch.iter().map(|it| it.part.clone()));
+        let group = |it: &dyn Grouper| it.group(&self.classes, &Vec::from_iter(rows), &[], most);
+        match self.grouper().and_then(group) {
+            Ok(batch) => self.keep(&stretch, name, groups_of(&stretch, batch)),
+            Err(Refusal::Lasting) => {}
+            Err(Refusal::Passing) => return,
+        }
+        // The cache turns away whatever is too large for it.
+        let is_refused = self.in_cache(&stretch, name).is_none();
+        self.bands.lock().note_made(key, &stretch, is_refused);
+    }
+
+    fn keep(&self, stretch: &[Segment], name: u128, groups: Arc<Groups>) {
+        let bytes = groups.memory_bytes();
+        stretch[0].part.keep_derived(self.name ^ name, groups, bytes);
     }
 
     fn in_cache(&self, stretch: &[Segment], name: u128) -> Option<Arc<Groups>> {
@@ -193,7 +258,7 @@ impl Rollup {
             &self.classes,
             rows,
             others,
-            2 * self.most_groups(),
+            2 * BAND_FILES * self.most_groups(),
         ) {
             Err(Refusal::Lasting) => Ok(None),
             grouped => grouped.map(Some),

@@ -7,8 +7,8 @@
 
 use std::hash::Hash;
 
-use understudy_rows::Value;
-use understudy_storage::{PartView, Seen};
+use understudy_rows::{Filter, Value};
+use understudy_storage::{PartView, Seen, TableView};
 use xxhash_rust::xxh3::Xxh3;
 
 /// A stretch is cut into about `1 << LEVEL_BITS` shorter ones.
@@ -32,6 +32,19 @@ impl Segment {
         Some(Segment { part: part.clone(), seen: part.seen()?, name })
     }
 
+    pub(crate) fn all_of(view: &TableView) -> Vec<Segment> {
+        view.parts(&Filter::default()).iter().filter_map(Segment::of).collect()
+    }
+
+    /// That of its [part](PartView::segment_name).
+    pub fn name(&self) -> u128 {
+        self.name
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        2 * self.part.stored_rows() >= self.part.settings().segment_rows
+    }
+
     /// Its rows.
     pub fn part(&self) -> &PartView {
         &self.part
@@ -50,8 +63,7 @@ impl Segment {
 
 /// The longest stretch of one slice's segments, and those that are too small for it.
 pub(crate) fn in_order(segments: Vec<Segment>) -> (Vec<Segment>, Vec<Segment>) {
-    let is_full = |it: &Segment| 2 * it.part.stored_rows() >= it.part.settings().segment_rows;
-    let (mut full, small): (Vec<_>, Vec<_>) = segments.into_iter().partition(is_full);
+    let (mut full, small): (Vec<_>, Vec<_>) = segments.into_iter().partition(Segment::is_full);
     full.sort_by_cached_key(|it| (it.leading_bounds().map(|(least, _)| least.clone()), it.name));
     (full, small)
 }

@@ -227,6 +227,8 @@ async fn start_gateway(
             workers => crate::runtimes::cores() as f64 / f64::from(workers),
         },
         gateways: system.topology.machines.iter().map(|machine| u64::from(machine.gateways)).sum(),
+        // No process has two workers of one cluster.
+        workers_per_process: (chosen.workers_per_process() as u64).min(workers.div_ceil(2)),
         memory_bytes: memory_bytes as usize,
         spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: system.topology.settings.disk_reserve_bytes(),

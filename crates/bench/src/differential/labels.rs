@@ -74,8 +74,13 @@ const CHANGES: &[&str] = &[
 ];
 
 impl Generator {
-    /// All the statements of a round.
-    pub fn labelled_reports(&mut self, count: usize, is_miniature: bool) -> Vec<Statement> {
+    /// All the statements of a round, whose large table is `spread` over so many workers.
+    pub fn labelled_reports(
+        &mut self,
+        count: usize,
+        is_miniature: bool,
+        spread: u32,
+    ) -> Vec<Statement> {
         let table = format!("{}{}", self.prefix, super::incremental::TABLE);
         let defines = |text| Statement { effect: Effect::Defines, ..Statement::query(text) };
         let (rows, totals) = (if is_miniature { MINIATURE_ROWS } else { ROWS }, self.pick(TOTALS));
@@ -92,9 +97,11 @@ impl Generator {
             Vec::from_iter(names).join(", ")
         );
         let set_up = [
-            "CREATE TABLE {} (id bigint PRIMARY KEY, day date NOT NULL, store int, product int, \
-             quantity int, amount numeric(8,2), refund numeric(8,2)) \
-             /* layout */ DISTRIBUTED OVER 2 WORKERS ORDER BY (day)",
+            &*format!(
+                "CREATE TABLE {{}} (id bigint PRIMARY KEY, day date NOT NULL, store int, \
+                 product int, quantity int, amount numeric(8,2), refund numeric(8,2)) \
+                 /* layout */ DISTRIBUTED OVER {spread} WORKERS ORDER BY (day)"
+            ),
             &format!("INSERT INTO {{}} SELECT {VALUES} FROM generate_series(1, {rows}) i"),
             "CREATE TABLE {}_product (product int PRIMARY KEY, category text, price int)",
             "INSERT INTO {}_product SELECT i, 'c' || i % 3, i FROM generate_series(1, 63) i \

@@ -98,6 +98,9 @@ pub struct Options {
     /// rounds are then of reports, and every cache and shortcut must be used.
     #[arg(long, conflicts_with_all = ["url", "little_memory"])]
     miniature: bool,
+    /// Have the workers share two processes, in clusters of two.
+    #[arg(long, conflicts_with = "url")]
+    shared_processes: bool,
     /// Kill and restart one worker after another meanwhile.
     #[arg(long, conflicts_with = "url")]
     kill: bool,
@@ -121,8 +124,13 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
     });
     let defaults = TargetOptions::default();
     let set = LITTLE_MEMORY.iter().filter(|_| options.little_memory).map(|&it| it.to_owned());
-    let ours =
-        TargetOptions { set: set.collect(), miniature: options.miniature, ..defaults.clone() };
+    let sharing = format!("workers_per_process={}", options.workers.div_ceil(2));
+    let ours = TargetOptions {
+        set: set.chain(options.shared_processes.then_some(sharing)).collect(),
+        cluster_size: options.shared_processes.then_some(2),
+        miniature: options.miniature,
+        ..defaults.clone()
+    };
     let (our_url, system) = match &options.url {
         Some(url) => (url.clone(), None),
         None => {
@@ -174,7 +182,10 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
         println!("Each shortcut was taken at least so often:");
         for (shortcut, count) in counts {
             println!("{count:>9}  {shortcut}");
-            doubts.extend((count == 0).then(|| format!("{shortcut} was never taken")));
+            let can_be_taken = options.shared_processes || !shortcut.ends_with("Band");
+            doubts.extend(
+                (count == 0 && can_be_taken).then(|| format!("{shortcut} was never taken")),
+            );
         }
     }
     doubts.extend((options.kill && kills.get() == 0).then(|| "no worker was killed".to_owned()));
@@ -349,15 +360,17 @@ async fn run_round(
     }
     let mut tally = Tally::default();
     let mut statements = Vec::new();
+    // Levels and stretches take several segments on one worker, and bands several workers.
+    let spread = if options.shared_processes { 4 } else { 2 };
     while statements.len() < STATEMENTS_IN_ROUND as usize {
         statements.extend(match options.little_memory {
             true if generator.random.chance(0.15) => vec![generator.large_join_or_count()],
             true => vec![generator.pipeline()],
             false if has_reports && kind == 1 => {
-                generator.labelled_reports(STATEMENTS_IN_ROUND as usize, options.miniature)
+                generator.labelled_reports(STATEMENTS_IN_ROUND as usize, options.miniature, spread)
             }
             false if has_reports => {
-                generator.reports(STATEMENTS_IN_ROUND as usize, options.miniature)
+                generator.reports(STATEMENTS_IN_ROUND as usize, options.miniature, spread)
             }
             false => generator.statements(),
         });

@@ -82,16 +82,15 @@ const CHANGES: &[&str] = &[
 ];
 
 impl Generator {
-    /// All the statements of a round.
-    pub fn reports(&mut self, count: usize, is_miniature: bool) -> Vec<Statement> {
+    /// All the statements of a round. A miniature's table is `spread` over so many workers.
+    pub fn reports(&mut self, count: usize, is_miniature: bool, spread: u32) -> Vec<Statement> {
         let table = format!("{}{}", self.prefix, super::incremental::TABLE);
         let defines = |text| Statement { effect: Effect::Defines, ..Statement::query(text) };
         let (key, totals) =
             (self.pick(KEYS), ["sum(refund)", self.pick(TOTALS), self.pick(TOTALS)]);
         let [first, second, third] = totals;
-        // Levels and stretches take several segments on one worker.
-        let (thinning, layout) =
-            if is_miniature { (THINNING, "DISTRIBUTED OVER 2 WORKERS ") } else { (1, "") };
+        let over = format!("DISTRIBUTED OVER {spread} WORKERS ");
+        let (thinning, layout) = if is_miniature { (THINNING, &*over) } else { (1, "") };
         let mut steps = Vec::from(
             [
                 format!(

@@ -54,6 +54,9 @@ use crate::UserId;
 
 /// A commit's every message waits behind the short tasks that share its worker's core.
 const SHORT_TASKS_PER_CORE: f64 = 32.0;
+/// Workers that share a process have one task between them, so more queries may visit them all. But
+/// those tasks are longer, so the gateways together run no more than this many for that reason.
+const MAX_SHORT_OF_PROCESSES: u64 = 64;
 /// This many short queries may run on every worker at once, however few cores those have.
 const MIN_SHORT_QUERIES: u64 = 2;
 /// A waiting task costs its gateway timers and probes, so a backlog of them feeds itself.
@@ -104,6 +107,19 @@ pub(crate) enum Demand {
     Scanning,
     Steady,
     Heavy,
+}
+
+/// How many gateways send queries to the workers, and how many of those share a process.
+#[derive(Clone, Copy, Debug)]
+pub struct Sharing {
+    pub gateways: u64,
+    pub workers_per_process: u64,
+}
+
+impl Default for Sharing {
+    fn default() -> Sharing {
+        Sharing { gateways: 1, workers_per_process: 1 }
+    }
 }
 
 pub(crate) struct Admission {
@@ -210,17 +226,22 @@ impl Drop for InQueue<'_> {
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission::for_workers(1, u64::MAX, 2.0, 1)
+        Admission::for_workers(1, u64::MAX, 2.0, Sharing::default())
     }
 }
 
 impl Admission {
-    /// For one of so many `gateways`. `memory_bytes` and `cores` are what each worker has.
-    pub fn for_workers(workers: u64, memory_bytes: u64, cores: f64, gateways: u64) -> Admission {
+    /// `memory_bytes` and `cores` are what each worker has.
+    pub fn for_workers(workers: u64, memory_bytes: u64, cores: f64, sharing: Sharing) -> Admission {
+        let Sharing { gateways, workers_per_process } = sharing;
         let share = |all: u64, least: u64| all.div_ceil(gateways.max(1)).max(least.min(all));
         let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
-        let short = ((SHORT_TASKS_PER_CORE * cores) as u64).min(one_for_each(2).max(8));
-        let short = short.min(MAX_SHORT_TASKS / workers).max(MIN_SHORT_QUERIES);
+        let at_once = |sharers: u64| {
+            let for_cores = (SHORT_TASKS_PER_CORE * cores * sharers as f64) as u64;
+            for_cores.min(one_for_each(2).max(8)).min(MAX_SHORT_TASKS * sharers / workers)
+        };
+        let of_processes = share(at_once(workers_per_process).min(MAX_SHORT_OF_PROCESSES), 0);
+        let short = at_once(1).max(of_processes).max(MIN_SHORT_QUERIES);
         let most = ((MAX_LARGE_QUERIES * cores.min(1.0)) as u64).max(MIN_LARGE_QUERIES);
         let large = [
             (Demand::Scanning, one_for_each(16).clamp(2, most)),

@@ -200,7 +200,10 @@ impl Attempt {
     pub(super) fn first_pool(&self, fragment: &Fragment) -> PriorityPool {
         // Most fragments would be short even on one worker, and their slices need not be listed.
         let tasks_kept_busy = fragment.rows / ROWS_TO_OUTLAST_QUICK;
-        if tasks_kept_busy >= 1.0 && tasks_kept_busy >= self.workers_for(fragment) as f64 {
+        if tasks_kept_busy >= 1.0
+            && !self.gateway.admission.costs.is_slight(self.cost)
+            && tasks_kept_busy >= self.workers_for(fragment) as f64
+        {
             PriorityPool::Steady
         } else {
             PriorityPool::Quick

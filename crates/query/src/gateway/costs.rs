@@ -33,6 +33,8 @@ const MAX_OUTLIER: f64 = 16.0;
 const MIN_BRIEF_RUNS: u32 = 4;
 /// Nor is it brief if it outlasts the gateway's quick pool.
 const BRIEF_AT_GATEWAY: f64 = 0.015;
+/// A slight query costs no more than this fraction of what a brief one may.
+const SLIGHT_SHARE: u32 = 4;
 /// An older figure refuses no query. Otherwise a shape that has become cheap could never show it.
 const RECENT: Duration = Duration::from_secs(60);
 
@@ -145,6 +147,11 @@ fn hash_node(
 impl Costs {
     pub fn new(brief: Duration) -> Costs {
         Costs { records: Cache::new(SHAPES_REMEMBERED), brief }
+    }
+
+    /// Whether it is a dashboard whose tasks would seldom use up their time in the quick pool.
+    pub fn is_slight(&self, cost: Cost) -> bool {
+        cost.is_brief && cost.time <= self.brief / SLIGHT_SHARE
     }
 
     /// Whether so much time on the workers would hold up the short queries.

@@ -1,8 +1,9 @@
 //! Which class of [admission slot](super::admission) a plan needs.
 //!
 //! A shape that has proved [brief](super::costs) is a dashboard's, and is short whatever the
-//! planner expects, unless that is a heavy use of memory. One that has proved costly is large,
-//! however few rows it gives, and so is a new one that must examine many.
+//! planner expects, unless that is a heavy use of memory or its tasks will not start in the quick
+//! pool. One that has proved costly is large, however few rows it gives, and so is a new one that
+//! must examine many.
 //!
 //! Otherwise the planner's estimate decides. It takes every value to be its column's most common
 //! one, so a dashboard of a thousand rows may be estimated at a hundred thousand. A query that
@@ -41,6 +42,11 @@ impl Attempt {
         let layout = &self.context.layout;
         let is_brief = self.cost.is_brief && self.retry_state.memory_mode == MemoryMode::InMemory;
         let of_reading = |fragment: &Fragment| {
+            // Its slot is held for as long as the workers' long work makes it wait.
+            let starts_low = || self.first_pool(&self.as_expected(fragment)) > PriorityPool::Quick;
+            if is_brief && !self.view.holds_locks && starts_low() {
+                return Demand::Scanning;
+            }
             let mut slices = fragment.slices(layout).len();
             if slices > 1 && are_at_hand(self, fragment, slices.min(layout.worker_count())) {
                 slices = 1;

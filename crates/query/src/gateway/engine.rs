@@ -29,7 +29,7 @@ use understudy_values::SqlError;
 
 use super::large_messages::{LargeMessages, MessageTurn};
 use super::stages::SpoolingRuns;
-use super::{Admission, CardinalityFeedback, Explanation, Query, Queueing, Sizes};
+use super::{Admission, CardinalityFeedback, Explanation, Query, Queueing, Sharing, Sizes};
 use crate::UserId;
 
 /// Runs one gateway's queries. Clones share everything.
@@ -213,14 +213,14 @@ impl Engine {
     }
 
     /// The same engine, which admits no more queries at once than workers with this much memory in
-    /// all, and so many cores each, can take from each of so many gateways. No plan is sent that is
-    /// too large for one of them.
-    pub fn for_workers_with(&self, all_workers_bytes: u64, cores: f64, gateways: u64) -> Engine {
+    /// all, and so many cores each, can take from this gateway. No plan is sent that is too large
+    /// for one of them.
+    pub fn for_workers_with(&self, all_workers_bytes: u64, cores: f64, sharing: Sharing) -> Engine {
         let workers = self.gateway.node.council.map().layout.worker_count() as u64;
         let worker_bytes = (all_workers_bytes / workers) as usize;
         self.gateway.node.peers.limit_plans(worker_bytes);
         let admission =
-            Arc::new(Admission::for_workers(workers, all_workers_bytes / workers, cores, gateways));
+            Arc::new(Admission::for_workers(workers, all_workers_bytes / workers, cores, sharing));
         Engine {
             gateway: Arc::new(Gateway { admission, worker_bytes, ..Gateway::clone(&self.gateway) }),
             ..self.clone()

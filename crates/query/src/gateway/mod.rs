@@ -46,7 +46,7 @@ mod timed_queue;
 mod usage;
 
 use admission::Admission;
-pub use admission::Queueing;
+pub use admission::{Queueing, Sharing};
 use attempt::Attempt;
 use engine::Gateway;
 pub use engine::{Engine, Reuse, Rows, WriteError};

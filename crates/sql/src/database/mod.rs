@@ -57,6 +57,8 @@ pub struct Settings {
     pub cores_per_worker: f64,
     /// How many gateways share those workers.
     pub gateways: u64,
+    /// How many of them share a process, and so a task.
+    pub workers_per_process: u64,
     /// How many sessions the gateway serves. Superusers may open a few more.
     pub max_connections: usize,
     /// The variables with which every session starts, unless its role or its client sets them.
@@ -103,6 +105,7 @@ impl Database {
             all_workers_bytes,
             cores_per_worker,
             gateways,
+            workers_per_process,
             max_connections,
             default_variables,
             file_locations,
@@ -121,7 +124,11 @@ impl Database {
                 threads,
             },
         )
-        .for_workers_with(all_workers_bytes, cores_per_worker, gateways);
+        .for_workers_with(
+            all_workers_bytes,
+            cores_per_worker,
+            understudy_query::Sharing { gateways, workers_per_process },
+        );
         let registry = Arc::new(SessionRegistry::new(host.clone(), max_connections));
         let services = Services::new(
             coordinator,

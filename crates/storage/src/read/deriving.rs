@@ -7,7 +7,7 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{PartView, Seen};
+use super::{PartView, Seen, TableView};
 use crate::Settings;
 use crate::store::{Decoded, FileUser};
 
@@ -28,6 +28,13 @@ impl Decoded for Derived {
 
 fn cached_at(name: u128) -> u64 {
     FIRST_CACHED_AT | name as u64 >> 2
+}
+
+impl TableView {
+    /// About how many segments and runs it has. It lists none of them.
+    pub fn part_count(&self) -> usize {
+        self.parts.len()
+    }
 }
 
 impl PartView {

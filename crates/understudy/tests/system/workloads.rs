@@ -34,6 +34,13 @@ fn a_miniature_takes_every_shortcut_and_answers_rightly_while_workers_die() {
 }
 
 #[test]
+fn a_miniature_with_shared_processes_answers_rightly_from_its_bands() {
+    let line = "bench differential --seed 1 --statements 1000 --miniature --workers 4 \
+                --shared-processes";
+    succeed(understudy().args(line.split_whitespace()));
+}
+
+#[test]
 fn the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything() {
     let line = "bench night --seed 1 --sale-lines 100000 --warm-up 0s --duration 1s --rollbacks 2 \
                 --fault kill \

@@ -304,8 +304,7 @@ impl Run {
         let (scan, cache) = (Scan::of(&self.scan).expect("it is a scan"), &*self.running.cache);
         let PerPart { repeats_ranges, groups, .. } = *self.node;
         let sorter = Sorter { cache, fingerprint: self.fingerprint, scan, repeats_ranges, groups };
-        let parts = scan.parts(&self.running).await?;
-        let (bundles, parts) = rolled_up(scan, parts, &self.running, &self.context).await?;
+        let (bundles, parts) = rolled_up(scan, &self.running, &self.context).await?;
         let mut sorted = sorter.sort(parts);
         for known in std::mem::take(&mut sorted.known) {
             self.resolve(known, &mut sorted).await?;

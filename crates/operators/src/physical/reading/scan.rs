@@ -112,17 +112,28 @@ impl Scan {
         try_join_all(slices.iter().map(open)).await
     }
 
-    /// The parts of the task's slices that may hold rows for this scan.
-    pub async fn parts(&self, running: &Arc<RunningTask>) -> Result<Parts, Failure> {
+    /// A view of each of the task's slices.
+    pub(crate) async fn views(
+        &self,
+        running: &Arc<RunningTask>,
+    ) -> Result<Vec<TableView>, Failure> {
         let (scan, owned) = (self.clone(), running.clone());
         let opening = async move {
             scan.open_views(&owned.holders, &owned.task.view, &owned.task.slices).await
         };
-        let views = running.caller.node.pools.run_at_high_priority(opening).await?;
-        let parts = |(&(slice, _), view): (&_, TableView)| {
+        running.caller.node.pools.run_at_high_priority(opening).await
+    }
+
+    /// The parts of those views that may hold rows for this scan.
+    pub(crate) fn parts_in(&self, views: &[TableView], running: &RunningTask) -> Parts {
+        let parts = |(&(slice, _), view): (&_, &TableView)| {
             view.parts(&self.filter).into_iter().map(move |part| (slice, part))
         };
-        Ok(running.task.slices.iter().zip(views).flat_map(parts).collect())
+        running.task.slices.iter().zip(views).flat_map(parts).collect()
+    }
+
+    pub async fn parts(&self, running: &Arc<RunningTask>) -> Result<Parts, Failure> {
+        Ok(self.parts_in(&self.views(running).await?, running))
     }
 }
 

@@ -183,8 +183,7 @@ async fn open(
     context: Arc<TaskContext>,
 ) -> Result<()> {
     if shared.queue.lock().is_none() {
-        let parts = scan.parts(&running).await?;
-        let (bundles, parts) = rolled_up(&scan, parts, &running, &context).await?;
+        let (bundles, parts) = rolled_up(&scan, &running, &context).await?;
         *shared.bundles.lock() = bundles;
         *shared.queue.lock() = Some(Queue::new(parts));
         if scan.is_long_in(&running) {

@@ -32,7 +32,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, lit, when,
 };
 use understudy_functions::Effects;
-use understudy_placement::Layout;
+use understudy_rollups::slices_in_band;
 use understudy_rows::{ColumnId, Condition, Filter, TableShape, Test};
 
 pub use definition::IncrementalView;
@@ -53,10 +53,13 @@ const MAX_CUT_SHARE: f64 = 0.5;
 /// Nothing is known of a computed key's values, but it was presumably chosen to have few.
 const MAX_COMPUTED_VALUES: f64 = 32.0;
 
-/// A scan suggests a rollup only if it gives so many rows of each slice, which may all be too
-/// recent to have groups, and so many rows for each group.
+/// A scan suggests a rollup only if it gives so many rows of each slice or band, which may all be
+/// too recent to have groups, and so many rows for each group.
 const MIN_SUGGESTING_ROWS: f64 = 16_384.0;
 const MIN_SUGGESTING_ROWS_PER_GROUP: f64 = 16.0;
+/// The finer of two suggestions serves more queries, so it is taken if it leaves no more than this
+/// share of the work.
+const SLIGHT_WORK: f64 = 0.1;
 
 /// The incremental views that may stand in for a table's rows.
 #[derive(Clone, Debug, Default)]
@@ -79,7 +82,8 @@ pub fn with_views(
         let is_large = || {
             let filter = filter_of(table, filters);
             let slices = layout.slices_for_filter(table.shape(), &filter).len().max(1) as f64;
-            typical_rows(table.shape(), filter, estimator) >= scaled(MIN_SUGGESTING_ROWS) * slices
+            let bands = slices / band_width(table.shape(), &filter, estimator, context);
+            typical_rows(table.shape(), filter, estimator) >= scaled(MIN_SUGGESTING_ROWS) * bands
         };
         context.may_reuse && table.views.may_be_automatic && is_large()
     };
@@ -89,10 +93,6 @@ pub fn with_views(
     let rewrite = |node: LogicalPlan| {
         let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
         let routes = Route::all_to(&aggregate.input);
-        let costed = |found: Match<'_>| {
-            let (rows, share) = found.estimate(estimator, layout)?;
-            Some((rows * (1.0 - share), share))
-        };
         let declared = routes.iter().flat_map(|route| {
             route.table.views.views.iter().map(move |view| (route, view.clone()))
         });
@@ -101,19 +101,28 @@ pub fn with_views(
             let all = suggestions(aggregate, route, estimator, context.environment.state());
             all.map(move |view| (route, Arc::new(view)))
         });
-        let with_cost = |(route, view)| {
-            let (saving, share) = costed(Match::of(aggregate, route, &view)?)?;
-            Some((saving, share, route, view))
+        let with_forecast = |(route, view)| {
+            Some((Match::of(aggregate, route, &view)?.forecast(estimator, context)?, route, view))
         };
-        let best = declared.filter_map(with_cost).max_by(|one, other| one.0.total_cmp(&other.0));
-        let Some((_, share, route, view)) = best.or_else(|| { suggested }.find_map(with_cost))
-        else {
+        let saving = |it: &Forecast| it.rows * (1.0 - it.share());
+        let best = (declared.filter_map(with_forecast))
+            .max_by(|one, other| saving(&one.0).total_cmp(&saving(&other.0)));
+        let best_suggested = || {
+            let mut all = suggested.filter_map(with_forecast);
+            let first = all.next()?;
+            let next = (first.0.work() > SLIGHT_WORK).then(|| all.next()).flatten();
+            let is_better = |next: &(Forecast, &Route, _)| {
+                std::ptr::eq(next.1, first.1) && next.0.work() < first.0.work()
+            };
+            Some(next.filter(is_better).unwrap_or(first))
+        };
+        let Some((forecast, route, view)) = best.or_else(best_suggested) else {
             return Ok(Transformed::no(node));
         };
         // The plan must suit the rows too, if it may well be given those.
         let is_sure = view.name.is_some() && view.labels.is_empty();
         let found = Match::of(aggregate, route, &view).expect("it has matched");
-        found.rewrite(if is_sure { share } else { 1.0 }).map(Transformed::yes)
+        found.rewrite(if is_sure { forecast.share() } else { 1.0 }).map(Transformed::yes)
     };
     plan.clone().transform_up(rewrite).data()
 }
@@ -131,6 +140,24 @@ fn typical_rows(table: &TableShape, mut filter: Filter, estimator: &Estimator) -
         _ => true,
     });
     estimator.rows_passing(table, &filter) * share
+}
+
+/// About how many of the slices that a scan reads are in each [band](understudy_rollups::Band).
+fn band_width(
+    table: &TableShape,
+    filter: &Filter,
+    estimator: &Estimator,
+    context: &PlanContext,
+) -> f64 {
+    let (layout, processes) = (&*context.layout, context.environment.node.peers.processes());
+    let sharers = layout.worker_count() as f64 / processes as f64;
+    if sharers < 2.0 {
+        return 1.0;
+    }
+    let slices = |filter: &Filter| layout.slices_for_filter(table, filter).len() as f64;
+    let slice_rows = (estimator.table_rows(table.id) / slices(&Filter::default())).max(1.0);
+    let together = sharers * slices(filter) / layout.slices().len() as f64;
+    together.min(slices_in_band(slice_rows)).floor().max(1.0)
 }
 
 /// How many pairs of an aggregate and a view match, whatever the filters of the scans.
@@ -176,6 +203,27 @@ struct Match<'p> {
     route: &'p Route<'p>,
     view: &'p Arc<IncrementalView>,
     calls: Vec<Call>,
+}
+
+/// What a scan is expected to give with a view.
+struct Forecast {
+    /// Without it.
+    rows: f64,
+    /// The groups for each of those rows, and the share of them that is still read row by row.
+    groups: f64,
+    cut: f64,
+}
+
+impl Forecast {
+    /// The share of the rows that is left.
+    fn share(&self) -> f64 {
+        (self.groups + self.cut).min(1.0)
+    }
+
+    /// The share of the work that is left.
+    fn work(&self) -> f64 {
+        self.groups * MIN_ROWS_PER_GROUP as f64 + self.cut
+    }
 }
 
 /// How one of the query's calls is answered.
@@ -226,10 +274,9 @@ impl<'p> Match<'p> {
         Some(Match { aggregate, route, view, calls })
     }
 
-    /// The rows that the scan would give, and the share of them that is left with the view. It is
     /// `None` if the rows are expected to be quicker.
-    fn estimate(&self, estimator: &Estimator, layout: &Layout) -> Option<(f64, f64)> {
-        let Route { table, scan, .. } = *self.route;
+    fn forecast(&self, estimator: &Estimator, context: &PlanContext) -> Option<Forecast> {
+        let (Route { table, scan, .. }, layout) = (self.route, &*context.layout);
         let (shape, filter) = (table.shape(), filter_of(table, &scan.filters));
         let id_at = |&position: &usize| shape.columns[position].id;
         // A range of this column takes in most of its segments whole.
@@ -241,24 +288,29 @@ impl<'p> Match<'p> {
         let slices = layout.slices_for_filter(shape, &Filter::default()).len() as f64;
         let slice_rows = (estimator.table_rows(shape.id) / slices).max(1.0);
         let segment_rows = slice_rows.min(scaled(SEGMENT_ROWS));
-        let values_in_segment = |&column: &ColumnId| {
+        // A segment at each end of a range that is of no key is read row by row.
+        let is_cut = !self.view.groups.can_answer(&filter, |_| false);
+        let width = if is_cut { 1.0 } else { band_width(shape, &filter, estimator, context) };
+        // The rows that are grouped together.
+        let unit_rows = if width > 1.0 { slice_rows * width } else { segment_rows };
+        let values_in_unit = |&column: &ColumnId| {
             let is_first = shape.distribution.first().map(id_at) == Some(column);
             let in_slice = match shape.spread {
                 Some(it) if is_first && it.leading == 1 => f64::from(it.workers) / slices,
                 None if is_first && shape.distribution.len() == 1 => 1.0 / slices,
                 _ => 1.0,
             };
-            let in_segment = if is_leading(column) { segment_rows / slice_rows } else { 1.0 };
-            (estimator.distinct(shape.id, column) * in_slice.min(1.0) * in_segment).max(1.0)
+            let of_slice = if is_leading(column) { unit_rows / slice_rows } else { 1.0 };
+            let share = (in_slice * width).min(1.0) * of_slice.min(1.0);
+            (estimator.distinct(shape.id, column) * share).max(1.0)
         };
         let values_of = |key: &Expr| {
-            let values = route::columns_of(key).iter().map(values_in_segment).product::<f64>();
+            let values = route::columns_of(key).iter().map(values_in_unit).product::<f64>();
             if matches!(key, Expr::Column(_)) { values } else { values.min(MAX_COMPUTED_VALUES) }
         };
         let labels = self.view.labels.iter().map(|it| it.count(estimator));
         let labels = labels.map(|count| count.unwrap_or(MAX_COMPUTED_VALUES));
-        let share =
-            self.view.keys.iter().map(values_of).chain(labels).product::<f64>() / segment_rows;
+        let share = self.view.keys.iter().map(values_of).chain(labels).product::<f64>() / unit_rows;
         let (rows_per_group, is_forced) = match self.view.name {
             Some(_) => (MIN_ROWS_PER_GROUP as f64, table.views.are_forced),
             None => (MIN_SUGGESTING_ROWS_PER_GROUP, false),
@@ -271,8 +323,6 @@ impl<'p> Match<'p> {
             && matches!(*self.aggregate.input, LogicalPlan::TableScan(_))
             && filter.conditions.iter().all(is_on_leading)
             && !self.calls.iter().any(is_sum);
-        // A segment at each end of such a range is read row by row.
-        let is_cut = !self.view.groups.can_answer(&filter, |_| false);
         let cut_share = if is_cut { 2.0 * segment_rows * slices / rows } else { 0.0 };
         let pays = share * rows_per_group <= 1.0
             && rows >= scaled(MIN_ROWS_PER_WORKER) * workers as f64
@@ -283,7 +333,7 @@ impl<'p> Match<'p> {
                 .lookups
                 .iter()
                 .all(|it| self.view.is_key(it) || estimator.is_broadcast(it.table));
-        (pays || is_forced).then_some((rows, (share + cut_share).min(1.0)))
+        (pays || is_forced).then_some(Forecast { rows, groups: share, cut: cut_share })
     }
 
     fn rewrite(&self, share: f64) -> Result<LogicalPlan> {

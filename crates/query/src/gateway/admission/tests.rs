@@ -24,7 +24,8 @@ impl Admission {
 
 #[tokio::test(start_paused = true)]
 async fn a_backlog_of_one_shape_holds_up_large_queries_but_no_other_short_one() {
-    let (admission, queueing) = (Admission::for_workers(4, 1 << 30, 2.0, 1), Queueing::default());
+    let (admission, queueing) =
+        (Admission::for_workers(4, 1 << 30, 2.0, Sharing::default()), Queueing::default());
     let enter = |shape, demand| {
         unconstrained(
             admission.enter(Application { line: shape, ..application(demand) }, &queueing),
@@ -39,7 +40,7 @@ async fn a_backlog_of_one_shape_holds_up_large_queries_but_no_other_short_one() 
 
 #[tokio::test]
 async fn long_readers_hold_up_neither_short_ones_nor_a_holder_of_locks() {
-    let admission = Admission::for_workers(1, 64 << 20, 1.0, 1);
+    let admission = Admission::for_workers(1, 64 << 20, 1.0, Sharing::default());
     let try_to_enter = |demand, memory_mode, holds_locks| {
         admission
             .enter_next(demand, memory_mode, &Queueing::default().holding_locks(holds_locks))
@@ -89,9 +90,21 @@ async fn a_query_that_is_crowded_out_has_its_turn_among_those_that_have_grown() 
 async fn short_queries_share_slots_by_the_workers_that_they_visit() {
     for (visited, admitted) in [(400, 8), (4, 800)] {
         let (admission, queueing) =
-            (Admission::for_workers(400, 1 << 30, 0.25, 1), Queueing::default());
+            (Admission::for_workers(400, 1 << 30, 0.25, Sharing::default()), Queueing::default());
         let enter =
             || admission.enter_next(Demand::Short(visited), MemoryMode::InMemory, &queueing);
+        let running = std::iter::from_fn(|| unconstrained(enter()).now_or_never());
+        assert_eq!(Vec::from_iter(running).len(), admitted);
+    }
+}
+
+#[tokio::test]
+async fn more_wide_queries_run_at_once_where_workers_share_their_tasks() {
+    for (gateways, workers_per_process, admitted) in [(1, 1, 4), (1, 32, 64), (8, 32, 8)] {
+        let sharing = Sharing { gateways, workers_per_process };
+        let (admission, queueing) =
+            (Admission::for_workers(128, 1 << 30, 0.125, sharing), Queueing::default());
+        let enter = || admission.enter_next(Demand::Short(128), MemoryMode::InMemory, &queueing);
         let running = std::iter::from_fn(|| unconstrained(enter()).now_or_never());
         assert_eq!(Vec::from_iter(running).len(), admitted);
     }
@@ -103,7 +116,12 @@ async fn each_gateway_has_its_share_of_the_large_slots_but_enough_to_wait_for_me
     let [cheap, costly, costliest] = [0, 1, 100].map(|seconds| (Demand::Scanning, seconds));
     for (gateways, slots) in [(1, [64, 24, 6, 3]), (2, [64, 12, 3, 2]), (16, [64, 6, 2, 1])] {
         let admitted = |(demand, seconds)| {
-            let admission = Admission::for_workers(16, 1 << 30, 2.0, gateways);
+            let admission = Admission::for_workers(
+                16,
+                1 << 30,
+                2.0,
+                Sharing { gateways, workers_per_process: 1 },
+            );
             let cost = Cost { time: Duration::from_secs(seconds), ..Cost::default() };
             let enter = |line| {
                 let application = Application { line, cost, ..application(demand) };
@@ -118,7 +136,7 @@ async fn each_gateway_has_its_share_of_the_large_slots_but_enough_to_wait_for_me
 #[tokio::test]
 async fn a_query_of_a_few_workers_does_not_wait_for_a_backlog_of_wide_ones() {
     let (admission, queueing) =
-        (Admission::for_workers(400, 1 << 30, 0.25, 1), Queueing::default());
+        (Admission::for_workers(400, 1 << 30, 0.25, Sharing::default()), Queueing::default());
     let enter = |visited| {
         unconstrained(admission.enter_next(Demand::Short(visited), MemoryMode::InMemory, &queueing))
     };

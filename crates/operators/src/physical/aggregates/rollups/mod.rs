@@ -10,9 +10,10 @@
 //! It is therefore always right to give the rows. That is done for recent rows, for a segment whose
 //! groups are too many or cannot be computed, and for one that the filter cuts through its groups.
 //!
-//! As the scan opens, it takes the groups of whole stretches, and those that need no work. Its
-//! threads fetch the others as they come to their segments.
+//! As the scan opens, it takes the groups of [bands] and of whole stretches, and those that need no
+//! work. Its threads fetch the others as they come to their segments.
 
+mod bands;
 pub(in crate::physical) mod groups;
 pub(in crate::physical) mod lookups;
 
@@ -26,10 +27,11 @@ use datafusion::execution::TaskContext;
 use understudy_budget::uncounted;
 use understudy_dispatch::leave_caller;
 use understudy_host::miniature::Shortcut;
-use understudy_placement::SliceId;
+use understudy_placement::{SliceId, WorkerId};
 use understudy_rollups::{AtHand, Lookup, Offer, Segment};
 use understudy_storage::PartView;
 
+use crate::label_index::NamedIndex;
 use crate::physical::reading::scan::Parts;
 use crate::physical::{RunningTask, Scan};
 use groups::ViewGroups;
@@ -51,43 +53,58 @@ impl fmt::Debug for RollupAccess {
     }
 }
 
-/// What each slice's worker offers to this scan.
-fn offers_to(
-    scan: &Scan,
-    view: &ViewGroups,
-    running: &RunningTask,
-    context: &TaskContext,
-) -> Result<BTreeMap<SliceId, Arc<Offer>>> {
-    let uses = match scan.rollup.sole_uses.get() {
-        Some(uses) => uses.of_each_key(),
-        None if scan.has_labelled_keys() => return Ok(BTreeMap::new()),
-        None => &[],
-    };
-    let mut indexes = Vec::new();
-    for lookups in uses {
-        indexes.push(lookups.iter().map(|it| it.index(context)).collect::<Result<Vec<_>>>()?);
-    }
-    let lookups = indexes.iter().map(|all| all.iter().map(|it| it as &dyn Lookup).collect());
-    let (lookups, mut by_worker) = (Vec::from_iter(lookups), BTreeMap::new());
-    let of_slice = |&(slice, _): &(SliceId, _)| {
-        let (worker, query) = (running.holders.of(slice), running.caller.query.number);
-        let ask = || uncounted(|| worker.rollups().offer(&view.definition, &lookups, query));
-        Some((slice, by_worker.entry(worker.id()).or_insert_with(|| ask().map(Arc::new)).clone()?))
-    };
-    Ok(running.task.slices.iter().filter_map(of_slice).collect())
+/// Asks each worker for the rollup, once and only if it is wanted.
+struct Offers<'s> {
+    view: &'s ViewGroups,
+    running: &'s RunningTask,
+    /// For each labelled key, its lookups.
+    indexes: Vec<Vec<NamedIndex>>,
+    by_worker: BTreeMap<WorkerId, Option<Arc<Offer>>>,
 }
 
-/// Gives the rows of the groups that are taken as a scan opens, and the parts that are left.
+impl<'s> Offers<'s> {
+    /// `None` if the scan can use no groups.
+    fn to(scan: &'s Scan, running: &'s RunningTask, context: &TaskContext) -> Result<Option<Self>> {
+        let (view, uses) = match (scan.groups.as_deref(), scan.rollup.sole_uses.get()) {
+            (Some(view), Some(uses)) => (view, uses.of_each_key()),
+            (Some(view), None) if !scan.has_labelled_keys() => (view, &[][..]),
+            _ => return Ok(None),
+        };
+        let mut indexes = Vec::new();
+        for lookups in uses {
+            indexes.push(lookups.iter().map(|it| it.index(context)).collect::<Result<_>>()?);
+        }
+        Ok(Some(Offers { view, running, indexes, by_worker: BTreeMap::new() }))
+    }
+
+    /// That of the slice's worker.
+    fn of(&mut self, slice: SliceId) -> Option<Arc<Offer>> {
+        let (worker, query) = (self.running.holders.of(slice), self.running.caller.query.number);
+        let ask = || {
+            let all = self.indexes.iter().map(|all| all.iter().map(|it| it as &dyn Lookup));
+            let lookups = Vec::from_iter(all.map(Vec::from_iter));
+            uncounted(|| worker.rollups().offer(&self.view.definition, &lookups, query))
+        };
+        self.by_worker.entry(worker.id()).or_insert_with(|| ask().map(Arc::new)).clone()
+    }
+}
+
+/// Opens a scan. Gives the rows of the groups that it takes at once, and the parts that are left.
 pub(crate) async fn rolled_up(
     scan: &Scan,
-    parts: Parts,
-    running: &RunningTask,
+    running: &Arc<RunningTask>,
     context: &Arc<TaskContext>,
 ) -> Result<(Vec<RecordBatch>, Parts)> {
-    let Some(view) = scan.groups.as_deref() else { return Ok((Vec::new(), parts)) };
-    let offers = offers_to(scan, view, running, context)?;
+    let views = scan.views(running).await?;
+    let mut parts = scan.parts_in(&views, running);
+    let Some(mut asked) = Offers::to(scan, running, context)? else {
+        return Ok((Vec::new(), parts));
+    };
+    let (mut rows, banded) = bands::take(scan, &views, &mut parts, &mut asked).await?;
+    let others = running.task.slices.iter().filter(|(slice, _)| !banded.contains(slice));
+    let offers = others.filter_map(|&(slice, _)| Some((slice, asked.of(slice)?))).collect();
     let offers = scan.rollup.offers.get_or_init(|| offers);
-    let (mut by_slice, mut rest, mut rows) = (BTreeMap::<_, Vec<_>>::new(), Parts::new(), vec![]);
+    let (mut by_slice, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Parts::new());
     for (slice, part) in parts {
         match offers.get(&slice).and_then(|_| segment_for(scan, &part)) {
             Some(segment) => by_slice.entry(slice).or_default().push(segment),
