@@ -51,6 +51,8 @@ pub enum Service {
     Backup,
     /// Clients' cancel requests, from the gateway that they reached to their sessions'.
     Cancel,
+    /// Slots for costly queries, from the gateway that keeps them.
+    Admission,
     /// A ping of all the nodes of one process. The network answers it itself.
     RollCall,
 }
@@ -93,6 +95,7 @@ impl Service {
             }
             Service::Query
             | Service::Lookup
+            | Service::Admission
             | Service::Admin
             | Service::Crashes
             | Service::Cancel => Channel::Queries,

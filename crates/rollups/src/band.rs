@@ -33,43 +33,46 @@ pub fn slices_in_band(slice_rows: f64) -> f64 {
     Some(scaled(MAX_ROWS) as f64 / slice_rows).filter(|it| *it >= MIN_SLICES as f64).unwrap_or(1.0)
 }
 
-/// Some slices, as one reader sees them.
+/// Some of the segments of several slices, as one reader sees them.
 pub struct Band<Slice> {
     /// At least two, in the order in which they were given.
     pub slices: Vec<Slice>,
-    /// The same for the same slices.
+    /// The same for each band of the same slices and kind.
     pub(crate) key: u128,
-    /// Those of their segments that are expected to stay as they are.
+    /// A stretch, but for its order.
     pub segments: Vec<Segment>,
 }
 
 impl<Slice: Copy + Hash> Band<Slice> {
-    /// Divides slices that are usually read together. Large ones are left out.
-    pub fn divide<'v>(slices: impl Iterator<Item = (Slice, &'v TableView)>) -> Vec<Band<Slice>> {
-        let (mut bands, mut rows) = (Vec::<Band<Slice>>::new(), usize::MAX);
+    /// Divides slices that are usually read together, leaving large ones out. Each set has one band
+    /// of the segments that are expected to stay, and a smaller one of those that a merge may spoil.
+    pub fn divide<'v>(slices: impl Iterator<Item = (Slice, &'v TableView)>) -> Vec<[Self; 2]> {
+        let (mut sets, mut rows) = (Vec::<(Vec<Slice>, [Vec<Segment>; 2])>::new(), usize::MAX);
         for (slice, view) in slices.filter(|(_, view)| view.part_count() <= MAX_PARTS_OF_SLICE) {
-            let mut segments = Segment::all_of(view);
+            let segments = Segment::all_of(view);
             let own = stored_rows(&segments);
             if own * MIN_SLICES > scaled(MAX_ROWS) {
                 continue;
-            }
-            segments.retain(|it| it.is_full() || it.part.stored_rows() * SETTLED_SHARE >= own);
-            if rows.saturating_add(own) > scaled(MAX_ROWS) {
-                bands.push(Band { slices: Vec::new(), key: 0, segments: Vec::new() });
+            } else if rows.saturating_add(own) > scaled(MAX_ROWS) {
+                sets.push(Default::default());
                 rows = 0;
             }
-            let band = bands.last_mut().expect("the first slice begins one");
-            band.slices.push(slice);
-            band.segments.extend(segments);
+            let (slices, kinds) = sets.last_mut().expect("the first slice begins one");
+            for segment in segments {
+                let stays = segment.is_full() || segment.part.stored_rows() * SETTLED_SHARE >= own;
+                kinds[usize::from(!stays)].push(segment);
+            }
+            slices.push(slice);
             rows += own;
         }
-        bands.retain(|band| band.slices.len() > 1);
-        for band in &mut bands {
+        let bands = |(slices, [settled, small]): (Vec<Slice>, [Vec<Segment>; 2])| {
             let mut hasher = Xxh3::new();
-            band.slices.hash(&mut hasher);
-            band.key = hasher.digest128();
-        }
-        bands
+            slices.hash(&mut hasher);
+            let key = hasher.digest128();
+            let first = Band { slices: slices.clone(), key, segments: settled };
+            [first, Band { slices, key: !key, segments: small }]
+        };
+        sets.into_iter().filter(|(slices, _)| slices.len() > 1).map(bands).collect()
     }
 }
 

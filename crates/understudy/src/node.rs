@@ -255,6 +255,7 @@ async fn start_gateway(
     monitor.database.get_or_init(|| database.clone());
     database.set_monitor(monitor);
     console.database.get_or_init(|| database.clone());
+    database.share_slots_among(lifecycle.gateways.subscribe());
     let relay = CancelRelay::start(&database, lifecycle.gateways.subscribe());
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,

@@ -19,10 +19,13 @@
 //!
 //! Short queries come first. A large one that has its slot must also wait its turn behind them, and
 //! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
-//! and yet none starves.
+//! and yet none starves. A short query that has proved to cost more than a dashboard does also makes
+//! way for a [crowd](super::crowd).
 //!
 //! Gateways know nothing of each other's queries, so each has only its share of the large slots.
-//! But a slot is also held while messages travel, so no share is smaller than that calls for.
+//! But a slot is also held while messages travel, so no share is smaller than that calls for. Many
+//! such shares are too much, so a costly query also takes one of the slots that they [all
+//! share](super::shared_slots).
 //!
 //! A slot is released when rows start to flow, so that a slow client holds none. Transactions that
 //! hold locks have separate slots, or everybody who wants their rows would be waiting for the
@@ -36,19 +39,24 @@
 //! also has its turn among the queries that were taken for short and have *grown* at the gateway.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use tokio::sync::watch;
 use tokio::time::Instant;
 use understudy_budget::{Claim, FairQueue, Permit};
 use understudy_dispatch::{MemoryMode, Round};
+use understudy_host::Host;
+use understudy_placement::GatewayId;
 use understudy_values::{SqlError, SqlState};
 
 use super::Usage;
 use super::costs::{Cost, Costs};
+use super::crowd::{Crowd, InCrowd};
+use super::shared_slots::{SharedSlot, SharedSlots};
 use super::timed_queue::{TimedQueue, TimedSlot};
 use crate::UserId;
 
@@ -61,6 +69,9 @@ const MAX_SHORT_OF_PROCESSES: u64 = 64;
 const MIN_SHORT_QUERIES: u64 = 2;
 /// A waiting task costs its gateway timers and probes, so a backlog of them feeds itself.
 const MAX_SHORT_TASKS: u64 = 1 << 15;
+/// This share of the short slots is a crowd, if it is at least so many queries of every worker.
+const CROWD_SHARE: u64 = 4;
+const MIN_CROWD: u64 = 6;
 /// Shapes are hashed to this many lines.
 const SHAPE_LINES: usize = 256;
 /// A query that reads this many rows for each of the workers' cores would hold up the short ones.
@@ -84,6 +95,11 @@ const MAX_LARGE_QUERIES: f64 = 24.0;
 const MIN_LARGE_QUERIES: u64 = 4;
 /// A gateway's share of those is cut no further than to this.
 const LEAST_LARGE_SHARE: u64 = 6;
+
+/// All the gateways together run so many costly queries, or so many for each doubling of the
+/// workers, since among many of those a query mostly waits for the slowest.
+const MIN_SHARED_SLOTS: u32 = 8;
+const SHARED_SLOTS_PER_DOUBLING: u32 = 2;
 
 /// How long a slot is counted at first. See [`FairQueue`].
 const SHORT_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -127,6 +143,7 @@ pub(crate) struct Admission {
     for_lock_holders: Queues,
     /// It has room for all, so only an exclusive claim makes any wait.
     grown: FairQueue,
+    shared: OnceLock<Arc<SharedSlots>>,
     scanning_rows: f64,
     pub costs: Costs,
 }
@@ -140,6 +157,9 @@ struct Queues {
     short: FairQueue,
     /// Lets one large query at a time wait its turn in `short`.
     turnstile: FairQueue,
+    crowd: Crowd,
+    /// Lets one short report at a time make way for that.
+    reports: FairQueue,
     /// For each of the other demands that has to wait.
     large: BTreeMap<Demand, LargeQueues>,
 }
@@ -167,12 +187,15 @@ pub(crate) struct Application {
 pub(crate) struct AdmissionSlot {
     permits: Vec<Permit>,
     large: Vec<TimedSlot>,
+    shared: Option<SharedSlot>,
+    _in_crowd: Option<InCrowd>,
 }
 
 impl AdmissionSlot {
     /// Notes that the query has run to its end in this slot.
     pub fn note_finished(&self) {
         self.large.iter().for_each(TimedSlot::note_finished);
+        self.shared.iter().for_each(SharedSlot::note_finished);
     }
 }
 
@@ -258,12 +281,15 @@ impl Admission {
         };
         let for_one_shape = ((short - short / 4) * workers) as usize;
         let shape = |_| FairQueue::new(for_one_shape, SHORT_SLOT_TIMEOUT);
+        let crowd = ((short / CROWD_SHARE).max(MIN_CROWD) * workers) as usize;
         let short = || FairQueue::new((short * workers) as usize, SHORT_SLOT_TIMEOUT);
         let queues = || Queues {
             shapes: (0..SHAPE_LINES).map(shape).collect(),
             widths: (0..=workers.ilog2()).map(|_| short()).collect(),
             short: short(),
             turnstile: FairQueue::new(1, SLOT_TIMEOUT),
+            crowd: Crowd::of_size(crowd),
+            reports: FairQueue::new(1, SLOT_TIMEOUT),
             large: large.map(queue).into(),
         };
         let scanning_rows = SCANNING_ROWS_PER_CORE * cores.min(2.0) * workers as f64;
@@ -273,9 +299,17 @@ impl Admission {
             for_readers: queues(),
             for_lock_holders: queues(),
             grown,
+            shared: OnceLock::new(),
             scanning_rows,
             costs: Costs::new(large_time * workers as u32),
         }
+    }
+
+    /// From now on costly queries also take slots that all these `gateways` share.
+    pub fn share_among(&self, host: Host, gateways: watch::Receiver<Vec<GatewayId>>, workers: u32) {
+        let slots = MIN_SHARED_SLOTS.max(SHARED_SLOTS_PER_DOUBLING * workers.ilog2());
+        let queue = TimedQueue::new(slots.into(), SLOT_TIMEOUT);
+        self.shared.get_or_init(|| SharedSlots::start(host, gateways, queue));
     }
 
     /// The demand of a fragment that reads so many rows on so many workers, and keeps few.
@@ -306,6 +340,12 @@ impl Admission {
         match (memory_mode, demand) {
             (MemoryMode::Exclusive(round), _) => slot.permits = self.enter_alone(round, user).await,
             (_, Demand::Short(workers)) => {
+                if self.costs.is_report(cost) && !queueing.holds_locks {
+                    let _turn =
+                        queues.reports.request(user, Claim::Slots(1), cost.time).granted().await;
+                    queues.crowd.make_way(user).await;
+                }
+                slot._in_crowd = Some(queues.crowd.join(user, workers));
                 let width = (workers.ilog2() as usize).min(queues.widths.len() - 1);
                 let line = &queues.shapes[line % SHAPE_LINES];
                 for queue in [line, &queues.widths[width], &queues.short] {
@@ -323,6 +363,10 @@ impl Admission {
                 let deadline = || queueing.deadline.as_ref().filter(|_| may_refuse)?();
                 for queue in large.for_cost(cost.time) {
                     slot.large.push(queue.enter(user, cost, deadline).await?);
+                }
+                let is_costly = self.costs.is_large(cost.time) && !queueing.holds_locks;
+                if let Some(shared) = self.shared.get().filter(|_| is_costly) {
+                    slot.shared = shared.enter(user, cost, deadline()).await?;
                 }
             }
         }

@@ -41,12 +41,12 @@ pub(crate) struct Attempt {
     pub(super) caller: Caller,
     pub(super) retry_state: RetryState,
     pub(super) view: ReadView,
-    /// The tables that it may read whole from the table cache.
-    pub(super) small_tables: Vec<TableId>,
+    /// The tables that it may read whole from the table cache, with their rows.
+    pub(super) small_tables: Vec<(TableId, f64)>,
     pub(super) queueing: Queueing,
     pub(super) shape: Shape,
     /// Of the whole query, and not only of the part that is about to run.
-    pub(super) cost: Cost,
+    cost: Mutex<Cost>,
     pub(super) context: PlanContext,
     /// Kept only for `EXPLAIN`.
     pub(super) estimator: OnceLock<Estimator>,
@@ -81,7 +81,7 @@ impl Attempt {
         query: &Query,
         shape: Shape,
         retry_state: RetryState,
-        small_tables: Vec<TableId>,
+        small_tables: Vec<(TableId, f64)>,
         running: Running,
     ) -> Arc<Attempt> {
         let (gateway, view) = (query.gateway.clone(), query.view.clone());
@@ -122,7 +122,7 @@ impl Attempt {
         };
         let caller = Caller { node, query, row_counts };
         Arc::new(Attempt {
-            cost: gateway.admission.costs.of(&shape),
+            cost: Mutex::new(gateway.admission.costs.of(&shape)),
             shape,
             gateway,
             caller,
@@ -144,6 +144,15 @@ impl Attempt {
 
     pub fn environment(&self) -> &Arc<Environment> {
         &self.gateway.environment
+    }
+
+    pub(super) fn cost(&self) -> Cost {
+        *self.cost.lock()
+    }
+
+    /// Takes in what others of its shape have cost since it began.
+    pub(super) fn review_cost(&self) {
+        *self.cost.lock() = self.gateway.admission.costs.of(&self.shape);
     }
 
     /// The pool that the planner's estimate of the work calls for.
@@ -201,7 +210,7 @@ impl Attempt {
         // Most fragments would be short even on one worker, and their slices need not be listed.
         let tasks_kept_busy = fragment.rows / ROWS_TO_OUTLAST_QUICK;
         if tasks_kept_busy >= 1.0
-            && !self.gateway.admission.costs.is_slight(self.cost)
+            && !self.gateway.admission.costs.is_slight(self.cost())
             && tasks_kept_busy >= self.workers_for(fragment) as f64
         {
             PriorityPool::Steady

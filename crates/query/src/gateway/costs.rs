@@ -17,6 +17,7 @@ use std::time::Duration;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use understudy_planner::{BoundPlan, Estimator, with_materializations};
 use understudy_rows::TableId;
@@ -47,7 +48,7 @@ pub(crate) struct Shape {
 }
 
 /// The processor time that a query is expected to use on all the workers together.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Cost {
     pub time: Duration,
     pub basis: Basis,
@@ -55,7 +56,7 @@ pub(crate) struct Cost {
     pub is_brief: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Basis {
     #[default]
     Rows,
@@ -87,6 +88,8 @@ pub(crate) struct Costs {
     records: Cache<(u64, Option<u32>), Record>,
     /// The most that a brief query uses on the workers.
     brief: Duration,
+    #[cfg(test)]
+    supposed: parking_lot::Mutex<Option<Cost>>,
 }
 
 impl Shape {
@@ -146,12 +149,22 @@ fn hash_node(
 
 impl Costs {
     pub fn new(brief: Duration) -> Costs {
-        Costs { records: Cache::new(SHAPES_REMEMBERED), brief }
+        Costs {
+            records: Cache::new(SHAPES_REMEMBERED),
+            brief,
+            #[cfg(test)]
+            supposed: Default::default(),
+        }
     }
 
     /// Whether it is a dashboard whose tasks would seldom use up their time in the quick pool.
     pub fn is_slight(&self, cost: Cost) -> bool {
-        cost.is_brief && cost.time <= self.brief / SLIGHT_SHARE
+        cost.is_brief && !self.is_report(cost)
+    }
+
+    /// Whether its shape has been seen to cost more than that.
+    pub fn is_report(&self, cost: Cost) -> bool {
+        cost.basis != Basis::Rows && cost.time > self.brief / SLIGHT_SHARE
     }
 
     /// Whether so much time on the workers would hold up the short queries.
@@ -160,6 +173,10 @@ impl Costs {
     }
 
     pub fn of(&self, shape: &Shape) -> Cost {
+        #[cfg(test)]
+        if let Some(cost) = *self.supposed.lock() {
+            return cost;
+        }
         let Some((record, basis)) = self.record_for(shape) else {
             let time = seconds(shape.rows() * SECONDS_PER_ROW);
             return Cost { time, basis: Basis::Rows, is_brief: false };
@@ -220,6 +237,15 @@ impl Costs {
 /// An estimate may be absurd, and sums of costs must not overflow.
 fn seconds(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds.min(1e9))
+}
+
+#[cfg(test)]
+impl super::Engine {
+    /// As if every shape had often run, and had cost so much.
+    pub(crate) fn suppose_brief(&self, time: Duration) {
+        let cost = Cost { time, basis: Basis::RecentRuns, is_brief: true };
+        *self.gateway.admission.costs.supposed.lock() = Some(cost);
+    }
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@
 //! any other short one may.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 
 use futures::future::FusedFuture;
 use futures::{FutureExt, TryStreamExt};
@@ -36,11 +37,15 @@ use super::small_tables::are_at_hand;
 
 /// Light operators over no more rows than this are no work to speak of.
 const LOOKUP_ROWS: f64 = 1024.0;
+/// A large query that waits is judged again this often. It takes a new place if it proves to be
+/// short, or so many times cheaper.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+const MISJUDGED_BY: u32 = 3;
 
 impl Attempt {
     pub(super) fn demand_of(&self, plan: &Plan) -> Demand {
         let layout = &self.context.layout;
-        let is_brief = self.cost.is_brief && self.retry_state.memory_mode == MemoryMode::InMemory;
+        let is_brief = self.cost().is_brief && self.retry_state.memory_mode == MemoryMode::InMemory;
         let of_reading = |fragment: &Fragment| {
             // Its slot is held for as long as the workers' long work makes it wait.
             let starts_low = || self.first_pool(&self.as_expected(fragment)) > PriorityPool::Quick;
@@ -79,7 +84,7 @@ impl Attempt {
     /// A holder of locks is not made to wait for that, since commits may be waiting for it.
     fn examines_much(&self, plan: &Plan) -> bool {
         let admission = &self.gateway.admission;
-        if self.cost.is_brief || self.view.holds_locks {
+        if self.cost().is_brief || self.view.holds_locks {
             return false;
         }
         let rows_in = |counts: fn(&Scan) -> bool| {
@@ -87,7 +92,7 @@ impl Attempt {
             let tables = Vec::from_iter(scans.map(|scan| scan.table.id));
             self.shape.rows_in(|table| tables.contains(&table))
         };
-        match (self.cost.basis, self.counted_share(plan)) {
+        match (self.cost().basis, self.counted_share(plan)) {
             // A count that has succeeded has examined few rows.
             (Basis::Rows, Some(_)) => false,
             (Basis::Rows, None) => {
@@ -95,7 +100,7 @@ impl Attempt {
             }
             (_, counted) => {
                 let share = counted.unwrap_or(1.0) * rows_in(|_| true) / self.shape.rows();
-                admission.costs.is_large(self.cost.time.mul_f64(share.min(1.0)))
+                admission.costs.is_large(self.cost().time.mul_f64(share.min(1.0)))
             }
         }
     }
@@ -116,11 +121,37 @@ impl Attempt {
     pub(super) async fn admit(
         &self,
         plan: &Plan,
+        mut demand: Demand,
+    ) -> Result<(Demand, AdmissionSlot), SqlError> {
+        while demand >= Demand::Scanning && self.retry_state.memory_mode == MemoryMode::InMemory {
+            demand = tokio::select! {
+                biased;
+                admitted = self.admit_as_large(plan, demand) => return admitted,
+                less = self.until_cheaper(plan, demand) => less,
+            };
+        }
+        Ok((demand, self.enter(plan, demand).await?))
+    }
+
+    /// Ends, with its new demand, if others of its shape show that the query was misjudged. After
+    /// a start all are, and each would otherwise be passed by every later one until it timed out.
+    async fn until_cheaper(&self, plan: &Plan, demand: Demand) -> Demand {
+        let queued_at = self.cost().time;
+        loop {
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+            self.review_cost();
+            let now = self.demand_of(plan);
+            if now < Demand::Scanning || self.cost().time < queued_at / MISJUDGED_BY {
+                return now.min(demand);
+            }
+        }
+    }
+
+    async fn admit_as_large(
+        &self,
+        plan: &Plan,
         demand: Demand,
     ) -> Result<(Demand, AdmissionSlot), SqlError> {
-        if demand < Demand::Scanning || self.retry_state.memory_mode != MemoryMode::InMemory {
-            return Ok((demand, self.enter(plan, demand).await?));
-        }
         let mut as_short = Box::pin(self.admit_if_short(plan)).fuse();
         let entered = tokio::select! {
             biased;
@@ -137,7 +168,7 @@ impl Attempt {
         let memory_mode = self.retry_state.memory_mode;
         let is_retry = memory_mode != MemoryMode::InMemory || self.retry_state.has_failures();
         let application =
-            Application { line: line_of(plan), demand, cost: self.cost, memory_mode, is_retry };
+            Application { line: line_of(plan), demand, cost: self.cost(), memory_mode, is_retry };
         self.gateway.admission.enter(application, &self.queueing).await
     }
 

@@ -22,6 +22,7 @@ use understudy_dispatch::{
 };
 use understudy_host::{Host, Service};
 use understudy_operators::{Environment, HashTables, Output, Restarts, Sink};
+use understudy_placement::GatewayId;
 use understudy_planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuning};
 use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
@@ -225,6 +226,13 @@ impl Engine {
             gateway: Arc::new(Gateway { admission, worker_bytes, ..Gateway::clone(&self.gateway) }),
             ..self.clone()
         }
+    }
+
+    /// Rations costly queries together with the others of these `gateways`, which are all there are.
+    pub fn share_slots_among(&self, gateways: tokio::sync::watch::Receiver<Vec<GatewayId>>) {
+        let Gateway { node, admission, .. } = &*self.gateway;
+        let workers = node.council.map().layout.worker_count() as u32;
+        admission.share_among(node.host.clone(), gateways, workers);
     }
 
     /// The same engine, which tells `queueing` when its queries must wait for room to run.

@@ -25,6 +25,7 @@
 mod admission;
 mod attempt;
 mod costs;
+mod crowd;
 mod delivery;
 mod demand;
 mod direct;
@@ -38,6 +39,7 @@ mod pushback;
 mod query;
 mod redo;
 mod routing;
+mod shared_slots;
 mod sizes;
 mod small_tables;
 mod stages;

@@ -28,19 +28,29 @@ use super::{Attempt, direct};
 
 /// The gateway tests this many rows in less time than it takes to ask one worker for them.
 const MAX_ROWS: f64 = 50e3;
+/// It searches a table that is so many times as large, if it would otherwise have to ask so many
+/// workers for each multiple.
+const MAX_MULTIPLE: usize = 8;
+const WORKERS_PER_MULTIPLE: usize = 16;
 
 /// Sizes in rows are estimates, and say nothing of long texts.
 const MAX_BYTES: usize = 8 << 20;
 
-/// Those of a query's tables that it may read from the cache. A query of nothing but small tables
-/// costs little on a few workers, and there shows the user whether their rows can be reached.
+/// The most rows to search at the gateway, in place of asking so many workers.
+fn max_rows(workers: usize) -> f64 {
+    MAX_ROWS * (workers / WORKERS_PER_MULTIPLE).clamp(1, MAX_MULTIPLE) as f64
+}
+
+/// Those of a query's tables that it may read from the cache, with their rows. A query of nothing
+/// but small tables costs little on a few workers, and there shows the user whether their rows can
+/// be reached.
 pub(super) fn among(
     sizes: &HashMap<TableId, Arc<TableSize>>,
     workers: usize,
     tuning: &Tuning,
-) -> Vec<TableId> {
-    let small = sizes.iter().filter(|(_, size)| size.rows <= MAX_ROWS).map(|(table, _)| *table);
-    let small = Vec::from_iter(small);
+) -> Vec<(TableId, f64)> {
+    let all = sizes.iter().map(|(table, size)| (*table, size.rows));
+    let small = Vec::from_iter(all.filter(|(_, rows)| *rows <= max_rows(workers)));
     let pays = small.len() < sizes.len() || workers > tuning.max_workers_for_small_tables;
     if pays && tuning.pushback_rows > 0 { small } else { Vec::new() }
 }
@@ -49,12 +59,19 @@ pub(super) fn among(
 pub(super) fn suit(attempt: &Attempt, fragment: &Fragment, tasks: usize) -> bool {
     let Some(cache) = &attempt.context.table_cache else { return false };
     let is_cacheable = |scan: &Scan| {
-        attempt.small_tables.contains(&scan.table.id) && cache.is_unchanged(scan.table.id)
+        // The whole of a larger table is cached as a broadcast, and need not be kept twice.
+        let most = if scan.filter.conditions.is_empty() { MAX_ROWS } else { max_rows(tasks) };
+        rows_of(attempt, scan) <= most && cache.is_unchanged(scan.table.id)
     };
     let has_many_tasks = tasks > attempt.context.tuning.max_workers_for_small_tables;
     nodes_of(&fragment.plan).filter_map(Scan::of).all(is_cacheable)
         && nodes_of(&fragment.plan)
             .all(|node| suits_gateway(node) && (has_many_tasks || is_light(node)))
+}
+
+fn rows_of(attempt: &Attempt, scan: &Scan) -> f64 {
+    let small = attempt.small_tables.iter().find(|(table, _)| *table == scan.table.id);
+    small.map_or(f64::INFINITY, |(_, rows)| *rows)
 }
 
 /// Whether [`run`] is likely to find all that it needs in the cache, and so to visit no worker.
@@ -110,9 +127,13 @@ async fn cached_or_fetched(
     if let Some((columns, _)) = cache.get(fingerprint, snapshot).await {
         return Ok(Some(columns));
     }
+    let (feedback, rows) = (&attempt.gateway.feedback, rows_of(attempt, whole).max(MAX_ROWS));
+    if feedback.were_too_many(fingerprint as u64) {
+        return Ok(None);
+    }
     let schema = whole.table.schema_of(whole.projection.iter().copied());
     let plan = whole.clone().plan(schema.clone(), Vec::new());
-    let fragment = Fragment { id: attempt.context.next_fragment(), plan, rows: MAX_ROWS };
+    let fragment = Fragment { id: attempt.context.next_fragment(), plan, rows };
     let assignments = attempt.route(&fragment, false);
     // A lookup on one worker must not become a request to thousands.
     let max_tasks = tasks.max(attempt.context.tuning.max_workers_for_small_tables);
@@ -136,7 +157,11 @@ async fn cached_or_fetched(
         };
         bytes += batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>();
         if bytes > MAX_BYTES {
-            cache.bypass(table);
+            match rows > MAX_ROWS {
+                // Its joins still count on its broadcasts being cached.
+                true => feedback.note_too_many(fingerprint as u64),
+                false => cache.bypass(table),
+            }
             return Ok(None);
         }
         batches.push(relabel(batch, &schema)?);

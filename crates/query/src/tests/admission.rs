@@ -1,5 +1,7 @@
 //! A query waits among the large ones only if it is large.
 
+use std::time::Duration;
+
 use futures::{FutureExt, TryStreamExt};
 use understudy_placement::WorkerId;
 
@@ -101,4 +103,20 @@ async fn a_search_waits_among_the_large_for_the_rows_that_it_must_examine() {
         _ = &mut answer => panic!("it was taken for a short query"),
     }
     answer.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_brief_scan_of_many_rows_waits_among_the_large_until_it_proves_to_be_slight() {
+    let mut system = System::patient(2, 2).await;
+    shop::stock(&mut system, 400_000).await;
+    let (queueing, _slots) = (Queueing::default(), system.engine.take_large_slots());
+    system.engine.suppose_brief(Duration::from_millis(5));
+    let report = "SELECT sum(amount) FROM line";
+    let (rows, _transaction) = system.open(&system.engine.watched(&queueing), report).await;
+    let mut answer = tokio::spawn(rows.try_collect::<Vec<_>>());
+    let outcome = tokio::time::timeout(Duration::from_secs(1), &mut answer).await;
+    assert!(outcome.is_err(), "it was taken for a short query");
+    eventually("it waits", async || queueing.is_waiting()).await;
+    system.engine.suppose_brief(Duration::ZERO);
+    assert_eq!(text_of(&answer.await.unwrap().unwrap()), system.expected(report).await);
 }

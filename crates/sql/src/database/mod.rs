@@ -246,6 +246,14 @@ impl Database {
         self.0.services.council()
     }
 
+    /// See [`Engine::share_slots_among`](understudy_query::Engine::share_slots_among).
+    pub fn share_slots_among(
+        &self,
+        gateways: tokio::sync::watch::Receiver<Vec<understudy_placement::GatewayId>>,
+    ) {
+        self.0.services.engine().share_slots_among(gateways);
+    }
+
     pub fn host(&self) -> &Host {
         self.0.services.host()
     }

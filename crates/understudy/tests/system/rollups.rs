@@ -190,6 +190,37 @@ async fn a_recurring_report_gets_a_rollup_that_both_copies_keep_through_a_restar
 }
 
 #[tokio::test]
+async fn the_small_slices_of_a_process_share_their_groups() {
+    let sharing = ["--workers", "16", "--cluster-size", "2", "--set", "workers_per_process=8"];
+    let system = System::start(&sharing);
+    let client = system.connect().await;
+    // A slice has only about eight rows for each day, region and category.
+    rows(&client, &SCHEMA.replace("i / 50000", "i / 2000")).await;
+    // Each period is new and cuts the segments, so no cached aggregate serves it.
+    let since = |nth: u32| {
+        let period = format!("day BETWEEN '2026-01-03' AND date '2026-05-01' + {nth}");
+        BY_REGION.replace("WHERE", &format!("WHERE {period} AND"))
+    };
+    let (began, mut nth) = (std::time::Instant::now(), 1);
+    while scanned(&client, &since(nth)).await > 6000 {
+        assert!(began.elapsed().as_secs() < 60, "no bands were made");
+        nth += 1;
+    }
+    let report = since(0);
+    compare(&client, &report).await;
+    let keys = "sale day, store to store(region), sku to product(category) t";
+    assert_eq!(rows(&client, LISTED).await, [keys]);
+    for change in [
+        "DELETE FROM sale WHERE id % 1000 = 7",
+        "INSERT INTO sale SELECT -id, day, store, sku, amount FROM sale WHERE id % 4 = 0",
+        "UPDATE product SET category = 'c2' WHERE sku = 11",
+    ] {
+        rows(&client, change).await;
+        compare(&client, &report).await;
+    }
+}
+
+#[tokio::test]
 async fn a_report_of_one_period_has_no_other_grouped() {
     // Small workers have small segments.
     let (system, client) = start(&["--set", "worker_memory=128MiB"]).await;

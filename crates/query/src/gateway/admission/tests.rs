@@ -1,5 +1,6 @@
 use tokio::task::unconstrained;
 
+use super::super::costs::Basis;
 use super::*;
 use understudy_dispatch::Setbacks;
 
@@ -199,4 +200,21 @@ async fn costly_queries_leave_most_slots_to_the_cheaper_ones() {
     };
     let running = [1000, 20, 1].map(Duration::from_millis).map(admit_all);
     assert_eq!(running.map(|slots| slots.len()), [3, 3, 18]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_report_makes_way_for_its_own_users_crowd_but_not_for_long() {
+    let (admission, queueing) = (Admission::default(), Queueing::default());
+    let enter = || admission.enter_next(Demand::Short(1), MemoryMode::InMemory, &queueing);
+    let cost = Cost { time: Duration::from_millis(5), basis: Basis::RecentRuns, is_brief: true };
+    let report = Application { cost, ..application(Demand::Short(1)) };
+    let waits = |by| unconstrained(admission.enter(report, by)).now_or_never().is_none();
+    let mut running = join_all((0..15).map(|_| enter())).await;
+    assert!(!waits(&queueing));
+    running.push(enter().await);
+    let other = Queueing::default().of_user(UserId(7));
+    assert!(waits(&queueing) && !waits(&other));
+    assert!(unconstrained(enter()).now_or_never().is_some());
+    let patience = Duration::from_secs(1);
+    assert!(tokio::time::timeout(patience, admission.enter(report, &queueing)).await.is_ok());
 }

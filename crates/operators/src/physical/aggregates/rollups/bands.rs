@@ -32,35 +32,55 @@ pub(super) async fn take(
     {
         return Ok((rows, banded));
     }
-    for band in bands_of(offers.running, views) {
-        // Whoever declares a view is promised groups from the start.
-        let is_declared = offers.view.definition.view.is_some();
-        let Some(offer) = offers.of(band.slices[0]) else {
-            banded.extend(band.slices);
-            continue;
-        };
-        let served = match offer.of_band(&band) {
-            OfBand::Refused => continue,
-            OfBand::Stretch(stretch) => groups_of(&offer, &stretch).await.zip(Some(stretch)),
-            OfBand::Lacking => None,
-        };
-        if served.is_some() || !is_declared {
-            banded.extend(&band.slices);
+    for [settled, small] in bands_of(offers.running, views) {
+        let slices = settled.slices.clone();
+        if let Some(offer) = offers.of(slices[0]) {
+            // Whoever declares a view is promised groups from the start.
+            let is_declared = offers.view.definition.view.is_some();
+            match take_one(scan, &offer, settled, parts, &mut rows).await? {
+                Taken::Refused => continue,
+                Taken::NotYet if is_declared => continue,
+                _ => _ = take_one(scan, &offer, small, parts, &mut rows).await?,
+            }
         }
-        if let Some((groups, stretch)) = &served {
-            rows.extend(rows_of(scan, groups.clone(), stretch)?);
-            let is_served = among(stretch);
-            parts.retain(|(slice, part)| !(band.slices.contains(slice) && is_served(part)));
-        }
-        if served.is_none_or(|(_, stretch)| stretch.len() < band.segments.len()) {
-            let examined = rows_to_examine(scan, parts, &band);
-            uncounted(|| offer.note_lack_of(band, examined));
-        }
+        banded.extend(slices);
     }
     Ok((rows, banded))
 }
 
-fn bands_of(running: &RunningTask, views: &[TableView]) -> Vec<Band<SliceId>> {
+enum Taken {
+    Groups,
+    NotYet,
+    Refused,
+}
+
+async fn take_one(
+    scan: &Scan,
+    offer: &Offer,
+    band: Band<SliceId>,
+    parts: &mut Parts,
+    rows: &mut Vec<RecordBatch>,
+) -> Result<Taken> {
+    let served = match offer.of_band(&band) {
+        OfBand::Refused => return Ok(Taken::Refused),
+        OfBand::Stretch(stretch) => groups_of(offer, &stretch).await.zip(Some(stretch)),
+        OfBand::Lacking => None,
+    };
+    let (mut taken, mut left) = (Taken::NotYet, band.segments.len());
+    if let Some((groups, stretch)) = served {
+        rows.extend(rows_of(scan, groups, &stretch)?);
+        let is_served = among(&stretch);
+        parts.retain(|(slice, part)| !(band.slices.contains(slice) && is_served(part)));
+        (taken, left) = (Taken::Groups, left - stretch.len());
+    }
+    if left > 0 {
+        let examined = rows_to_examine(scan, parts, &band);
+        uncounted(|| offer.note_lack_of(band, examined));
+    }
+    Ok(taken)
+}
+
+fn bands_of(running: &RunningTask, views: &[TableView]) -> Vec<[Band<SliceId>; 2]> {
     let (map, mut by_place) = (running.caller.node.council.map(), BTreeMap::<_, Vec<_>>::new());
     for (&(slice, _), view) in running.task.slices.iter().zip(views) {
         let first = map.layout.slices_in(map.layout.slice(slice).cluster)[0].id;
@@ -96,5 +116,6 @@ fn rows_to_examine(scan: &Scan, parts: &Parts, band: &Band<SliceId>) -> usize {
         // A damaged part is for the scan to report.
         selector.rows_to_examine(part).unwrap_or(0)
     };
-    parts.iter().map(|(_, part)| part).filter(|part| is_of_band(part)).map(examined).sum()
+    let own = parts.iter().filter(|(slice, part)| band.slices.contains(slice) && is_of_band(part));
+    own.map(|(_, part)| part).map(examined).sum()
 }
