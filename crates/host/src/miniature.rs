@@ -45,6 +45,7 @@ macro_rules! shortcuts {
 shortcuts! {
     AdaptiveIndex,
     CoveringCopy,
+    Window,
     ZoneMapAsAnswer,
     TopRowsInScan,
     CachedAggregate,

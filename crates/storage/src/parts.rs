@@ -13,12 +13,14 @@
 
 use std::ops::{Bound, Deref, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_placement::Timestamp;
 use understudy_rows::Column;
 
+use crate::file::FileId;
 use crate::part::Part;
 use crate::part_id::PartId;
 use crate::tablet_index::TabletIndex;
@@ -39,6 +41,8 @@ pub(crate) struct Parts {
     index: Arc<TabletIndex>,
     /// The memory of the summaries of its segments.
     pub summary_bytes: usize,
+    generation: u64,
+    newest_file: Option<FileId>,
 }
 
 pub(crate) struct SegmentGroup {
@@ -90,6 +94,21 @@ impl Parts {
         parts.chain(self.ungrouped()).skip_while(move |(id, _)| Some(**id) <= start)
     }
 
+    /// Within one process, it is equal only for lists of the same runs and the same segments.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    fn begin_generation(&mut self) {
+        static BEGUN: AtomicU64 = AtomicU64::new(0);
+        self.generation = BEGUN.fetch_add(1, Ordering::Relaxed) + 1;
+    }
+
+    /// That of the last segment to have been added, which may have been removed since.
+    pub fn newest_file(&self) -> Option<FileId> {
+        self.newest_file
+    }
+
     pub fn index(&self) -> &TabletIndex {
         &self.index
     }
@@ -119,6 +138,8 @@ impl Parts {
             self.active.insert(id);
         }
         self.summary_bytes += part.segment().map_or(0, |segment| segment.memory_bytes());
+        self.newest_file = part.segment().map(|segment| segment.file).or(self.newest_file);
+        self.begin_generation();
         self.all.insert(id, part);
         let enough = self.all.len().isqrt().max(MIN_GROUP_PARTS);
         if self.ungrouped().count() >= enough {
@@ -129,6 +150,7 @@ impl Parts {
 
     pub fn remove(&mut self, id: PartId) -> Arc<Part> {
         let part = self.all.remove(&id).expect("a change names only parts that exist");
+        self.begin_generation();
         self.active.remove(&id);
         self.summary_bytes -= part.segment().map_or(0, |segment| segment.memory_bytes());
         let index = self.groups.partition_point(|group| *group.ids.end() < id);
@@ -143,7 +165,8 @@ impl Parts {
         part
     }
 
-    /// Gives access to a part in order to change it, which makes it active.
+    /// Gives access to a part in order to change it, which makes it active. A run must stay a run,
+    /// and a segment the same segment.
     pub fn change(&mut self, id: PartId) -> &mut Part {
         if !self.active.contains(&id) {
             self.active.insert(id);

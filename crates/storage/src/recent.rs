@@ -8,7 +8,7 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::array::ArrayRef;
 use arrow::compute::concat;
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_host::miniature::scaled;
-use understudy_rows::{Column, Row, TableShape, Value, array_of};
+use understudy_rows::{Column, ColumnType, Row, TableShape, Value, array_of};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::column::{check_types, row_bytes, stored_value};
@@ -36,6 +36,8 @@ pub(crate) struct Run {
     pub chunks: Vec<Arc<Chunk>>,
     pub tail: Vec<SharedRow>,
     pub tail_columns: Arc<[Column]>,
+    /// Those of the tail's columns of fixed width that have been read since it last changed.
+    tail_arrays: OnceLock<Box<[OnceLock<ArrayRef>]>>,
     pub rows: u32,
     pub decoded_bytes: usize,
 }
@@ -66,6 +68,7 @@ impl Run {
             self.tail_columns = columns.into();
         }
         self.tail.extend_from_slice(rows);
+        self.tail_arrays.take();
         self.rows += rows.len() as u32;
         self.decoded_bytes += rows.iter().map(|row| row_bytes(row)).sum::<usize>();
         if self.tail.len() >= TAIL_ROWS {
@@ -86,6 +89,23 @@ impl Run {
     }
 
     pub fn tail_array(&self, index: usize) -> ArrayRef {
+        if matches!(self.tail_columns[index].column_type, ColumnType::Text | ColumnType::Bytes) {
+            return self.new_tail_array(index);
+        }
+        // They outlive the statement that asks, which must not be charged for them.
+        understudy_budget::uncounted(|| {
+            let none = || self.tail_columns.iter().map(|_| OnceLock::new()).collect();
+            self.tail_arrays.get_or_init(none)[index]
+                .get_or_init(|| self.new_tail_array(index))
+                .clone()
+        })
+    }
+
+    pub fn has_tail_array(&self, index: usize) -> bool {
+        self.tail_arrays.get().is_some_and(|arrays| arrays[index].get().is_some())
+    }
+
+    fn new_tail_array(&self, index: usize) -> ArrayRef {
         array_of(self.tail_columns[index].column_type, self.tail.iter().map(|row| &row[index]))
             .expect("rows are checked when their write is planned")
     }
@@ -95,7 +115,7 @@ impl Run {
             return;
         }
         let arrays: Vec<_> =
-            (0..self.tail_columns.len()).map(|index| self.tail_array(index)).collect();
+            (0..self.tail_columns.len()).map(|index| self.new_tail_array(index)).collect();
         let mut chunk = Chunk {
             serial: next_serial(),
             start: self.tail_start(),
@@ -106,6 +126,7 @@ impl Run {
             last_hashed: Mutex::default(),
         };
         self.tail.clear();
+        self.tail_arrays.take();
         while let Some(earlier) = self.chunks.pop_if(|earlier| earlier.should_absorb(&chunk)) {
             chunk = earlier.followed_by(&chunk);
         }

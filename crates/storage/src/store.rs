@@ -26,6 +26,7 @@ use understudy_placement::{Incarnation, SliceId, WorkerId};
 
 use crate::derived::{DerivedFiles, RESERVES_TO_KEEP, RESERVES_TO_WRITE};
 use crate::file::{FileId, FileKind, HEADER_BYTES, Piece, header_for, is_intact};
+use crate::read::Subjects;
 use crate::{Result, Settings, StorageError};
 
 /// What a read does when a piece is not in the cache. It is a type parameter so that code under the
@@ -101,6 +102,7 @@ impl Weighter<CacheKey, Cached> for ByBytes {
 pub struct Store {
     pub(crate) settings: Settings,
     pub(crate) derived: DerivedFiles,
+    pub(crate) subjects: Subjects,
     disk: Arc<dyn Disk>,
     worker: WorkerId,
     incarnation: Incarnation,
@@ -146,6 +148,7 @@ impl Store {
         let (files_named, users, dropped) = Default::default();
         Arc::new(Store {
             derived: DerivedFiles::new(disk.clone(), &settings),
+            subjects: Subjects::default(),
             settings,
             disk,
             worker,

@@ -4,16 +4,20 @@
 //! costs more than reading them. This read is bounded in the rows that it finds and in those that
 //! it tests, and can be kept from the disk. So it may run on a thread that others are waiting for.
 //!
-//! It chooses rows exactly as a [`Scan`](super::Scan) does. It then gathers each column from all
-//! the blocks in one step, where a scan would make a batch of each block's two or three rows.
+//! It chooses the same rows as a [`Scan`](super::Scan), though by way of a [window](super::window)
+//! if it can. It then gathers each column from all the blocks in one step, where a scan would make
+//! a batch of each block's two or three rows.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::ArrayRef;
+use roaring::RoaringBitmap;
 use understudy_budget::free_memory_bytes;
-use understudy_rows::{ColumnId, Filter};
+use understudy_rows::{Column, ColumnId, Filter};
 
-use super::{ScanPlan, TableView};
+use super::scan::Cursor;
+use super::window::{Contents, Subject, Window};
+use super::{PartView, ScanPlan, TableView, Visible};
 use crate::column::missing_values;
 use crate::encoding::{StoredColumn, gather};
 use crate::store::Decoded;
@@ -30,6 +34,11 @@ const ALWAYS_ALLOWED_BYTES: usize = 1 << 20;
 /// Room is made for so many at the start, since growing costs as much as filling it does.
 const USUAL_BLOCKS: usize = 32;
 const USUAL_ROWS: usize = 256;
+
+/// One read makes no more, so that it stays short.
+const MAX_NEW_WINDOWS: usize = 12;
+
+static NOTHING: LazyLock<Arc<RoaringBitmap>> = LazyLock::new(Arc::default);
 
 /// What is left for some reads that share their bounds.
 #[derive(Clone, Copy, Debug)]
@@ -77,18 +86,28 @@ impl TableView {
         let mut query = views[0].query(&[], filter);
         query.use_indexes(indexed);
         query.cached_only = !allowance.may_read_disk;
+        let subject = Subject::of(&views[0], projection, &query);
         let mut found = Found {
+            projection: projection.iter().map(|&it| &views[0].shape().columns[it]).collect(),
+            allowance,
             count: 0,
             blocks: 0,
             bytes: 0,
             arrays: Vec::with_capacity(USUAL_BLOCKS * projection.len()),
             rows: Vec::with_capacity(USUAL_ROWS),
         };
+        let note = |query: &ScanPlan| {
+            subject.as_ref().and_then(|it| Some((it, query.store.subjects.note(it)?)))
+        };
+        let (mut earned, mut may_make) = (note(&query), MAX_NEW_WINDOWS);
         for (nth, view) in views.iter().enumerate() {
             if !query.is_on(&view.reader.store) {
                 query = query.on(&view.reader.store);
+                earned = note(&query);
             }
-            match found.add(&query, view, projection, allowance) {
+            let window = earned.and_then(|it| Window::of(view, it, &query, &mut may_make));
+            let window = subject.as_ref().zip(window.as_deref().and_then(Window::contents));
+            match found.add(&query, view, window) {
                 Ok(Some(())) => {}
                 Ok(None) => return Ok(Few::TooMany),
                 Err(StorageError::NotCached) => return Ok(Few::Cold),
@@ -107,7 +126,9 @@ impl TableView {
 }
 
 /// Where the rows are that have been found so far.
-struct Found {
+struct Found<'r> {
+    projection: Vec<&'r Column>,
+    allowance: &'r mut Allowance,
     count: usize,
     /// How many blocks have had some.
     blocks: usize,
@@ -119,53 +140,99 @@ struct Found {
     rows: Vec<(usize, usize)>,
 }
 
-impl Found {
-    /// Gives `None` if the allowance runs out.
+/// Takes from what is left, unless that is too little.
+fn spend(left: &mut usize, spent: usize) -> Option<()> {
+    left.checked_sub(spent).map(|rest| *left = rest)
+}
+
+impl Found<'_> {
+    /// This and the others give `None` if the allowance runs out.
     fn add(
         &mut self,
         query: &ScanPlan,
         view: &TableView,
-        projection: &[usize],
-        allowance: &mut Allowance,
+        window: Option<(&Subject, &Contents)>,
     ) -> Result<Option<()>> {
-        let spend = |left: &mut usize, spent| left.checked_sub(spent).map(|rest| *left = rest);
         if query.cached_only {
             // It is better to go to the disk for the tablet index than to do without it.
             query.located_by(view.parts.index())?;
         }
-        for part in view.parts_for(query) {
-            let Some(()) = spend(&mut allowance.tests, TESTS_PER_VISIT) else { return Ok(None) };
-            let Some(mut cursor) = query.open(&part)? else { continue };
-            while let Some((block, visible)) = cursor.next_block() {
-                let Some((rows, open)) = query.search(block, visible)? else { continue };
-                let tests = TESTS_PER_VISIT * block.visits() + rows.len() * open.len();
-                let Some(()) = spend(&mut allowance.tests, tests) else { return Ok(None) };
-                let Some(chosen) = query.test(block, visible, rows, open)? else { continue };
-                let Some(()) = spend(&mut allowance.rows, chosen.len()) else { return Ok(None) };
-                self.count += chosen.len();
-                if projection.is_empty() {
-                    continue;
-                }
-                for column in projection.iter().map(|&position| &view.shape().columns[position]) {
-                    let array = match block.index_of(column) {
-                        Some(index) => query.column(block, index)?,
-                        None => {
-                            let values = missing_values(column, block.positions().len())?;
-                            Arc::new(StoredColumn::plain(column.column_type, values))
-                        }
-                    };
-                    self.bytes += if query.cached_only { 0 } else { array.memory_bytes() };
-                    if self.bytes > ALWAYS_ALLOWED_BYTES
-                        && self.bytes > free_memory_bytes() / FREE_MEMORY_SHARE
-                    {
-                        return Ok(None);
-                    }
-                    self.arrays.push(array);
-                }
-                self.rows.extend(chosen.rows().iter().map(|&row| (self.blocks, row as usize)));
-                self.blocks += 1;
+        if let Some((subject, window)) = window {
+            let tests = TESTS_PER_VISIT + window.rows() * query.tests.len();
+            let Some(()) = spend(&mut self.allowance.tests, tests) else { return Ok(None) };
+            let rows = window.search(view, subject, query)?;
+            if self.take(&rows, |nth, _| Ok(window.columns[nth].clone()))?.is_none() {
+                return Ok(None);
             }
         }
+        let listed = window.map(|(_, window)| view.listed_parts(&window.others));
+        for part in listed.unwrap_or_else(|| view.parts_for(query)) {
+            if spend(&mut self.allowance.tests, TESTS_PER_VISIT).is_none()
+                || self.add_part(query, &part)?.is_none()
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(()))
+    }
+
+    fn add_part(&mut self, query: &ScanPlan, part: &PartView) -> Result<Option<()>> {
+        // A run has the latest commits to undo, and seldom a row that passes.
+        let looks_later = part.part().segment().is_none() && !part.is_far_behind();
+        let cursor = match looks_later {
+            true => Some(Cursor::new(query, part.part(), Visible::AllBut(NOTHING.clone()))?),
+            false => query.open(part)?,
+        };
+        let (Some(mut cursor), mut seen) = (cursor, None) else { return Ok(Some(())) };
+        while let Some((block, visible)) = cursor.next_block() {
+            let Some((rows, open)) = query.search(block, visible)? else { continue };
+            let tests = TESTS_PER_VISIT * block.visits() + rows.len() * open.len();
+            let Some(()) = spend(&mut self.allowance.tests, tests) else { return Ok(None) };
+            let Some(chosen) = query.test(block, visible, rows, open)? else { continue };
+            let mut rows = chosen.rows().to_vec();
+            if looks_later {
+                let seen = match &mut seen {
+                    Some(seen) => seen,
+                    None => seen.insert(part.visible(part.positions.clone(), None)?),
+                };
+                let start = block.positions().start;
+                seen.retain(&mut rows, |row| start + row);
+            }
+            let array = |_, column: &Column| match block.index_of(column) {
+                Some(index) => query.column(block, index),
+                None => {
+                    let values = missing_values(column, block.positions().len())?;
+                    Ok(Arc::new(StoredColumn::plain(column.column_type, values)))
+                }
+            };
+            let Some(()) = self.take(&rows, array)? else { return Ok(None) };
+        }
+        Ok(Some(()))
+    }
+
+    /// Adds some rows of one block, whose `array` is asked for by its place in the projection.
+    fn take(
+        &mut self,
+        rows: &[u32],
+        array: impl Fn(usize, &Column) -> Result<Arc<StoredColumn>>,
+    ) -> Result<Option<()>> {
+        let Some(()) = spend(&mut self.allowance.rows, rows.len()) else { return Ok(None) };
+        self.count += rows.len();
+        if self.projection.is_empty() || rows.is_empty() {
+            return Ok(Some(()));
+        }
+        for (nth, column) in self.projection.iter().enumerate() {
+            let array = array(nth, column)?;
+            self.bytes += if self.allowance.may_read_disk { array.memory_bytes() } else { 0 };
+            if self.bytes > ALWAYS_ALLOWED_BYTES
+                && self.bytes > free_memory_bytes() / FREE_MEMORY_SHARE
+            {
+                return Ok(None);
+            }
+            self.arrays.push(array);
+        }
+        self.rows.extend(rows.iter().map(|&row| (self.blocks, row as usize)));
+        self.blocks += 1;
         Ok(Some(()))
     }
 }

@@ -19,6 +19,7 @@ mod stored;
 mod versions;
 mod view;
 mod visible;
+mod window;
 mod zone;
 
 pub use chosen::Chosen;
@@ -32,4 +33,5 @@ pub use selector::{Concatenator, Scan, Selector};
 pub use versions::{Lifetime, Versions};
 pub use view::{PartIdentity, PartView, Seen, TableView};
 pub(crate) use visible::Visible;
+pub(crate) use window::Subjects;
 pub use zone::Zone;

@@ -137,6 +137,11 @@ impl ScanPlan {
         }
     }
 
+    /// Whether the key index or a secondary one leads to its rows.
+    pub(super) fn uses_an_index(&self) -> bool {
+        self.prefixes.is_some() || !self.indexed_values.is_empty()
+    }
+
     /// The parts that [may match](Self::may_match), each with whether the tablet index led to it.
     pub fn possible_among<'p>(
         &self,
@@ -341,8 +346,7 @@ impl ScanPlan {
             let zone_map = segment.zone_map_of(column)?;
             (zone_map.passing(test) == Passing::Some).then_some((column, zone_map.ascending))
         });
-        let has_index = self.prefixes.is_some() || !self.indexed_values.is_empty();
-        if !has_index && tested.clone().all(|(_, is_searched)| !is_searched) {
+        if !self.uses_an_index() && tested.clone().all(|(_, is_searched)| !is_searched) {
             segment.prefetch(&self.store, tested.map(|it| it.0).chain(&self.projection));
         }
     }
@@ -369,6 +373,7 @@ impl ScanPlan {
         }
         // Most tails have no row for a selective scan, and their arrays would have to be built.
         if let Block::Tail(run) = block
+            && !undecided.iter().all(|&(at, _)| run.has_tail_array(at))
             && !run.tail.iter().any(|row| undecided.iter().all(|&(at, test)| test.passes(&row[at])))
         {
             return Ok(None);
@@ -444,7 +449,7 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    fn new(query: &ScanPlan, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
+    pub fn new(query: &ScanPlan, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
         let (blocks, unread) = query.blocks_and_span(part)?;
         Ok(Cursor { blocks: Arc::new(blocks), visible, unread, is_backwards: false })
     }
@@ -460,11 +465,7 @@ impl Cursor {
         let position = |slot| index.position(slot);
         slots.truncate(slots.partition_point(|&slot| position(slot) < span.end));
         slots.drain(..slots.partition_point(|&slot| position(slot) < span.start));
-        // Many commits are undone more quickly for a few rows than for all.
-        let among = view.is_far_behind().then(|| slots.iter().copied().map(position).collect());
-        if !slots.is_empty() {
-            view.visible(span, among)?.retain(slots, position);
-        }
+        view.keep_visible(span, slots, position)?;
         let (unread, visible) = (0..slots.len() as u32, Visible::AllBut(Arc::default()));
         let blocks = Arc::new(blocks.excerpted(excerpt));
         Ok(Cursor { blocks, visible, unread, is_backwards: false })

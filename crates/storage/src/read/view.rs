@@ -324,6 +324,22 @@ impl TableView {
         self.parts_since(query, self.reader.snapshot)
     }
 
+    /// One of its tablet's present parts.
+    pub(super) fn part(&self, id: PartId) -> PartView {
+        self.view_of((id, &self.parts[&id], false))
+    }
+
+    /// These of its tablet's present parts, and its sums.
+    pub(super) fn listed_parts(&self, ids: &[PartId]) -> Vec<PartView> {
+        let sums = self.sums.iter().map(|sums| self.view_of((SUMS, sums, false)));
+        ids.iter().map(|&id| self.part(id)).chain(sums).collect()
+    }
+
+    fn view_of(&self, (id, part, is_located): (PartId, &Arc<Part>, bool)) -> PartView {
+        let (reader, positions) = (self.reader.clone(), 0..part.rows());
+        PartView { reader, positions, id, part: part.clone(), is_located, only: None }
+    }
+
     /// With the archived parts that any snapshot from `earliest` on may see.
     pub(super) fn parts_since(&self, query: &ScanPlan, earliest: Timestamp) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
@@ -335,14 +351,7 @@ impl TableView {
         possible
             .chain(archived.map(|(id, part)| (*id, part, false)))
             .chain(self.sums.iter().map(|sums| (SUMS, sums, false)))
-            .map(|(id, part, is_located)| PartView {
-                reader: self.reader.clone(),
-                positions: 0..part.rows(),
-                id,
-                part: part.clone(),
-                is_located,
-                only: None,
-            })
+            .map(|it| self.view_of(it))
             .collect()
     }
 
@@ -531,6 +540,22 @@ impl PartView {
             Some(candidates) => Visible::Only(candidates - &*hidden),
             None => Visible::AllBut(hidden),
         })
+    }
+
+    /// Keeps those of some `rows` that the reader sees. They are in order of their positions, which
+    /// lie within `span`.
+    pub(super) fn keep_visible(
+        &self,
+        span: Range<u32>,
+        rows: &mut Vec<u32>,
+        position: impl Fn(u32) -> u32 + Copy,
+    ) -> Result<()> {
+        // Many commits are undone more quickly for a few rows than for all.
+        let among = self.is_far_behind().then(|| rows.iter().copied().map(position).collect());
+        if !rows.is_empty() {
+            self.visible(span, among)?.retain(rows, position);
+        }
+        Ok(())
     }
 
     /// The unresolved changes to this part that the reader sees.

@@ -51,3 +51,37 @@ fn values_that_share_their_low_bits_are_told_apart() {
         }
     }
 }
+
+#[test]
+fn a_day_that_is_often_searched_takes_one_visit_and_follows_every_change() {
+    let mut sales =
+        Sales::caching(Settings { segment_rows: 1 << 10, block_rows: 64, ..Settings::default() });
+    for load in 0..8 {
+        sales.bulk(BulkAction::Insert, (0..3_000).map(|n| [load * 3_000 + n, n % 30, n])).unwrap();
+        sales.commit();
+    }
+    let ids = [1, 2].map(|it| sales.shape.columns[it].id);
+    let count = |sales: &Sales, snapshot, amount, tests| {
+        let wanted = ids.into_iter().zip([7, amount].map(|it| Test::one_of(vec![Integer(it)])));
+        let conditions = wanted.map(|(column, test)| Condition { column, test }).collect();
+        let allowance = &mut Allowance { rows: 100, tests, may_read_disk: true };
+        let views = [sales.view(snapshot).unwrap()];
+        match TableView::read_few(&views, &[0], &Filter { conditions }, &[], allowance).unwrap() {
+            Few::Found { rows, .. } => Some(rows),
+            _ => None,
+        }
+    };
+    // A visit to each load's segment would take twice as many.
+    const FEW_TESTS: usize = 8_000;
+    assert_eq!(count(&sales, 8, 37, FEW_TESTS), None);
+    (0..4).for_each(|nth| assert_eq!(count(&sales, 8, 7 + 30 * nth, usize::MAX), Some(8)));
+    assert_eq!([37, 38].map(|it| count(&sales, 8, it, FEW_TESTS)), [Some(8), Some(0)]);
+
+    sales.put([37, 8, 37]);
+    assert_eq!(count(&sales, 8, 37, usize::MAX), Some(8));
+    sales.commit();
+    sales.bulk(BulkAction::Insert, (24_000..27_000).map(|n| [n, n % 30, n % 1_500])).unwrap();
+    sales.commit();
+    let by_snapshot = [3, 8, 9, 10].map(|it| count(&sales, it, 37, usize::MAX));
+    assert_eq!(by_snapshot, [3, 8, 7, 9].map(Some));
+}

@@ -1,10 +1,14 @@
 //! The steps that ask storage a question, and compare its answer with the oracle's.
 
+use std::ops::Bound;
+
 use arrow::array::RecordBatch;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
-use understudy_rows::{ColumnId, Filter, Key, Row, TableShape, rows_of};
+use understudy_rows::{
+    ColumnId, ColumnType, Condition, Filter, Key, Row, TableShape, Test, rows_of,
+};
 use understudy_storage::{Allowance, Current, Few, PartView, Result, TableView};
 
 use crate::oracle::{Cells, row_of};
@@ -96,6 +100,12 @@ impl History {
         assert_eq!(sorted(found.collect()), expected, "{filter:?}, through secondary indexes");
         let indexed = if self.random.random_bool(0.5) { &columns[..] } else { &[] };
         check_few(&view, &filter, indexed, &expected);
+        // This one recurs, so its window is met again after all kinds of change.
+        let test = Test::Between(Bound::Unbounded, Bound::Unbounded);
+        let first = shape.columns[shape.order.first().copied().unwrap_or(0)].id;
+        let recurring = Filter { conditions: vec![Condition { column: first, test }] };
+        let passing = all.iter().filter(|row| recurring.passes(&shape, row)).cloned();
+        check_few(&view, &recurring, &[], &Vec::from_iter(passing));
 
         self.check_identities(&view).unwrap();
         if self.random.random_bool(0.1)
@@ -186,6 +196,24 @@ fn check_few(view: &TableView, filter: &Filter, indexed: &[ColumnId], expected: 
         TableView::read_few(&views, &every, filter, indexed, allowance).unwrap()
     };
     let twice = sorted([expected, expected].concat());
+    // The later ones may go through windows, which can have no texts.
+    let is_short = |&it: &usize| {
+        !matches!(view.shape().columns[it].column_type, ColumnType::Text | ColumnType::Bytes)
+    };
+    let short = Vec::from_iter(every.iter().copied().filter(is_short).take(4));
+    let of_short = |row: &Row| Row::from_iter(short.iter().map(|&it| row[it].clone()));
+    for may_read_disk in [false, true, true, true, false, true] {
+        let allowance = &mut Allowance { rows: twice.len(), tests: usize::MAX, may_read_disk };
+        match TableView::read_few(&views, &short, filter, &[], allowance).unwrap() {
+            Few::Found { rows, .. } if short.is_empty() => assert_eq!(rows, twice.len()),
+            Few::Found { columns, .. } => {
+                let schema = view.shape().schema_of(short.iter().copied());
+                let found = rows_of(&RecordBatch::try_new(schema, columns).unwrap()).unwrap();
+                assert_eq!(sorted(found), sorted(twice.iter().map(of_short).collect()));
+            }
+            other => assert!(matches!(other, Few::Cold) && !may_read_disk, "{other:?}"),
+        }
+    }
     for may_read_disk in [false, true] {
         match read(twice.len(), may_read_disk) {
             Few::Found { columns, .. } => {
