@@ -22,6 +22,8 @@ use understudy_planner::Tuning;
 /// Relays between machines send each row over the network twice more. So tasks that are not many
 /// to a machine do without them until their streams have this fraction of the usual rows.
 const THINNEST_STREAMS: f64 = 8.0;
+/// A side with more relays than this has at most one for each machine.
+const FEW_RELAYS: usize = 32;
 
 /// The groups that share a relay on each side of an exchange, if that side has relays.
 pub(super) struct Relays {
@@ -52,6 +54,8 @@ impl Relays {
             if tasks.len() <= if others > 1 { most } else { most.max(tuning.max_direct_tasks) } {
                 return None;
             }
+            // Each relay has a page on its way from every other, and all share the machine's link.
+            let most = most.min(machines.count().max(FEW_RELAYS));
             let mut size = machines.size.min(tasks.len().isqrt().next_power_of_two());
             while machines.groups(size, tasks).count() > most {
                 size *= 2;
@@ -94,6 +98,14 @@ mod tests {
         assert_eq!(crossing(128, 128, 1e8), 16 * 16);
         assert_eq!(crossing(400, 400, 1e9), 50 * 50);
         assert_eq!(crossing(3200, 3200, 4e9), 400 * 400);
+    }
+
+    #[test]
+    fn a_machine_of_many_workers_has_one_relay_for_each_side() {
+        let machines = Machines::new(&Vec::from_iter((0..3200).map(|it| MachineId(it / 16))));
+        let tasks = Vec::from_iter((0..3200).map(|it| (WorkerId(it), Vec::new())));
+        let relays = Relays::between([&tasks, &tasks], 4e9, &machines, &Tuning::default());
+        assert_eq!([relays.producers, relays.consumers].map(|it| it.unwrap().groups()), [200; 2]);
     }
 
     #[test]
