@@ -435,9 +435,10 @@ impl BatchSender {
                 }
             };
             let mut by_slice = Vec::from_iter(gathered.row_indices);
-            // Neighbouring slices share their machines, and every writer would begin with the same.
+            // Neighbouring slices share their machines. All writers keep to one order, so that two
+            // with the same keys seldom deadlock.
             if by_slice.len() > MAX_BATCHES_IN_FLIGHT {
-                by_slice.sort_by_cached_key(|_| self.router.host.random());
+                by_slice.sort_unstable_by_key(|(slice, _)| slice.0.reverse_bits());
             }
             let at_once = match self.router.host.node {
                 NodeId::Worker(_) if pending.bytes > FEW_BYTES => {

@@ -13,8 +13,8 @@
 //!
 //! There a hedge must not feed on itself. Peers that are all overloaded would each be given the
 //! others' work as well, and would stay late after the cause had gone. So unless a worker is
-//! suspect, its task is hedged only to processes that have done their own part of the job, and only
-//! while few of its earlier hedges were in vain.
+//! suspect, its task is hedged only to processes that have done their own part of the job. Until
+//! it is eight times as late as the others, few of its earlier hedges may have been in vain.
 //!
 //! A probe costs about as much as a short task, so probing every worker of a slow system would make
 //! it slower still. None is sent while answers are still pouring in, nor to a worker that has
@@ -244,6 +244,10 @@ fn division_for(work: &impl Work, retry_state: &RetryState) -> Division {
     if spans_workers { Division::ONE_FOR_EACH_PROCESS } else { Division::ByWorker }
 }
 
+fn overdue_after(usual: Duration) -> Duration {
+    usual.max(MIN_HEDGE_DELAY) * STRAGGLING
+}
+
 type Opening<'f, W> = BoxFuture<'f, Result<Vec<<W as Work>::Answer>, Failure>>;
 
 impl<W: Work> Scatter<W> {
@@ -410,7 +414,10 @@ impl<W: Work> Scatter<W> {
             // On a real network a busy worker often leaves a probe for some milliseconds.
             let is_silent =
                 if self.is_apart { node.peers.is_suspect(worker) } else { has_ignored_probe };
-            let racer = self.racer(worker).filter(|_| !is_silent);
+            // A process that hangs may still answer probes.
+            let is_overdue =
+                self.usual.get().is_some_and(|&it| sent.elapsed() >= overdue_after(it));
+            let racer = self.racer(worker).filter(|_| !(is_silent || is_overdue || is_aggregator));
             if racer.is_some_and(|process| !node.peers.laggards.may_hedge(process)) {
                 return None;
             }
@@ -428,8 +435,10 @@ impl<W: Work> Scatter<W> {
             let elsewhere = self.requests_for(slices, &avoiding);
             let is_late = |other| {
                 let is_its = |&it: &WorkerId| it == other || node.peers.are_together(it, other);
-                let is_busy =
-                    || node.peers.is_suspect(other) || (!is_silent && self.has_no_time(other));
+                // A slow machine may have had no part of its own.
+                let has_no_time =
+                    || self.is_behind(other) || (!is_overdue && node.speeds().is_slow(other));
+                let is_busy = || node.peers.is_suspect(other) || (!is_silent && has_no_time());
                 is_its(&worker) || late.iter().any(is_its) || (self.is_apart && is_busy())
             };
             let helps = !elsewhere.iter().any(|request| is_late(request.assignment.0));
@@ -443,7 +452,7 @@ impl<W: Work> Scatter<W> {
         let is_eager = self.is_apart && !is_aggregator;
         let straggling = async {
             let usual = *self.usual.wait().await;
-            let mut limit = usual.max(MIN_HEDGE_DELAY) * STRAGGLING;
+            let mut limit = overdue_after(usual);
             if is_eager && timeout_at(sent + limit, self.few_are_left.wait()).await.is_ok() {
                 limit = usual.mul_f64(STRAGGLING_APART).max(usual + MIN_LATENESS);
             }
@@ -496,13 +505,10 @@ impl<W: Work> Scatter<W> {
         }
     }
 
-    /// Whether the process of `worker` has yet to answer its own request, or may have been given
-    /// none because its machine is slow.
-    fn has_no_time(&self, worker: WorkerId) -> bool {
-        let node = &self.caller.node;
+    /// Whether the process of `worker` has yet to answer its own request.
+    fn is_behind(&self, worker: WorkerId) -> bool {
         let mut awaited = self.requests.iter().filter(|it| !it.1.load(Ordering::Relaxed));
-        node.speeds().is_slow(worker)
-            || awaited.any(|&(it, _)| it == worker || node.peers.are_together(it, worker))
+        awaited.any(|&(it, _)| it == worker || self.caller.node.peers.are_together(it, worker))
     }
 
     fn note_answer(&self, nth: usize) {
