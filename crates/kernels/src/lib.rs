@@ -6,8 +6,6 @@
 mod bitmaps;
 mod key_index;
 
-use fearless_simd::{Level, dispatch};
-
 pub use bitmaps::{Bitmaps, Words};
 pub use key_index::{Found, KeyIndex};
 
@@ -34,29 +32,6 @@ fn select(count: usize, mut passes: impl FnMut(usize) -> bool) -> Vec<u32> {
     }
     passing.truncate(kept);
     passing
-}
-
-/// The positions of the bits that are one, where most are zero.
-fn select_few(words: &[u64]) -> Vec<u32> {
-    dispatch!(Level::new(), _ => {
-        let count = words.iter().fold(0, |count, word| count + word.count_ones() as usize);
-        let (mut passing, mut kept) = (vec![0; count + LISTED_AT_ONCE], 0);
-        for (first, mut bits) in (0..).step_by(64).zip(words.iter().copied()) {
-            let end = kept + bits.count_ones() as usize;
-            loop {
-                for position in &mut passing[kept..][..LISTED_AT_ONCE] {
-                    *position = first + bits.trailing_zeros();
-                    bits &= bits.wrapping_sub(1);
-                }
-                kept = end.min(kept + LISTED_AT_ONCE);
-                if bits == 0 {
-                    break;
-                }
-            }
-        }
-        passing.truncate(count);
-        passing
-    })
 }
 
 /// A short list is written as if it had so many items, which spares a branch on its length.

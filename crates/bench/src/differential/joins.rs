@@ -54,7 +54,8 @@ impl Generator {
             format!("(SELECT * FROM {{m}} WHERE id <= {}) {name}", self.pick(&[2, 30, 300, 600]))
         });
         let (kind, not) = (self.pick(&["INNER", "LEFT", "RIGHT", "FULL"]), self.pick(&["", "NOT"]));
-        let test = match self.random.below(13) {
+        let test = match self.random.below(17) {
+            13.. => return self.of_whole_tables(),
             0 | 1 => return self.distinct_counts(&a),
             8 | 9 => return self.nearest_matches(&a, &b),
             10 => return self.walk(),
@@ -103,11 +104,70 @@ impl Generator {
     /// The like, over all of a large table.
     pub fn large_join_or_count(&mut self) -> Statement {
         let (kind, on) = (self.pick(&["INNER", "LEFT"]), self.pick(CONDITIONS_ON_KEY));
-        match self.random.below(5) {
+        match self.random.below(8) {
+            5.. => self.of_whole_tables(),
             0 | 1 => self.distinct_counts("{m} a"),
             2 => self.walk(),
             _ => self.over_m(&format!("SELECT {PAIRS} FROM {{m}} a {kind} JOIN {{m}} b ON {on}")),
         }
+    }
+
+    /// Shapes that are planned or run in another way once their rows are many. Some have conditions
+    /// that pass every row, and are thought to pass hardly any.
+    fn of_whole_tables(&mut self) -> Statement {
+        let misleading = Vec::from_iter((3..12).map(|it| format!("id + {it} > tie"))).join(" AND ");
+        let a = match self.random.below(4) {
+            0 => format!("(SELECT * FROM {{m}} WHERE {misleading}) a"),
+            _ => "{m} a".to_owned(),
+        };
+        let (kind, list) = (self.pick(&["INNER", "LEFT", "RIGHT", "FULL"]), self.pick(VALUES));
+        let (key, other) = (self.value(list, "a"), self.value(list, "b"));
+        let id = self.pick(&["a.id", "a.id * a.tie", "nullif(a.grp * 97, 0)", "a.id / 3 - 5"]);
+        let rest = self.pick(&["", "", "AND b.tie = a.tie", "AND b.amount > a.amount / 3"]);
+        let query = match self.random.below(7) {
+            0 => format!("SELECT {PAIRS} FROM {a} {kind} JOIN {{m}} b ON b.id = {id} {rest}"),
+            1 => format!(
+                "SELECT count(*), sum(n), max(b.label) FROM (SELECT {id} AS id, count(*) n \
+                 FROM {a} GROUP BY 1) g {kind} JOIN {{m}} b ON b.id = g.id"
+            ),
+            2 => format!(
+                "SELECT count(*), sum(id) FROM {{m}} b WHERE {} EXISTS \
+                 (SELECT FROM {a} WHERE b.id = {id} {rest})",
+                self.pick(&["", "NOT"])
+            ),
+            3 => format!(
+                "SELECT {}, count(*), count({key}), sum(a.amount), min(a.wild), max(a.label) \
+                 FROM (SELECT * FROM {{m}} WHERE id < 15) b LEFT JOIN {a} ON {} GROUP BY 1",
+                self.pick(&["b.id", "b.label", "a.tie"]),
+                self.pick(&["a.grp = b.id", "a.wild = b.wild", "nullif(a.tie, 1) = b.grp"]),
+            ),
+            4 => format!(
+                "SELECT sum(id % 7 * n), sum(total), count(*) FILTER (WHERE wild < top), max(mean) \
+                 FROM (SELECT id, wild, count({key}) OVER w n, sum(amount) OVER w total, \
+                 max(wild) OVER w top, avg(grp) OVER w mean FROM {a} WINDOW w AS ({})) totals",
+                self.pick(&[
+                    "",
+                    "PARTITION BY tie",
+                    "PARTITION BY wild",
+                    "PARTITION BY nullif(grp, 3)"
+                ])
+            ),
+            5 => format!(
+                "SELECT {PAIRS} FROM (SELECT * FROM {{m}} WHERE id < 9) b {kind} JOIN {a} \
+                 ON a.tie = b.tie AND ({key} < {other} OR a.amount > {})",
+                self.pick(&[
+                    "b.amount / 3",
+                    "2 * b.grp + b.id",
+                    "b.wild * 0",
+                    "b.id / (b.grp + 1.0)"
+                ])
+            ),
+            _ => format!(
+                "SELECT count(DISTINCT {key}) FROM {a} GROUP BY {}",
+                self.pick(&["()", "tie", "nullif(grp, 3)", "wild, tie"])
+            ),
+        };
+        self.over_m(&query)
     }
 
     /// The first few rows of `b` on one side of each row of `a`.

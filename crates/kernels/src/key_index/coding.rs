@@ -11,6 +11,8 @@ use datafusion_common::hash_utils::{RandomState, create_hashes};
 use datafusion_common::{NullEquality, Result, internal_err};
 use fearless_simd::{Level, dispatch};
 
+use super::filter;
+
 /// It is set in the code of a row that can match no other.
 pub(super) const NO_CODE: u64 = 1 << 63;
 
@@ -102,6 +104,16 @@ impl Coding {
         self.digits.is_some()
     }
 
+    /// What a [filter](super::filter) takes in place of packed codes, since it is quicker to make.
+    pub fn sketches(&self, keys: &[ArrayRef]) -> Option<Vec<u32>> {
+        self.digits.as_ref()?;
+        let mut sketches = vec![0; keys[0].len()];
+        for key in keys {
+            with_integers!(key, values => add_to_sketches(values, nulls_of(key), &mut sketches))?;
+        }
+        Some(sketches)
+    }
+
     pub fn codes(&self, keys: &[ArrayRef]) -> Result<Vec<u64>> {
         let mut codes = vec![0; keys[0].len()];
         let Some(digits) = &self.digits else {
@@ -124,6 +136,24 @@ impl Coding {
     }
 }
 
+/// A null counts as zero, whatever lies beneath it.
+fn add_to_sketches<T>(keys: &[T], nulls: Option<NullBuffer>, sketches: &mut [u32])
+where
+    T: Copy + Into<i128>,
+{
+    let each = sketches.iter_mut().zip(keys);
+    match nulls {
+        None => dispatch!(Level::new(), _ => {
+            for (sketch, &key) in each {
+                *sketch = filter::with_value(*sketch, key.into() as i64);
+            }
+        }),
+        Some(nulls) => each.zip(&nulls).for_each(|((sketch, &key), is_valid)| {
+            *sketch = filter::with_value(*sketch, if is_valid { key.into() as i64 } else { 0 });
+        }),
+    }
+}
+
 impl Digit {
     fn add<T: Copy + Into<i128>>(&self, keys: &[T], nulls: Option<NullBuffer>, codes: &mut [u64]) {
         let &Digit { least, values, has_null, place } = self;
@@ -137,7 +167,7 @@ impl Digit {
         let each = codes.iter_mut().zip(keys);
         match nulls {
             None => dispatch!(Level::new(), _ => {
-                // Only a copy of its own is known not to change as the codes are written.
+                #[expect(clippy::redundant_locals, reason = "no write to a code can alias a copy")]
                 let with_value = with_value;
                 for (code, &key) in each {
                     *code = with_value(*code, key);

@@ -1,22 +1,25 @@
 //! The hash table of a join. It is built once, and any number of threads may then search it.
 //!
 //! A row's keys become a [code](coding), which leads to the *first* row that has those keys: by an
-//! array if the codes are dense, and otherwise by [hashing](slots). If some key has several rows,
-//! each first row also has a list of them. So a search costs the same however many there are.
+//! array if the codes are dense, and otherwise by [hashing](slots), behind a [filter]. If some key
+//! has several rows, each first row also has a list of them. So a search costs the same however
+//! many there are.
 //!
 //! Keys are equal as they are in SQL: the two zeros of a float are, and so are two NaNs.
 
 mod coding;
+mod filter;
 mod slots;
 
-use arrow::array::{ArrayRef, DynComparator, make_comparator};
-use arrow::compute::SortOptions;
+use arrow::array::{ArrayRef, DynComparator, UInt32Array, make_comparator};
+use arrow::compute::{SortOptions, take_arrays};
 use datafusion_common::utils::normalize_float_zero;
 use datafusion_common::{NullEquality, Result, resources_err};
 use understudy_values::checkpoint;
 
 use crate::{LISTED_AT_ONCE, select};
 use coding::{Coding, NO_CODE};
+use filter::Filter;
 use slots::{Slots, row_bits};
 
 const NO_ROW: u32 = u32::MAX;
@@ -27,6 +30,8 @@ const CHUNK_ROWS: usize = 4096;
 /// An array may have so many elements, and so many more for each row.
 const FREE_CODES: u64 = 1024;
 const CODES_PER_ROW: u64 = 8;
+/// The filter is used for a batch if it stops over half of so many of its rows.
+const SAMPLED_ROWS: usize = 64;
 
 pub struct KeyIndex {
     coding: Coding,
@@ -40,7 +45,7 @@ pub struct KeyIndex {
 enum Directory {
     /// The first row of each code, and then one element that has none.
     Array(Vec<u32>),
-    Hashed(Slots),
+    Hashed(Slots, Filter),
 }
 
 /// The rows of first row `n` are `rows[starts[n]..starts[n + 1]]`, in order. Some padding follows
@@ -107,15 +112,19 @@ impl KeyIndex {
             reserve((coding.limit as usize + count) * size_of::<u32>())?;
             Directory::Array(vec![NO_ROW; coding.limit as usize + 1])
         } else {
-            reserve(Slots::max_bytes(count) + count * size_of::<u32>())?;
-            Directory::Hashed(Slots::new(count))
+            reserve(Slots::max_bytes(count) + Filter::bytes_for(count) + count * size_of::<u32>())?;
+            Directory::Hashed(Slots::new(count), Filter::new(count))
         };
         let equality = (!coding.is_packed()).then(|| Equality::new(&keys, &keys)).transpose()?;
         let mut firsts = Vec::with_capacity(count);
         for start in (0..count).step_by(CHUNK_ROWS) {
             checkpoint()?;
             let chunk = keys.iter().map(|key| key.slice(start, CHUNK_ROWS.min(count - start)));
-            let codes = coding.codes(&Vec::from_iter(chunk))?;
+            let chunk = Vec::from_iter(chunk);
+            let codes = coding.codes(&chunk)?;
+            if let Directory::Hashed(_, filter) = &mut directory {
+                filter.insert(&coding.sketches(&chunk).unwrap_or_else(|| sketches_of(&codes)));
+            }
             directory.insert(&codes, &mut firsts, equality.as_ref());
         }
         let distinct_keys = firsts.iter().zip(0..).filter(|&(&first, row)| first == row).count();
@@ -142,7 +151,7 @@ impl KeyIndex {
     pub fn bytes(&self) -> usize {
         let directory = match &self.directory {
             Directory::Array(firsts) => size_of_val(&**firsts),
-            Directory::Hashed(slots) => slots.bytes(),
+            Directory::Hashed(slots, filter) => slots.bytes() + filter.bytes(),
         };
         let of_lists = |it: &Duplicates| size_of_val(&*it.starts) + size_of_val(&*it.rows);
         directory + self.duplicates.as_ref().map_or(0, of_lists)
@@ -152,26 +161,47 @@ impl KeyIndex {
         if self.is_empty() {
             return Ok(Found::among(Vec::new(), Vec::new()));
         }
-        let codes = self.coding.codes(keys)?;
-        let slots = match &self.directory {
+        let (slots, filter) = match &self.directory {
             Directory::Array(firsts) => {
-                let last = firsts.len() as u64 - 1;
+                let (codes, last) = (self.coding.codes(keys)?, firsts.len() as u64 - 1);
                 let firsts = codes.iter().map(|&code| firsts[code.min(last) as usize]);
                 return Ok(Found::among((0..codes.len() as u32).collect(), firsts.collect()));
             }
-            Directory::Hashed(slots) => slots,
+            Directory::Hashed(slots, filter) => (slots, filter),
         };
-        let [rows, mut firsts] = slots.find(&codes);
+        let (rows, codes) = self.candidates(keys, filter)?;
+        let mut firsts = slots.find(&codes);
         if let Some(ours) = &self.keys {
             let equality = Equality::new(ours, keys)?;
-            for (&row, first) in rows.iter().zip(&mut firsts) {
+            for ((&row, &code), first) in rows.iter().zip(&codes).zip(&mut firsts) {
                 if *first != NO_ROW && !equality.holds(*first, row) {
-                    let suits = |ours| equality.holds(ours, row);
-                    *first = slots.find_one(codes[row as usize], suits);
+                    *first = slots.find_one(code, |ours| equality.holds(ours, row));
                 }
             }
         }
         Ok(Found::among(rows, firsts))
+    }
+
+    /// The rows that may have matches, and their codes.
+    fn candidates(&self, keys: &[ArrayRef], filter: &Filter) -> Result<(Vec<u32>, Vec<u64>)> {
+        let (count, sampled) = (keys[0].len(), keys[0].len().min(SAMPLED_ROWS));
+        let pays = |sample: &[u32]| 2 * filter.passing(sample).len() < sampled;
+        let sample =
+            Vec::from_iter(keys.iter().map(|key| key.slice((count - sampled) / 2, sampled)));
+        let sample = self.coding.sketches(&sample);
+        if sample.as_ref().is_some_and(|sample| pays(sample)) {
+            let sketches = self.coding.sketches(keys).expect("the sample had some");
+            let rows = UInt32Array::from(filter.passing(&sketches));
+            let codes = self.coding.codes(&take_arrays(keys, &rows, None)?)?;
+            return Ok((rows.values().to_vec(), codes));
+        }
+        let codes = self.coding.codes(keys)?;
+        if !self.coding.is_packed() && pays(&sketches_of(&codes[..sampled])) {
+            let rows = filter.passing(&sketches_of(&codes));
+            let codes = rows.iter().map(|&row| codes[row as usize]).collect();
+            return Ok((rows, codes));
+        }
+        Ok(((0..count as u32).collect(), codes))
     }
 
     /// The rows that have the keys of this first row.
@@ -184,6 +214,11 @@ impl KeyIndex {
     }
 }
 
+/// For codes that are hashes already.
+fn sketches_of(codes: &[u64]) -> Vec<u32> {
+    codes.iter().map(|&code| code as u32).collect()
+}
+
 impl Directory {
     /// Takes the rows that follow those of `firsts`, and adds the first row that has each's keys.
     fn insert(&mut self, codes: &[u64], firsts: &mut Vec<u32>, equality: Option<&Equality>) {
@@ -194,7 +229,7 @@ impl Directory {
                 *first = row.min(*first);
                 *first
             })),
-            Directory::Hashed(slots) => {
+            Directory::Hashed(slots, _) => {
                 slots.insert(codes, firsts);
                 let Some(equality) = equality else { return };
                 for (&code, row) in coded {

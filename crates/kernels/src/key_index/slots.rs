@@ -1,30 +1,17 @@
-//! A hash table from codes to rows, with a Bloom filter in front of it.
+//! A hash table from codes to rows.
 //!
-//! A slot holds a whole code beside its row, so a search reads nothing else. The filter is a tenth
-//! of the table's size, and spares most rows that have no match from reading the table at all.
-
-use fearless_simd::{Level, dispatch};
+//! A slot holds a whole code beside its row, so a search reads nothing else.
 
 use super::NO_ROW;
 use super::coding::NO_CODE;
-use crate::{CACHED_BYTES, ROWS_FETCHED, place_of, scrambled, select, select_few};
+use crate::{CACHED_BYTES, ROWS_FETCHED, place_of, scrambled, select};
 
 const EMPTY: u64 = 0;
-const KEYS_IN_A_WORD: usize = 5;
-/// The filter is used for a batch if it stops over half of so many of its rows.
-const SAMPLED_ROWS: usize = 32;
 
 pub(super) struct Slots {
     /// Each is a code, and beneath it one more than a row. Fewer than half are in use.
     slots: Vec<u64>,
     row_bits: u32,
-    filter: Vec<u64>,
-}
-
-/// Three bits of one word, so that a test touches memory once.
-#[inline(always)]
-fn bits_of(hash: u64) -> u64 {
-    1 << (hash >> 14 & 63) | 1 << (hash >> 20 & 63) | 1 << (hash >> 26 & 63)
 }
 
 /// How many of a slot's bits are not its code's.
@@ -34,16 +21,15 @@ pub(super) fn row_bits(rows: usize) -> u32 {
 
 impl Slots {
     pub fn max_bytes(rows: usize) -> usize {
-        (2 * rows + rows / KEYS_IN_A_WORD + 2) * size_of::<u64>()
+        (2 * rows + 1) * size_of::<u64>()
     }
 
     pub fn new(rows: usize) -> Slots {
-        let filter = vec![0; rows / KEYS_IN_A_WORD + 1];
-        Slots { slots: vec![EMPTY; 2 * rows + 1], row_bits: row_bits(rows), filter }
+        Slots { slots: vec![EMPTY; 2 * rows + 1], row_bits: row_bits(rows) }
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.slots) + size_of_val(&*self.filter)
+        size_of_val(&*self.slots)
     }
 
     /// That of an empty slot is [`NO_ROW`].
@@ -91,10 +77,6 @@ impl Slots {
 
     /// Takes the rows that follow those of `firsts`, and adds the first row that has each's code.
     pub fn insert(&mut self, codes: &[u64], firsts: &mut Vec<u32>) {
-        let filter = &mut self.filter[..];
-        for hash in codes.iter().filter(|&&code| code < NO_CODE).map(|&code| scrambled(code)) {
-            filter[place_of(hash, filter.len())] |= bits_of(hash);
-        }
         for codes in codes.chunks(ROWS_FETCHED) {
             if self.bytes() > CACHED_BYTES {
                 let homes = codes.iter().map(|&code| self.slots[self.home(code)]);
@@ -108,53 +90,25 @@ impl Slots {
         }
     }
 
-    /// A bit for each code, which is one if it passes the filter.
-    fn may_have(&self, codes: &[u64]) -> Vec<u64> {
-        let mut verdicts = vec![0; codes.len().div_ceil(64)];
-        dispatch!(Level::new(), _ => {
-            // A loop is vectorized only if it writes nothing, and plainly stays within the filter.
-            let filter = &self.filter[..];
-            let (Some(last), words) = (filter.len().checked_sub(1), filter.len() as u32) else {
-                return;
-            };
-            for (verdicts, codes) in verdicts.iter_mut().zip(codes.chunks(64)) {
-                let mut passing = 0;
-                for (nth, &code) in codes.iter().enumerate() {
-                    let hash = scrambled(code);
-                    let (word, bits) = (place_of(hash, words as usize).min(last), bits_of(hash));
-                    passing |= u64::from((filter[word] & bits == bits) & (code < NO_CODE)) << nth;
-                }
-                *verdicts = passing;
-            }
-        });
-        verdicts
-    }
-
-    /// The positions of the codes that may be here, and for each the first row with it, if any.
-    pub fn find(&self, codes: &[u64]) -> [Vec<u32>; 2] {
-        let sample = Vec::from_iter(codes.iter().copied().step_by(codes.len() / SAMPLED_ROWS + 1));
-        let passing = self.may_have(&sample).first().map_or(0, |it| it.count_ones() as usize);
-        let rows = match 2 * passing < sample.len() {
-            true => select_few(&self.may_have(codes)),
-            false => select(codes.len(), |row| codes[row] < NO_CODE),
-        };
-
+    /// For each code the first row that has it, if any does.
+    pub fn find(&self, codes: &[u64]) -> Vec<u32> {
         // In each round, every row that is still searching looks at one slot.
-        let mut firsts = vec![NO_ROW; rows.len()];
-        let start = |(nth, &row): (u32, &u32)| (nth, self.home(codes[row as usize]) as u32);
-        let mut searching = Vec::from_iter((0..rows.len() as u32).zip(&rows).map(start));
+        let mut firsts = vec![NO_ROW; codes.len()];
+        let coded = select(codes.len(), |row| codes[row] < NO_CODE).into_iter();
+        let mut searching =
+            Vec::from_iter(coded.map(|it| (it, self.home(codes[it as usize]) as u32)));
         while !searching.is_empty() {
             let mut kept = 0;
             for turn in 0..searching.len() {
-                let (nth, at) = searching[turn];
+                let (row, at) = searching[turn];
                 let slot = self.slots[at as usize];
-                let is_other = slot >> self.row_bits != codes[rows[nth as usize] as usize];
-                firsts[nth as usize] = self.row_in(slot);
-                searching[kept] = (nth, self.after(at as usize) as u32);
+                let is_other = slot >> self.row_bits != codes[row as usize];
+                firsts[row as usize] = self.row_in(slot);
+                searching[kept] = (row, self.after(at as usize) as u32);
                 kept += usize::from(is_other & (slot != EMPTY));
             }
             searching.truncate(kept);
         }
-        [rows, firsts]
+        firsts
     }
 }

@@ -97,12 +97,15 @@ pub type Expression = Arc<dyn PhysicalExpr>;
 pub trait Operation: fmt::Debug + fmt::Display + Send + Sync + Sized + 'static {
     const NAME: &str;
 
+    /// A node that only marks its one input for other rewrites passes its rows on.
     fn run(
         self: Arc<Self>,
         inputs: &[Plan],
-        schema: SchemaRef,
+        _schema: SchemaRef,
         context: Arc<TaskContext>,
-    ) -> Result<Batches>;
+    ) -> Result<Batches> {
+        Ok(inputs[0].execute(0, context)?)
+    }
 
     /// The order in which the rows come, if any.
     fn ordering(&self) -> Option<&LexOrdering> {

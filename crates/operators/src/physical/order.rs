@@ -16,9 +16,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{LexRequirement, PhysicalSortExpr, PhysicalSortRequirement};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -29,7 +27,6 @@ use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use understudy_dispatch::Batches;
 
 use super::compiled::Compiled;
 use super::{Gather, Operation, Plan, with_inputs, with_like_inputs};
@@ -110,15 +107,6 @@ struct Opaque;
 
 impl Operation for Opaque {
     const NAME: &str = "Opaque";
-
-    fn run(
-        self: Arc<Self>,
-        inputs: &[Plan],
-        _: SchemaRef,
-        context: Arc<TaskContext>,
-    ) -> Result<Batches> {
-        Ok(inputs[0].execute(0, context)?)
-    }
 }
 
 impl fmt::Display for Opaque {
@@ -132,6 +120,7 @@ mod tests {
     use datafusion::arrow::array::{AsArray, Int32Array, RecordBatch};
     use datafusion::arrow::datatypes::Int32Type;
     use datafusion::datasource::memory::MemorySourceConfig;
+    use datafusion::execution::TaskContext;
     use datafusion::execution::runtime_env::RuntimeEnvBuilder;
     use datafusion::physical_expr::expressions::col;
     use datafusion::physical_plan::aggregates::{AggregateMode, PhysicalGroupBy};

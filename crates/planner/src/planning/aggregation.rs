@@ -5,6 +5,7 @@ use std::sync::Arc;
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
+use datafusion::physical_expr::expressions::{case, is_null, lit};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -34,6 +35,11 @@ pub(super) fn beside_groups(rows: Plan, groups: Plan, keys: &[Expression]) -> Re
     let columns = (width..schema.fields().len()).chain(keys.len()..width);
     let columns = columns.map(|at| (column_of(&joined, at), schema.field(at).name().clone()));
     Ok(Arc::new(ProjectionExec::try_new(columns, joined.clone())?))
+}
+
+/// A count, or `padding` where an outer join or a sum of no rows has made it null.
+pub(super) fn or_else(count: Expression, padding: i64) -> Result<Expression> {
+    case(None, vec![(is_null(count.clone())?, lit(padding))], Some(count))
 }
 
 pub(super) fn group_by(keys: &[Expression]) -> PhysicalGroupBy {

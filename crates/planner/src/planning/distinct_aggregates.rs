@@ -18,7 +18,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::{AggregateUDF, Operator};
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, case, cast, is_null, lit};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, case, cast, lit};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::execution_plan::reset_plan_states;
@@ -27,7 +27,9 @@ use understudy_functions::COUNT_TEXTS;
 use understudy_host::miniature::scaled;
 use understudy_operators::{Expression, Plan, effects_of};
 
-use super::aggregation::{Call, MAX_KEYS_OF_SETS, aggregate, beside_groups, call, group_by};
+use super::aggregation::{
+    Call, MAX_KEYS_OF_SETS, aggregate, beside_groups, call, group_by, or_else,
+};
 use super::distinct_bitmaps;
 use super::estimate::Estimator;
 use super::likely_distribution::likely_distribution;
@@ -164,7 +166,7 @@ fn in_passes(
         let position = order.iter().position(|&it| it == nth).expect("each call is in a pass");
         let result = column_of(&joined, width + position);
         columns.push(match without_distinct(call) == Some(count_udaf()) {
-            true => or_zero(result)?,
+            true => or_else(result, 0)?,
             false => result,
         });
     }
@@ -208,12 +210,8 @@ fn of_grouped_values(
     }
     let counts = distinct_bitmaps::counts(rows.clone(), &keys, vec![value], [0].into_iter())?;
     let mut columns = Vec::from_iter((0..keys.len()).map(|key| column_of(&counts, key)));
-    columns.push(or_zero(column_of(&counts, keys.len()))?);
+    columns.push(or_else(column_of(&counts, keys.len()), 0)?);
     Ok(Some((counts, columns)))
-}
-
-fn or_zero(count: Expression) -> Result<Expression> {
-    case(None, vec![(is_null(count.clone())?, lit(0i64))], Some(count))
 }
 
 /// The keys of each group, and then the results of `calls` over its distinct values.

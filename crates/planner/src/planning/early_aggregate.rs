@@ -4,6 +4,9 @@
 //! store to join, and leaves the sum directly over the scan, where it can be cached for each
 //! segment. What passes through the join is the aggregates' partial states: a state that matches
 //! twice is merged twice, just as its rows would have been.
+//!
+//! An outer join that keeps the stores without sales could not broadcast them, so it would shuffle
+//! every sale. It is treated alike if the state of such a store's one padded row is known.
 
 use std::sync::Arc;
 
@@ -21,6 +24,7 @@ use understudy_functions::OrderStatistic;
 use understudy_operators::{Expression, Operation, Plan, Scan, nodes_of};
 
 use super::Tuning;
+use super::aggregation::or_else;
 use super::estimate::Estimator;
 use super::lineage::{Join, column_of, columns_in, origin, substitute};
 
@@ -89,9 +93,11 @@ fn below_join(
         plan = projection.input();
     }
     let join = plan.downcast_ref::<HashJoinExec>();
-    let Some(join) =
-        join.filter(|join| *join.join_type() == JoinType::Inner && join.filter().is_none())
-    else {
+    let is_plain = |join: &&HashJoinExec| {
+        matches!(join.join_type(), JoinType::Inner | JoinType::Left | JoinType::Right)
+            && join.filter().is_none()
+    };
+    let Some(join) = join.filter(is_plain) else {
         return Ok(None);
     };
     if inlined_nodes(&projections)? > MAX_INLINED_NODES {
@@ -103,7 +109,7 @@ fn below_join(
         };
         projections.iter().try_fold(expression.clone(), inline)
     };
-    let source = |column| origin(plan, column).expect("an inner join adds no column");
+    let source = |column| origin(plan, column).expect("such a join adds no column");
     // The facts are the side that is aggregated, and the other side labels them. For a bare count
     // take the larger.
     let arguments = partial.aggr_expr().iter().flat_map(|function| function.expressions());
@@ -111,12 +117,15 @@ fn below_join(
     let side = arguments.iter().flat_map(columns_in).next().map_or(1, |column| source(column).0);
     let facts = [join.left(), join.right()][side];
 
+    let [keeps_facts, keeps_labels] =
+        [side, 1 - side].map(|side| Join::of(plan).is_some_and(|it| it.preserves(side)));
+
     // Its rollup has fewer groups still, and needs the join beneath the aggregate.
-    if nodes_of(facts).filter_map(Scan::of).any(Scan::has_labelled_keys) {
+    if keeps_facts || nodes_of(facts).filter_map(Scan::of).any(Scan::has_labelled_keys) {
         return Ok(None);
     }
 
-    let mut functions = Vec::new();
+    let (mut functions, mut padding) = (Vec::new(), Vec::new());
     for (function, filter) in partial.aggr_expr().iter().zip(partial.filter_expr()) {
         let arguments = function.expressions().iter().map(over_join).collect::<Result<Vec<_>>>()?;
         let of_facts =
@@ -125,6 +134,10 @@ fn below_join(
             || !arguments.iter().all(|argument| of_facts(argument) && cannot_fail(argument, plan))
         {
             return Ok(None);
+        }
+        if keeps_labels {
+            let Some(state) = state_of_padding(function, &arguments) else { return Ok(None) };
+            padding.push(state);
         }
         let over_facts =
             |argument| substitute(argument, |column| column_of(facts, source(column).1));
@@ -163,7 +176,7 @@ fn below_join(
     let is_dearer = keys.len() > join.on().len()
         && estimator.of([join.right(), join.left()][side]).rows <= FEW_LABELS;
     let is_coded = || side == 1 && gives_few_codes(plan, &groups, estimator, tuning);
-    if (combinations > FEW_GROUPS && (is_dearer || !reduces || is_coded()))
+    if (combinations > FEW_GROUPS && (!reduces || (!keeps_labels && (is_dearer || is_coded()))))
         || is_mislabelled
         || keys.iter().chain(&groups).any(is_volatile)
     {
@@ -191,6 +204,7 @@ fn below_join(
         .map(|(nth, (left, right))| ([right, left][side].clone(), column_of(&early, nth)))
         .collect();
     let joined = (join.builder().reset_state().with_new_children(vec![labels.clone(), early])?)
+        .with_type(if keeps_labels { JoinType::Left } else { JoinType::Inner })
         .with_on(on)
         .with_projection(None)
         .recompute_properties()
@@ -205,8 +219,11 @@ fn below_join(
             column_of(&joined, labels + key.expect("it was added to the keys"))
         }
     };
-    let states = (labels + keys.len()..joined.schema().fields().len())
-        .map(|state| Ok(column_of(&joined, state)));
+    let state = |(nth, column)| match (column_of(&joined, column), padding.get(nth)) {
+        (state, Some(&Some(count))) => or_else(state, count),
+        (state, _) => Ok(state),
+    };
+    let states = (labels + keys.len()..joined.schema().fields().len()).enumerate().map(state);
     let columns = groups
         .iter()
         .map(|group| substitute(group, relocate))
@@ -215,6 +232,22 @@ fn below_join(
     let schema = partial.cache().eq_properties.schema();
     let columns = columns.into_iter().zip(schema.fields().iter().map(|field| field.name().clone()));
     reduce(partial, Arc::new(ProjectionExec::try_new(columns, joined.clone())?)).map(Some)
+}
+
+/// The one state that a function has for a row whose columns are all null, if that is known. It is
+/// a count, or else null.
+fn state_of_padding(
+    function: &AggregateFunctionExpr,
+    arguments: &[Expression],
+) -> Option<Option<i64>> {
+    let ([argument], 1) = (arguments, function.state_fields().ok()?.len()) else { return None };
+    let value = argument.downcast_ref().map_or(argument, CastExpr::expr);
+    let is_present = value.downcast_ref::<Literal>().is_some_and(|it| !it.value().is_null());
+    match function.fun().name() {
+        "count" if is_present || value.is::<Column>() => Some(Some(is_present.into())),
+        "sum" | "min" | "max" if value.is::<Column>() => Some(None),
+        _ => None,
+    }
 }
 
 /// Whether the join will be a lookup in an array, after which the `groups` are few and their labels

@@ -9,6 +9,7 @@
 //!    `dimensions`, looked up.
 //! 3. `distinct_aggregates` makes a grouping of each distinct count of many rows.
 //! 4. `percentiles` adds a first pass for a percentile or a mode of very many values.
+//!    `partition_totals` does so for a window that only gives totals of a few partitions.
 //! 5. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
 //! 6. `top_of_each` drops rows beneath a window that a condition on their rank would reject.
 //!    `nearest_matches` spares a join beneath it, or beneath a `max`, from finding them at all.
@@ -48,6 +49,7 @@ mod likely_distribution;
 mod lineage;
 mod materialized;
 mod nearest_matches;
+mod partition_totals;
 mod percentiles;
 mod recursive_joins;
 mod repeatability;
@@ -94,7 +96,8 @@ pub fn arrange(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Result<Pla
     let ordered = join_order::rewrite(&semi_joins::lower(plan)?, estimator)?;
     let grouped = distinct_aggregates::rewrite(ordered, estimator, tuning.gather_rows)?;
     let bounded = percentiles::rewrite(grouped, estimator, tuning.max_percentile_values)?;
-    let early = early_aggregate::rewrite(bounded, estimator, tuning)?;
+    let totalled = partition_totals::rewrite(bounded, estimator, tuning.gather_rows)?;
+    let early = early_aggregate::rewrite(totalled, estimator, tuning)?;
     let sifted = top_of_each::rewrite(early, estimator, tuning)?;
     recursive_joins::rewrite(nearest_matches::rewrite(sifted, estimator)?, estimator, tuning)
 }

@@ -199,3 +199,19 @@ impl Tuning {
         Tuning { always_spools: true, ..Tuning::relaying() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use understudy_host::MachineId;
+
+    use super::*;
+
+    #[test]
+    fn the_streams_to_a_stage_follow_its_rows_however_many_machines_send_them() {
+        for (count, rows, readers) in [(1, 8e5, 16), (8, 8e5, 16), (200, 3e7, 24), (200, 1e6, 0)] {
+            let machines =
+                Machines::new(&Vec::from_iter((0..16 * count).map(|it| MachineId(it / 16))));
+            assert_eq!(Tuning::default().readers_for(rows, &machines), readers);
+        }
+    }
+}

@@ -245,3 +245,40 @@ async fn a_lone_distinct_count_of_many_integers_is_made_of_bitmaps() {
         system.check(&system.engine, sql).await;
     }
 }
+
+#[tokio::test]
+async fn totals_of_few_groups_do_not_move_the_rows_that_they_are_of() {
+    let mut system = with_sales(4, 256 << 20, 300_000).await;
+    system.create_as("till", 1, &[0], "SELECT value AS till FROM generate_series(1, 5)").await;
+    let windows = "sum(card) OVER w AS total, count(card) OVER w AS cards, max(sku) OVER w AS top";
+    let over = |keys| {
+        format!(
+            "SELECT sum(total), sum(cards), count(*) FILTER (WHERE sku * 2 > top) \
+             FROM (SELECT sku, {windows} FROM sale WINDOW w AS ({keys})) totals"
+        )
+    };
+    let totals = "count(*), count(card), sum(card), min(sku)";
+    for sql in [
+        over(""),
+        over("PARTITION BY nullif(till, 1)"),
+        format!("SELECT t.till, {totals} FROM till t LEFT JOIN sale s USING (till) GROUP BY 1"),
+        format!("SELECT s.till, {totals} FROM sale s RIGHT JOIN till t USING (till) GROUP BY 1"),
+    ] {
+        let plan = system.explain(&system.engine, &sql, true).await;
+        let edges = ["Gather", "Shuffle", "Broadcast"].into_iter();
+        assert!(edges.flat_map(|it| moved(&plan, it)).all(|rows| rows < 1000), "{plan}");
+        system.check(&system.engine, &sql).await;
+    }
+}
+
+/// The till that has no sales would divide by zero.
+#[tokio::test]
+async fn a_join_raises_no_error_for_a_row_without_a_match() {
+    let mut system = with_sales(2, 256 << 20, 50_000).await;
+    let tills = "SELECT value AS till, 3 - value AS share FROM generate_series(0, 3)";
+    system.create_as("till", 1, &[0], tills).await;
+    for bound in ["30000 / share", "9000 * (share + 1)"] {
+        let sql = format!("SELECT count(*) FROM sale JOIN till USING (till) WHERE id > {bound}");
+        system.check(&system.engine, &sql).await;
+    }
+}

@@ -4,10 +4,8 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use understudy_dispatch::Batches;
 
 use super::template::Template;
 use crate::physical::compiled::{Values, compile, is_ready};
@@ -105,15 +103,6 @@ pub fn pack_merging(
 
 impl Operation for Kept {
     const NAME: &str = "Kept";
-
-    fn run(
-        self: Arc<Self>,
-        inputs: &[Plan],
-        _: SchemaRef,
-        context: Arc<TaskContext>,
-    ) -> Result<Batches> {
-        Ok(inputs[0].execute(0, context)?)
-    }
 }
 
 impl fmt::Display for Kept {

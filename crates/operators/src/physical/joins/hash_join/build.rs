@@ -27,6 +27,7 @@ use understudy_values::checkpoint;
 
 use super::HashJoin;
 use super::by_slice::{Divider, Placing};
+use super::hoisting::Hoisting;
 use crate::environment::{Environment, HashTable, provided};
 use crate::physical::joins::pairing::Pairing;
 use crate::physical::{Expression, Operation, Plan, columns_for};
@@ -53,13 +54,14 @@ pub(super) enum Left {
 
 pub(super) struct Built {
     pub index: Arc<RowIndex>,
+    pub hoisting: Hoisting,
     /// Absent if the index is kept.
     _memory: Option<MemoryReservation>,
 }
 
 impl Left {
     fn kept(index: Arc<RowIndex>) -> Left {
-        Left::Whole(Arc::new(Built { index, _memory: None }))
+        Left::Whole(Arc::new(Built { index, hoisting: Hoisting::default(), _memory: None }))
     }
 
     pub fn of(
@@ -161,7 +163,11 @@ impl Left {
             async move {
                 let index = RowIndex::new(rows?, keys, nulls, &mut |it| memory.try_grow(it))?;
                 memory.resize(index.bytes().min(memory.size()));
-                Ok(Built { index: Arc::new(index), _memory: Some(memory) })
+                Ok(Built {
+                    index: Arc::new(index),
+                    hoisting: Hoisting::default(),
+                    _memory: Some(memory),
+                })
             }
         };
         Ok(match slices {

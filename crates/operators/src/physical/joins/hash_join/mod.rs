@@ -10,6 +10,7 @@
 
 mod build;
 mod by_slice;
+mod hoisting;
 mod probe;
 mod searching;
 

@@ -222,7 +222,7 @@ impl Run {
     fn test_pairs(&mut self, mut search: Search) -> Result<RecordBatch> {
         let (pairing, left) = (&self.pairing, search.left.index.clone());
         let pairs = search.found.take_pairs(&left.keys, self.batch_rows).map(UInt32Array::from);
-        let pairs = pairing.filtered([&left.rows, &search.rows], pairs)?;
+        let pairs = search.left.hoisting.filtered(pairing, [&left.rows, &search.rows], pairs)?;
         mark(&mut self.is_matched, pairs[0].values());
         mark(&mut search.is_matched, pairs[1].values());
         let (count, next) = (search.rows.num_rows(), search.found.rows().first().copied());

@@ -75,15 +75,6 @@ impl Indexing {
 
 impl Operation for Indexing {
     const NAME: &str = "Indexing";
-
-    fn run(
-        self: Arc<Self>,
-        inputs: &[Plan],
-        _: SchemaRef,
-        context: Arc<TaskContext>,
-    ) -> Result<Batches> {
-        Ok(inputs[0].execute(0, context)?)
-    }
 }
 
 impl fmt::Display for Indexing {
