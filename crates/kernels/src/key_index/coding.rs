@@ -137,7 +137,7 @@ impl Digit {
         let each = codes.iter_mut().zip(keys);
         match nulls {
             None => dispatch!(Level::new(), _ => {
-                // Only a copy of its own is known not to change as the codes are written.
+                #[expect(clippy::redundant_locals, reason = "no write to a code can alias a copy")]
                 let with_value = with_value;
                 for (code, &key) in each {
                     *code = with_value(*code, key);

@@ -245,3 +245,17 @@ async fn a_lone_distinct_count_of_many_integers_is_made_of_bitmaps() {
         system.check(&system.engine, sql).await;
     }
 }
+
+/// They are thought too many to broadcast, so the gateway deposits them.
+#[tokio::test]
+async fn rows_at_the_gateway_may_prove_to_be_none() {
+    let system = with_sales(4, 256 << 20, 20_000).await;
+    let sizes = Tuning { gateway_broadcast_bytes: 1e3, exchange_bytes: 1e3, ..Tuning::default() };
+    let engine = system.engine.tuned(Tuning { gather_bytes: 1e3, round_bytes: 0.0, ..sizes });
+    let none = "(SELECT id FROM (SELECT id, rank() OVER (ORDER BY id) AS place FROM sale) ranked \
+        WHERE place < 0) few";
+    for kind in ["INNER", "LEFT", "FULL"] {
+        let sql = format!("SELECT count(note) FROM {none} {kind} JOIN sale USING (id)");
+        system.check(&engine, &sql).await;
+    }
+}

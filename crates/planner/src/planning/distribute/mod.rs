@@ -310,15 +310,16 @@ impl Distributor<'_> {
         {
             let mut on_workers = Vec::new();
             for branch in &branches {
-                on_workers.push(match self.move_to_workers(branch).await? {
-                    Some(moved) => moved,
-                    None if can_run_first(&branch.plan)
-                        && self.is_worth_depositing(bytes(branch), bytes(largest)) =>
-                    {
-                        self.deposit(&branch.plan, largest).await?
-                    }
-                    None => break,
-                });
+                let mut moved = self.move_to_workers(branch).await?;
+                if moved.is_none()
+                    && can_run_first(&branch.plan)
+                    && self.is_worth_depositing(bytes(branch), bytes(largest))
+                {
+                    let deposited = self.deposit(&branch.plan, largest).await?;
+                    moved = self.move_to_workers(&deposited).await?;
+                }
+                let Some(moved) = moved else { break };
+                on_workers.push(moved);
             }
             if on_workers.len() == branches.len() {
                 let rows = on_workers.iter().map(|branch| branch.rows).sum();

@@ -106,7 +106,8 @@ impl Distributor<'_> {
     }
 
     /// Moves rows from the gateway to the workers of `readers`. The gateway keeps them in a file,
-    /// from which tasks fetch a part each.
+    /// from which tasks fetch a part each. If there prove to be none, they stay at the gateway,
+    /// since a fragment must visit some slice.
     pub(super) async fn deposit(&self, rows: &Plan, readers: &Placed) -> Result<Placed> {
         assert!(can_run_first(rows));
         let Distributor { estimator, context, executor, .. } = *self;
@@ -118,6 +119,9 @@ impl Distributor<'_> {
         context.note_materialization(rows.clone());
         let number = estimator.note_materialized(rows, context.executes.then_some(count));
         let plan = scan_of_all(number, location, rows.schema());
+        if context.executes && count == 0 {
+            return Ok(Placed::at_gateway(plan));
+        }
         Ok(Placed { rows: estimator.of(&plan).rows, plan, place: Place::Workers(None) })
     }
 }
