@@ -199,3 +199,9 @@ the largest:
    baskets a second, and did 10 once the queries had stopped.
 
 Once, beside the light feed, no change committed for 1.5 s while reads went on.
+
+## The fourth run at full size
+
+**The question.** Hedges are now bounded for each receiver, reads follow the machines' speeds, the
+council's leader has less to do, and the heavy queries move less. Is the whole day held, with more
+tills if need be? If so, what do a silent machine and the nightly batch cost?
