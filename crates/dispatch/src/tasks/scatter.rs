@@ -77,8 +77,8 @@ const STRAGGLING: u32 = 8;
 /// The same among several machines, and the least by which it must then be later.
 const STRAGGLING_APART: f64 = 1.5;
 const MIN_LATENESS: Duration = Duration::from_millis(3);
-/// Only the last to answer are hedged so readily: one task in this many, or else up to so many.
-/// Those that are just a little late would otherwise use up the budget before the latest needed it.
+/// Only the last to answer are hedged so readily: one task in this many, or one machine's, or so
+/// many. Those that are just a little late would otherwise use up the budget before the latest.
 const TASKS_PER_STRAGGLER: usize = 16;
 const FEW_STRAGGLERS: usize = 3;
 
@@ -237,6 +237,7 @@ pub struct Scatter<W> {
     usual: SetOnce<Duration>,
     /// Set once so few are left that each may be a straggler.
     few_are_left: SetOnce<()>,
+    most_stragglers: usize,
 }
 
 fn division_for(work: &impl Work, retry_state: &RetryState) -> Division {
@@ -261,8 +262,11 @@ impl<W: Work> Scatter<W> {
     ) -> BoxStream<'static, Result<W::Answer>> {
         caller.node.hedge_budget.earn(requests.len());
         let requests = Vec::from_iter(requests.into_iter().map(Into::<TaskRequest<W>>::into));
+        let machines = caller.node.peers.machines();
         let scatter = Arc::new(Scatter {
-            is_apart: !caller.node.peers.machines().is_single(),
+            is_apart: !machines.is_single(),
+            most_stragglers: FEW_STRAGGLERS
+                .max(requests.len() / TASKS_PER_STRAGGLER.min(machines.count())),
             caller,
             job,
             given,
@@ -522,7 +526,7 @@ impl<W: Work> Scatter<W> {
         if answered * 4 >= requests * 3 && !self.usual.initialized() {
             _ = self.usual.set(self.started.elapsed());
         }
-        if requests - answered <= FEW_STRAGGLERS.max(requests / TASKS_PER_STRAGGLER) {
+        if requests - answered <= self.most_stragglers {
             _ = self.few_are_left.set(());
         }
     }
