@@ -13,8 +13,8 @@
 //!
 //! There a hedge must not feed on itself. Peers that are all overloaded would each be given the
 //! others' work as well, and would stay late after the cause had gone. So unless a worker is
-//! suspect, its task is hedged only to processes that have done their own part of the job, and only
-//! while few of its earlier hedges were in vain.
+//! suspect, its task is hedged only to processes that have done their own part of the job. Until
+//! it is eight times as late as the others, few of its earlier hedges may have been in vain.
 //!
 //! A probe costs about as much as a short task, so probing every worker of a slow system would make
 //! it slower still. None is sent while answers are still pouring in, nor to a worker that has
@@ -77,8 +77,8 @@ const STRAGGLING: u32 = 8;
 /// The same among several machines, and the least by which it must then be later.
 const STRAGGLING_APART: f64 = 1.5;
 const MIN_LATENESS: Duration = Duration::from_millis(3);
-/// Only the last to answer are hedged so readily: one task in this many, or else up to so many.
-/// Those that are just a little late would otherwise use up the budget before the latest needed it.
+/// Only the last to answer are hedged so readily: one task in this many, or one machine's, or so
+/// many. Those that are just a little late would otherwise use up the budget before the latest.
 const TASKS_PER_STRAGGLER: usize = 16;
 const FEW_STRAGGLERS: usize = 3;
 
@@ -237,11 +237,16 @@ pub struct Scatter<W> {
     usual: SetOnce<Duration>,
     /// Set once so few are left that each may be a straggler.
     few_are_left: SetOnce<()>,
+    most_stragglers: usize,
 }
 
 fn division_for(work: &impl Work, retry_state: &RetryState) -> Division {
     let spans_workers = work.spans_workers() && !retry_state.has_lacked_disk();
     if spans_workers { Division::ONE_FOR_EACH_PROCESS } else { Division::ByWorker }
+}
+
+fn overdue_after(usual: Duration) -> Duration {
+    usual.max(MIN_HEDGE_DELAY) * STRAGGLING
 }
 
 type Opening<'f, W> = BoxFuture<'f, Result<Vec<<W as Work>::Answer>, Failure>>;
@@ -257,8 +262,11 @@ impl<W: Work> Scatter<W> {
     ) -> BoxStream<'static, Result<W::Answer>> {
         caller.node.hedge_budget.earn(requests.len());
         let requests = Vec::from_iter(requests.into_iter().map(Into::<TaskRequest<W>>::into));
+        let machines = caller.node.peers.machines();
         let scatter = Arc::new(Scatter {
-            is_apart: !caller.node.peers.machines().is_single(),
+            is_apart: !machines.is_single(),
+            most_stragglers: FEW_STRAGGLERS
+                .max(requests.len() / TASKS_PER_STRAGGLER.min(machines.count())),
             caller,
             job,
             given,
@@ -410,7 +418,10 @@ impl<W: Work> Scatter<W> {
             // On a real network a busy worker often leaves a probe for some milliseconds.
             let is_silent =
                 if self.is_apart { node.peers.is_suspect(worker) } else { has_ignored_probe };
-            let racer = self.racer(worker).filter(|_| !is_silent);
+            // A process that hangs may still answer probes.
+            let is_overdue =
+                self.usual.get().is_some_and(|&it| sent.elapsed() >= overdue_after(it));
+            let racer = self.racer(worker).filter(|_| !(is_silent || is_overdue || is_aggregator));
             if racer.is_some_and(|process| !node.peers.laggards.may_hedge(process)) {
                 return None;
             }
@@ -428,8 +439,10 @@ impl<W: Work> Scatter<W> {
             let elsewhere = self.requests_for(slices, &avoiding);
             let is_late = |other| {
                 let is_its = |&it: &WorkerId| it == other || node.peers.are_together(it, other);
-                let is_busy =
-                    || node.peers.is_suspect(other) || (!is_silent && self.is_behind(other));
+                // A slow machine may have had no part of its own.
+                let has_no_time =
+                    || self.is_behind(other) || (!is_overdue && node.speeds().is_slow(other));
+                let is_busy = || node.peers.is_suspect(other) || (!is_silent && has_no_time());
                 is_its(&worker) || late.iter().any(is_its) || (self.is_apart && is_busy())
             };
             let helps = !elsewhere.iter().any(|request| is_late(request.assignment.0));
@@ -443,7 +456,7 @@ impl<W: Work> Scatter<W> {
         let is_eager = self.is_apart && !is_aggregator;
         let straggling = async {
             let usual = *self.usual.wait().await;
-            let mut limit = usual.max(MIN_HEDGE_DELAY) * STRAGGLING;
+            let mut limit = overdue_after(usual);
             if is_eager && timeout_at(sent + limit, self.few_are_left.wait()).await.is_ok() {
                 limit = usual.mul_f64(STRAGGLING_APART).max(usual + MIN_LATENESS);
             }
@@ -513,7 +526,7 @@ impl<W: Work> Scatter<W> {
         if answered * 4 >= requests * 3 && !self.usual.initialized() {
             _ = self.usual.set(self.started.elapsed());
         }
-        if requests - answered <= FEW_STRAGGLERS.max(requests / TASKS_PER_STRAGGLER) {
+        if requests - answered <= self.most_stragglers {
             _ = self.few_are_left.set(());
         }
     }
