@@ -23,7 +23,17 @@ waits end at once, so the list of unsettled commits cannot grow with the rate.
 
 ## What it gains
 
-FIGURES
+These are from `sim/examples/commits.rs`, with 1,200 workers on machines of their own, 12 gateways,
+round trips of 16 ms and about 260 baskets a second. Each worker is written a quarter as often as at
+full size, so fewer syncs can be shared. The figures are for each basket, from one seed.
+
+| | messages | of those, may ride | syncs | unsettled commits |
+| --- | --- | --- | --- | --- |
+| no leisure | 128 | 0 | 53 | 67 |
+| 100 ms | 122 | 48 | 42 | 226 |
+| the floor: the statements alone, with receipts | 74 | | 24 | |
+
+The simulator has no packets, so it cannot say how many messages find one to ride with.
 
 ## What had to be got right
 
@@ -33,7 +43,8 @@ FIGURES
 - **Transactions stay open for longer, so more would be asked about as orphans.** The first version
   asked about none that was under 1.6 s old. Four tests of stalls then failed, by up to 0.4 s: a
   gateway's silence counts from the first question, and a waiter that comes after an election had
-  relied on that head start. Now a primary allows one more sweep, and only a standby waits long.
+  relied on that head start. A long grace for standbys alone still failed one, in which the primary
+  is lost with the gateway. So both copies now allow just one more sweep.
 - **A paused gateway leaves more commits unsettled.** A waiter for one of them sat out the 2 s of
   silence. The slice now asks the council, which has the outcome.
 - **A gateway that can call nobody** tested itself against the last workers that had asked it. There

@@ -25,7 +25,7 @@ pub struct Stamp {
 }
 
 /// A superset of some slices, in one word however many there are.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SliceMask(u64);
 
 impl SliceMask {

@@ -103,9 +103,12 @@ impl Unsettled {
     /// `None` if nothing has changed since that version.
     pub fn update_since(&self, known: u64, writes: &UnsettledWrites) -> Option<ListUpdate> {
         let missed = self.version.checked_sub(known).filter(|&missed| missed > 0)?;
-        let tell = |id, listed| {
+        let tell = |id, listed: Listed| {
             let few = writes.slices_of(id).filter(|slices| slices.len() <= MAX_NAMED_SLICES);
-            Told { listed, rows_on: few.map(Iterator::collect) }
+            // A participant that has no position is not taken to have no rows.
+            let are_all =
+                |few: &Arc<[SliceId]>| SliceMask::of(few.iter().copied()) == listed.slices;
+            Told { listed, rows_on: few.map(Iterator::collect).filter(are_all) }
         };
         let as_now = |&(id, _): &ListChange| (id, self.listed.get(&id).map(|&it| tell(id, it)));
         Some(match self.recent.len().checked_sub(missed as usize) {

@@ -62,8 +62,6 @@ const SWEEPS_BETWEEN_CHECKS: u64 = 25;
 /// and a question from each of their copies would double the gateway's messages. But the silence
 /// of a gateway counts only from the first question, so this is kept short.
 const GRACE_IN_LEISURES: u32 = 2;
-/// A standby's question is of use only if the primary fails too, and then it has no grace.
-const STANDBYS_GRACE_IN_LEISURES: u32 = 16;
 
 /// How often the transactions of a gateway that has been found silent are looked at.
 const SILENT_SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -87,7 +85,6 @@ const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 struct OrphanCandidate {
     slice: SliceId,
     transaction: TransactionId,
-    is_acting: bool,
     /// It is prepared, and this copy is the acting primary.
     is_prepared: bool,
     /// This copy is the acting primary, and others are waiting for it, or may be on the standby, or
@@ -95,17 +92,6 @@ struct OrphanCandidate {
     is_urgent: bool,
     /// It is urgent because of its waiters, or the worker that has the slice's other copy is late.
     is_pressing: bool,
-}
-
-impl OrphanCandidate {
-    fn sweeps_of_grace(&self, leisure: Duration) -> u64 {
-        let leisures = match self.is_acting {
-            _ if self.is_urgent || self.is_pressing => 0,
-            true => GRACE_IN_LEISURES,
-            false => STANDBYS_GRACE_IN_LEISURES,
-        };
-        ((leisures * leisure).as_millis() / SWEEP_EVERY.as_millis()) as u64
-    }
 }
 
 impl Participant {
@@ -128,15 +114,16 @@ impl Participant {
             let mut by_gateway = BTreeMap::<GatewayId, Vec<OrphanCandidate>>::new();
             // The gateways whose own work, or a waiter, has just given cause for a question.
             let mut with_news = BTreeSet::new();
-            let leisure = self.host().network.leisure();
+            let grace = GRACE_IN_LEISURES * self.host().network.leisure();
+            let sweeps_of_grace = (grace.as_millis() / SWEEP_EVERY.as_millis()) as u64;
             for candidate in self.orphan_candidates() {
-                let OrphanCandidate {
-                    slice, transaction, is_prepared, is_urgent, is_pressing, ..
-                } = candidate;
+                let OrphanCandidate { slice, transaction, is_prepared, is_urgent, is_pressing } =
+                    candidate;
                 let first_seen = seen_before.get(&(slice, transaction)).copied().unwrap_or(sweep);
                 seen.insert((slice, transaction), first_seen);
-                let age = (sweep - first_seen).saturating_sub(candidate.sweeps_of_grace(leisure));
-                let mut is_news = age == 1;
+                let grace = if is_urgent || is_pressing { 0 } else { sweeps_of_grace };
+                let age = (sweep - first_seen).saturating_sub(grace);
+                let mut is_news = age > 0 && sweep - first_seen <= sweeps_of_grace + 1;
                 if is_urgent && is_pressing {
                     let since =
                         urgent_before.get(&transaction).copied().unwrap_or_else(Instant::now);
@@ -212,7 +199,6 @@ impl Participant {
                 candidates.push(OrphanCandidate {
                     slice,
                     transaction,
-                    is_acting,
                     is_prepared,
                     is_urgent,
                     is_pressing,
