@@ -45,7 +45,8 @@ pub struct Band<Slice> {
 
 impl<Slice: Copy + Hash> Band<Slice> {
     /// Divides slices that are usually read together, leaving large ones out. Each set has one band
-    /// of the segments that are expected to stay, and a smaller one of those that a merge may spoil.
+    /// of the segments that are expected to stay, and a smaller one of those that a merge may
+    /// spoil.
     pub fn divide<'v>(slices: impl Iterator<Item = (Slice, &'v TableView)>) -> Vec<[Self; 2]> {
         let (mut sets, mut rows) = (Vec::<(Vec<Slice>, [Vec<Segment>; 2])>::new(), usize::MAX);
         for (slice, view) in slices.filter(|(_, view)| view.part_count() <= MAX_PARTS_OF_SLICE) {

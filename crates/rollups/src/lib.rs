@@ -7,8 +7,8 @@
 //!
 //! A rollup has a file for each segment, and above those *levels*, whose files are for a *stretch*
 //! of neighbouring segments. Queries make the files of single segments as they read them, and the
-//! worker makes the others, for all its copies, in [passes](Pass). Small slices share their groups, as
-//! a [`Band`].
+//! worker makes the others, for all its copies, in [passes](Pass). Small slices share their groups,
+//! as a [`Band`].
 //!
 //! # Why a rollup equals the scan
 //!

@@ -19,8 +19,8 @@
 //!
 //! Short queries come first. A large one that has its slot must also wait its turn behind them, and
 //! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
-//! and yet none starves. A short query that has proved to cost more than a dashboard does also makes
-//! way for a [crowd](super::crowd).
+//! and yet none starves. A short query that has proved to cost more than a dashboard does also
+//! makes way for a [crowd](super::crowd).
 //!
 //! Gateways know nothing of each other's queries, so each has only its share of the large slots.
 //! But a slot is also held while messages travel, so no share is smaller than that calls for. Many

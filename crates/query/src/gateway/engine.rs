@@ -228,7 +228,8 @@ impl Engine {
         }
     }
 
-    /// Rations costly queries together with the others of these `gateways`, which are all there are.
+    /// Rations costly queries together with the others of these `gateways`, which are all there
+    /// are.
     pub fn share_slots_among(&self, gateways: tokio::sync::watch::Receiver<Vec<GatewayId>>) {
         let Gateway { node, admission, .. } = &*self.gateway;
         let workers = node.council.map().layout.worker_count() as u32;
