@@ -210,7 +210,8 @@ async fn kill_in_turn(system: Option<&System>, kills: &Cell<usize>) -> Result<()
             kill(Pid::from_raw(pid), Signal::SIGKILL).map_err(BenchError::io("kill a worker"))?;
             kills.set(kills.get() + 1);
             tokio::time::sleep(TIME_BETWEEN_KILLS).await;
-            system.start(&[&victim.name]).await?;
+            let sharers = workers.iter().filter(|it| it.pid == victim.pid);
+            system.start(&Vec::from_iter(sharers.map(|it| it.name.as_str()))).await?;
         }
     }
 }

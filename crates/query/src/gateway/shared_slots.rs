@@ -5,7 +5,7 @@
 //! one gateway, the *keeper*, which has a [queue](TimedQueue) for the whole system.
 //!
 //! These slots only ration work, so they need no agreement. The keeper is the first gateway that
-//! has not lately been silent, and for a moment there may be two. A place in the queue and a slot
+//! is not known to be silent, and for a moment there may be two. A place in the queue and a slot
 //! are both leases, so those of a gateway that has died soon lapse.
 
 use std::collections::HashMap;
@@ -31,9 +31,11 @@ use super::timed_queue::TimedQueue;
 /// A request is repeated this often, whether it waits or has its slot.
 const RENEWAL: Duration = Duration::from_millis(500);
 const LEASE: Duration = Duration::from_secs(3);
-/// A keeper that takes longer to answer is passed over for a while.
+/// A keeper that takes longer to answer is passed over, until it answers a probe.
 const ANSWER_LIMIT: Duration = Duration::from_millis(1500);
-const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// A query that has found so many keepers silent runs without a shared slot.
+const MAX_KEEPERS_TRIED: usize = 2;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Request {
@@ -54,8 +56,8 @@ type Reply = Option<Result<(), SqlError>>;
 pub(super) struct SharedSlots {
     host: Host,
     gateways: watch::Receiver<Vec<GatewayId>>,
-    /// When each last failed to answer.
-    silent: Mutex<HashMap<NodeId, Instant>>,
+    /// Those that are being probed, each with whether it has been silent.
+    doubted: Mutex<HashMap<NodeId, bool>>,
     /// What it has as a keeper.
     queue: TimedQueue,
     tickets: Mutex<HashMap<u64, Ticket>>,
@@ -83,21 +85,21 @@ impl SharedSlots {
         gateways: watch::Receiver<Vec<GatewayId>>,
         queue: TimedQueue,
     ) -> Arc<SharedSlots> {
-        let (silent, tickets) = Default::default();
-        let slots = Arc::new(SharedSlots { host: host.clone(), gateways, silent, queue, tickets });
+        let (doubted, tickets) = Default::default();
+        let slots = Arc::new(SharedSlots { host: host.clone(), gateways, doubted, queue, tickets });
         let keeper = slots.clone();
         host.serve(Service::Admission, move |_, (ticket, request)| keeper.answer(ticket, request));
         slots
     }
 
-    /// Gives `None` if there is no other gateway to share with.
+    /// Gives `None` if there is no other gateway to share with, or no keeper is soon found.
     pub async fn enter(
         self: &Arc<Self>,
         user: UserId,
         cost: Cost,
         deadline: Option<Instant>,
     ) -> Result<Option<SharedSlot>, SqlError> {
-        while let Some(keeper) = self.keeper() {
+        for keeper in std::iter::from_fn(|| self.keeper()).take(MAX_KEEPERS_TRIED) {
             let (ticket, (is_finished, renewing)) = (self.host.random(), Default::default());
             let mut slot =
                 SharedSlot { slots: self.clone(), keeper, ticket, is_finished, renewing };
@@ -116,15 +118,37 @@ impl SharedSlots {
                 }));
                 return Ok(Some(slot));
             }
+            self.pass_over(keeper);
         }
         Ok(None)
     }
 
     fn keeper(&self) -> Option<NodeId> {
-        let (gateways, silent) = (self.gateways.borrow(), self.silent.lock());
-        let answers = |it: &NodeId| silent.get(it).is_none_or(|at| at.elapsed() > PASSED_OVER_FOR);
-        let first = gateways.iter().map(|&it| NodeId::from(it)).filter(answers).min();
-        first.filter(|_| gateways.len() > 1)
+        let (gateways, doubted) = (self.gateways.borrow(), self.doubted.lock());
+        let all = gateways.iter().map(|&it| NodeId::from(it));
+        all.filter(|it| doubted.get(it) != Some(&true)).min().filter(|_| gateways.len() > 1)
+    }
+
+    /// Its neighbours may have been lost with it, so all that could stand in are probed at once.
+    fn pass_over(self: &Arc<Self>, silent: NodeId) {
+        let all = Vec::from_iter(self.gateways.borrow().iter().copied());
+        for gateway in all.into_iter().filter(|&it| NodeId::from(it) < self.host.node) {
+            let (node, mut doubted) = (NodeId::from(gateway), self.doubted.lock());
+            if !doubted.contains_key(&node) {
+                self.host.spawn(self.clone().probe(gateway));
+            }
+            *doubted.entry(node).or_default() |= node == silent;
+        }
+    }
+
+    async fn probe(self: Arc<Self>, gateway: GatewayId) {
+        let (node, harmless) = (gateway.into(), Request::Leave { is_finished: false });
+        let is_listed = || self.gateways.borrow().contains(&gateway);
+        while is_listed() && self.ask(node, self.host.random(), harmless).await.is_none() {
+            self.doubted.lock().insert(node, true);
+            sleep(PROBE_INTERVAL).await;
+        }
+        self.doubted.lock().remove(&node);
     }
 
     /// Gives `None` if the keeper is silent.
@@ -133,11 +157,7 @@ impl SharedSlots {
             return Some(self.answer(ticket, request).await);
         }
         let reply = self.host.call(keeper, Service::Admission, &(ticket, request));
-        let reply = timeout(ANSWER_LIMIT, reply).await.ok().and_then(Result::ok);
-        if reply.is_none() {
-            self.silent.lock().insert(keeper, Instant::now());
-        }
-        reply
+        timeout(ANSWER_LIMIT, reply).await.ok()?.ok()
     }
 
     fn answer(self: &Arc<Self>, ticket: u64, request: Request) -> BoxFuture<'static, Reply> {
@@ -210,9 +230,9 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    /// Three gateways that share two slots.
-    fn gateways(world: &World) -> [Arc<SharedSlots>; 3] {
-        let all = [0, 1, 2].map(GatewayId);
+    /// They share two slots.
+    fn gateways<const COUNT: usize>(world: &World) -> [Arc<SharedSlots>; COUNT] {
+        let all: [_; COUNT] = std::array::from_fn(|nth| GatewayId(nth as _));
         let start = |id| {
             let queue = TimedQueue::new(2, 1000 * SECOND);
             SharedSlots::start(world.boot(id), watch::channel(all.to_vec()).1, queue)
@@ -256,6 +276,25 @@ mod tests {
                 held.push(enters_within(gateway, 2 * ANSWER_LIMIT).await.expect("it goes on"));
             }
             assert!(enters_within(&third, LEASE).await.is_none());
+        });
+    }
+
+    #[test]
+    fn many_silent_gateways_delay_one_query_briefly_and_the_first_to_return_is_the_keeper() {
+        simulated::run(4, async |world| {
+            let all: [_; 20] = gateways(&world);
+            (0..16).for_each(|nth| world.pause(GatewayId(nth)));
+            let began = Instant::now();
+            drop(all[19].enter(UserId::default(), Cost::default(), None).await);
+            assert!(began.elapsed() < 3 * ANSWER_LIMIT);
+            for _ in 0..10 {
+                sleep(PROBE_INTERVAL).await;
+                let slot = enters_within(&all[19], RENEWAL).await.expect("it knows whom to ask");
+                assert_eq!(slot.keeper, GatewayId(16).into());
+            }
+            world.resume(GatewayId(3));
+            sleep(2 * PROBE_INTERVAL).await;
+            assert_eq!(enter(&all[19], None).await.unwrap().keeper, GatewayId(3).into());
         });
     }
 
