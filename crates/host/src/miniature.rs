@@ -56,6 +56,8 @@ shortcuts! {
     CorrectedRollup,
     RollupLevel,
     CorrectedRollupLevel,
+    RollupBand,
+    CorrectedRollupBand,
     LabelledRollup,
     RollupOfOtherLabels,
     AutomaticRollup,

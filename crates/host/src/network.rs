@@ -51,8 +51,12 @@ pub enum Service {
     Backup,
     /// Clients' cancel requests, from the gateway that they reached to their sessions'.
     Cancel,
+    /// Slots for costly queries, from the gateway that keeps them.
+    Admission,
     /// A ping of all the nodes of one process. The network answers it itself.
     RollCall,
+    /// To a worker, a question about its machine's [speed](crate::Speeds).
+    Speed,
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
@@ -93,8 +97,10 @@ impl Service {
             }
             Service::Query
             | Service::Lookup
+            | Service::Admission
             | Service::Admin
             | Service::Crashes
+            | Service::Speed
             | Service::Cancel => Channel::Queries,
             Service::Bulk | Service::Transfer | Service::Files | Service::Backup => Channel::Bulk,
         }
@@ -226,6 +232,12 @@ pub trait Network: Send + Sync {
     /// What that is for a worker.
     fn workers(&self) -> usize {
         self.nodes().iter().filter(|it| matches!(it, NodeId::Worker(_))).count()
+    }
+
+    /// How long the work that nobody waits for may be put off, so as to share a packet or a sync.
+    /// It is zero in a small system.
+    fn leisure(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// About how many processes the askers are in.

@@ -1,9 +1,11 @@
 //! Request routing, with retries and hedging.
 //!
-//! A request first goes to its slice's acting primary, in one message for each worker. If it is not
-//! answered promptly, it is retried along every route that the newest map offers: to a new primary,
-//! to the standby if it is a read, or through a peer if only this node is cut off. Earlier attempts
-//! are left running and the first answer wins. That is safe because every request is idempotent.
+//! A request first goes to its slice's acting primary, in one message for each worker. A read goes
+//! to the standby instead if that one's machine is [much faster](understudy_host::Speeds). If a
+//! request is not answered promptly, it is retried along every route that the newest map offers: to
+//! a new primary, to the standby if it is a read, or through a peer if only this node is cut off.
+//! Earlier attempts are left running and the first answer wins. That is safe because every request
+//! is idempotent.
 //!
 //! The router finds out what is in a request's way, and [`Retry`] says how long to bear with it.
 
@@ -20,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::{Client, CouncilError};
 use understudy_fallback::SyncGroups;
 use understudy_host::{
-    Bug, DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry,
+    Bug, DOUBTFUL_AFTER, DOWN_AFTER, Host, MIN_OUTAGE_WAIT, NetworkError, Obstacle, Retry, Service,
     TAKEOVER_TIMEOUT, WaitTimer, coarsely, codec, probe,
 };
 use understudy_placement::{Map, Member, NodeId, Roles, SliceId, WorkerId};
@@ -41,6 +43,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Both pauses grow by this for each request sent at the same time, or thousands would swamp their
 /// sender.
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(75);
+
+/// A request that nobody waits for is kept waiting at each of its steps. It is late only after so
+/// many times the leisure.
+const LEISURELY_STEPS: u32 = 6;
 
 const REFRESH_GAP: Duration = Duration::from_millis(200);
 
@@ -69,12 +75,15 @@ impl Route {
 /// How long a request is left alone while it is under way.
 #[derive(Clone, Copy)]
 struct Pace {
+    /// How long its first message, and the answer, may wait to leave with others.
+    patience: Duration,
     extra_delay: Duration,
     look_every: Duration,
 }
 
 impl Pace {
-    const ALONE: Pace = Pace { extra_delay: Duration::ZERO, look_every: LONG_PAUSE };
+    const ALONE: Pace =
+        Pace { patience: Duration::ZERO, extra_delay: Duration::ZERO, look_every: LONG_PAUSE };
 }
 
 /// The failures that one request has met so far.
@@ -108,7 +117,7 @@ impl Router {
 
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
         let map = self.council.map();
-        let route = Route::direct(map.roles(slice).acting);
+        let route = Route::direct(self.first_copy(&map, slice, request));
         let (requests, groups) = (vec![(slice, request)], SyncGroups::default());
         let message = self.first_message(&map, route, requests, &groups, Pace::ALONE);
         match message.await.remove(0) {
@@ -131,16 +140,44 @@ impl Router {
         requests: &'r BTreeMap<SliceId, Request>,
         max_wait: Duration,
     ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
-        let map = self.council.map();
-        let by_worker = by_worker(&map, requests, |roles| Some(roles.acting));
-        let extra_delay = PAUSE_PER_REQUEST * requests.len() as u32;
         let look_every = if max_wait > LONGEST_PAUSE { LONGEST_PAUSE } else { LONG_PAUSE };
-        let pace = Pace { extra_delay, look_every };
+        self.ask_all_at(requests, Pace { look_every, ..Pace::ALONE })
+    }
+
+    /// The same for settlements, which the slices sync at leisure. Unless they are urgent, they
+    /// also wait to leave with other requests.
+    pub fn ask_all_to_settle<'r>(
+        &'r self,
+        requests: &'r BTreeMap<SliceId, Request>,
+        is_urgent: bool,
+    ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
+        let leisure = self.host.network.leisure();
+        let patience = if is_urgent { Duration::ZERO } else { leisure };
+        let extra_delay = LEISURELY_STEPS * leisure;
+        self.ask_all_at(requests, Pace { patience, extra_delay, ..Pace::ALONE })
+    }
+
+    /// Sends the worker an empty message, with which any requests that are waiting for one leave.
+    pub fn nudge(&self, worker: WorkerId) {
+        let to = Member { worker, incarnation: Default::default() };
+        let empty = codec::encode(&Envelope::<Request> { to, requests: Vec::new() });
+        drop(self.host.network.call(worker.into(), Service::Transaction, empty));
+    }
+
+    fn ask_all_at<'r>(
+        &'r self,
+        requests: &'r BTreeMap<SliceId, Request>,
+        mut pace: Pace,
+    ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
+        let map = self.council.map();
+        let by_worker =
+            by_worker(requests, |slice, request| Some(self.first_copy(&map, slice, request)));
+        pace.extra_delay += PAUSE_PER_REQUEST * requests.len() as u32;
         let groups = self.sync_groups(&map, requests);
         let send = |(member, requests)| {
             self.first_message(&map, Route::direct(member), requests, &groups, pace)
         };
-        let mut messages = self.send_together(by_worker.into_iter().map(send));
+        let mut messages = self.send_together(pace.patience, by_worker.into_iter().map(send));
         let (mut replied, mut retries) = (Vec::new().into_iter(), FuturesUnordered::new());
         futures::stream::poll_fn(move |context| {
             loop {
@@ -176,13 +213,32 @@ impl Router {
             };
             reply.map(pair).boxed()
         };
-        self.send_together(by_worker(map, requests, copy).into_iter().map(send))
+        self.send_together(
+            Duration::ZERO,
+            by_worker(requests, |slice, _| copy(map.roles(slice))).into_iter().map(send),
+        )
+    }
+
+    /// A large read always begins at the acting primary, since it must not be hedged for being
+    /// late, and a request that is late is always sent there.
+    fn first_copy(&self, map: &Map, slice: SliceId, request: &Request) -> Member {
+        let Roles { acting, standby, .. } = *map.roles(slice);
+        let is_faster = |standby: &Member| {
+            let speeds = self.host.speeds();
+            speeds.of(acting.worker) < speeds.yielding_to(standby.worker)
+        };
+        let has_choice = request.is_read() && !request.is_large_read();
+        standby.filter(|it| has_choice && is_faster(it)).unwrap_or(acting)
     }
 
     /// Makes the calls, with one write for each process.
-    fn send_together<Call>(&self, mut calls: impl Iterator<Item = Call>) -> FuturesUnordered<Call> {
+    fn send_together<Call>(
+        &self,
+        patience: Duration,
+        mut calls: impl Iterator<Item = Call>,
+    ) -> FuturesUnordered<Call> {
         let mut made = FuturesUnordered::new();
-        self.host.network.gather(&mut || made.extend(&mut calls));
+        self.host.network.gather_unhurried(patience, &mut || made.extend(&mut calls));
         made
     }
 
@@ -291,7 +347,7 @@ impl Router {
         request: &Request,
         mut retry_state: RetryState,
         first: Option<(Route, Attempt)>,
-        (started, Pace { extra_delay, look_every }): (Instant, Pace),
+        (started, Pace { extra_delay, look_every, .. }): (Instant, Pace),
     ) -> Result<Answer> {
         let (mut under_way, mut attempts): (BTreeSet<_>, FuturesUnordered<_>) =
             first.into_iter().unzip();
@@ -460,14 +516,13 @@ impl Router {
     }
 }
 
-fn by_worker<'r>(
-    map: &Map,
-    requests: &'r BTreeMap<SliceId, Request>,
-    copy: fn(&Roles) -> Option<Member>,
-) -> BTreeMap<Member, Vec<(SliceId, &'r Request)>> {
+fn by_worker(
+    requests: &BTreeMap<SliceId, Request>,
+    copy: impl Fn(SliceId, &Request) -> Option<Member>,
+) -> BTreeMap<Member, Vec<(SliceId, &Request)>> {
     let mut by_worker = BTreeMap::<Member, Vec<_>>::new();
     for (&slice, request) in requests {
-        if let Some(member) = copy(map.roles(slice)) {
+        if let Some(member) = copy(slice, request) {
             by_worker.entry(member).or_default().push((slice, request));
         }
     }
