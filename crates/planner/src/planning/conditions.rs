@@ -50,9 +50,23 @@ pub(crate) fn add_condition(filter: &mut Filter, condition: Condition) {
             Test::OneOf(values.iter().filter(|value| other.passes(value)).cloned().collect())
         }
         (Test::Between(low, high), Test::Between(other_low, other_high)) => {
-            Test::Between(tighter(low, other_low, Value::gt), tighter(high, other_high, Value::lt))
+            between(tighter(low, other_low, Value::gt), tighter(high, other_high, Value::lt))
         }
     };
+}
+
+/// A range of one value becomes an equality, as it does in an optimizer that knows the bounds. A
+/// generic plan would otherwise seem the worse, and be rejected for all values. Equal floats or
+/// intervals may be stored differently, so those are left alone.
+fn between(low: Bound<Value>, high: Bound<Value>) -> Test {
+    match low {
+        Included(only @ (Value::Integer(_) | Value::Numeric(_) | Value::Text(_)))
+            if high.as_ref() == Included(&only) =>
+        {
+            Test::OneOf(vec![only])
+        }
+        low => Test::Between(low, high),
+    }
 }
 
 fn tighter(

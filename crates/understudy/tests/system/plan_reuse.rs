@@ -72,6 +72,30 @@ async fn a_shape_that_has_been_seen_is_not_planned_again() {
 }
 
 #[tokio::test]
+async fn a_range_that_at_first_has_one_value_is_not_planned_for_each_run() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE visit (id int PRIMARY KEY, day int NOT NULL)").await;
+    rows(&client, "INSERT INTO visit SELECT n, n / 2 FROM generate_series(0, 99) n").await;
+    for column in ["day", "id"] {
+        let text = format!("SELECT count(*) FROM visit WHERE {column} BETWEEN $1 AND $2");
+        let (statement, mut before) = (client.prepare(&text).await.unwrap(), 0);
+        for first in 0..30_i32 {
+            if first == 10 {
+                [before, _] = plans_made(&system);
+            }
+            let values = if first < 10 || first % 2 == 0 { 1 } else { 7 };
+            let row = client.query_one(&statement, &[&first, &(first + values - 1)]).await.unwrap();
+            assert_eq!(
+                row.get::<_, i64>(0),
+                i64::from(values) * if column == "id" { 1 } else { 2 }
+            );
+        }
+        assert_eq!(plans_made(&system)[0], before, "{text}");
+    }
+}
+
+#[tokio::test]
 async fn a_crowd_that_sends_one_new_statement_has_it_planned_once() {
     let system = System::start(&["--workers", "2"]);
     let crowd = futures::future::join_all((0..50).map(|_| system.connect())).await;
