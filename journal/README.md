@@ -128,6 +128,7 @@ the chosen option was built, so that no measurement decided it.
 | --- | --- | --- | --- |
 | [How do short queries go first?](priority-pools.md) | Tasks move to threads of lower priority as they use processor time | Reasoned; starting reports lower took the quick pool from 3.8 cores to 2.5 | Yes, with other allowances |
 | [How are threads scheduled?](threads.md) | One thread for commits and one for queries, no pinning, and reports in the idle class | Dashboard p50: about 10 ms before, 8 after; later the idle class took p99 from 32 to 14 | Yes, but for the idle class, which [starved batches](bugs/starved-batch.md) |
+| [What does a dashboard's visit cost?](windows.md) | A flat copy of a period's few rows in each slice | For each worker, 0.14 ms before and 0.105 after; the goal is 0.04 | Yes |
 | [Which packets can go?](fewer-packets.md) | Gathered calls get one reply packet, and acknowledgements ride on frames | A gateway's bare acknowledgements to each process: 14 a second before, 9 after | Yes |
 | [What do messages and syncs cost?](cost-of-messages.md) | Fewer hand-offs: the commit thread syncs the log, and callers write their own frames | A sync: 85 processor µs through another thread, 37 in place | Yes |
 | [How few syncs does a commit need?](fewer-syncs.md) | One on each worker that it visits, and those of a majority of the council | A basket on 4 workers: 11.5 syncs before and 5 after, but only 11% less processor time | Yes |
