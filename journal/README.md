@@ -45,6 +45,8 @@ the chosen option was built, so that no measurement decided it.
 | [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |
 | [How few rounds can a basket take?](whole-transactions.md) | Statements that arrive together go together, calls to the council overlap, and horizons ride with writes | A basket that is sent whole: 7.8 rounds before, 5.0 after | Yes |
 | [Can a basket that is sent statement by statement take fewer rounds?](receipts.md) | Yes: the gateway also asks each standby, where rounds are long | 10.1 rounds before, 9.1 after | Yes |
+| [Can settlements cost nothing among thousands of workers?](leisure.md) | Nearly: each message and sync waits up to 100 ms for one that is needed anyway | A fifth fewer syncs, and two fifths of the messages may ride | Yes |
+| [Why was the council's leader full on 200 machines?](busy-leader.md) | One thread by mistake, and workers' questions about late peers | 19,500 such calls a second before, 500 after | Yes |
 | [What does a changed row cost on 128 workers?](cost-of-a-row.md) | Cold caches more than hand-offs: a home core for each process, and longer batches of settlements | Commit threads: 2.74 cores before, 1.90 after | Yes |
 
 ## Replication and failures
@@ -126,6 +128,7 @@ the chosen option was built, so that no measurement decided it.
 | --- | --- | --- | --- |
 | [How do short queries go first?](priority-pools.md) | Tasks move to threads of lower priority as they use processor time | Reasoned; starting reports lower took the quick pool from 3.8 cores to 2.5 | Yes, with other allowances |
 | [How are threads scheduled?](threads.md) | One thread for commits and one for queries, no pinning, and reports in the idle class | Dashboard p50: about 10 ms before, 8 after; later the idle class took p99 from 32 to 14 | Yes, but for the idle class, which [starved batches](bugs/starved-batch.md) |
+| [Which packets can go?](fewer-packets.md) | Gathered calls get one reply packet, and acknowledgements ride on frames | A gateway's bare acknowledgements to each process: 14 a second before, 9 after | Yes |
 | [What do messages and syncs cost?](cost-of-messages.md) | Fewer hand-offs: the commit thread syncs the log, and callers write their own frames | A sync: 85 processor µs through another thread, 37 in place | Yes |
 | [How few syncs does a commit need?](fewer-syncs.md) | One on each worker that it visits, and those of a majority of the council | A basket on 4 workers: 11.5 syncs before and 5 after, but only 11% less processor time | Yes |
 | [How is the batch kept from slowing dashboards?](pacing-the-batch.md) | It is confined to half of the cores | Dashboard p99 beside it: 26 ms before, 11 after | Yes |

@@ -51,8 +51,12 @@ pub enum Service {
     Backup,
     /// Clients' cancel requests, from the gateway that they reached to their sessions'.
     Cancel,
+    /// Slots for costly queries, from the gateway that keeps them.
+    Admission,
     /// A ping of all the nodes of one process. The network answers it itself.
     RollCall,
+    /// To a worker, a question about its machine's [speed](crate::Speeds).
+    Speed,
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
@@ -93,8 +97,10 @@ impl Service {
             }
             Service::Query
             | Service::Lookup
+            | Service::Admission
             | Service::Admin
             | Service::Crashes
+            | Service::Speed
             | Service::Cancel => Channel::Queries,
             Service::Bulk | Service::Transfer | Service::Files | Service::Backup => Channel::Bulk,
         }
@@ -179,8 +185,15 @@ pub trait Network: Send + Sync {
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
 
-    /// Runs `calls`, whose requests may then leave together. It must not wait for anything.
+    /// Runs `calls`, whose requests may then leave together. It must not wait for anything. Their
+    /// replies may wait some milliseconds for each other, so the caller should need them all.
     fn gather(&self, calls: &mut dyn FnMut()) {
+        self.gather_unhurried(Duration::ZERO, calls);
+    }
+
+    /// The same, but each request and then its reply may wait up to `patience`, to share a packet
+    /// with any other message. They keep their order.
+    fn gather_unhurried(&self, _patience: Duration, calls: &mut dyn FnMut()) {
         calls();
     }
 
@@ -219,6 +232,12 @@ pub trait Network: Send + Sync {
     /// What that is for a worker.
     fn workers(&self) -> usize {
         self.nodes().iter().filter(|it| matches!(it, NodeId::Worker(_))).count()
+    }
+
+    /// How long the work that nobody waits for may be put off, so as to share a packet or a sync.
+    /// It is zero in a small system.
+    fn leisure(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// About how many processes the askers are in.

@@ -22,6 +22,7 @@ use understudy_dispatch::{
 };
 use understudy_host::{Host, Service};
 use understudy_operators::{Environment, HashTables, Output, Restarts, Sink};
+use understudy_placement::GatewayId;
 use understudy_planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuning};
 use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
@@ -29,7 +30,7 @@ use understudy_values::SqlError;
 
 use super::large_messages::{LargeMessages, MessageTurn};
 use super::stages::SpoolingRuns;
-use super::{Admission, CardinalityFeedback, Explanation, Query, Queueing, Sizes};
+use super::{Admission, CardinalityFeedback, Explanation, Query, Queueing, Sharing, Sizes};
 use crate::UserId;
 
 /// Runs one gateway's queries. Clones share everything.
@@ -213,18 +214,25 @@ impl Engine {
     }
 
     /// The same engine, which admits no more queries at once than workers with this much memory in
-    /// all, and so many cores each, can take from each of so many gateways. No plan is sent that is
-    /// too large for one of them.
-    pub fn for_workers_with(&self, all_workers_bytes: u64, cores: f64, gateways: u64) -> Engine {
+    /// all, and so many cores each, can take from this gateway. No plan is sent that is too large
+    /// for one of them.
+    pub fn for_workers_with(&self, all_workers_bytes: u64, cores: f64, sharing: Sharing) -> Engine {
         let workers = self.gateway.node.council.map().layout.worker_count() as u64;
         let worker_bytes = (all_workers_bytes / workers) as usize;
         self.gateway.node.peers.limit_plans(worker_bytes);
         let admission =
-            Arc::new(Admission::for_workers(workers, all_workers_bytes / workers, cores, gateways));
+            Arc::new(Admission::for_workers(workers, all_workers_bytes / workers, cores, sharing));
         Engine {
             gateway: Arc::new(Gateway { admission, worker_bytes, ..Gateway::clone(&self.gateway) }),
             ..self.clone()
         }
+    }
+
+    /// Rations costly queries together with the others of these `gateways`, which are all there are.
+    pub fn share_slots_among(&self, gateways: tokio::sync::watch::Receiver<Vec<GatewayId>>) {
+        let Gateway { node, admission, .. } = &*self.gateway;
+        let workers = node.council.map().layout.worker_count() as u32;
+        admission.share_among(node.host.clone(), gateways, workers);
     }
 
     /// The same engine, which tells `queueing` when its queries must wait for room to run.
