@@ -39,7 +39,7 @@ pub enum Failure {
     Transaction(TransactionError),
     #[error(transparent)]
     Sql(SqlError),
-    /// The plan was chosen for far fewer rows than are reaching the gateway.
+    /// The plan was chosen for far fewer rows than are reaching one node.
     #[error("a query has many more rows than its plan was made for")]
     Underestimated,
 }

@@ -76,6 +76,11 @@ shortcuts! {
     RangedJoin,
     DistinctBits,
     SearchingJoin,
+    JoinBySlice,
+    HoistedJoinFilter,
+    MergedBitmaps,
+    PartitionTotals,
+    RecountedSide,
     NearestMatches,
     WholeSegmentDeleted,
 }

@@ -14,6 +14,7 @@ use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use datafusion::physical_plan::windows::WindowAggExec;
+use understudy_host::miniature::Shortcut;
 use understudy_operators::{Expression, Plan};
 
 use super::aggregation::{aggregate, beside_groups, call, group_by};
@@ -51,6 +52,7 @@ fn as_join(window: &WindowAggExec, estimator: &Estimator, max_rows: f64) -> Resu
     {
         return Ok(None);
     }
+    Shortcut::PartitionTotals.note();
     let grouped = |total: &&AggregateFunctionExpr| {
         let function = Arc::new(total.fun().clone());
         Ok((call(function, total.expressions(), total.name(), rows)?, None))

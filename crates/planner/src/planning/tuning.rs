@@ -2,6 +2,7 @@
 
 use understudy_dispatch::Machines;
 use understudy_host::miniature::scaled;
+use understudy_operators::{Exchange, RowPartitioning};
 
 /// The more workers there are, the more an exchange costs. So for each this many, a cached
 /// broadcast may be as large again as an inline one, up to a limit.
@@ -10,6 +11,11 @@ const MAX_CACHED_ALLOWANCE: f64 = 4.0;
 
 /// A task that reads from more machines than this must have more rows, in proportion.
 const STREAMS_OF_USUAL_TASK: f64 = 8.0;
+
+/// A node may be sent this many times the rows that were expected, or that would have been few.
+pub(super) const MAX_UNDERESTIMATE: f64 = 8.0;
+const FEW_RECEIVED_ROWS: f64 = 1e6;
+const MIN_GAIN_IN_READERS: usize = 4;
 
 const MAX_EXCHANGING_TASKS: usize = 400;
 
@@ -119,6 +125,25 @@ impl Tuning {
         (rows / (self.rows_per_task * streams)) as usize
     }
 
+    /// The most rows that one of so many `readers` may get of an exchange, if a plan without trust
+    /// in its estimate would give each far fewer.
+    pub fn max_received(
+        &self,
+        exchange: &Exchange,
+        readers: usize,
+        processes: usize,
+    ) -> Option<usize> {
+        let expected = match exchange.partitioning {
+            _ if self.distrusts_estimates => return None,
+            RowPartitioning::Broadcast => exchange.rows,
+            RowPartitioning::Shuffle(..) if readers * MIN_GAIN_IN_READERS > processes => {
+                return None;
+            }
+            RowPartitioning::Shuffle(..) => exchange.rows / readers as f64,
+        };
+        Some((MAX_UNDERESTIMATE * expected.max(scaled(FEW_RECEIVED_ROWS))) as usize)
+    }
+
     /// The most that may go to so many workers as a cached broadcast, if it may be used only once.
     pub(super) fn cached_broadcast_bytes(&self, workers: usize) -> f64 {
         let allowance = workers as f64 / WORKERS_PER_ALLOWANCE;
@@ -144,7 +169,7 @@ impl Tuning {
         }
     }
 
-    /// For a query that has brought the gateway far more rows than were expected. Nothing is then
+    /// For a query that has brought one node far more rows than were expected. Nothing is then
     /// gathered, or shuffled to few tasks, only because it is thought to be small.
     pub fn distrustful(self) -> Tuning {
         Tuning { gather_rows: 0.0, gather_bytes: 0.0, distrusts_estimates: true, ..self }

@@ -296,3 +296,18 @@ async fn rows_at_the_gateway_may_prove_to_be_none() {
         system.check(&engine, &sql).await;
     }
 }
+
+/// Nine million rows are thought to be a few hundred, so one of the four workers is sent them all.
+#[tokio::test]
+async fn rows_that_were_thought_few_do_not_all_come_to_one_worker() {
+    let system = with_sales(4, 1 << 30, 3_000).await;
+    let engine = system.engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::default() });
+    let all = Vec::from_iter((1..5).map(|it| format!("id + {it} > till"))).join(" AND ");
+    let few = format!("(SELECT id FROM sale WHERE {all})");
+    let sql = format!(
+        "SELECT count(*) FROM (SELECT DISTINCT a.id, b.id FROM {few} a CROSS JOIN {few} b) pairs"
+    );
+    let before = engine.plans_made();
+    assert_eq!(system.ask(&engine, &sql).await.unwrap(), ["9000000"]);
+    assert_eq!(engine.plans_made() - before, 2);
+}

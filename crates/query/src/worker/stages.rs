@@ -264,7 +264,7 @@ impl InstalledTask {
 
 fn sources_of(plan: &Plan) -> Vec<Sources> {
     match Receive::of(plan) {
-        Some(Receive(sources)) => vec![sources.clone()],
+        Some(Receive { sources, .. }) => vec![sources.clone()],
         None => plan.children().into_iter().flat_map(sources_of).collect(),
     }
 }

@@ -92,14 +92,20 @@ impl Operation for Gather {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let batches = provided::<FragmentRunner>(&context)?.0.clone().gather(&self, &context)?;
-        let mut allowed = self.fragment.max_gathered.unwrap_or(usize::MAX);
-        let counted = move |batch: Result<RecordBatch>| {
-            let batch = batch?;
-            allowed = allowed.checked_sub(batch.num_rows()).ok_or(Failure::Underestimated)?;
-            relabel(batch, &schema)
-        };
-        Ok(batches.map(counted).boxed())
+        let batches = at_most(self.fragment.max_gathered, batches);
+        Ok(batches.map(move |batch| relabel(batch?, &schema)).boxed())
     }
+}
+
+/// The same batches, unless they have more rows than the plan was made for.
+pub(super) fn at_most(rows: Option<usize>, batches: Batches) -> Batches {
+    let Some(mut allowed) = rows else { return batches };
+    let counted = move |batch: Result<RecordBatch>| {
+        let batch = batch?;
+        allowed = allowed.checked_sub(batch.num_rows()).ok_or(Failure::Underestimated)?;
+        Ok(batch)
+    };
+    batches.map(counted).boxed()
 }
 
 impl fmt::Display for Gather {

@@ -9,12 +9,17 @@ use datafusion::execution::TaskContext;
 use serde::{Deserialize, Serialize};
 use understudy_dispatch::{Batches, Inlet, Sources};
 
+use super::edges::at_most;
 use crate::environment::provided;
 use crate::physical::{Operation, Plan};
 
 /// Those of another stage's rows that are for this task, in no order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Receive(pub Sources);
+pub struct Receive {
+    pub sources: Sources,
+    /// Present if the plan suits only so many rows in one task. More end the attempt.
+    pub max_rows: Option<usize>,
+}
 
 impl Operation for Receive {
     const NAME: &str = "Receive";
@@ -26,12 +31,12 @@ impl Operation for Receive {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let inlet = provided::<Inlet>(&context)?;
-        Ok(inlet.batches(inlet.pages(&self.0), schema))
+        Ok(at_most(self.max_rows, inlet.batches(inlet.pages(&self.sources), schema)))
     }
 }
 
 impl fmt::Display for Receive {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Receive from stage {}", self.0.stage)
+        write!(formatter, "Receive from stage {}", self.sources.stage)
     }
 }

@@ -14,6 +14,7 @@ use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_join_schema};
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use understudy_rows::ColumnType;
 
 use crate::physical::{Expression, Plan};
 
@@ -148,6 +149,11 @@ impl Pairing {
     pub fn filter_input(&self, sides: [Taken; 2], rows: usize) -> Result<RecordBatch> {
         assemble(&self.filter_schema, self.filter.column_indices(), sides, rows, None)
     }
+}
+
+/// Values of any other type can be equal in a join and yet stored apart.
+pub(super) fn is_stored_as_compared(column: ColumnType) -> bool {
+    !matches!(column, ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval)
 }
 
 fn assemble(

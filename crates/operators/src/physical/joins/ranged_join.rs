@@ -24,6 +24,7 @@ use understudy_rows::{ColumnType, Condition, Test, Value};
 
 use super::deduplicate::is_deduplication;
 use super::hash_join::with_own_hash_joins;
+use super::pairing::is_stored_as_compared;
 use super::spilled_join::divisible_join;
 use crate::environment::provided;
 use crate::physical::bounds::checked::Checked;
@@ -73,11 +74,10 @@ fn leading_type(side: &Plan, key: &Expression) -> Option<ColumnType> {
     let Scan { table, projection, .. } = Scan::of(side)?;
     let position = projection[index];
     let column_type = table.columns[position].column_type;
-    // Values of the other types can be equal in a join and yet stored apart.
-    let is_exact =
-        !matches!(column_type, ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval);
-    (is_exact && table.order.first() == Some(&position) && table.is_never_null(position))
-        .then_some(column_type)
+    (is_stored_as_compared(column_type)
+        && table.order.first() == Some(&position)
+        && table.is_never_null(position))
+    .then_some(column_type)
 }
 
 /// Holds the hash join that is run on each range.

@@ -5,7 +5,9 @@
 //! - It has them fetched for a gateway broadcast, which is abandoned if they prove too many. They
 //!   are then *oversized*. Their join counts them, and chooses its strategy again.
 //! - It gathers them, with a limit. A gather that passes its limit ends the attempt, and the next
-//!   one is planned [without trust](crate::planning::Tuning::distrustful) in any estimate.
+//!   one is planned [without trust](crate::planning::Tuning::distrustful) in any estimate. A
+//!   broadcast between workers and a shuffle to a few of them have [such a limit
+//!   too](crate::planning::Tuning::max_received).
 //!
 //! Rows that are at the gateway already, and too many to broadcast, are deposited there for workers
 //! to fetch. So they need not draw a larger input to the gateway after them.
@@ -17,15 +19,14 @@ use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use futures::TryStreamExt;
+use understudy_host::miniature::Shortcut;
 use understudy_operators::{Fragment, Gather, Location, Operation, Plan, effects_within};
 
 use super::Distributor;
 use super::placement::{Place, Placed};
 use crate::planning::aggregation::{aggregate, call, group_by};
 use crate::planning::materialized::{can_run_first, scan_of_all};
-
-/// A gather may give this many times the rows that would have been a reason against it.
-const MAX_UNDERESTIMATE: f64 = 8.0;
+use crate::planning::tuning::MAX_UNDERESTIMATE;
 
 /// A deposited row is written, fetched and exchanged, where a gathered one is only sent.
 const DEPOSIT_COST: f64 = 3.0;
@@ -60,6 +61,7 @@ impl Distributor<'_> {
             .find(|it| Plan::ptr_eq(&it.plan, &placed.plan))
             .and_then(|it| it.seen.take());
         let Some(seen) = seen else { return Ok(false) };
+        Shortcut::RecountedSide.note();
         let rows = if !placed.is_on_workers() {
             // A deposit will count them.
             self.estimator.of(node).rows

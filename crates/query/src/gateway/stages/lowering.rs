@@ -68,7 +68,8 @@ impl<'a> Lowering<'a> {
             let groups = Bounds::of_sizes(machines.groups(size, &top.tasks).map(<[_]>::len));
             let (sources, tasks) = self.combined(top, groups, 1);
             top = if shrinks {
-                let merging = merge_again(plan, Receive(sources).plan(plan.schema(), Vec::new()))?;
+                let receive = Receive { sources, max_rows: None };
+                let merging = merge_again(plan, receive.plan(plan.schema(), Vec::new()))?;
                 self.running(attempt.context.next_fragment(), &merging, None, tasks)?
             } else {
                 self.relay(sources, tasks)
@@ -88,7 +89,9 @@ impl<'a> Lowering<'a> {
         tasks.sort_by_key(|(worker, _)| *worker);
         let lower = |node: Plan| {
             let Some(exchange) = Exchange::of(&node) else { return Ok(Transformed::no(node)) };
-            let receive = Receive(self.exchange(exchange, &tasks)?);
+            let (tuning, peers) = (&self.attempt.context.tuning, &self.attempt.node().peers);
+            let max_rows = tuning.max_received(exchange, tasks.len(), peers.processes());
+            let receive = Receive { sources: self.exchange(exchange, &tasks)?, max_rows };
             Ok(Transformed::yes(receive.plan(node.schema(), Vec::new())))
         };
         let plan = plan.transform_up(lower).data()?;

@@ -176,6 +176,7 @@ impl Tables {
         drop(threads);
         for Taken { keys, groups, mut words, memory: _memory } in left {
             if groups > 0 {
+                Shortcut::MergedBitmaps.note();
                 let ours = self.groups.find(&self.keys, &Rows::of_arrays(keys, groups))?;
                 let ours = ours.of_each_row();
                 for (bitmaps, words) in self.bitmaps.iter_mut().zip(&mut words) {

@@ -15,12 +15,11 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
 use understudy_dispatch::{Shuffle, Skew, Sorter};
-use understudy_host::miniature::scaled;
+use understudy_host::miniature::{Shortcut, scaled};
 use understudy_placement::{Hashing, SliceId};
-use understudy_rows::ColumnType;
 
 use crate::environment::provided;
-use crate::physical::joins::pairing::Pairing;
+use crate::physical::joins::pairing::{Pairing, is_stored_as_compared};
 use crate::physical::reading::steps::stored_column;
 use crate::physical::{Plan, RunningTask};
 
@@ -72,11 +71,6 @@ impl Placing {
     }
 }
 
-/// Values of any other type can be equal in a join and yet stored apart.
-pub(super) fn is_stored_as_compared(column: ColumnType) -> bool {
-    !matches!(column, ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval)
-}
-
 /// The parts of each column of some rows.
 pub(super) type Piece = Vec<Vec<ArrayRef>>;
 
@@ -103,6 +97,7 @@ impl<'k> Divider<'k> {
             return Ok(());
         };
         let (sorter, pieces) = self.divided.get_or_insert_with(|| {
+            Shortcut::JoinBySlice.note();
             let pieces = vec![vec![Vec::new(); self.width]; placing.running.task.slices.len()];
             (placing.sorter(self.key_places, self.width), pieces)
         });

@@ -16,6 +16,7 @@ use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, NotEx
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::with_new_children_if_necessary;
 use understudy_dispatch::BATCH_ROWS;
+use understudy_host::miniature::Shortcut;
 use understudy_values::{checkpoint, held_bytes, reserve};
 
 use super::build::batch_of;
@@ -83,6 +84,7 @@ impl Hoisted {
             }
         }
         reserve(bytes).ok()?;
+        Shortcut::HoistedJoinFilter.note();
         let whole = |part: &Vec<ArrayRef>| {
             concat(&Vec::from_iter(part.iter().map(|it| &**it as &dyn Array))).ok()
         };

@@ -20,8 +20,8 @@ use understudy_placement::Layout;
 use understudy_rows::{Condition, Test, Value, value_at};
 
 use super::HashJoin;
-use super::by_slice::is_stored_as_compared;
 use crate::environment::{Environment, provided};
+use crate::physical::joins::pairing::is_stored_as_compared;
 use crate::physical::reading::steps::column_beneath;
 use crate::physical::{
     Expression, Fragment, Gather, Given, Operation, Plan, Scan, nodes_of, with_like_inputs,
