@@ -53,6 +53,8 @@ pub struct RetryState {
     pub has_met_damage: bool,
     /// Set once an attempt has been [underestimated](Failure::Underestimated).
     pub distrusts_estimates: bool,
+    /// Set if it takes locks, draws numbers or the like. It is then not run again merely for speed.
+    pub has_effects: bool,
     pub memory_mode: MemoryMode,
 }
 

@@ -29,7 +29,7 @@ use arrow::compute::concat;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion_common::{Result, internal_datafusion_err};
 
-use super::integers::{Integers, is_integer_width};
+use super::integers::{Count, Integers, is_integer_width};
 use super::{decode_batches, encode_batches};
 
 /// The longest value that a view holds in itself.
@@ -64,7 +64,11 @@ struct Extents {
 
 impl ColumnWriter {
     pub fn new(columns: &[ArrayRef]) -> ColumnWriter {
-        ColumnWriter(columns.iter().map(Column::new).collect())
+        ColumnWriter::of(columns, Count::OneForEachRow)
+    }
+
+    fn of(columns: &[ArrayRef], count: Count) -> ColumnWriter {
+        ColumnWriter(columns.iter().map(|column| Column::new(column, count)).collect())
     }
 
     pub fn write(&self, rows: Range<usize>, out: &mut Vec<u8>) -> Result<()> {
@@ -73,33 +77,35 @@ impl ColumnWriter {
 }
 
 impl Column {
-    fn new(array: &ArrayRef) -> Column {
+    fn new(array: &ArrayRef, count: Count) -> Column {
         fn text(text: Option<&str>) -> Option<&[u8]> {
             text.map(str::as_bytes)
         }
         let values = match array.data_type() {
             DataType::Null => Values::Fields(ColumnWriter(Vec::new())),
             DataType::Boolean => Values::Bits(array.as_boolean().values().clone()),
-            DataType::Utf8View => joined(array.as_string_view().iter().map(text)),
-            DataType::Utf8 => joined(array.as_string::<i32>().iter().map(text)),
-            DataType::BinaryView => joined(array.as_binary_view().iter()),
-            DataType::Binary => joined(array.as_binary::<i32>().iter()),
+            DataType::Utf8View => joined(array.as_string_view().iter().map(text), count),
+            DataType::Utf8 => joined(array.as_string::<i32>().iter().map(text), count),
+            DataType::BinaryView => joined(array.as_binary_view().iter(), count),
+            DataType::Binary => joined(array.as_binary::<i32>().iter(), count),
             DataType::List(_) => {
                 let lists = array.as_list::<i32>();
                 let (start, end) = (lists.offsets()[0], lists.offsets()[lists.len()]);
                 let elements = lists.values().slice(start as usize, (end - start) as usize);
                 Values::Lists(
-                    Extents::new(lists.offsets().lengths()),
-                    Column::new(&elements).into(),
+                    Extents::new(lists.offsets().lengths(), count),
+                    Column::new(&elements, Count::Unlimited).into(),
                 )
             }
-            DataType::Struct(_) => Values::Fields(ColumnWriter::new(array.as_struct().columns())),
+            DataType::Struct(_) => {
+                Values::Fields(ColumnWriter::of(array.as_struct().columns(), count))
+            }
             other => match integer_width(other) {
                 Some(width) => {
                     let data = array.to_data();
                     let (start, length) = (data.offset() * width, data.len() * width);
                     let bytes = data.buffers()[0].slice_with_length(start, length);
-                    Values::Integers(Integers::new(width, bytes))
+                    Values::Integers(Integers::new(width, bytes, count))
                 }
                 None => Values::Other(array.clone()),
             },
@@ -139,12 +145,13 @@ impl Column {
     }
 }
 
-fn joined<'v>(values: impl Iterator<Item = Option<&'v [u8]>>) -> Values {
+fn joined<'v>(values: impl Iterator<Item = Option<&'v [u8]>>, count: Count) -> Values {
     let mut bytes = Vec::new();
     let values = values.map(Option::unwrap_or_default).inspect(|it| bytes.extend_from_slice(it));
-    let extents = Extents::new(values.map(<[u8]>::len));
+    let extents = Extents::new(values.map(<[u8]>::len), count);
     let first = extents.offsets.lengths().next().unwrap_or(0);
-    if (1..=MAX_REPEATED_BYTES).contains(&first)
+    if count == Count::OneForEachRow
+        && (1..=MAX_REPEATED_BYTES).contains(&first)
         && extents.offsets.lengths().all(|length| length == first)
         && bytes[first..] == bytes[..bytes.len() - first]
     {
@@ -162,10 +169,10 @@ fn write_bits(bits: &BooleanBuffer, rows: Range<usize>, out: &mut Vec<u8>) {
 }
 
 impl Extents {
-    fn new(lengths: impl Iterator<Item = usize>) -> Extents {
+    fn new(lengths: impl Iterator<Item = usize>, count: Count) -> Extents {
         let offsets = OffsetBuffer::from_lengths(lengths);
         let lengths = Vec::from_iter(offsets.lengths().map(|length| length as i32));
-        Extents { offsets, lengths: Integers::new(size_of::<i32>(), lengths.into()) }
+        Extents { offsets, lengths: Integers::new(size_of::<i32>(), lengths.into(), count) }
     }
 
     /// Writes the rows' lengths, and gives the range of what they hold.
@@ -387,6 +394,21 @@ mod tests {
             ColumnWriter::new(batch.columns()).write(0..800, &mut out)?;
             assert!(out.len() <= 800 * 5 / 8 + 24, "{}", out.len());
             assert_eq!(read_runs(&mut [(800, &out)], batch.schema())?, batch);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn equal_elements_of_an_array_take_a_byte_each() -> Result<()> {
+        let zeros: ArrayRef = Arc::new(Decimal128Array::from_value(0, 1000));
+        let texts =
+            ["", "a"].map(|it| Arc::new(StringViewArray::from_iter_values([it; 1000])) as _);
+        for elements in texts.into_iter().chain([zeros]) {
+            let field = Arc::new(Field::new("f", elements.data_type().clone(), true));
+            let list = ListArray::new(field, OffsetBuffer::from_lengths([1000]), elements, None);
+            let mut out = Vec::new();
+            ColumnWriter::new(&[Arc::new(list)]).write(0..1, &mut out)?;
+            assert!(out.len() > 1000);
         }
         Ok(())
     }

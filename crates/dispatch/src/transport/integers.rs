@@ -24,6 +24,15 @@ pub(super) struct Integers {
     packing: Option<(i64, u32)>,
 }
 
+/// How many values a column has. A reader takes rows in batches, so a row's own values may be sent
+/// in no bits at all. The elements of its arrays take a byte each, or a page could stand for any
+/// amount of memory.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Count {
+    OneForEachRow,
+    Unlimited,
+}
+
 pub(super) fn is_integer_width(width: usize) -> bool {
     width.is_power_of_two() && width <= size_of::<i128>()
 }
@@ -46,13 +55,14 @@ macro_rules! with_type {
 
 #[allow(clippy::unnecessary_cast, reason = "each cast is needless for just one of the types")]
 impl Integers {
-    pub fn new(width: usize, bytes: Buffer) -> Integers {
+    pub fn new(width: usize, bytes: Buffer, count: Count) -> Integers {
         let [least, greatest] = with_type!(T of width, {
             let values = bytes.as_chunks().0.iter().map(|it| T::from_le_bytes(*it));
             let widen = |[least, greatest]: [T; 2], it: T| [least.min(it), greatest.max(it)];
             values.fold([T::MAX, T::MIN], widen).map(|it| it as i128)
         });
         let bits = u128::BITS - greatest.abs_diff(least).leading_zeros();
+        let bits = if count == Count::OneForEachRow { bits } else { bits.max(u8::BITS) };
         let fits = |value: i128| i64::try_from(value).ok();
         let is_shorter = bits <= MAX_BITS && bits < 8 * width as u32;
         let packing = fits(greatest).and(fits(least)).filter(|_| is_shorter).map(|it| (it, bits));

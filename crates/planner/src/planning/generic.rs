@@ -30,6 +30,7 @@ pub struct GenericPlan {
     /// Whether its statement has been run before, as it has if the plan has parameters.
     has_run: AtomicBool,
     is_repeatable: OnceLock<bool>,
+    has_effects: OnceLock<bool>,
     plan: LogicalPlan,
     parameters: Parameters,
     /// The scans of stored tables, each with whether it alone applies each of its conditions.
@@ -73,6 +74,7 @@ impl GenericPlan {
             id,
             has_run,
             is_repeatable: OnceLock::new(),
+            has_effects: OnceLock::new(),
             plan,
             parameters,
             scans,
@@ -144,6 +146,15 @@ impl BoundPlan {
     /// The plan with its placeholders, for what does not depend on their values.
     pub fn outline(&self) -> &LogicalPlan {
         &self.generic.plan
+    }
+
+    /// Whether it would show if it, or any of its subplans, were run once more than it need be.
+    pub fn has_effects(&self) -> bool {
+        *self.generic.has_effects.get_or_init(|| {
+            let subplans = understudy_rewrite::within_subplans(self.outline());
+            let mut plans = super::with_materializations(self.outline()).chain(&subplans);
+            plans.any(|plan| understudy_functions::Effects::of_plan(plan).is_observable())
+        })
     }
 
     /// The plan with the values written in. Unless it has materializations, each scan knows which

@@ -76,6 +76,8 @@ pub struct Tuning {
     pub spills_at_gateway: bool,
     /// Set in a [distrustful](Self::distrustful) plan.
     pub distrusts_estimates: bool,
+    /// Whether an attempt ends once it brings one node far more rows than were expected.
+    pub limits_rows: bool,
     /// Runs even fragments without exchanges as stages. It gains nothing, and is off because short
     /// queries take 1.15 to 1.7 times as long. Turn it on to measure what sending them straight
     /// saves. See `journal/distributing-plans.md`.
@@ -106,6 +108,7 @@ impl Default for Tuning {
             always_spools: false,
             spills_at_gateway: false,
             distrusts_estimates: false,
+            limits_rows: true,
             always_staged: false,
         }
     }
@@ -134,7 +137,7 @@ impl Tuning {
         processes: usize,
     ) -> Option<usize> {
         let expected = match exchange.partitioning {
-            _ if self.distrusts_estimates => return None,
+            _ if !self.limits_rows => return None,
             RowPartitioning::Broadcast => exchange.rows,
             RowPartitioning::Shuffle(..) if readers * MIN_GAIN_IN_READERS > processes => {
                 return None;
@@ -172,7 +175,13 @@ impl Tuning {
     /// For a query that has brought one node far more rows than were expected. Nothing is then
     /// gathered, or shuffled to few tasks, only because it is thought to be small.
     pub fn distrustful(self) -> Tuning {
-        Tuning { gather_rows: 0.0, gather_bytes: 0.0, distrusts_estimates: true, ..self }
+        Tuning {
+            gather_rows: 0.0,
+            gather_bytes: 0.0,
+            distrusts_estimates: true,
+            limits_rows: false,
+            ..self
+        }
     }
 
     /// Runs every plan as it would be run if it were reused. Of small tables, some workers then

@@ -107,7 +107,9 @@ impl Attempt {
         // A transaction that has written sees rows of its own, which no other may be shown.
         // The cache also takes all of a query's tables to be read at its snapshot.
         let uses_cache = may_reuse && view.own.is_none() && view.earlier.is_none();
-        let tuning = if is_cautious { gateway.tuning.cautious() } else { gateway.tuning.clone() };
+        let mut tuning =
+            if is_cautious { gateway.tuning.cautious() } else { gateway.tuning.clone() };
+        tuning.limits_rows &= !retry_state.has_effects;
         let context = PlanContext {
             environment: gateway.environment.clone(),
             layout: node.council.map().layout.clone(),

@@ -231,6 +231,7 @@ impl Query {
             .filter_map(|((table, _), size)| Some((table.id, size?)))
             .collect();
         let mut retry_state = retry_state.clone();
+        retry_state.has_effects |= self.plan.has_effects();
         if retry_state.keeps_failing() || self.gateway.tuning.always_spools {
             if let Some(sink) = &mut sink {
                 sink.local_row_ids = placing_row_id(self.plan.outline(), sink)?;

@@ -88,7 +88,7 @@ impl Distributor<'_> {
 
     /// Gathers rows only because they are thought to be about so few.
     pub(super) fn gather_few(&self, placed: Placed, rows: f64) -> Placed {
-        if !placed.is_on_workers() || self.context.tuning.distrusts_estimates {
+        if !placed.is_on_workers() || !self.context.tuning.limits_rows {
             return self.gather(placed, None);
         }
         // Starting again loses what the workers have done, so the gateway first does as much.
