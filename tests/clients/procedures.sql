@@ -353,3 +353,223 @@ DO $$ DECLARE n bigint; BEGIN
     RAISE NOTICE '%', n;
     SELECT 10 / (4 - g) INTO STRICT n FROM generate_series(1, 5) g;
 END $$
+
+CREATE TABLE shelf (id int PRIMARY KEY, n int);
+INSERT INTO shelf VALUES (1, 2), (2, 1), (3, 0), (4, 0);
+CREATE VIEW drawing AS SELECT nextval('drawn_into') AS n FROM generate_series(1, 50000);
+CREATE VIEW failing AS SELECT 10 / (3 - g) AS n FROM generate_series(1, 5) g;
+CREATE PROCEDURE first_drawn(OUT first bigint) LANGUAGE sql AS $$ SELECT n FROM drawing $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) LIMIT 50;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) LIMIT 50 OFFSET 2;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) OFFSET 2;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) LIMIT ALL;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) LIMIT 0;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) LIMIT -1;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) LIMIT v + 5;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) LIMIT '5';
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) LIMIT (SELECT 9);
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM generate_series(1, 100) FETCH FIRST 7 ROWS ONLY;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM shelf ORDER BY n FETCH FIRST ROW WITH TIES;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    (SELECT nextval('drawn_into') FROM generate_series(1, 100) LIMIT 50 OFFSET 1) INTO v;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT nextval('drawn_into') INTO v FROM shelf FOR UPDATE;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT n INTO v FROM drawing;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT n INTO v FROM failing;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT 10 / (3 - g) INTO v FROM generate_series(1, 5) g LIMIT 4;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT 10 / (3 - g) INTO STRICT v FROM generate_series(1, 5) g LIMIT 4;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT 10 / (3 - g) INTO STRICT v FROM generate_series(1, 5) g LIMIT 1;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT 1073741824 * g INTO v FROM generate_series(1, 5) g;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    SELECT 10 / n INTO v FROM shelf WHERE id IN (1, 3) ORDER BY id FOR UPDATE;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    WITH moved AS (UPDATE shelf SET n = n RETURNING id)
+    SELECT nextval('drawn_into') INTO v FROM moved;
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+DO $$ DECLARE v bigint := 0; BEGIN
+    CALL first_drawn(v);
+    RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
+END $$
+
+-- A variable that has the name of a table in its query is ambiguous.
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT count(shelf) INTO v FROM shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT shelf INTO v FROM shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT n INTO v FROM shelf WHERE id = shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT count(*) INTO v FROM shelf WHERE shelf IS NULL;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT length(shelf::text) INTO v FROM shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    PERFORM to_json(shelf) FROM shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT (SELECT shelf) INTO v FROM shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT count(t) INTO v FROM shelf t;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT t INTO v FROM generate_series(1, 2) t;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    UPDATE shelf SET n = shelf WHERE id = 1;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    DELETE FROM shelf t WHERE id = t;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    INSERT INTO shelf VALUES (9, 9) RETURNING shelf INTO v;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    MERGE INTO shelf USING (VALUES (1)) t (k) ON id = k WHEN MATCHED THEN UPDATE SET n = t;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    SELECT count(shelf) INTO v FROM shelf s WHERE id = shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ DECLARE shelf int := 1; t int; v int; BEGIN
+    INSERT INTO shelf VALUES (shelf + 10, t); SELECT count(shelf.*) INTO v FROM shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+DO $$ #variable_conflict use_column
+DECLARE shelf int; v int; BEGIN
+    SELECT count(shelf) INTO v FROM shelf;
+    RAISE NOTICE '%', v;
+END $$
+
+-- The standard's lists of routines.
+CREATE SCHEMA listed;
+CREATE PROCEDURE listed.p(a int, OUT b text[], INOUT c int DEFAULT 3) LANGUAGE plpgsql
+    SECURITY DEFINER AS 'BEGIN END';
+CREATE FUNCTION listed.f(varchar) RETURNS date LANGUAGE sql IMMUTABLE STRICT AS 'SELECT NULL::date';
+CREATE FUNCTION listed.g(a int DEFAULT 1) RETURNS TABLE (x int, y int) LANGUAGE sql AS 'SELECT 1, 2';
+CREATE ROLE lister;
+REVOKE EXECUTE ON PROCEDURE listed.p FROM PUBLIC
+
+SELECT to_jsonb(r) - 'specific_name', to_jsonb(p) - 'specific_name'
+FROM information_schema.routines r
+    JOIN information_schema.parameters p USING (specific_schema, specific_name)
+WHERE routine_schema = 'listed' ORDER BY routine_name, ordinal_position
+
+SET ROLE lister
+
+SELECT routine_name, routine_definition FROM information_schema.routines
+WHERE routine_schema = 'listed' ORDER BY 1
+
+RESET ROLE

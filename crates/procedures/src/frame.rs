@@ -112,9 +112,13 @@ impl<'p> Frame<'p> {
         }
         let mut variables =
             Variables::new(names, piece.numbered.len(), self.program.prefers_columns);
-        let Ok([statement]) = <[_; 1]>::try_from(host.parse(&piece.text, &mut variables)?) else {
+        let Ok([mut statement]) = <[_; 1]>::try_from(host.parse(&piece.text, &mut variables)?)
+        else {
             return Err(SqlError::internal("a piece of a body is not one statement"));
         };
+        if let Some(rows) = piece.rows_read {
+            host.limit(&mut statement, rows);
+        }
         let numbered = piece.numbered.iter().map(|&slot| (slot, None));
         let sources = numbered.chain(variables.used().iter().map(|&at| offered[at])).collect();
         let fields = self.fields_in(piece).map(Option::<&Fields>::cloned).collect();

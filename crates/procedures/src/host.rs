@@ -86,6 +86,10 @@ pub trait Host: Send {
     /// The statements of a text. It notes in `variables` which of them become their parameters.
     fn parse(&mut self, text: &str, variables: &mut Variables) -> Result<Vec<Self::Statement>>;
 
+    /// Has a query compute no more rows than these, since later ones might have effects or errors.
+    /// Any other statement is left as it is.
+    fn limit(&self, statement: &mut Self::Statement, rows: usize);
+
     /// The value of a query that only selects one expression, if that can be had without running
     /// the query.
     fn compute(&mut self, query: &mut Self::Statement, values: &[Datum]) -> Result<Option<Datum>>;

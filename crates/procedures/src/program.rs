@@ -53,6 +53,8 @@ pub struct Piece {
     pub names: Vec<(Vec<String>, Slot)>,
     /// The variables that `$1`, `$2` and so on mean, as far as it names any.
     pub numbered: Vec<Slot>,
+    /// How many of its rows are read, if not all.
+    pub rows_read: Option<usize>,
 }
 
 /// The number of a [`Piece`].

@@ -4,6 +4,7 @@
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
+use sqlparser::tokenizer::Span;
 use understudy_binder::is_value_keyword;
 use understudy_parser::ast::helpers::attached_token::AttachedToken;
 use understudy_parser::ast::{
@@ -192,6 +193,51 @@ pub fn within(with: Option<&ast::With>, mut query: Box<ast::Query>) -> Box<ast::
     }
     query.with = with.cloned().or(query.with);
     query
+}
+
+/// Has a query give no more than so many rows, or than its own limit if that is less.
+pub fn limit(query: &mut ast::Query, rows: usize) {
+    use ast::LimitClause::LimitOffset;
+    if query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties) {
+        let inner = std::mem::replace(query, TEMPLATE.0.clone());
+        *query.body = ast::SetExpr::Query(Box::new(inner));
+    } else if query.order_by.is_none()
+        && query.limit_clause.is_none()
+        && query.fetch.is_none()
+        && let ast::SetExpr::Query(inner) = &mut *query.body
+    {
+        return limit(inner, rows);
+    }
+    let count = match (&mut query.fetch, &mut query.limit_clause) {
+        (Some(ast::Fetch { quantity: None, .. }), _) => return,
+        (Some(ast::Fetch { quantity: count, .. }), _)
+        | (None, Some(LimitOffset { limit: count, .. })) => count,
+        // The binder refuses any other form.
+        (None, Some(_)) => return,
+        (None, absent @ None) => {
+            let limit = Some(number(rows));
+            *absent = Some(LimitOffset { limit, offset: None, limit_by: Vec::new() });
+            return;
+        }
+    };
+    let own = count.take().unwrap_or_else(null);
+    *count = Some(call("least", [own, number(rows)]));
+}
+
+/// The rows to which [`limit`] has held a query that had no limit, and that query.
+pub fn without_added_limit(query: &ast::Query) -> Option<(usize, ast::Query)> {
+    match &query.limit_clause {
+        // What was not written has no place in the text.
+        Some(ast::LimitClause::LimitOffset {
+            limit: Some(Expr::Value(rows)),
+            offset: None,
+            ..
+        }) if rows.span == Span::empty() => {
+            let unlimited = ast::Query { limit_clause: None, ..query.clone() };
+            Some((rows.to_string().parse().ok()?, unlimited))
+        }
+        _ => None,
+    }
 }
 
 /// The body of a query that has no clause around it, other than perhaps `ORDER BY`.

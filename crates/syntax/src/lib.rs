@@ -88,6 +88,19 @@ impl Parsed {
         }
     }
 
+    /// If it is a query, has it stop after so many rows. It must not have been cloned yet.
+    pub fn limit_rows(&mut self, rows: usize) {
+        let mut command = Arc::get_mut(&mut self.command);
+        if let Some(Command::ModifyingWith(parts)) = command {
+            command = parts.last_mut().and_then(Arc::get_mut);
+        }
+        if let Command::Select { query, .. } = command.expect("it has just been parsed") {
+            build::limit(query, rows);
+            // The text is the key of its plans, and no client's has this character.
+            self.text = format!("{}\0{rows}", self.text).into();
+        }
+    }
+
     /// The cursor that it moves without giving rows, and by how many.
     pub fn as_move(&self) -> Option<(&str, NonZeroU64)> {
         match &*self.command {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use datafusion::logical_expr::{Expr, lit};
 use understudy_functions::call;
 use understudy_parser::ast::{self, FunctionArg, FunctionArgExpr};
-use understudy_parser::walk;
+use understudy_parser::{Variable, walk};
 use understudy_rewrite::nodes::{self, text};
 use understudy_values::{Result, SqlError, SqlType, identifier};
 
@@ -130,6 +130,12 @@ impl Binder<'_> {
             self.scopes.iter().any(|scope| !matches!(scope.find(None, name), Ok(None)))
         };
         let table = match unparenthesized(expr) {
+            // It is a procedure's variable, or else ambiguous.
+            ast::Expr::Identifier(name)
+                if Variable::named_by(name).is_some_and(|it| !it.yields_to_column) =>
+            {
+                return Ok(None);
+            }
             ast::Expr::Identifier(name) if !is_column(&identifier(name)) => {
                 self.mention_table([name])?;
                 vec![identifier(name)]

@@ -128,7 +128,10 @@ impl Lookup {
             }
             lookup.terms.extend(term);
         }
-        Ok(Some(lookup))
+        // A key's value is compiled without the table, and would not see a variable's namesake.
+        let mut names = lookup.table.columns.iter().map(|it| &it.name).chain([&lookup.alias]);
+        let may_be_ambiguous = names.any(|name| compiler.binder.has_used_variable(name));
+        Ok((!may_be_ambiguous).then_some(lookup))
     }
 
     pub fn tables(&self) -> Vec<RowTable<'_>> {

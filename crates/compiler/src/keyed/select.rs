@@ -20,6 +20,8 @@ pub struct Select {
     pub list: Projection,
     lock: Option<LockMode>,
     order: Vec<SortKey>,
+    /// How many of its rows a procedure reads, if not all.
+    limit: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -34,6 +36,10 @@ impl Select {
         query: &ast::Query,
         lock: Option<LockMode>,
     ) -> Result<Option<Select>> {
+        if let Some((rows, query)) = build::without_added_limit(query) {
+            let select = Select::compile(compiler, &query, lock)?;
+            return Ok(select.map(|select| Select { limit: Some(rows), ..select }));
+        }
         let Some(ast::SetExpr::Select(select)) = build::bare_body(query) else { return Ok(None) };
         let ([from], Some(condition)) = (select.from.as_slice(), &select.selection) else {
             return Ok(None);
@@ -73,7 +79,7 @@ impl Select {
             }
             Some(ast::OrderByKind::All(_)) => None,
         };
-        Ok(order.map(|order| Select { lookup, list, lock, order }))
+        Ok(order.map(|order| Select { lookup, list, lock, order, limit: None }))
     }
 
     pub async fn run(
@@ -90,6 +96,7 @@ impl Select {
                 .iter()
                 .fold(Ordering::Equal, |tie, key| tie.then_with(|| key.compare(left, right)))
         });
+        rows.truncate(self.limit.unwrap_or(usize::MAX));
         Ok(Some(KeyedResult {
             count: rows.len() as u64,
             changed_rows: None,

@@ -25,7 +25,7 @@ use understudy_functions::{Effects, has_effect};
 use understudy_query::GenericPlan;
 use understudy_rewrite::subplan::is_subplan;
 use understudy_rewrite::{Materialization, Parameters, nodes};
-use understudy_syntax::{Action, Change, Command};
+use understudy_syntax::Command;
 use understudy_transaction::LockMode;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
@@ -121,14 +121,6 @@ impl Plan {
         compiler.binder = compiler.binder.leaving_now_open();
         let keyed = scope.with_waiting(false, || Keyed::compile(&mut compiler, command)).ok()??;
         if keyed.table().has_arrays() || !compiler.binder.pause().is_zero() {
-            return None;
-        }
-        // A key's value is compiled without the table, and would not see a variable's namesake.
-        let searches =
-            !matches!(command.change(), Some(Change { action: Action::Insert { .. }, .. }));
-        if searches
-            && keyed.table().columns.iter().any(|it| compiler.binder.has_used_variable(&it.name))
-        {
             return None;
         }
         let columns = keyed.shown().map(|list| list.columns.clone());

@@ -8,6 +8,7 @@ mod roles;
 mod routines;
 mod server;
 mod standard;
+mod standard_routines;
 mod types;
 mod views;
 
@@ -36,6 +37,7 @@ static ALL: LazyLock<Tables> = LazyLock::new(|| {
         routines::tables(),
         server::tables(),
         standard::tables(),
+        standard_routines::tables(),
         types::tables(),
         views::tables(),
     ]

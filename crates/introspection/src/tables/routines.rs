@@ -121,14 +121,14 @@ impl Routine {
 }
 
 impl Function {
-    fn named_results(&self) -> Option<&[(String, SqlType)]> {
+    pub(super) fn named_results(&self) -> Option<&[(String, SqlType)]> {
         match &self.returns {
             Returns::Rows(columns) if !columns[0].0.is_empty() => Some(columns),
             _ => None,
         }
     }
 
-    fn mode(&self, parameter: usize) -> Option<&'static str> {
+    pub(super) fn mode(&self, parameter: usize) -> Option<&'static str> {
         Some(self.procedure.as_ref()?.modes[parameter])
     }
 

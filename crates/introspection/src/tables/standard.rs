@@ -46,7 +46,7 @@ fn shown(inventory: &Inventory) -> Vec<Arc<Class>> {
 }
 
 /// Starts a table whose rows each carry the database's name, as all of these must.
-fn listing<T: Send + 'static>(
+pub(super) fn listing<T: Send + 'static>(
     name: &'static str,
     list: fn(&Inventory) -> Vec<T>,
 ) -> Table<(String, T)> {
@@ -56,7 +56,7 @@ fn listing<T: Send + 'static>(
 }
 
 impl<T: Send + 'static> Table<(String, T)> {
-    fn database(self, column: &str) -> Self {
+    pub(super) fn database(self, column: &str) -> Self {
         self.column(column, Name, |(database, _)| database.clone())
     }
 
@@ -77,7 +77,7 @@ impl<T: Send + 'static> Table<(String, T)> {
     }
 }
 
-fn yes_or_no(answer: bool) -> &'static str {
+pub(super) fn yes_or_no(answer: bool) -> &'static str {
     if answer { "YES" } else { "NO" }
 }
 
@@ -88,14 +88,16 @@ struct Granted {
     privilege: Privilege,
 }
 
+/// Whether the user is this role, or has its privileges.
+pub(super) fn has_role(all: &Inventory, role: crate::Oid) -> bool {
+    let held = all.describer.privileges(Some(&all.user), Subject::Role(role));
+    held.is_ok_and(|held| !held.is_empty())
+}
+
 /// What has been granted by or to one of the user's roles, and perhaps what `PUBLIC` has. A grant
 /// on a table counts for each of its columns.
 fn granted(all: &Inventory, by_column: bool, with_public: bool) -> Vec<Granted> {
-    let is_own = |role: &&crate::Role| {
-        let held = all.describer.privileges(Some(&all.user), Subject::Role(role.oid));
-        held.is_ok_and(|held| !held.is_empty())
-    };
-    let own = all.access().roles.iter().filter(is_own).map(|role| &*role.name);
+    let own = all.access().roles.iter().filter(|it| has_role(all, it.oid)).map(|role| &*role.name);
     let own = BTreeSet::from_iter(own.chain(with_public.then_some("")));
     let mut rows = Vec::new();
     for class in all.relations(TABLES_AND_VIEWS) {
@@ -207,10 +209,7 @@ fn columns() -> Arc<dyn SystemTable> {
     .column("ordinal_position", Int4, |(_, it)| it.number)
     .column("column_default", Text, |(_, it)| it.column().default.clone())
     .column("is_nullable", Text, |(_, it)| yes_or_no(!it.column().not_null))
-    .column("data_type", Text, |(_, it)| match it.column().sql_type {
-        array if array.element().is_some() => "ARRAY".to_owned(),
-        plain => plain.unconstrained().to_string(),
-    })
+    .column("data_type", Text, |(_, it)| data_type(it.column().sql_type))
     .column("character_maximum_length", Int4, of_type(length))
     .column("character_octet_length", Int4, of_type(octets))
     .column("numeric_precision", Int4, of_type(precision))
@@ -244,6 +243,13 @@ fn columns() -> Arc<dyn SystemTable> {
     .null("generation_expression", Text)
     .column("is_updatable", Text, |(_, it)| yes_or_no(it.class.is_table()))
     .finish()
+}
+
+pub(super) fn data_type(sql_type: SqlType) -> String {
+    match sql_type.element() {
+        Some(_) => "ARRAY".to_owned(),
+        None => sql_type.unconstrained().to_string(),
+    }
 }
 
 fn length(sql_type: SqlType) -> Option<u32> {

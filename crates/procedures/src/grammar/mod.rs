@@ -212,6 +212,7 @@ impl<'b> Reader<'b> {
             statements.last_mut().filter(|_| !targets.is_empty())
             && let Action::Perform(sql) = *action
         {
+            self.pieces[sql].rows_read = Some(1);
             let destination = Destination { targets, is_strict: false };
             *action = Action::Run(Command::Written(sql), Some(destination));
         }

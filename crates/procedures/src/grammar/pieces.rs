@@ -5,7 +5,7 @@ use std::ops::Range;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::Reader;
-use crate::lexer::{Kind, Token};
+use crate::lexer::Kind;
 use crate::program::{Piece, Sql};
 
 impl<'b> Reader<'b> {
@@ -31,23 +31,6 @@ impl<'b> Reader<'b> {
             }
             self.at += 1;
         }
-    }
-
-    /// Whether this statement with `INTO` is a query that must be stopped after the rows that are
-    /// read, since later ones might have effects or errors. One that computes nothing is left as it
-    /// is, so that it can be a read by key.
-    pub(super) fn needs_limit(&mut self, range: Range<usize>) -> Result<bool> {
-        let tokens = &self.tokens[range.clone()];
-        let is_query = ["select", "with", "values", "("].iter().any(|it| tokens[0].is(it));
-        let computes = |it: &Token| ["(", "/", "%", "::"].iter().any(|sign| it.is(sign));
-        if !is_query || !tokens.iter().any(computes) {
-            return Ok(false);
-        }
-        self.at = range.start;
-        let ends = [";", "limit", "fetch", "for", "insert", "update", "delete", "merge"];
-        let is_unlimited = self.until(&ends)?.end == range.end;
-        self.at = range.end;
-        Ok(is_unlimited)
     }
 
     pub(super) fn text_of(&self, tokens: Range<usize>) -> &'b str {
@@ -97,7 +80,8 @@ impl<'b> Reader<'b> {
             return Err(SqlError::syntax("missing SQL statement"));
         }
         let text = format!("{before}{first} {second}").trim_end().to_owned() + after;
-        self.pieces.push(Piece { text, line: self.tokens[range.start].line, names, numbered });
+        let line = self.tokens[range.start].line;
+        self.pieces.push(Piece { text, line, names, numbered, rows_read: None });
         Ok(self.pieces.len() - 1)
     }
 }

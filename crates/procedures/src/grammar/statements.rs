@@ -269,17 +269,9 @@ impl Reader<'_> {
             destination = Some(self.destination()?);
             gap = at..std::mem::replace(&mut self.at, range.end);
         }
-        let limit = match &destination {
-            Some(it) if self.needs_limit(range.clone())? => {
-                if it.is_strict {
-                    " LIMIT 2"
-                } else {
-                    " LIMIT 1"
-                }
-            }
-            _ => "",
-        };
-        Ok(Action::Run(Command::Written(self.piece("", range, gap, limit)?), destination))
+        let sql = self.piece("", range, gap, "")?;
+        self.pieces[sql].rows_read = destination.as_ref().map(|it| 1 + usize::from(it.is_strict));
+        Ok(Action::Run(Command::Written(sql), destination))
     }
 
     fn diagnostics(&mut self) -> Result<Action> {

@@ -137,6 +137,10 @@ impl Host for SessionHost<'_> {
         Ok(statements.map(|parsed| Statement { parsed, may_be_computed, compiled: None }).collect())
     }
 
+    fn limit(&self, statement: &mut Statement, rows: usize) {
+        statement.parsed.limit_rows(rows);
+    }
+
     fn compute(&mut self, query: &mut Statement, values: &[Datum]) -> Result<Option<Datum>> {
         if !query.may_be_computed {
             return Ok(None);
