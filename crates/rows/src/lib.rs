@@ -7,12 +7,14 @@
 
 mod arrays;
 mod checked;
+mod comparison;
 mod fetch_limit;
 mod filter;
 mod shape;
 mod value;
 
 pub use arrays::{ValueError, array_of, batch_of, rows_of, split_batch, value_at};
+pub use comparison::Comparison;
 pub use fetch_limit::{AS_MEMORY_ALLOWS, FetchTooLarge, FetchedBytes, MAX_FETCHED_BYTES};
 pub use filter::{Condition, Filter, Test};
 pub use shape::{Column, ColumnId, ColumnType, Spread, TableId, TableShape};

@@ -67,6 +67,16 @@ pub trait Catalog {
         Err(SqlError::unsupported("FOR SYSTEM_TIME in this place"))
     }
 
+    /// As [`relation_as_of`](Self::relation_as_of) for each time, but a row that it had at both may
+    /// be left out of both.
+    fn relation_at_two_times(
+        &self,
+        _name: &[String],
+        _times: &[Expr; 2],
+    ) -> Result<Option<[Relation; 2]>> {
+        Err(SqlError::unsupported("understudy.changes in a view, a function or a policy"))
+    }
+
     /// A function in `FROM` that the dialect does not know, given its constant arguments (a string
     /// literal has the type `Unknown`).
     fn table_function(

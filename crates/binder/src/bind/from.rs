@@ -189,7 +189,7 @@ impl Binder<'_> {
     }
 
     /// The time of an `AS OF`, which is one for the whole statement and so sees no outer query.
-    fn moment(&mut self, time: &ast::Expr) -> Result<Expr> {
+    pub(super) fn moment(&mut self, time: &ast::Expr) -> Result<Expr> {
         // The time is looked up by the clock that dates the commits, so that must tell the present.
         let (offset, own) = (self.catalog.history_clock_offset()?, self.context);
         let literal_context = self.literal_context;

@@ -19,6 +19,7 @@ mod borrowed;
 mod calls;
 mod casts;
 mod catalog;
+mod changes;
 mod common_tables;
 mod comparison;
 mod constant_keys;

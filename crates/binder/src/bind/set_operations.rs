@@ -58,24 +58,12 @@ impl Binder<'_> {
             let rows = self.union_all(sides, "UNION", all && is_list(body))?;
             return if all { Ok(rows) } else { Ok(self.distinct_rows(rows, Vec::new())?.0) };
         }
-        for (side, is_left) in sides.iter_mut().zip([true, false]) {
-            if *op == SetOperator::Except && has_effects(&side.columns) {
-                side.columns.iter_mut().for_each(fence);
-            }
-            side.columns.push(Output {
-                name: "is_left".to_owned(),
-                value: Typed::boolean(lit(is_left)),
-                declared: false,
-                precision: None,
-            });
+        for side in
+            sides.iter_mut().filter(|it| *op == SetOperator::Except && has_effects(&it.columns))
+        {
+            side.columns.iter_mut().for_each(fence);
         }
-        let mut rows = self.union_all(sides, &op.to_string(), false)?;
-        let is_left = rows.columns.pop().expect("added above").value.expr;
-        let (rows, counts) = self.distinct_rows(
-            rows,
-            vec![nodes::count_rows(Some(is_left.clone())), nodes::count_rows(Some(!is_left))],
-        )?;
-        let [lefts, rights] = <[Expr; 2]>::try_from(counts).expect("two were asked for");
+        let (rows, [lefts, rights]) = self.counted_on_each_side(sides, &op.to_string())?;
         let copies = match (op, all) {
             (SetOperator::Intersect, false) => {
                 return kept(rows, lefts.gt(lit(0i64)).and(rights.gt(lit(0i64))));
@@ -86,6 +74,34 @@ impl Binder<'_> {
             }
             (_, true) => lefts - rights,
         };
+        self.with_copies(rows, copies)
+    }
+
+    /// One of each row of two sides, and how often each side has it.
+    pub(super) fn counted_on_each_side(
+        &mut self,
+        mut sides: Vec<Rows>,
+        construct: &str,
+    ) -> Result<(Rows, [Expr; 2])> {
+        for (side, is_left) in sides.iter_mut().zip([true, false]) {
+            side.columns.push(Output {
+                name: "is_left".to_owned(),
+                value: Typed::boolean(lit(is_left)),
+                declared: false,
+                precision: None,
+            });
+        }
+        let mut rows = self.union_all(sides, construct, false)?;
+        let is_left = rows.columns.pop().expect("added above").value.expr;
+        let (rows, counts) = self.distinct_rows(
+            rows,
+            vec![nodes::count_rows(Some(is_left.clone())), nodes::count_rows(Some(!is_left))],
+        )?;
+        Ok((rows, counts.try_into().expect("two were asked for")))
+    }
+
+    /// Each row so many times.
+    pub(super) fn with_copies(&mut self, rows: Rows, copies: Expr) -> Result<Rows> {
         let copy = self.fresh("copy");
         let numbered = nodes::extend(
             rows.plan,

@@ -143,6 +143,10 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<Source> {
+        if understudy_parser::name_parts(written_name) == ["understudy", "changes"] {
+            super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
+            return self.changes(arguments);
+        }
         let bind = |binder: &mut Self| binder.bind_all(arguments.iter().copied());
         let (mut arguments, _) =
             self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;

@@ -85,6 +85,14 @@ impl binder::Catalog for Scope {
         }
     }
 
+    fn relation_at_two_times(
+        &self,
+        name: &[String],
+        times: &[Expr; 2],
+    ) -> Result<Option<[binder::Relation; 2]>> {
+        self.sides_of_changes(name, times)
+    }
+
     fn table_function(
         &self,
         name: &[String],

@@ -8,6 +8,7 @@
 mod advisory;
 mod binding;
 mod call_names;
+mod changes;
 mod checks;
 mod column_uses;
 mod describing;

@@ -67,6 +67,18 @@ impl StoredTable {
         StoredTable { shape, schema, grouped_by: Some((view.clone(), share)), ..self.clone() }
     }
 
+    /// If both are one table `AS OF` some time, this one's side of a comparison of the two. It has
+    /// a column more.
+    pub fn compared_with(&self, other: &StoredTable) -> Option<StoredTable> {
+        let times = self.shape.as_of.zip(other.shape.as_of);
+        let (own, other) = times.filter(|_| self.shape.id == other.shape.id)?;
+        let (shape, mut fields) = (self.shape.compared(own, other), self.schema.fields().to_vec());
+        // No column's name has this character.
+        fields.push(Field::new("\0", shape.columns.last()?.column_type.arrow(), true).into());
+        let (shape, schema) = (Arc::new(shape), Arc::new(Schema::new(fields)));
+        Some(StoredTable { shape, schema, ..self.clone() })
+    }
+
     /// Scans look up values of these columns in secondary indexes.
     pub fn indexed_by(self, indexed: Vec<ColumnId>) -> StoredTable {
         StoredTable { indexed, ..self }

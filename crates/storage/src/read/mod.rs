@@ -8,6 +8,7 @@ mod block;
 mod chosen;
 mod coded;
 mod deriving;
+mod differences;
 mod excerpt;
 mod few;
 mod narrow;

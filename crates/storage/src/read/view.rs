@@ -53,6 +53,8 @@ pub struct TableView {
     pub(super) archive: Option<Box<Archive>>,
     /// The rows that the reader sees with additions which their stored versions lack.
     pub(super) sums: Option<Arc<Part>>,
+    /// If present, the only stored versions that it shows.
+    pub(super) only: Option<Arc<BTreeMap<PartId, Arc<RoaringBitmap>>>>,
     horizon: Timestamp,
     history_horizon: Timestamp,
     latest_resolved: Timestamp,
@@ -202,11 +204,22 @@ impl TableView {
             escrow: tablet.map(|tablet| tablet.escrow.clone()).unwrap_or_default(),
             archive,
             sums: None,
+            only: None,
             horizon: state.horizon,
             history_horizon,
             latest_resolved,
             watched: Vec::new(),
         })
+    }
+
+    /// This view of the past at an earlier timestamp. Its amounts have yet to be added.
+    pub(super) fn rewound(&self, snapshot: Timestamp) -> Result<TableView> {
+        check_horizon(snapshot, self.history_horizon)?;
+        let mut reader = Reader::clone(&self.reader);
+        reader.snapshot = reader.snapshot.min(snapshot);
+        reader.learned.retain(|(at, _)| *at <= snapshot);
+        reader.superseded.clear();
+        Ok(TableView { reader: Arc::new(reader), sums: None, ..self.clone() })
     }
 
     /// The columns that the reader asked for, which need not be those that the rows were written
@@ -334,6 +347,7 @@ impl TableView {
             .filter(|(_, part)| part.newest_change() > earliest && query.may_match(part));
         possible
             .chain(archived.map(|(id, part)| (*id, part, false)))
+            .filter(|(id, ..)| self.only.as_ref().is_none_or(|only| only.contains_key(id)))
             .chain(self.sums.iter().map(|sums| (SUMS, sums, false)))
             .map(|(id, part, is_located)| PartView {
                 reader: self.reader.clone(),
@@ -341,7 +355,7 @@ impl TableView {
                 id,
                 part: part.clone(),
                 is_located,
-                only: None,
+                only: self.only.as_ref().and_then(|only| only.get(&id).cloned()),
             })
             .collect()
     }
@@ -483,6 +497,11 @@ impl PartView {
     /// A view of just these versions, whichever of them the reader sees.
     pub(super) fn showing(&self, versions: Arc<RoaringBitmap>) -> PartView {
         PartView { only: Some(versions), ..self.clone() }
+    }
+
+    /// The same part, as another view of the table sees it.
+    pub(super) fn seen_by(&self, other: &TableView) -> PartView {
+        PartView { reader: other.reader.clone(), ..self.clone() }
     }
 
     /// Whether its file must be read to find out which rows are visible.

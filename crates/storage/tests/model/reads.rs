@@ -128,6 +128,19 @@ impl History {
         let after = Timestamp(earliest.midpoint(as_of));
         let table = self.oracle.table_at(after);
         let first = Vec::from_iter(table.values().flatten().map(|it| row_of(&self.shape, it)));
+        // So do the two sides of a comparison with that time.
+        let [gone, new] = [(after.0, as_of), (as_of, after.0)].map(|(own, other)| {
+            let shape = self.shape.compared(own, other).into();
+            let (mut view, filters) =
+                (copy.view(shape, now, None, |_| false).unwrap(), [filter.clone()]);
+            view.add_amounts(&filters).unwrap();
+            let mut rows = view.compare(&filters).unwrap().rows(&filter).unwrap();
+            rows.iter_mut().for_each(|row| *row = row[..row.len() - 1].into());
+            rows
+        });
+        let kept = first.iter().filter(|row| filter.passes(&self.shape, row)).cloned();
+        let before_and_new = sorted(kept.chain(new).collect());
+        assert_eq!(before_and_new, sorted([rows, gone].concat()), "{filter:?} {after:?} {as_of}");
         for with_unchanged in [false, true] {
             let mut latest = view_at(u64::MAX).unwrap();
             latest.add_amounts(&[Filter::default()]).unwrap();

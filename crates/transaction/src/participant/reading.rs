@@ -126,7 +126,11 @@ impl SliceRequest<'_> {
         let reader = Reader { view: &view, transaction };
         let mut view = self.resolved_view(reader, table, filters).await?;
         let additions = view.unfolded_additions();
-        if additions == 0 || self.host().planted(Bug::SkipPendingAmounts) {
+        if table.comparison().is_some() {
+            let filters = filters.to_vec();
+            let compare = move || view.add_amounts(&filters).and_then(|()| view.compare(&filters));
+            return self.read(false, compare).await;
+        } else if additions == 0 || self.host().planted(Bug::SkipPendingAmounts) {
             return Ok(view);
         }
         probe!("transaction: a read adds amounts that are not folded");

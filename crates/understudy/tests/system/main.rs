@@ -12,6 +12,7 @@ mod budgets;
 mod cancelling;
 mod catalog_limits;
 mod catalog_lookups;
+mod changes;
 mod clients;
 mod commands;
 mod constraints;
