@@ -129,8 +129,9 @@ impl Lookup {
             lookup.terms.extend(term);
         }
         // A key's value is compiled without the table, and would not see a variable's namesake.
-        let mut names = lookup.table.columns.iter().map(|it| &it.name).chain([&lookup.alias]);
-        let may_be_ambiguous = names.any(|name| compiler.binder.has_used_variable(name));
+        let is_used = |name: &str| compiler.binder.has_used_variable(name);
+        let may_be_ambiguous =
+            is_used(&lookup.alias) || lookup.table.columns.iter().any(|it| is_used(&it.name));
         Ok((!may_be_ambiguous).then_some(lookup))
     }
 

@@ -10,7 +10,7 @@ use understudy_placement::Timestamp;
 use understudy_rows::{Comparison, Filter};
 
 use super::{PartView, TableView, Visible};
-use crate::Result;
+use crate::{Result, StorageError};
 
 impl TableView {
     /// The side that its shape asks for, if it asks for one, among the rows that may pass one of
@@ -25,7 +25,7 @@ impl TableView {
         let (all, mut only) = (Filter::default(), BTreeMap::new());
         for part in own.parts(if let [filter] = filters { filter } else { &all }) {
             let hidden = |part: &PartView| match part.visible(part.positions.clone(), None)? {
-                Visible::AllBut(hidden) => Result::Ok(hidden),
+                Visible::AllBut(hidden) => Ok::<_, StorageError>(hidden),
                 Visible::Only(_) => unreachable!("neither view has been narrowed"),
             };
             let (ours, theirs) = (hidden(&part)?, hidden(&part.seen_by(&other))?);
