@@ -416,6 +416,7 @@ DO $$ DECLARE v bigint := 0; BEGIN
 END $$
 
 DO $$ DECLARE v bigint := 0; BEGIN
+    WITH w AS (SELECT 1)
     (SELECT nextval('drawn_into') FROM generate_series(1, 100) LIMIT 50 OFFSET 1) INTO v;
     RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
 END $$
@@ -456,7 +457,7 @@ DO $$ DECLARE v bigint := 0; BEGIN
 END $$
 
 DO $$ DECLARE v bigint := 0; BEGIN
-    SELECT 10 / n INTO v FROM shelf WHERE id IN (1, 3) ORDER BY id FOR UPDATE;
+    SELECT 10 / n INTO v FROM shelf WHERE id IN (1, 3) FOR UPDATE;
     RAISE NOTICE '% % %', v, FOUND, nextval('drawn_into');
 END $$
 

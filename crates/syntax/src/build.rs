@@ -221,7 +221,12 @@ pub fn limit(query: &mut ast::Query, rows: usize) {
         }
     };
     let own = count.take().unwrap_or_else(null);
-    *count = Some(call("least", [own, number(rows)]));
+    // The binder checks a constant, and can do more with one.
+    *count = Some(match own.to_string().parse::<i64>() {
+        Ok(written) if written <= rows as i64 => own,
+        Ok(_) => number(rows),
+        Err(_) => call("least", [own, number(rows)]),
+    });
 }
 
 /// The rows to which [`limit`] has held a query that had no limit, and that query.

@@ -17,6 +17,7 @@ impl Scope {
         name: &[String],
         [from, to]: &[Expr; 2],
     ) -> Result<Option<[binder::Relation; 2]>> {
+        self.notes.lock().reads_changes = true;
         // Both come first, so that the read of each knows of any salvage before the other.
         self.timestamp_at(from)?;
         self.timestamp_at(to)?;

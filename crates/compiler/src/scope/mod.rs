@@ -288,6 +288,8 @@ pub struct Notes {
     /// sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
+    /// Whether it calls `understudy.changes`, whose table a stored query could not follow.
+    pub reads_changes: bool,
     /// Whether a view has columns that its reader may not use. They must be optimized away, since
     /// an error in computing one may quote it.
     pub has_denied_expressions: bool,

@@ -1,6 +1,6 @@
 //! `understudy.changes`, beside the two reads `AS OF` whose difference it must be.
 
-use rand::{RngExt, SeedableRng};
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio_postgres::Client;
 
@@ -97,7 +97,7 @@ async fn it_reads_only_the_rows_that_have_changed() {
     assert_eq!(rows(&client, &query).await, ["delete 77 0", "insert 77 5"]);
     let plan = rows(&client, &format!("EXPLAIN ANALYZE {query}")).await;
     let scans = Vec::from_iter(plan.iter().filter(|line| line.contains("Scan stock")));
-    assert!(scans.len() == 2 && scans.iter().all(|it| it.contains("rows=1 ")), "{plan:#?}");
+    assert!(scans.len() == 2 && scans.iter().all(|it| it.contains("actual rows=1,")), "{plan:#?}");
 
     let bound = "SELECT count(*) FROM understudy.changes('stock', $1::text::timestamptz, now())";
     let row = client.query_one(bound, &[&to.trim_matches('\'')]).await.unwrap();

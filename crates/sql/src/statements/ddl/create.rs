@@ -224,6 +224,9 @@ async fn define_view(
     };
     let mut query = context.services.on_planning_thread(fixing).await?;
     let (planned, scope) = bind_query(context, query.query()?, needed).await?;
+    if scope.notes.lock().reads_changes {
+        return Err(SqlError::unsupported("understudy.changes in a view or a policy"));
+    }
     let columns = result_columns(&planned, names)?;
     if planned.columns.iter().zip(names).any(|(column, name)| column.name != *name) {
         // The text alone must say what the columns are called, since a dump has no more.
