@@ -30,10 +30,11 @@ tests:
       - { series: 'understudy_serving{node="council-0"}', values: 0x90 }
       - { series: 'understudy_slices_on_one_disk{node="worker-0"}', values: 3x90 }
       - { series: 'understudy_healing{kind="alerts"}', values: 1x90 }
+      - { series: 'understudy_following{job="second", state="stopped"}', values: 1x90 }
       - { series: 'understudy_free_disk_bytes{node="worker-0"}', values: 200x90 }
       - { series: 'understudy_stored_bytes{node="worker-0"}', values: 1000x90 }
       - { series: 'understudy_errors_total{node="gateway-0", class="58"}', values: 0+9x90 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{ value: 10 }]
+        exp_samples: [{ value: 11 }]

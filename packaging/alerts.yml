@@ -76,10 +76,18 @@ groups:
             {{ $labels.machine }} has {{ humanize1024 $value }}B free, which is less than a quarter
             of what it stores.
 
+      - alert: UnderstudyFollowerHasStopped
+        expr: max by (job) (understudy_following{state="stopped"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The second site cannot apply the next backup. `understudy status` says why.
+
       - alert: UnderstudyBackupIsOld
         expr: >
           min by (job) (understudy_backup_age_seconds) > 26 * 3600
-          or (max by (job) (understudy_clusters) unless on (job) understudy_backup_age_seconds)
+          or (max by (job) (understudy_clusters) unless on (job) understudy_backup_age_seconds
+          unless on (job) understudy_following > 0)
         for: 1h
         labels: { severity: warning }
         annotations:

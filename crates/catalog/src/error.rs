@@ -56,3 +56,10 @@ pub fn affected_twice(command: &str) -> SqlError {
 pub fn no_parameter(number: usize) -> SqlError {
     SqlState::UNDEFINED_PARAMETER.error(format!("there is no parameter ${number}"))
 }
+
+/// For a write to a system that follows a series of backups.
+pub fn on_follower(what: &str) -> SqlError {
+    SqlState::READ_ONLY_SQL_TRANSACTION
+        .error(format!("cannot execute {what} while the system follows another's backups"))
+        .with_hint("The command \"understudy promote\" makes it an ordinary system.")
+}

@@ -31,7 +31,9 @@ pub use activity::{
     CancelKey, CopyReport, Histogram, LatencyHistograms, PastStatement, Report, SessionReport,
     TransactionStatus, gateway_of,
 };
-pub use database::{Database, Login, RewindOffer, Settings, TableChoice, table_in_entry};
+pub use database::{
+    Database, Following, Login, RewindOffer, Settings, TableChoice, table_in_entry,
+};
 pub use interrupt::HANG_UP_GRACE;
 pub use results::{Notice, Rows};
 pub use session::{Prepared, SavepointNumber, Session, changed_result, is_changed_result};

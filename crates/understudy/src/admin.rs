@@ -20,6 +20,7 @@ use understudy_transaction::TableSize;
 use understudy_values::SqlError;
 use understudy_worker::{SalvageOffer, Worker};
 
+use crate::follower::FollowerStatus;
 use crate::jobs::{Job, Jobs};
 use crate::lifecycle::{Departure, Lifecycle};
 use crate::program;
@@ -124,6 +125,7 @@ pub enum Reply {
 
     Gateway {
         backup_age_seconds: Option<u64>,
+        following: Option<FollowerStatus>,
     },
     Finished(Result<(Progress, Vec<String>), SqlError>),
     Progress(Progress),
@@ -289,12 +291,15 @@ pub fn serve_starting(host: &Host, lifecycle: Arc<Lifecycle>) {
 }
 
 pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database) {
-    let jobs = Arc::new(Jobs::default());
+    let jobs = Arc::new(Jobs::start(&database));
     serve(host, lifecycle, move |request| {
         let (database, jobs) = (database.clone(), jobs.clone());
         async move {
             match request {
-                Request::Status => Reply::Gateway { backup_age_seconds: database.backup_age() },
+                Request::Status => Reply::Gateway {
+                    backup_age_seconds: database.backup_age(),
+                    following: jobs.follower.status(),
+                },
                 Request::Run(id, job) => Reply::Finished(jobs.run(&database, id, job).await),
                 Request::Progress(id) => Reply::Progress(jobs.progress(id)),
                 Request::Report(viewer) => Reply::Report(Box::new(database.report(&viewer))),

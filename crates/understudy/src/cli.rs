@@ -147,7 +147,12 @@ enum Command {
         /// Restore a backup in which an earlier release may have stored wrong rows
         #[arg(long, conflicts_with = "discard")]
         accept_doubt: bool,
+        /// Go on applying each new incremental backup in PATH, and refuse writes until `promote`
+        #[arg(long, conflicts_with_all = ["at", "discard", "table", "new_name", "accept_doubt"])]
+        follow: bool,
     },
+    /// Have a system that follows a series of backups apply the last of them, and take writes
+    Promote(Directory),
     /// Let a bare majority of the council start, on your word that their disks are current
     Vouch {
         #[command(flatten)]
@@ -257,7 +262,13 @@ impl Cli {
                 };
                 call_nodes(&directory, async |it| backup::run(it, job).await)
             }
-            Command::Restore { directory, from, at, table, new_name, accept_doubt, discard: _ } => {
+            Command::Restore { directory, from: Some(from), follow: true, .. } => {
+                call_nodes(&directory, async |it| backup::run(it, Job::Follow(from)).await)
+            }
+            Command::Promote(directory) => {
+                call_nodes(&directory, async |it| backup::run(it, Job::Promote).await)
+            }
+            Command::Restore { directory, from, at, table, new_name, accept_doubt, .. } => {
                 let choice = table
                     .map(|saved| TableChoice { new: new_name.unwrap_or(saved.clone()), saved });
                 let job = from.map_or(Job::DiscardRestores, |from| Job::Restore {

@@ -1,6 +1,7 @@
 //! The backup or restore that a gateway runs for a command. This joins the catalog's part in it to
 //! the workers'.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -12,6 +13,8 @@ use understudy_jobs::Workers;
 use understudy_jobs::backup::{self, JobId, Manifest, Progress, RESTORING, RestorePlan, Series};
 use understudy_sql::{Database, TableChoice, entry_of_unnumbered_backup, table_in_entry};
 use understudy_values::{Result, SqlState};
+
+use crate::follower::Follower;
 
 /// A job stops when the command that started it has not asked how it is going for so many seconds.
 /// They are counted one by one, so that a pause of the gateway is not held against the command.
@@ -32,11 +35,13 @@ pub enum Job {
         accepts_doubt: bool,
     },
     DiscardRestores,
+    Follow(Location),
+    Promote,
 }
 
 /// Runs one job at a time.
-#[derive(Default)]
 pub struct Jobs {
+    pub follower: Arc<Follower>,
     turn: tokio::sync::Mutex<()>,
     /// Whose job has the turn, or had it last.
     command: AtomicU64,
@@ -45,6 +50,12 @@ pub struct Jobs {
 }
 
 impl Jobs {
+    pub fn start(database: &Database) -> Jobs {
+        let (turn, command, progress, seconds_unasked) = Default::default();
+        let follower = Follower::start(database.clone());
+        Jobs { follower, turn, command, progress, seconds_unasked }
+    }
+
     /// Also gives the warnings for the operator.
     pub async fn run(
         &self,
@@ -127,6 +138,10 @@ impl Jobs {
                 .run()
                 .await;
             }
+            Job::Follow(from) => {
+                return self.follower.follow(from, progress).await.map(|()| Vec::new());
+            }
+            Job::Promote => return self.follower.promote(id.attempt > 0, progress).await,
             Job::DiscardRestores => {
                 let tables = backup::discard_unfinished(&workers, database.coordinator()).await?;
                 progress.lock().tables = tables;

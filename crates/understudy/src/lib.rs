@@ -19,6 +19,7 @@ mod crashes;
 mod credentials;
 mod enrolment;
 mod error;
+mod follower;
 mod healing;
 mod household;
 mod jobs;

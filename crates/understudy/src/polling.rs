@@ -14,6 +14,7 @@ use understudy_placement::{Map, NodeId, WorkerId};
 
 use crate::admin::{self, Reply, Request};
 use crate::error::{Error, Result};
+use crate::follower::FollowerStatus;
 use crate::healing::Healing;
 use crate::system::System;
 use crate::topology::NodeLocation;
@@ -61,6 +62,8 @@ pub struct Node {
     /// A gateway tells how long ago the last complete backup began.
     #[serde(skip)]
     pub backup_age_seconds: Option<u64>,
+    #[serde(skip)]
+    pub following: Option<FollowerStatus>,
     #[serde(flatten)]
     pub worker: Option<WorkerFacts>,
 }
@@ -76,6 +79,16 @@ pub enum State {
 /// `None` if there has been no backup, or no gateway answers.
 pub fn backup_age_seconds(nodes: &[Node]) -> Option<u64> {
     nodes.iter().filter_map(|node| node.backup_age_seconds).min()
+}
+
+/// `None` if the system follows no series of backups, or no gateway answers.
+pub fn following(nodes: &[Node]) -> Option<FollowerStatus> {
+    let all = || nodes.iter().filter_map(|node| node.following.as_ref());
+    Some(FollowerStatus {
+        from: all().next()?.from.clone(),
+        lag_seconds: all().filter_map(|it| it.lag_seconds).min(),
+        problem: all().find_map(|it| it.problem.clone()),
+    })
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -216,9 +229,11 @@ impl StatusPoller {
         let map =
             timeout(ANSWER_LIMIT, self.council.refresh_map()).await.ok().and_then(|map| map.ok());
         let node = |(location, reply): (&NodeLocation, Option<Reply>)| {
-            let backup_age_seconds = match reply {
-                Some(Reply::Gateway { backup_age_seconds }) => backup_age_seconds,
-                _ => None,
+            let (backup_age_seconds, following) = match &reply {
+                Some(Reply::Gateway { backup_age_seconds: age, following }) => {
+                    (*age, following.clone())
+                }
+                _ => (None, None),
             };
             let (role, state, leader, worker) = match location.node {
                 NodeId::Council(id) => {
@@ -267,6 +282,7 @@ impl StatusPoller {
                 leader,
                 version: None,
                 backup_age_seconds,
+                following,
                 worker,
             }
         };

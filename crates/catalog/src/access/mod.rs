@@ -40,7 +40,7 @@ pub use rights::{Grant, Object, Rights};
 pub use roles::{ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, all_roles};
 pub use settings::RoleSettings;
 pub use shown::ShownRights;
-pub use since::{Link, Memberships};
+pub use since::{Link, Memberships, date_every_link};
 
 pub fn put(transaction: &mut Transaction, key: String, value: &impl Stored) {
     transaction.change_catalog(key, Some(CatalogEntry { value: Encoded::of(value), table: None }));

@@ -14,7 +14,7 @@ use understudy_transaction::Transaction;
 use understudy_values::Result;
 
 use super::{Object, Rights, Role, RoleId, RowSecurity, all_roles};
-use crate::definitions::{Dated, Entries, Oid, UNCOMMITTED};
+use crate::definitions::{Dated, Entries, FOLLOWING, Oid, UNCOMMITTED};
 
 const ALWAYS: Timestamp = Timestamp(0);
 
@@ -43,6 +43,14 @@ impl Dated<Link> {
             self.store(transaction);
         }
     }
+}
+
+/// For a follower that takes definitions or rights from a backup. They come without their dates, so
+/// from now on every link counts as new.
+pub fn date_every_link(transaction: &mut Transaction) -> Result<()> {
+    let dates = Dated::<Link>::of(transaction.catalog(), FOLLOWING)?;
+    dates.change(transaction, vec![(Link::Author, UNCOMMITTED)]);
+    Ok(())
 }
 
 /// The roles that one role acts for, itself included, and since when it has done so.
@@ -93,7 +101,9 @@ impl Memberships {
         let (rights, dates) = (object.rights(catalog)?, object.dates(catalog)?);
         let chain = |(link, role)| Some(self.acts_for_since(role)?.max(dates.date_of(link)));
         let of_everything = self.acts_for_since(RoleId::READERS);
-        Ok(object.readers(&rights).filter_map(chain).chain(of_everything).min())
+        let since = object.readers(&rights).filter_map(chain).chain(of_everything).min();
+        let followed = Dated::<Link>::of(catalog, FOLLOWING)?.date_of(Link::Author);
+        Ok(since.map(|since| since.max(followed)))
     }
 
     /// Since when no policy of a table has bound `role`, whose memberships these are, given that

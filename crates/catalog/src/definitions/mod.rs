@@ -23,6 +23,8 @@
 //! | `restored` | a number that each full restore changes: see [`RESTORED`] |
 //! | `restoring/SOURCE` | as text, how far an unfinished restore has got with one table |
 //! | `restored_by/COMMAND` | as text, when a recent restore committed |
+//! | `following` | see [`FOLLOWING`] |
+//! | `following/ID` | as text, the table that has the rows of this table of the system that is followed |
 //! | `last_backup` | see [`LAST_BACKUP`] |
 //!
 //! Roles and rights have entries too, as do counters: see [`access`](crate::access) and
@@ -81,6 +83,8 @@ pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 pub const RESTORED: &str = "restored";
 /// When the last complete backup began, in seconds since 1970, as text.
 pub const LAST_BACKUP: &str = "last_backup";
+/// Present while the system follows a series of backups, and says how far it has got, as JSON.
+pub const FOLLOWING: &str = "following";
 
 /// These exist without an entry, and cannot be dropped.
 pub const BUILT_IN_SCHEMAS: [&str; 4] =
@@ -90,6 +94,15 @@ pub const BUILT_IN_SCHEMAS: [&str; 4] =
 pub fn take_oid(transaction: &Transaction, number: u64) -> Oid {
     transaction.catalog().rely_on(RESTORED);
     Oid::numbered(number)
+}
+
+/// Fails if the system follows a series of backups. `what` names the statement in the error.
+pub fn refuse_on_follower(catalog: &Catalog, what: &str) -> Result<()> {
+    // Only a refusal relies on the entry, since a system that has tables never begins to follow.
+    match catalog.peek(FOLLOWING).and_then(|_| catalog.get(FOLLOWING)) {
+        Some(_) => Err(crate::error::on_follower(what)),
+        None => Ok(()),
+    }
 }
 
 pub fn schema_key(schema: &str) -> String {

@@ -135,6 +135,16 @@ pub fn renumber(transaction: &mut Transaction, sequence: &mut SequenceDefinition
     transaction.change_catalog(key(counter), entry);
 }
 
+/// The same among a backup's entries. Gives the origin's new entry.
+pub fn renumbered(
+    entries: &BTreeMap<String, Encoded>,
+    sequence: &mut SequenceDefinition,
+    counter: Oid,
+) -> Option<(String, Encoded)> {
+    let old = key(std::mem::replace(&mut sequence.counter, counter));
+    Some((key(counter), entries.get(&old)?.clone()))
+}
+
 /// Moves the origin of a sequence that is being restored past the values that were leased from it.
 pub fn skip_leased(
     entries: &mut BTreeMap<String, Encoded>,

@@ -206,6 +206,8 @@ impl Scope {
         if self.variables.is_on("transaction_read_only") && !relation.is_temporary() {
             return Err(SqlState::READ_ONLY_SQL_TRANSACTION
                 .error("cannot change a sequence in a read-only transaction"));
+        } else if self.entry(understudy_catalog::FOLLOWING.to_owned()).is_some() {
+            return Err(understudy_catalog::error::on_follower("a change to a sequence"));
         }
         let definition = relation.sequence().expect("its kind was checked").clone();
         let table = definition.owner.map(|(table, _)| self.find_oid(table)).transpose()?.flatten();

@@ -35,8 +35,8 @@ pub use numerics::for_other_programs;
 pub use restoring::restore_rows;
 pub use saving::save;
 pub use series::{
-    RESTORING, RestorePlan, Series, add_to_series, discard_unfinished, doubt_about, prune,
-    show_coverage, show_time,
+    Applied, Increment, RESTORING, RestorePlan, Series, add_to_series, discard_unfinished,
+    doubt_about, is_too_large, last_salvage, prune, show_coverage, show_time,
 };
 pub use verifying::{Verified, verify};
 

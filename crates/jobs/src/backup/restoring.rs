@@ -32,7 +32,6 @@ pub async fn restore_rows(
 ) -> Result<()> {
     let total_files = manifest.tables.iter().map(|table| table.files.len() as u64).sum();
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
-    let turn = &tokio::sync::Mutex::new(());
     if manifest.rules < Format(10) {
         // Those releases wrote each number in its stored form.
         tables.iter_mut().for_each(|table| table.numerics.clear());
@@ -42,20 +41,34 @@ pub async fn restore_rows(
             manifest.tables.iter().find(|it| it.schema == table.schema && it.name == table.name);
         let saved =
             saved.ok_or_else(|| damaged(from, format!("lists no files for {}", table.name)))?;
-        transaction.next_statement().await.map_err(task_failure)?;
-        let mut rounds = Rounds::new(workers.clone(), saved.files.len());
-        while !rounds.is_finished() {
-            let (before, progress_before) = (transaction.savepoint(), *progress.lock());
-            let grant = grant_for(transaction, table).await?;
-            let loading = &Loading { workers, table, grant, turn, progress };
-            let read = |number: usize, worker| {
-                let (file, summary) = &saved.files[number];
-                loading.read(worker, within(from, file), summary, None)
-            };
-            if !rounds.run_next(read).await? {
-                transaction.retry_from(&before).await.map_err(task_failure)?;
-                *progress.lock() = progress_before;
-            }
+        let files = saved.files.iter().map(|(file, summary)| (within(from, file), summary, None));
+        load_files(workers, transaction, table, &Vec::from_iter(files), progress).await?;
+    }
+    Ok(())
+}
+
+/// Applies the files to a table, in any order, as one statement of the transaction.
+pub async fn load_files(
+    workers: &Workers,
+    transaction: &mut Transaction,
+    table: &NamedTable,
+    files: &[(Location, &Summary, Option<&Selection>)],
+    progress: &Mutex<Progress>,
+) -> Result<()> {
+    let turn = &tokio::sync::Mutex::new(());
+    transaction.next_statement().await.map_err(task_failure)?;
+    let mut rounds = Rounds::new(workers.clone(), files.len());
+    while !rounds.is_finished() {
+        let (before, progress_before) = (transaction.savepoint(), *progress.lock());
+        let grant = grant_for(transaction, table).await?;
+        let loading = &Loading { workers, table, grant, turn, progress };
+        let read = |number: usize, worker| {
+            let (ref path, summary, selection) = files[number];
+            loading.read(worker, path.clone(), summary, selection)
+        };
+        if !rounds.run_next(read).await? {
+            transaction.retry_from(&before).await.map_err(task_failure)?;
+            *progress.lock() = progress_before;
         }
     }
     Ok(())

@@ -36,6 +36,9 @@ pub struct Layer {
     /// It has the rows that did not change too, and so needs no earlier layer.
     pub is_base: bool,
     pub has_removals: bool,
+    /// No version in it begins or ends later than this, if it is known.
+    #[serde(default)]
+    pub newest_change: Option<Timestamp>,
     /// By their names in their backup's folder.
     pub files: Vec<(String, Summary)>,
 }
@@ -78,7 +81,8 @@ pub fn next_layer(
 ) -> Result<(Layer, Versions), StorageError> {
     let layer = |after, is_base, versions: Versions| {
         let end = LayerEnd { at: snapshot, rows: versions.rows_after };
-        (Layer { slice, after, end, is_base, has_removals: false, files: Vec::new() }, versions)
+        let (has_removals, newest_change, files) = (false, Some(Timestamp(0)), Vec::new());
+        (Layer { slice, after, end, is_base, has_removals, newest_change, files }, versions)
     };
     if let LayerStart::After(LayerEnd { at, rows }) = start
         && view.earliest().min(view.latest_commit()) <= at
@@ -125,6 +129,8 @@ impl Layer {
                 arrays[position] = nullif(&arrays[position], &removals)?;
             }
         }
+        let last = |it: &Lifetime| if it.end == Versions::NEVER { it.start } else { it.end };
+        self.newest_change = self.newest_change.max(lifetimes.iter().map(last).max());
         let starts = Int64Array::from_iter_values(lifetimes.iter().map(|it| it.start.0 as i64));
         let ends = Int64Array::from_iter_values(lifetimes.iter().map(|it| it.end.0 as i64));
         arrays.extend([Arc::new(starts) as ArrayRef, Arc::new(ends)]);
@@ -136,7 +142,8 @@ impl Layer {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Selection {
     pub columns: Columns,
-    pub is_base: bool,
+    /// If present, the table has the versions that had begun by then, and they are removals.
+    pub held_at: Option<Timestamp>,
     pub at: Timestamp,
     /// The commits whose rows are left out. They only inserted, as did all after them.
     pub without: Vec<Timestamp>,
@@ -152,9 +159,9 @@ impl Selection {
             stamps.values().iter().map(|&stamp| Timestamp(stamp as u64))
         });
         let deletes = self.action == BulkAction::Delete;
-        let is_wanted = |(start, end)| match !self.is_base && start == Timestamp(0) {
-            true => deletes && end <= self.at,
-            false => !deletes && (start..end).contains(&self.at) && !self.without.contains(&start),
+        let is_wanted = |(start, end)| match self.held_at.filter(|&held| start <= held) {
+            Some(held) => deletes && held < end && end <= self.at,
+            None => !deletes && (start..end).contains(&self.at) && !self.without.contains(&start),
         };
         let wanted = BooleanArray::from(Vec::from_iter(starts.zip(ends).map(is_wanted)));
         let rows = filter_record_batch(versions, &wanted).map_err(SqlError::internal)?;

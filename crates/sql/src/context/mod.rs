@@ -165,7 +165,7 @@ impl StatementContext<'_> {
             let message = format!("cannot execute {what} in a read-only transaction");
             return Err(SqlState::READ_ONLY_SQL_TRANSACTION.error(message));
         }
-        Ok(())
+        understudy_catalog::refuse_on_follower(self.transaction.catalog(), what)
     }
 
     /// Starts a query at the transaction's snapshot, and returns its rows as they arrive.

@@ -75,25 +75,8 @@ impl Database {
     /// A transaction that has made the image's objects, with no rows yet. Their SQL was written
     /// under the `rules` of that format's release.
     pub async fn begin_restore(&self, image: Image, rules: Format) -> Result<Tables> {
-        // First, so that nothing made from now on can have the oid of something in the image.
-        let (mut wanted, mut next) = (1, 0);
-        while wanted > 0 {
-            next = self.council().allocate_ids(wanted).await.map_err(failed)?.end;
-            wanted = image.next_id.saturating_sub(next).try_into().unwrap_or(u32::MAX);
-        }
-        let mut transaction = self.0.services.coordinator().begin();
-        transaction.next_statement().await.map_err(failed)?;
-        transaction.catalog().note_listing("");
-        // Counters outlast their sequences, and dates the rights that are the default again.
-        let lasting = [sequences::COUNTERS, CatalogChange::DATED];
-        let is_object =
-            |key: &str| !is_bookkeeping(key) && !lasting.iter().any(|it| key.starts_with(it));
-        if transaction.catalog().scan("").any(|(key, _)| is_object(key)) {
-            let message = "the system is not empty: it has tables, views, schemas, roles or grants";
-            return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
-        }
-        let restored = (RESTORED.to_owned(), Encoded::of(&next));
-        for (key, value) in image.entries.into_iter().chain([restored]) {
+        let mut transaction = self.begin_in_empty_system(image.next_id).await?;
+        for (key, value) in image.entries {
             transaction.change_catalog(key, Some(CatalogEntry { value, table: None }));
         }
         for mut relation in catalog::relations(transaction.catalog())? {
@@ -115,13 +98,43 @@ impl Database {
         };
         Ok(Tables { warnings, ..tables_of(transaction)? })
     }
+
+    /// A transaction that will bring objects with numbers below `next_id`.
+    pub(super) async fn begin_in_empty_system(&self, next_id: u64) -> Result<Transaction> {
+        // First, so that nothing made from now on can have the oid of one of them.
+        let next = self.skip_ids_below(next_id).await?;
+        let mut transaction = self.begin_reading().await?;
+        catalog::refuse_on_follower(transaction.catalog(), "a restore")?;
+        transaction.catalog().note_listing("");
+        // Counters outlast their sequences, and dates the rights that are the default again.
+        let lasting = [sequences::COUNTERS, CatalogChange::DATED];
+        let is_object =
+            |key: &str| !is_bookkeeping(key) && !lasting.iter().any(|it| key.starts_with(it));
+        if transaction.catalog().scan("").any(|(key, _)| is_object(key)) {
+            let message = "the system is not empty: it has tables, views, schemas, roles or grants";
+            return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
+        }
+        let restored = CatalogEntry { value: Encoded::of(&next), table: None };
+        transaction.change_catalog(RESTORED.to_owned(), Some(restored));
+        Ok(transaction)
+    }
+
+    /// Gives the next number that the council will give out.
+    pub(super) async fn skip_ids_below(&self, least: u64) -> Result<u64> {
+        let (mut wanted, mut next) = (1, 0);
+        while wanted > 0 {
+            next = self.council().allocate_ids(wanted).await.map_err(failed)?.end;
+            wanted = least.saturating_sub(next).try_into().unwrap_or(u32::MAX);
+        }
+        Ok(next)
+    }
 }
 
 /// Whether the entry tells of this system's own backups, restores and sessions, which concern no
 /// other.
 pub(super) fn is_bookkeeping(key: &str) -> bool {
     [RESTORED, LAST_BACKUP].contains(&key)
-        || [RESTORING, RESTORED_BY, catalog::advisory::PREFIX]
+        || [RESTORING, RESTORED_BY, catalog::FOLLOWING, catalog::advisory::PREFIX]
             .iter()
             .any(|prefix| key.starts_with(prefix))
 }

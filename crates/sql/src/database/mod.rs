@@ -1,5 +1,6 @@
 //! A gateway's entry point: it starts the shared services, and makes a session for each client.
 
+mod following;
 mod image;
 mod leftovers;
 mod meanings;
@@ -28,6 +29,7 @@ use understudy_query::Engine;
 use understudy_transaction::Coordinator;
 use understudy_values::{Result, SqlState};
 
+pub use following::Following;
 pub use one_table::TableChoice;
 pub use point_in_time::table_in_entry;
 pub use rewinding::RewindOffer;

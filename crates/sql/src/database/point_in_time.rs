@@ -131,6 +131,7 @@ impl Database {
         mut transaction: Transaction,
         command: u64,
     ) -> Result<Option<Timestamp>> {
+        catalog::refuse_on_follower(transaction.catalog(), "a restore")?;
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let entry = CatalogEntry { value: now.to_string().into(), table: None };
         transaction.change_catalog_for(Audience::Users, restored_by(command), Some(entry));

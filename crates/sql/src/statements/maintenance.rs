@@ -19,6 +19,7 @@ pub async fn lock_tables(
         let table = Table::new(relation.clone())?;
         if let Some(mode) = mode {
             scope.may_lock(&relation)?;
+            catalog::refuse_on_follower(&scope.catalog, "LOCK TABLE")?;
             context.lock_table(&table, mode).await?;
         }
     }

@@ -53,6 +53,15 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
             let when = at.map(|time| format!(" as of {}", show_time(time))).unwrap_or_default();
             println!("Restored {what} from {from}{when} in {seconds:.1} s.")
         }
+        Job::Follow(from) => {
+            println!("Restored {what} from {from} in {seconds:.1} s. The system now follows it.")
+        }
+        Job::Promote => {
+            let when =
+                progress.covers.map(|it| format!(" It has the backup of {}.", show_time(it.1)));
+            println!("The system now takes writes.{}", when.unwrap_or_default());
+            return Ok(());
+        }
         Job::DiscardRestores => println!("Discarded the rows of {} tables.", progress.tables),
     }
     progress.covers.iter().for_each(|span| println!("It covers {}.", show_coverage(&[*span])));

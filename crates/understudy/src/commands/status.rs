@@ -7,6 +7,7 @@ use comfy_table::{Table, presets};
 
 use crate::by_machine::{self, MachineSummary};
 use crate::error::{Error, Result};
+use crate::follower::FollowerStatus;
 use crate::outage;
 use crate::polling::{CatchUp, Node, State, StatusPoller, usage_of};
 use crate::releases::Programs;
@@ -25,11 +26,15 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
         node.version = programs.versions.get(&location.node).cloned();
     }
     let backup_age = crate::polling::backup_age_seconds(&statuses.nodes);
+    let following = crate::polling::following(&statuses.nodes);
     if json {
         let mut report = serde_json::json!(statuses);
         report["machines"] = serde_json::json!(machines);
         report["other_release"] = programs.other_release().map(|it| it.to_string()).into();
         report["backup_age_seconds"] = backup_age.into();
+        report["following"] = following.as_ref().map(|it| &*it.from).into();
+        report["following_lag_seconds"] = following.as_ref().and_then(|it| it.lag_seconds).into();
+        report["following_problem"] = following.and_then(|it| it.problem).into();
         println!("{report:#}");
         return Ok(());
     }
@@ -42,6 +47,12 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     );
     if let Some(age) = backup_age.map(std::time::Duration::from_secs) {
         println!("Backup:   {} ago", humantime::format_duration(age));
+    }
+    if let Some(FollowerStatus { from, lag_seconds, problem }) = following {
+        let lag =
+            lag_seconds.map(|it| humantime::format_duration(std::time::Duration::from_secs(it)));
+        println!("Follows:  {from}, {}", lag.map_or("loading".into(), |it| format!("{it} behind")));
+        problem.iter().for_each(|it| println!("Alert:    the next backup is not applied: {it}"));
     }
     programs.lines().iter().for_each(|line| println!("{line}"));
     statuses.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));

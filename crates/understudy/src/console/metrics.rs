@@ -18,10 +18,18 @@ use crate::usage::Usage;
 
 pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usage)]) -> String {
     let mut registry = Registry::with_prefix("understudy");
-    if let Some(seconds) = crate::polling::backup_age_seconds(&status.nodes) {
-        let age = Gauge::<i64>::default();
-        age.set(seconds as i64);
-        registry.register("backup_age_seconds", "Since the last complete backup began", age);
+    let following = crate::polling::following(&status.nodes);
+    let lag = following.as_ref().and_then(|it| it.lag_seconds);
+    let backup_age = crate::polling::backup_age_seconds(&status.nodes);
+    for (name, help, seconds) in [
+        ("backup_age_seconds", "Since the last complete backup began", backup_age),
+        ("following_lag_seconds", "Since the time of the backup that a follower has", lag),
+    ] {
+        if let Some(seconds) = seconds {
+            let age = Gauge::<i64>::default();
+            age.set(seconds as i64);
+            registry.register(name, help, age);
+        }
     }
     let mut gauge = |name: &str,
                      help: &str,
@@ -37,6 +45,10 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
     let mut serving =
         status.nodes.iter().map(|node| (node.name.clone(), (node.state == State::Serving).into()));
     gauge("serving", "Whether the node is serving", "node", &mut serving);
+    let is_stopped = following.map(|it| it.problem.is_some());
+    let states = [("applying", false), ("stopped", true)].into_iter();
+    let mut states = states.map(|(name, it)| (name.to_owned(), (is_stopped == Some(it)).into()));
+    gauge("following", "Whether the system follows a series of backups", "state", &mut states);
     let covers = status.covers();
     let count = |wanted| covers.iter().filter(|cover| **cover == wanted).count() as u64;
     let named = [

@@ -2,6 +2,7 @@
 
 mod definitions;
 mod earlier_release;
+mod following;
 mod interruptions;
 mod random;
 mod room;

@@ -23,6 +23,7 @@
 
 mod adding;
 mod choosing;
+mod following;
 mod format_9;
 mod planning;
 mod pruning;
@@ -42,10 +43,11 @@ use understudy_rows::Value;
 use understudy_values::{SqlState, SqlType, TimeZone, display_value};
 
 pub use adding::add_to_series;
+pub use following::{Applied, Increment, last_salvage};
 pub use format_9::doubt_about;
 pub use planning::RestorePlan;
 pub use pruning::prune;
-pub use staging::{RESTORING, discard_unfinished};
+pub use staging::{RESTORING, discard_unfinished, is_too_large};
 use tables::{Name, StoredTable};
 
 use super::manifest::{self, SavedImage, SavedValue};
@@ -154,8 +156,13 @@ impl Series {
 
     /// The backups that `last` needs, oldest first, and then itself.
     fn chain_of(&self, last: Backup) -> Result<Vec<Backup>> {
+        self.chain_while(last, |_| true)
+    }
+
+    /// The same, but only as far back as the first that fails the test.
+    fn chain_while(&self, last: Backup, test: impl Fn(&Backup) -> bool) -> Result<Vec<Backup>> {
         let mut chain = vec![last];
-        while let Some(child) = chain.last().filter(|it| it.parent.is_some()) {
+        while let Some(child) = chain.last().filter(|it| it.parent.is_some() && test(it)) {
             let parent = self.read(child.number.wrapping_sub(1))?;
             self.check_link(Some(&parent), child)?;
             chain.push(parent);

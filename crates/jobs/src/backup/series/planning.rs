@@ -41,8 +41,11 @@ pub struct TablePlan {
     /// Names the backup, the timestamp and the stored table, which together decide the steps.
     pub source: String,
     /// Each must have ended before the next begins.
-    pub steps: Vec<Vec<(PathBuf, Summary, Selection)>>,
+    pub steps: Vec<Step>,
 }
+
+/// Files that can be applied in any order.
+pub(super) type Step = Vec<(PathBuf, Summary, Selection)>;
 
 /// Where the rows were at some time.
 pub(super) struct Moment<'b> {
@@ -54,7 +57,7 @@ pub(super) struct Moment<'b> {
 }
 
 /// The same for one table.
-struct Place<'b> {
+pub(super) struct Place<'b> {
     stored: &'b StoredTable,
     at: Timestamp,
     without: Vec<Timestamp>,
@@ -77,6 +80,22 @@ impl StoredTable {
 }
 
 impl Backup {
+    pub(super) fn place_in_snapshot<'b>(&self, stored: &'b StoredTable) -> Place<'b> {
+        Place { stored, at: self.snapshot, without: Vec::new() }
+    }
+
+    /// For a table that is loaded whole, from a chain that ends with this backup.
+    pub(super) fn table_plan(
+        &self,
+        place: &Place<'_>,
+        asked: Option<Timestamp>,
+        chain: &[Backup],
+    ) -> TablePlan {
+        let when = asked.map_or("last".to_owned(), |asked| asked.0.to_string());
+        let source = format!("{:016x}-{when}-{}", self.id, place.stored.id.0);
+        TablePlan { source, steps: steps_to(place, chain, None) }
+    }
+
     /// `None` unless it has all that is wanted. Without a time, that is its snapshot.
     pub(super) fn moment(
         &self,
@@ -91,7 +110,7 @@ impl Backup {
         }
         let is_wanted =
             |it: &&StoredTable| it.is_in_snapshot && only.is_none_or(|name| it.name == *name);
-        let place = |stored| Place { stored, at: self.snapshot, without: Vec::new() };
+        let place = |stored| self.place_in_snapshot(stored);
         let places = Vec::from_iter(self.tables.iter().filter(is_wanted).map(place));
         // Without history, a backup's own time stands for its snapshot.
         let is_own_time = time.is_none_or(|time| time == self.covers.1);
@@ -171,10 +190,8 @@ impl Series {
             if let Some(entry) = former {
                 former_entries.push((stored.key.clone(), entry.encoded(&root)?));
             }
-            let when = asked.map_or("last".to_owned(), |asked| asked.0.to_string());
-            let source = format!("{:016x}-{when}-{}", backup.id, stored.id.0);
             let name = asked.map_or(&stored.name, |asked| stored.name_at(asked));
-            tables.insert(name.clone(), TablePlan { source, steps: steps_to(place, &chain) });
+            tables.insert(name.clone(), backup.table_plan(place, asked, &chain));
         }
         let in_doubt = chain.iter().filter(|it| it.is_in_doubt()).map(|it| it.number);
         let doubt = doubt_about(&Vec::from_iter(in_doubt));
@@ -202,7 +219,12 @@ impl Series {
 }
 
 /// A key stays in one slice, so the layers of all slices that end together can be applied together.
-fn steps_to(place: &Place<'_>, chain: &[Backup]) -> Vec<Vec<(PathBuf, Summary, Selection)>> {
+/// With `held_at`, the table has its rows of that timestamp, and a base gives only what came later.
+pub(super) fn steps_to(
+    place: &Place<'_>,
+    chain: &[Backup],
+    held_at: Option<Timestamp>,
+) -> Vec<Step> {
     let mut layers = Vec::new();
     for backup in chain {
         let stored = backup.tables.iter().filter(|it| it.id == place.stored.id);
@@ -216,14 +238,16 @@ fn steps_to(place: &Place<'_>, chain: &[Backup]) -> Vec<Vec<(PathBuf, Summary, S
     let mut steps = BTreeMap::<_, Vec<_>>::new();
     for (backup, columns, layer) in layers {
         let is_superseded = last_bases.get(&layer.slice).is_some_and(|base| layer.end.at < *base);
-        if is_superseded || (!layer.is_base && place.at <= layer.after) {
+        let is_held = layer.newest_change.is_some() && layer.newest_change <= held_at;
+        if is_superseded || if layer.is_base { is_held } else { place.at <= layer.after } {
             continue;
         }
+        let deletes = layer.has_removals || layer.is_base && held_at.is_some();
+        let held_at = if layer.is_base { held_at } else { Some(Timestamp(0)) };
         let actions = [BulkAction::Delete, BulkAction::Insert].into_iter().enumerate();
-        for (order, action) in actions.skip(if layer.has_removals { 0 } else { 1 }) {
+        for (order, action) in actions.skip(usize::from(!deletes)) {
             let (columns, without) = (columns.clone(), place.without.clone());
-            let chosen =
-                Selection { columns, is_base: layer.is_base, at: place.at, without, action };
+            let chosen = Selection { columns, held_at, at: place.at, without, action };
             let files = backup.files_of(layer).map(|(path, it)| (path, it, chosen.clone()));
             steps.entry((layer.end.at, order)).or_default().extend(files);
         }
@@ -241,8 +265,14 @@ impl RestorePlan {
 
     /// Makes sure that every file which it needs is there.
     pub async fn check_files(&self) -> Result<()> {
-        let reads = self.tables.values().flat_map(|table| &table.steps).flatten();
-        let files = Vec::from_iter(reads.map(|(path, summary, _)| (path.clone(), summary.clone())));
-        check_files(&self.root, files).await
+        check_steps(&self.root, self.tables.values().flat_map(|table| &table.steps)).await
     }
+}
+
+pub(super) fn check_steps<'s>(
+    root: &'s Location,
+    steps: impl Iterator<Item = &'s Step>,
+) -> impl Future<Output = Result<()>> {
+    let files = steps.flatten().map(|(path, summary, _)| (path.clone(), summary.clone()));
+    check_files(root, files.collect())
 }

@@ -239,7 +239,7 @@ async fn begin(coordinator: &Coordinator) -> Result<Transaction> {
 }
 
 /// Whether a round's removals may have outgrown the undo budget, or the journals' memory.
-fn is_too_large(error: &SqlError) -> bool {
+pub fn is_too_large(error: &SqlError) -> bool {
     [SqlState::CONFIGURATION_LIMIT_EXCEEDED, SqlState::OUT_OF_MEMORY].contains(&error.state)
 }
 
