@@ -95,6 +95,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A session that released a lost advisory lock committed all the same](lost-lock-is-released-unnoticed.md) |
 | [Some statements could still draw a number twice](draws-escape-their-check.md) |
 | [After a driver's `prepare`, the next transaction missed commits](preparation-fixes-the-snapshot.md) |
 | [A query or a cursor gave a number twice after `RESTART` or `setval`](query-draws-past-a-restart.md) |

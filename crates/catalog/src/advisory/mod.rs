@@ -65,6 +65,10 @@ struct State {
     holds: BTreeMap<Hold, u64>,
     awaited: Option<Hold>,
     unsettled: BTreeSet<Key>,
+    /// Those that the running transaction has released, and that may have been lost before that.
+    unconfirmed: BTreeSet<Key>,
+    /// One that had been.
+    lost: Option<Key>,
     /// Whether a task goes on trying to settle them.
     is_retrying: bool,
     /// Whether the running statement has taken or released any, so that it must not be repeated.
@@ -84,8 +88,10 @@ impl State {
     }
 
     fn release_where(&mut self, is_released: impl Fn(&Hold) -> bool) {
-        let released = self.holds.extract_if(.., |hold, _| is_released(hold));
-        self.unsettled.extend(released.map(|(hold, _)| hold.key));
+        for (Hold { key, .. }, _) in self.holds.extract_if(.., |hold, _| is_released(hold)) {
+            self.unsettled.insert(key);
+            self.unconfirmed.insert(key);
+        }
     }
 }
 
@@ -222,7 +228,9 @@ impl AdvisoryLocks {
     }
 
     pub fn release_those_of_transaction(&self) {
-        self.state.lock().release_where(|hold| hold.ends_with_transaction);
+        let mut state = self.state.lock();
+        state.release_where(|hold| hold.ends_with_transaction);
+        (state.unconfirmed, state.lost) = Default::default();
     }
 
     /// For a session that has ended. This settles them in the background.
@@ -238,8 +246,10 @@ impl AdvisoryLocks {
         !self.state.lock().unsettled.is_empty()
     }
 
-    pub fn has_any(&self) -> bool {
-        !self.state.lock().holds.is_empty()
+    /// Whether the running transaction may have relied on a lock that it had lost.
+    pub fn needs_confirming(&self) -> bool {
+        let state = self.state.lock();
+        !state.holds.is_empty() || !state.unconfirmed.is_empty() || state.lost.is_some()
     }
 
     /// Whether any has been taken or released since the last call.
@@ -278,7 +288,9 @@ impl AdvisoryLocks {
             return Ok(());
         }
         // It only weakens claims, and so never takes back a lock that has been lost.
+        let mut was_granted = BTreeMap::new();
         let weaken = |key, claims: &mut Vec<Claim>| {
+            was_granted.insert(key, self.is_granted_among(claims));
             claims.retain_mut(|claim| {
                 let own = stored[&key].iter().find(|it| it.is_granted == claim.is_granted);
                 if let Some(own) = own.filter(|_| claim.holder == self.holder) {
@@ -290,6 +302,11 @@ impl AdvisoryLocks {
         let keys = Vec::from_iter(stored.keys().copied());
         change_claims(&self.coordinator, None, &keys, weaken).await?;
         let mut state = self.state.lock();
+        for (key, was_granted) in was_granted {
+            if state.unconfirmed.remove(&key) && !was_granted {
+                state.lost = Some(key);
+            }
+        }
         let changed = wanted(&state).into_iter().filter(|(key, own)| stored.get(key) != Some(own));
         state.unsettled = changed.map(|(key, _)| key).collect();
         Ok(())
@@ -298,10 +315,14 @@ impl AdvisoryLocks {
     /// Fails if another session has taken one of the locks, while this gateway was thought dead.
     pub async fn confirm(&self) -> Result<()> {
         let council = self.coordinator.council();
+        let _turn = self.turn.lock().await;
         council.timestamp().await.map_err(failed)?;
         let (catalog, mut state) = (council.latest_catalog(), self.state.lock());
-        for key in Vec::from_iter(state.holds.keys().map(|hold| hold.key)) {
-            if !self.is_granted_among(&claims::stored_claims(&catalog, key)?) {
+        let released = state.unconfirmed.iter().copied().chain(state.lost);
+        for key in Vec::from_iter(state.holds.keys().map(|hold| hold.key).chain(released)) {
+            if state.lost == Some(key)
+                || !self.is_granted_among(&claims::stored_claims(&catalog, key)?)
+            {
                 return Err(state.lose(key));
             }
         }

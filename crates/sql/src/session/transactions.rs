@@ -489,7 +489,9 @@ impl Session {
                 Box::pin(interrupt.guard(cursor.settle_draws().map(Ok))).await?;
             }
             let locks = self.client.identity.advisory.as_ref();
-            if let Some(locks) = locks.filter(|it| it.has_any() && transaction.has_written()) {
+            if let Some(locks) =
+                locks.filter(|it| it.needs_confirming() && transaction.has_written())
+            {
                 Box::pin(interrupt.guard(locks.confirm())).await?;
             }
             let preparing = std::pin::pin!(transaction.prepare());

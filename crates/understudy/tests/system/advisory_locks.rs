@@ -77,6 +77,29 @@ async fn a_wait_ends_by_a_timeout_a_cancel_or_a_deadlock() {
 }
 
 #[tokio::test]
+async fn a_session_that_releases_a_lock_which_it_has_lost_cannot_commit() {
+    let (system, one, _) = start().await;
+    rows(&one, "CREATE TABLE done (id int PRIMARY KEY)").await;
+    let mut sessions = Vec::new();
+    for (key, release) in [(1, "pg_advisory_unlock(1)"), (2, "pg_advisory_unlock_all()")] {
+        let session = at_second_gateway(&system).await;
+        rows(&session, &format!("SELECT pg_advisory_lock({key})")).await;
+        sessions.push((session, format!("INSERT INTO done VALUES ({key}); SELECT {release}")));
+    }
+    system.signal("gateway-1", Signal::SIGSTOP);
+    rows(&one, "SELECT pg_advisory_lock(1), pg_advisory_lock(2)").await;
+    system.signal("gateway-1", Signal::SIGCONT);
+    for (session, job) in sessions {
+        // Until it has found the council and the workers again, it may be refused for that.
+        while session.batch_execute("SELECT * FROM done").await.is_err() {}
+        assert_eq!(refusal(&session, &job).await.0, "55P03", "{job}");
+        assert_eq!(rows(&one, "SELECT count(*) FROM done").await, ["0"]);
+        rows(&session, "BEGIN; SELECT pg_advisory_lock(3); SELECT pg_advisory_unlock(3)").await;
+        rows(&session, "INSERT INTO done VALUES (9); COMMIT; DELETE FROM done").await;
+    }
+}
+
+#[tokio::test]
 async fn the_lock_of_a_silent_gateway_passes_on_and_its_session_cannot_commit() {
     let (system, one, other) = start().await;
     rows(&one, "CREATE TABLE done (id int PRIMARY KEY)").await;
