@@ -10,8 +10,8 @@ use tokio_postgres::Client;
 
 use super::{add, contents, files_of, flip_a_bit, now, without_system};
 use crate::backup::{restore, succeed_aside};
+use crate::operating::fetch;
 use crate::roles::url_for;
-use crate::seeing::fetch;
 use crate::support::{System, connect, eventually, fail, refusal, rows, succeed, until};
 
 fn follow(system: &System, series: &TempDir) -> std::process::Command {
@@ -166,10 +166,7 @@ async fn damage_stops_it_at_the_last_good_state_until_it_is_mended_or_a_chain_be
     unseen(1, &|| flip_a_bit(files_of(&series, 2).last().unwrap())).await;
     stopped_by("damaged");
     assert_eq!(everything(&copy).await, good);
-    assert!(
-        crate::operating::fetch(&second, "/metrics")
-            .contains("understudy_following{state=\"stopped\"} 1")
-    );
+    assert!(fetch(&second, "/metrics").contains("understudy_following{state=\"stopped\"} 1"));
     assert!(succeed(&mut second.command("status")).contains("Alert:"));
     flip_a_bit(files_of(&series, 2).last().unwrap());
     pass_on(&client, add(&first, &series), &copy).await;
