@@ -126,6 +126,9 @@ async fn it_is_refused_where_an_earlier_read_would_be() {
     rows(&client, "ALTER TABLE pay ENABLE ROW LEVEL SECURITY").await;
     assert_eq!(refusal(&ann, &query).await.0, "42501");
 
+    let function = "CREATE FUNCTION changed() RETURNS bigint LANGUAGE sql RETURN";
+    rows(&client, &format!("{function} (SELECT count(*) FROM {call})")).await;
+    assert_eq!(rows(&client, "SELECT changed()").await, ["2"]);
     for (statement, state) in [
         ("SELECT * FROM understudy.changes('pay', '2001-01-01', now())", "72000"),
         ("SELECT * FROM understudy.changes('pay', now(), now() + interval '1 hour')", "22023"),
@@ -137,7 +140,8 @@ async fn it_is_refused_where_an_earlier_read_would_be() {
         ("CREATE VIEW v AS SELECT k FROM CALL", "0A000"),
         ("CREATE MATERIALIZED VIEW v AS SELECT k FROM CALL", "0A000"),
         ("CREATE POLICY p ON pay USING (k IN (SELECT k FROM CALL))", "0A000"),
-        ("CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN (SELECT 1 FROM CALL)", "0A000"),
+        ("CREATE VIEW v AS SELECT changed()", "0A000"),
+        ("CREATE POLICY p ON pay USING (k = changed())", "0A000"),
     ] {
         assert_eq!(
             refusal(&client, &statement.replace("CALL", &call)).await.0,
