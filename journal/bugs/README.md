@@ -95,6 +95,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A session that released a lost advisory lock committed all the same](lost-lock-is-released-unnoticed.md) |
 | [Some statements could still draw a number twice](draws-escape-their-check.md) |
 | [After a driver's `prepare`, the next transaction missed commits](preparation-fixes-the-snapshot.md) |
 | [A query or a cursor gave a number twice after `RESTART` or `setval`](query-draws-past-a-restart.md) |
@@ -239,6 +240,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [`SELECT .. INTO` computed later rows, and a variable hid a table](into-computes-later-rows.md) |
 | [`AS OF` a time between two leaders can lack earlier commits](ended-tenure-dates-an-entry.md) (open) |
 | [The average of many short intervals was refused](average-of-intervals-overflows.md) |
 | [A repeated grouping failed although no row needed it](a-repeated-grouping-fails-for-no-row.md) |

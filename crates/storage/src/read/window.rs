@@ -132,6 +132,7 @@ impl Subject {
         }
         let is_long = |it: &Column| matches!(it.column_type, ColumnType::Text | ColumnType::Bytes);
         let suits = shape.as_of.is_none()
+            && view.only.is_none()
             && !query.uses_an_index()
             && columns.len() <= MAX_COLUMNS
             && !columns.iter().chain([first]).any(is_long);
