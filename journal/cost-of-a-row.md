@@ -89,6 +89,21 @@ moved from outside every three seconds.
 So a home now has as many cores as keep it under four fifths full. `SCHED_BATCH`, under which a
 woken thread does not displace its waker, made no difference.
 
+The same feed was then run on the program itself, with [leisure](leisure.md) as well, beside other
+work on the machine. The two changes were not measured apart.
+
+| | before | after, two runs | with spare blocks, two runs |
+| --- | --- | --- | --- |
+| processor ms a row | 0.244 | 0.190, 0.179 | 0.169, 0.189 |
+| basket p50; p99, ms | 7.5; 25 | 5.9; 20 and 72 | |
+
+The goal of 0.15 is missed, and no part stands out. Of the workers' time, 16% applies entries, 15%
+sends, 13% sleeps and wakes, 7% allocates and 4% logs.
+
+**Spare blocks lost.** The allocator's free lists are cold when a thread wakes, so [this
+patch](trials/spare-blocks.patch) reuses a thread's latest freed blocks first. Most of the cache
+misses only moved, and the gain is within the noise.
+
 ## What is left
 
 - **Each worker has its own log,** so a row still costs about one sync. One log for each process
