@@ -74,4 +74,5 @@ two have no worker in common, and the `UPDATE` only sent one more request to pre
 slice. With [receipts](receipts.md) nobody waits for a sync anyway, so such a statement no longer
 defers it. That saves four messages. Nor does the next statement wait for the primaries' answers to
 the last, which are all collected at the commit. The planted bug `PrepareByEarlierAnswer` takes one
-call's answer for another's.
+call's answer for another's. A scenario that cuts all power at the right moment catches it. Six
+minutes of random seeds did not.

@@ -168,11 +168,6 @@ fn catches_taking_a_standbys_receipt_for_a_prepare() {
 }
 
 #[test]
-fn catches_taking_the_answer_to_one_statement_for_the_prepare_of_the_next() {
-    catches(Bug::PrepareByEarlierAnswer);
-}
-
-#[test]
 fn catches_a_receipt_with_the_counts_of_an_earlier_statement() {
     catches(Bug::ReceiptForEarlierRequest);
 }
