@@ -25,6 +25,7 @@ mod invariants;
 mod joins;
 mod labels;
 mod pipelines;
+mod placed;
 mod repeats;
 mod reports;
 mod shortcuts;
@@ -374,6 +375,9 @@ async fn run_round(
             }
             false => generator.statements(),
         });
+    }
+    if options.miniature && !has_reports && !options.little_memory {
+        statements.extend(generator.joins_of_placed_rows());
     }
     for statement in statements {
         echo(&format!("/* {:?} session */ {}", statement.session, statement.text));

@@ -40,6 +40,8 @@ use super::materialized::ReadOften;
 const FEW_VALUES: f64 = 200.0;
 /// The values of a smaller group would seldom share a word, so bitmaps would gain nothing.
 const MIN_ROWS_OF_GROUP: f64 = 256.0;
+/// Nor would they if a worker had fewer rows for each word that a group can have.
+const MIN_ROWS_OF_WORD: f64 = 2.0;
 /// Each pass makes the plan deeper.
 const MAX_PASSES: usize = 48;
 
@@ -202,8 +204,10 @@ fn of_grouped_values(
     };
     let Some((rows, mut keys)) = found() else { return Ok(None) };
     let (value, estimate) = (keys.pop().expect("it is counted"), estimator.of(rows));
+    let words = estimate.combinations([&value]) / f64::from(u64::BITS) * estimator.workers as f64;
+    let least_rows = scaled(MIN_ROWS_OF_GROUP).max(MIN_ROWS_OF_WORD * words);
     if estimate.rows <= max_rows
-        || estimate.groups(&keys) * scaled(MIN_ROWS_OF_GROUP) > estimate.rows
+        || estimate.groups(&keys) * least_rows > estimate.rows
         || !distinct_bitmaps::suits(rows, &group_by(&keys), &value)
     {
         return Ok(None);

@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::physical_expr::window::PlainAggregateWindowExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
 use datafusion::physical_plan::windows::WindowAggExec;
+use understudy_functions::CHECKED_SUM;
 use understudy_host::miniature::Shortcut;
 use understudy_operators::{Expression, Plan};
 
@@ -54,7 +56,9 @@ fn as_join(window: &WindowAggExec, estimator: &Estimator, max_rows: f64) -> Resu
     }
     Shortcut::PartitionTotals.note();
     let grouped = |total: &&AggregateFunctionExpr| {
-        let function = Arc::new(total.fun().clone());
+        // A grouping's sum is checked too, and is quicker.
+        let is_sum = total.fun().name() == CHECKED_SUM;
+        let function = if is_sum { sum_udaf() } else { Arc::new(total.fun().clone()) };
         Ok((call(function, total.expressions(), total.name(), rows)?, None))
     };
     let calls = totals.iter().map(grouped).collect::<Result<_>>()?;
@@ -66,7 +70,8 @@ fn total_of(call: &dyn WindowExpr) -> Option<&AggregateFunctionExpr> {
     let total = call.as_any().downcast_ref::<PlainAggregateWindowExpr>()?.get_aggregate_expr();
     let frame = call.get_window_frame();
     let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
-    let has_no_order = matches!(total.fun().name(), "count" | "sum" | "exact_sum" | "min" | "max");
+    let has_no_order =
+        matches!(total.fun().name(), "count" | "sum" | CHECKED_SUM | "exact_sum" | "min" | "max");
     (is_whole && has_no_order && call.order_by().is_empty() && !total.is_distinct())
         .then_some(total)
 }

@@ -304,9 +304,8 @@ async fn rows_that_were_thought_few_do_not_all_come_to_one_worker() {
     let engine = system.engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::default() });
     let all = Vec::from_iter((1..5).map(|it| format!("id + {it} > till"))).join(" AND ");
     let few = format!("(SELECT id FROM sale WHERE {all})");
-    let sql = format!(
-        "SELECT count(*) FROM (SELECT DISTINCT a.id, b.id FROM {few} a CROSS JOIN {few} b) pairs"
-    );
+    let pairs = format!("SELECT DISTINCT a.id * 5000 + b.id FROM {few} a CROSS JOIN {few} b");
+    let sql = format!("SELECT count(*) FROM ({pairs}) pairs");
     let before = engine.plans_made();
     assert_eq!(system.ask(&engine, &sql).await.unwrap(), ["9000000"]);
     assert_eq!(engine.plans_made() - before, 2);

@@ -43,9 +43,9 @@ async fn a_repeated_grouping_does_not_fail_if_no_row_needs_it() {
 /// The conditions are thought to leave a few hundred rows, and leave them all.
 #[tokio::test]
 async fn underestimated_groups_are_planned_again_unless_that_would_draw_a_number_twice() {
-    let system = System::start(&["--workers", "2"]);
+    let system = System::start(&["--workers", "4"]);
     let client = system.connect().await;
-    rows(&client, "CREATE TABLE t AS SELECT generate_series(1, 2000000) n").await;
+    rows(&client, "CREATE TABLE t AS SELECT generate_series(1, 2400000) n").await;
     rows(&client, "CREATE SEQUENCE s").await;
     let all = Vec::from_iter((1..8).map(|it| format!("n + {it} > n / 2"))).join(" AND ");
     let count = format!("SELECT count(*) FROM (SELECT DISTINCT n FROM t WHERE {all}) d");
@@ -54,5 +54,5 @@ async fn underestimated_groups_are_planned_again_unless_that_would_draw_a_number
         assert_eq!(plan.contains("Shuffle"), shuffles, "{plan}");
     }
     let drawing = format!("SELECT nextval('s') UNION ALL {count}");
-    assert_eq!(rows(&client, &drawing).await, ["1", "2000000"]);
+    assert_eq!(rows(&client, &drawing).await, ["1", "2400000"]);
 }
