@@ -48,10 +48,11 @@ on one integer gained nothing, since DataFusion had an array for those. In singl
 three tables took 1,895 and now 2,105, a join by text 1,296 and now 1,411, and a self-join with a
 filter 5,475 and now 4,933. Differences of a tenth are within the noise.
 
-**Merging was not built, and is the next step.** On the real machines the runtime filter on the
-stock took 2.3 s and the join 4.7. The stock is stored in the order of the keys. Sorting the lines'
-codes by radix would list their duplicates for nothing, and the stock would then pass in one sweep,
-with no filter and no miss. The codes would need the first key as their highest digit.
+**Merging was not built,** and [an index for each slice](joins-by-slice.md) took its place. On the
+real machines the runtime filter on the stock took 2.3 s and the join 4.7. The stock is stored in
+the order of the keys. Sorting the lines' codes by radix would list their duplicates for nothing,
+and the stock would then pass in one sweep, with no filter and no miss. The codes would need the
+first key as their highest digit.
 
 ## Distinct counts
 
