@@ -183,7 +183,9 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
         println!("Each shortcut was taken at least so often:");
         for (shortcut, count) in counts {
             println!("{count:>9}  {shortcut}");
-            let can_be_taken = options.shared_processes || !shortcut.ends_with("Band");
+            // Only a task that has cores to spare has the bitmaps of several threads.
+            let can_be_taken = (options.shared_processes || !shortcut.ends_with("Band"))
+                && shortcut != "MergedBitmaps";
             doubts.extend(
                 (count == 0 && can_be_taken).then(|| format!("{shortcut} was never taken")),
             );
