@@ -76,7 +76,9 @@ by one change.
 | Bitmaps for a lone distinct count | customers | 78; 77 | 38; 33 | 60 |
 | The same, which **lost** | receipts of each of 120 categories | 828; 680 | 1,289; 1,233 | 830 |
 
-The last had about one value in a word. Such a count is now left as a grouping.
+The last had about one value in a word. Such a count is now left as a grouping. At first any
+one-sided part was computed ahead, and a `factorial` of rows without a pair then took 7.7 s where
+the join took 0.1. Only arithmetic is now.
 
 **What is still worst.** Plain `numeric` takes 4 to 9 times as long as the peers' floats, half of it
 in dividing and in encoding results. Replacing by a regular expression takes 7 times ClickHouse's

@@ -645,6 +645,7 @@ issues](../../docs/known-issues.md).
 | [A regular expression that varied by row was compiled for every row](patterns-compiled-for-each-row.md) |
 | [`nextval` hung for ever beside a read of its sequence](nextval-waits-for-its-own-thread.md) |
 | [A wrong estimate brought 4 billion rows to the gateway](../wrong-estimates.md) |
+| [A sum overflowed on rows that its join dropped](dropped-rows-overflow-a-sum.md) |
 
 ## Tests that could not fail
 

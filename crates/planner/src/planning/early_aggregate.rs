@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType::Decimal128;
+use datafusion::arrow::datatypes::DataType::{Decimal128, Interval};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
@@ -131,6 +131,7 @@ fn below_join(
         let of_facts =
             |argument| columns_in(argument).into_iter().all(|column| source(column).0 == side);
         if filter.is_some()
+            || may_overflow(function, &arguments, plan)
             || !arguments.iter().all(|argument| of_facts(argument) && cannot_fail(argument, plan))
         {
             return Ok(None);
@@ -304,4 +305,14 @@ fn cannot_fail(argument: &Expression, input: &Plan) -> bool {
             _ => cast.is_bigger_cast(&from),
         });
     widens && cannot_fail(cast.expr(), input)
+}
+
+/// So will a total, and a few floats or intervals are enough to overflow one.
+fn may_overflow(function: &AggregateFunctionExpr, arguments: &[Expression], input: &Plan) -> bool {
+    let is_unbounded = |argument: &Expression| {
+        let data_type = argument.data_type(&input.schema());
+        data_type.is_ok_and(|it| it.is_floating() || matches!(it, Interval(_)))
+    };
+    matches!(function.fun().name(), "sum" | "exact_sum" | "moments" | "paired_moments")
+        && arguments.iter().any(is_unbounded)
 }

@@ -1,8 +1,8 @@
 //! Computing once for each left row what a join's filter would compute for each of its pairs.
 //!
 //! In `quantity > 2 * total / count`, where the last two are of a product, the division is far the
-//! dearest part. The premise is that it is not volatile. It may still fail for a row that has no
-//! pair, so any error leaves the filter as it was written.
+//! dearest part. The premise is that it is plain arithmetic. It may still fail for a row that has
+//! no pair, so any error leaves the filter as it was written.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{concat, take};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{JoinSide, Result};
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, NotExpr};
@@ -92,6 +93,23 @@ impl Hoisted {
     }
 }
 
+/// Any other function might take far longer for a row without a pair than the whole join does.
+fn is_arithmetic(expression: &Expression) -> bool {
+    const FAMILIES: [&str; 12] = [
+        "abs", "add", "cast", "decimal", "divide", "float", "key", "multiply", "negate", "round",
+        "subtract", "total",
+    ];
+    let is_other = |part: &Expression| {
+        Ok(match part.downcast_ref::<ScalarFunctionExpr>() {
+            Some(call) => call.name().split('_').next().is_none_or(|it| !FAMILIES.contains(&it)),
+            None => {
+                !(part.children().is_empty() || part.is::<BinaryExpr>() || part.is::<CastExpr>())
+            }
+        })
+    };
+    matches!(expression.exists(is_other), Ok(false))
+}
+
 /// A plain `numeric` is held as bytes.
 fn is_number(data_type: &DataType) -> bool {
     data_type.is_primitive() || *data_type == DataType::BinaryView
@@ -125,6 +143,7 @@ fn without_left_parts(
         && !columns.is_empty()
         && columns.iter().all(|it| sources[it.index()].side == JoinSide::Left)
         && can_compute(expression, schema)
+        && is_arithmetic(expression)
         && is_number(&expression.data_type(schema)?)
     {
         parts.push(expression.clone());
