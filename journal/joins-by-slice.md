@@ -80,7 +80,9 @@ The last had about one value in a word. Such a count is now left as a grouping. 
 one-sided part was computed ahead, and a `factorial` of rows without a pair then took 7.7 s where
 the join took 0.1. Only arithmetic is now.
 
-**What is still worst.** Plain `numeric` takes 4 to 9 times as long as the peers' floats, half of it
-in dividing and in encoding results. Replacing by a regular expression takes 7 times ClickHouse's
-time, and a time zone's offsets 4. The nightly batch was profiled and not changed: a fifth of it
-finds again by key the rows that it has just scanned, a sixth is its join, and the rest is flat.
+**What is still worst.** A sum of `bigint` is never moved beneath a join, since the planner does not
+know that its conversion cannot fail. Plain `numeric` takes 4 to 9 times as long as the peers'
+floats, half of it in dividing and in encoding results. Replacing by a regular expression takes 7
+times ClickHouse's time, and a time zone's offsets 4. The nightly batch was profiled and not
+changed: a fifth of it finds again by key the rows that it has just scanned, a sixth is its join,
+and the rest is flat.

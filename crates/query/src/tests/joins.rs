@@ -257,7 +257,7 @@ async fn totals_of_few_groups_do_not_move_the_rows_that_they_are_of() {
              FROM (SELECT sku, {windows} FROM sale WINDOW w AS ({keys})) totals"
         )
     };
-    let totals = "count(*), count(card), sum(card), min(sku)";
+    let totals = "count(*), count(card), max(card), min(sku)";
     for sql in [
         over(""),
         over("PARTITION BY nullif(till, 1)"),
