@@ -265,8 +265,10 @@ async fn totals_of_few_groups_do_not_move_the_rows_that_they_are_of() {
         format!("SELECT s.till, {totals} FROM sale s RIGHT JOIN till t USING (till) GROUP BY 1"),
     ] {
         let plan = system.explain(&system.engine, &sql, true).await;
-        let edges = ["Gather", "Shuffle", "Broadcast"].into_iter();
-        assert!(edges.flat_map(|it| moved(&plan, it)).all(|rows| rows < 1000), "{plan}");
+        // A table that the gateway has cached is gathered from no worker, and has no count.
+        let edges = Vec::from_iter(plan.lines().filter(|it| it.contains(" rows moved")));
+        let most = moved(&edges.join("\n"), "").into_iter().max();
+        assert!(most.is_some_and(|rows| rows < 1000), "{plan}");
         system.check(&system.engine, &sql).await;
     }
 }
