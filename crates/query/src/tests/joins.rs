@@ -257,7 +257,7 @@ async fn totals_of_few_groups_do_not_move_the_rows_that_they_are_of() {
              FROM (SELECT sku, {windows} FROM sale WINDOW w AS ({keys})) totals"
         )
     };
-    let totals = "count(*), count(card), sum(card), min(sku)";
+    let totals = "count(*), count(card), max(card), min(sku)";
     for sql in [
         over(""),
         over("PARTITION BY nullif(till, 1)"),
@@ -265,8 +265,10 @@ async fn totals_of_few_groups_do_not_move_the_rows_that_they_are_of() {
         format!("SELECT s.till, {totals} FROM sale s RIGHT JOIN till t USING (till) GROUP BY 1"),
     ] {
         let plan = system.explain(&system.engine, &sql, true).await;
-        let edges = ["Gather", "Shuffle", "Broadcast"].into_iter();
-        assert!(edges.flat_map(|it| moved(&plan, it)).all(|rows| rows < 1000), "{plan}");
+        // A table that the gateway has cached is gathered from no worker, and has no count.
+        let edges = Vec::from_iter(plan.lines().filter(|it| it.contains(" rows moved")));
+        let most = moved(&edges.join("\n"), "").into_iter().max();
+        assert!(most.is_some_and(|rows| rows < 1000), "{plan}");
         system.check(&system.engine, &sql).await;
     }
 }
@@ -304,9 +306,8 @@ async fn rows_that_were_thought_few_do_not_all_come_to_one_worker() {
     let engine = system.engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::default() });
     let all = Vec::from_iter((1..5).map(|it| format!("id + {it} > till"))).join(" AND ");
     let few = format!("(SELECT id FROM sale WHERE {all})");
-    let sql = format!(
-        "SELECT count(*) FROM (SELECT DISTINCT a.id, b.id FROM {few} a CROSS JOIN {few} b) pairs"
-    );
+    let pairs = format!("SELECT DISTINCT a.id * 5000 + b.id FROM {few} a CROSS JOIN {few} b");
+    let sql = format!("SELECT count(*) FROM ({pairs}) pairs");
     let before = engine.plans_made();
     assert_eq!(system.ask(&engine, &sql).await.unwrap(), ["9000000"]);
     assert_eq!(engine.plans_made() - before, 2);
