@@ -116,7 +116,7 @@ the chosen option was built, so that no measurement decided it.
 | [How are tables sampled among thousands of workers?](samples.md) | Several workers' samples are pooled | Ten regions were taken for 12,327 | Yes |
 | [How does a report cost only what is new?](rollups.md) | Stored groups in levels, whose keys may be labels; workers choose them | Reports by label cost 4 to 8 times less than with warm caches, and outlive a restart | Yes |
 | [How many tasks does a process get?](tasks-of-processes.md) | One or a few, for long work and stages too | At full size, a shuffle of two rows had cost 2.5 s of processor time | Yes |
-| [How is the slowest machine kept from setting the pace?](slowest-machine.md) | Hedge stragglers early, and avoid a process that keeps losing | Beside a slowed machine, dashboard p99 was 46 ms, against 42 without | Yes |
+| [How is the slowest machine kept from setting the pace?](slowest-machine.md) | Machines tell their speed; hedge only to peers that have time | With a slowed machine and four times the heavy queries, dashboard p99 fell from 171 ms to 45 | Yes |
 | [How are large joins and distinct counts computed?](own-hash-join.md) | Packed keys behind a Bloom filter, and bitmaps that are shuffled as words | The join with stock: 123 ns a row before, 81 after | Yes; both miss their goals |
 | [How are the latest earlier row, and a recursion by key, found?](nearest-matches.md) | An index that is read from one end, and one that is kept between rounds | 90 s before, 0.07 after; 86 s before, 0.29 after | Yes |
 | [Can a function of a time skip segments?](ranges-of-times.md) | It also becomes a range of its column | A month reads 0.4 million rows, and not 10 million | Yes |

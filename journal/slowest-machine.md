@@ -80,7 +80,20 @@ in vain and then one in 16 tasks, and among machines suspicion takes 150 ms. Onl
 of the tasks are hedged early, so that those which are a little late leave the budget to the latest.
 That also bounds the work, so the limit of a second is gone.
 
-STORM
+To make the storm small, 32 loopback machines ran the day's queries, and the four of one group had
+one core between them. These are single runs of 15 s on 16 cores, with waits as p50; p99 in ms. The
+second column has 500 queries a second, with half the share of heavy ones.
+
+| dashboards | 300 a second | 500 |
+| --- | --- | --- |
+| `ba73b2f1` | 7.3; 701 | 458; 2,570 |
+| speeds, and early hedges for the last tasks only | 15; 1,180 | 19; 1,200 |
+| `75bb52a1`, with the rules above | 5.9; 75 | 6.1; 135 |
+
+The last row also has cheaper reports, joins and dashboards, and the group is near its limit,
+where small savings count for much. So the rules' own share is not known. A review then found that a
+process which hung but answered probes was never hedged again once its allowance had gone. A task
+that is eight times as late is now exempt from it. No test reaches that, or the rule about peers.
 
 ## Long work had two cores of four
 
@@ -122,7 +135,8 @@ The first row's worst 10 s began before the fault, so this shows no gain from th
 a reproduction and not proof. Stopping a process for 80% of the time, in spells of 240 ms, evicted
 nobody. A thin link with a long queue gave both symptoms at once: all 16 workers were evicted for
 silence, and their machine was quarantined for losing packets. The queue had 6 MB, or 1.7 s. On the
-real machines the network is a tunnel that needs the same cores, so a starved machine has such a link.
+real machines the network is a tunnel that needs the same cores, so a starved machine has such a
+link.
 
 More patience with heartbeats would not help, since a connection also breaks after 1.5 to 2 s
 without an acknowledgement. So the queue must be short. A socket between machines now holds half a
@@ -130,7 +144,12 @@ megabyte, or more if its round trips are long, where the kernel let it grow to f
 has one relay for each side of an exchange, where it had two, which halves the pages on their way
 to it. That second change is counted in a test, and was not timed.
 
-BULK
+The socket's limit was not measured.
+
+**The batch** of 80 million rows took 4.3 s on the four machines, and over 10 s with one stopped for
+half of the time. Bulk writes keep to [half of the cores](pacing-the-batch.md) for the sake of
+reads, which a starved machine no longer has. So below a speed of 0.62 they now have all of them.
+That was not measured.
 
 **`COPY` among 9,600 slices** had 32 batches in flight, in the order of the slices. So all eight
 streams waited on the same four machines, 300 times over. It now has up to 512 if they are small, in
@@ -144,5 +163,5 @@ is only counted.
   many, but a hedge would then be as many messages, and miss the rollups of whole sets.
 - A stage that has begun stays where it is, and a speed takes about 3 s to fall.
 - A write waits for both copies. A bulk write could leave a starved one behind, as it does a dead
-  one: the load above was over three times as quick once that machine had been evicted.
+  one. On the thin link, 18 million rows took 32 s before the eviction, and 54 million 8 s after.
 - Only a laggard shows a slow processor, and a gateway that runs only stages finds none.
