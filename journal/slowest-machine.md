@@ -144,12 +144,23 @@ megabyte, or more if its round trips are long, where the kernel let it grow to f
 has one relay for each side of an exchange, where it had two, which halves the pages on their way
 to it. That second change is counted in a test, and was not timed.
 
-The socket's limit was not measured.
+**This shortens the queue, but did not end the evictions.** These are single loads of eight
+machines, one of them behind a thin link, on a busy host. It was evicted in all four.
 
-**The batch** of 80 million rows took 4.3 s on the four machines, and over 10 s with one stopped for
-half of the time. Bulk writes keep to [half of the cores](pacing-the-batch.md) for the sake of
-reads, which a starved machine no longer has. So below a speed of 0.62 they now have all of them.
-That was not measured.
+| the link | longest queue, MB: before | after |
+| --- | --- | --- |
+| 30 Mbit/s | 10.3 | 2.3 |
+| 60 Mbit/s | 16.7 | 6.4 |
+
+An exchange has a connection from every machine, so no limit on one bounds their sum. That needs a
+window for each receiver, which narrows as its round trips grow. It was not built.
+
+**The batch** of 80 million rows took 4.3 s on the four machines, and 11.6 s with one stopped for
+60% of the time. Bulk writes keep to [half of the cores](pacing-the-batch.md) for the sake of reads,
+which a starved machine no longer has. So we [gave them all of its
+cores](trials/bulk-on-starved-machines.patch). In one run on a busy host the batch then took 10.2 s,
+and the p99 of small writes beside it rose from 88 ms to 840, and that of dashboards from 19 to 941.
+It was dropped.
 
 **`COPY` among 9,600 slices** had 32 batches in flight, in the order of the slices. So all eight
 streams waited on the same four machines, 300 times over. It now has up to 512 if they are small, in
@@ -159,8 +170,8 @@ is only counted.
 ## What is left
 
 - A machine's other copies are by default on three machines. If two of those four are slow, a sixth
-  of their slices have no quick copy. `spread = "scattered"` would share a slow machine's reads among
-  many, but a hedge would then be as many messages, and miss the rollups of whole sets.
+  of their slices have no quick copy. `spread = "scattered"` would share a slow machine's reads
+  among many, but a hedge would then be as many messages, and miss the rollups of whole sets.
 - A stage that has begun stays where it is, and a speed takes about 3 s to fall.
 - A write waits for both copies. A bulk write could leave a starved one behind, as it does a dead
   one. On the thin link, 18 million rows took 32 s before the eviction, and 54 million 8 s after.

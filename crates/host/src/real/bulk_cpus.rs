@@ -4,12 +4,9 @@
 //! idle one, and it shares caches and memory with the batch wherever it runs. Every worker of a
 //! machine chooses the same cores, so the kernel does the pacing, and the work of a worker that
 //! dies is spread over the same cores.
-//!
-//! A machine that is starved is exempt. The whole write waits for it, and its reads have gone to
-//! other copies.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -20,8 +17,6 @@ use parking_lot::Mutex;
 const SHARE: usize = 2;
 /// This long after the last short request, bulk writes have the whole machine again.
 const QUIET_AFTER: Duration = Duration::from_millis(200);
-/// Below this [speed](crate::Speeds) a machine has left most of its reads to healthy peers.
-const STARVED_BELOW: f32 = 0.62;
 
 thread_local! {
     static IS_CORNERED: Cell<bool> = const { Cell::new(false) };
@@ -30,17 +25,11 @@ thread_local! {
 pub struct BulkCpuSet {
     began: Instant,
     wanted_until_micros: AtomicU64,
-    is_starved: AtomicBool,
 }
 
 impl BulkCpuSet {
     pub fn new() -> BulkCpuSet {
-        let (wanted_until_micros, is_starved) = Default::default();
-        BulkCpuSet { began: Instant::now(), wanted_until_micros, is_starved }
-    }
-
-    pub fn note_speed(&self, speed: f32) {
-        self.is_starved.store(speed < STARVED_BELOW, Relaxed);
+        BulkCpuSet { began: Instant::now(), wanted_until_micros: AtomicU64::new(0) }
     }
 
     pub fn note_short_request(&self) {
@@ -59,9 +48,8 @@ impl BulkCpuSet {
 
     /// Moves the calling thread into the bulk CPU set, or out of it.
     pub fn make_way(&self) {
-        let is_wanted = (self.began.elapsed().as_micros() as u64)
-            < self.wanted_until_micros.load(Relaxed)
-            && !self.is_starved.load(Relaxed);
+        let is_wanted =
+            (self.began.elapsed().as_micros() as u64) < self.wanted_until_micros.load(Relaxed);
         if IS_CORNERED.replace(is_wanted) != is_wanted {
             keep_to_last_cores(if is_wanted { SHARE } else { 1 });
         }
@@ -102,11 +90,6 @@ mod tests {
             bulk_cpus.wanted_until_micros.store(u64::MAX, Relaxed);
             bulk_cpus.make_way();
             assert_eq!(cores(), all.div_ceil(SHARE));
-            for (speed, expected) in [(0.5, all), (0.9, all.div_ceil(SHARE))] {
-                bulk_cpus.note_speed(speed);
-                bulk_cpus.make_way();
-                assert_eq!(cores(), expected);
-            }
             bulk_cpus.note_short_request();
             std::thread::sleep(QUIET_AFTER);
             bulk_cpus.make_way();

@@ -57,8 +57,7 @@ impl Process {
         let is_divided = !matches!(carriers, Carriers::Undivided);
         let (bulk_cpus, (watches, self_check)) = (Arc::new(BulkCpuSet::new()), Default::default());
         let beat = Arc::new(Beat { origin: is_shared.then(Instant::now), ..Beat::default() });
-        let speedometer =
-            Speedometer::new(threads.handles.of(Channel::Heartbeats).clone(), bulk_cpus.clone());
+        let speedometer = Speedometer::new(threads.handles.of(Channel::Heartbeats).clone());
         Ok(Process {
             threads,
             switchboard,

@@ -12,8 +12,6 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
-use super::bulk_cpus::BulkCpuSet;
-
 const TICK: Duration = Duration::from_millis(10);
 /// A timer may be so late on a machine that is well.
 const SLACK: Duration = Duration::from_millis(2);
@@ -34,7 +32,6 @@ const CREDITED_TICKS: f32 = 25.0;
 pub struct Speedometer {
     /// Nothing else may keep its thread for long.
     runtime: Handle,
-    bulk_cpus: Arc<BulkCpuSet>,
     /// `None` unless it is measuring.
     state: Mutex<Option<(Average, Instant)>>,
 }
@@ -84,8 +81,8 @@ impl CoreTimes {
 }
 
 impl Speedometer {
-    pub fn new(runtime: Handle, bulk_cpus: Arc<BulkCpuSet>) -> Arc<Speedometer> {
-        Arc::new(Speedometer { runtime, bulk_cpus, state: Mutex::default() })
+    pub fn new(runtime: Handle) -> Arc<Speedometer> {
+        Arc::new(Speedometer { runtime, state: Mutex::default() })
     }
 
     pub fn speed(self: &Arc<Self>) -> f32 {
@@ -108,11 +105,8 @@ impl Speedometer {
             let mut state = self.state.lock();
             // Its own pause may be why nobody has asked.
             state.take_if(|(_, asked_at)| asked_at.elapsed() > ASKED_WITHIN && running > 0.5);
-            let Some((average, _)) = &mut *state else {
-                return self.bulk_cpus.note_speed(Average::FULL.told);
-            };
+            let Some((average, _)) = &mut *state else { return };
             average.add(reading);
-            self.bulk_cpus.note_speed(average.told);
         }
     }
 }
