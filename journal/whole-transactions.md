@@ -137,9 +137,17 @@ these changes remove rounds, and little work: the goal was a third of the time. 
 four messages for each of its slices, and that is where the time goes. The next step is one frame
 for each machine.
 
+## Inserts that return their rows
+
+Loaders ask for the keys that their rows were given. A plain insert knows its rows before it is
+sent, so a pipeline now holds it too, and its rows wait in the output with its tag. If the call
+fails, they are taken back with the rest. Only bare columns may be returned, since an expression
+could have an effect. With psycopg's `executemany(returning=True)`, 5,000 rows took 0.31 to 0.35 s,
+against 5.8 to 6.7. That is three runs each, of a development build on a busy machine.
+
 ## Not done
 
 - **A read by key beside its timestamp,** which would take 2 rounds and not 3. [A later
   entry](receipts.md#a-read-by-key-beside-its-timestamp) has what stands in its way.
-- **Statements that each commit at a `Sync` of their own,** and batches with `RETURNING`, of updates
-  that do more than add, or of deletes. They still take a call each.
+- **Statements that each commit at a `Sync` of their own,** and batches of updates that do more than
+  add, or of deletes. They still take a call each.

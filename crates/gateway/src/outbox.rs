@@ -25,6 +25,8 @@ pub struct Outbox {
     tag: Option<Range<usize>>,
     /// The places in the buffer at which the tags of held statements belong.
     gaps: Vec<usize>,
+    /// Where the answer to the first of those statements begins.
+    held_from: Option<usize>,
     /// The session's, as it was when the latest statement ended.
     pub encoding: Encoding,
 }
@@ -36,6 +38,7 @@ impl Outbox {
             buffer: BytesMut::new(),
             tag: None,
             gaps: Vec::new(),
+            held_from: None,
             encoding: Encoding::Utf8,
         }
     }
@@ -58,6 +61,11 @@ impl Outbox {
         }
     }
 
+    /// What follows answers a held statement, and may yet be withdrawn.
+    pub fn begin_held_answer(&mut self) {
+        self.held_from.get_or_insert(self.buffer.len());
+    }
+
     /// Leaves room for a tag that is not known yet. Nothing may be sent until it is.
     pub fn leave_gap(&mut self) {
         self.gaps.push(self.buffer.len());
@@ -66,6 +74,7 @@ impl Outbox {
     /// Takes a tag for each gap.
     pub fn fill_gaps(&mut self, tags: Vec<String>) -> Result {
         let gaps = std::mem::take(&mut self.gaps);
+        self.held_from = None;
         assert_eq!(gaps.len(), tags.len(), "each held statement has left a gap");
         let (first, end) = (gaps[0], self.buffer.len());
         let after = self.buffer[first..].to_vec();
@@ -77,15 +86,16 @@ impl Outbox {
         Ok(())
     }
 
-    /// Takes back all that follows the first gap, if there is one.
-    pub fn withdraw_from_first_gap(&mut self) {
-        if let Some(&first) = std::mem::take(&mut self.gaps).first() {
+    /// Takes back the answer to the first held statement, if there is one, and all that follows.
+    pub fn withdraw_held_answers(&mut self) {
+        self.gaps.clear();
+        if let Some(first) = self.held_from.take() {
             self.buffer.truncate(first);
         }
     }
 
     pub fn put_error(&mut self, severity: &str, error: SqlError) -> Result {
-        self.withdraw_from_first_gap();
+        self.withdraw_held_answers();
         self.put_texts(ErrorResponse::new(fields(severity, error)))
     }
 

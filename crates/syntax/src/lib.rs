@@ -122,7 +122,18 @@ impl Parsed {
             change.action,
             Action::Insert { .. } | Action::Search { effect: Effect::Update(_), .. }
         );
-        may_be_operations && change.with.is_none() && change.returning.is_empty()
+        // An insert knows its rows beforehand, and showing their columns has no effect.
+        let is_known = |item: &ast::SelectItem| {
+            matches!(change.action, Action::Insert { conflict: None, .. })
+                && match item {
+                    ast::SelectItem::UnnamedExpr(expr)
+                    | ast::SelectItem::ExprWithAlias { expr, .. } => {
+                        matches!(expr, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_))
+                    }
+                    other => matches!(other, ast::SelectItem::Wildcard(_)),
+                }
+        };
+        may_be_operations && change.with.is_none() && change.returning.iter().all(is_known)
     }
 
     /// The statement as it is prepared, with a plan that has these parameters. That is when a

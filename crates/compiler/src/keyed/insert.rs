@@ -14,10 +14,9 @@ use understudy_catalog::sequences::Drawn;
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, TableShape, Value, value_at};
 use understudy_syntax::{Action, Change, Effect, build};
-use understudy_transaction::{Operation, Operations, StatementHistory, Transaction};
+use understudy_transaction::{Operation, Operations, Transaction};
 use understudy_values::{Context, Result, SqlState};
 
-use super::KeyedResult;
 use super::additions::Additions;
 use super::projection::Projection;
 use super::row_constraints::RowConstraints;
@@ -25,6 +24,7 @@ use super::selected::Selected;
 use super::serials::{Serial, SerialSource};
 use super::source::{rows_from, rows_of};
 use super::update::Assignments;
+use super::{Evaluated, KeyedResult};
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
 use crate::services::run_blocking;
 use crate::targets;
@@ -303,7 +303,7 @@ impl Insert {
         transaction: &Transaction,
         arguments: Arguments<'_>,
         (serials, drawn): (SerialSource<'_>, &mut Vec<Drawn>),
-    ) -> Result<Option<(Operations, &StatementHistory)>> {
+    ) -> Result<Option<Evaluated<'_>>> {
         let Some(additions) = self.additions.as_ref().filter(|_| !self.may_wait) else {
             return Ok(None);
         };
@@ -311,7 +311,10 @@ impl Insert {
             return Ok(None);
         };
         transaction.require_storable(&self.constraints.table.shape, &proposed).map_err(failed)?;
-        Ok(self.operations_on(additions, &proposed, arguments).zip(Some(&additions.history)))
+        let shown = self.returning.as_ref().map(|it| it.batch(Inputs::Rows(&proposed), arguments));
+        let (shown, history) = (shown.transpose()?, &additions.history);
+        let operations = self.operations_on(additions, &proposed, arguments);
+        Ok(operations.map(|operations| Evaluated { operations, history, shown }))
     }
 
     fn operations_on(

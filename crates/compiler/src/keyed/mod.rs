@@ -67,6 +67,14 @@ pub struct KeyedResult {
     pub changed_rows: Option<ChangedRows>,
 }
 
+/// A change that need not see its rows, and has yet to be sent.
+pub struct Evaluated<'k> {
+    pub operations: Operations,
+    pub history: &'k StatementHistory,
+    /// What its `RETURNING` gives, if the operations are admitted.
+    pub shown: Option<RecordBatch>,
+}
+
 impl Keyed {
     /// Returns `None` if the statement does not have a form that this path takes.
     pub fn compile(compiler: &mut Compiler, command: &Command) -> Result<Option<Keyed>> {
@@ -110,10 +118,12 @@ impl Keyed {
         arguments: Arguments<'_>,
         serials: SerialSource<'_>,
         drawn: &mut Vec<Drawn>,
-    ) -> Result<Option<(Operations, &StatementHistory)>> {
+    ) -> Result<Option<Evaluated<'_>>> {
         match self {
             Keyed::Insert(it) => it.operations(transaction, arguments, (serials, drawn)).await,
-            Keyed::Update(update) => update.operations(arguments),
+            Keyed::Update(update) => Ok(update
+                .operations(arguments)?
+                .map(|(operations, history)| Evaluated { operations, history, shown: None })),
             Keyed::Select(_) | Keyed::Merge(_) => Ok(None),
         }
     }

@@ -9,6 +9,7 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
+use understudy_host::probe;
 use understudy_sql::{
     BindPoint, Joining, Parsed, Prepared, Response, SavepointNumber, TransactionStatus,
     changed_result,
@@ -47,8 +48,11 @@ enum Progress {
 }
 
 impl Portal {
-    pub fn may_be_held(&self) -> bool {
-        matches!(self.progress, Progress::Bound(..)) && self.statement.parsed().may_be_held()
+    pub fn may_be_held(&self, wanted: Wanted) -> bool {
+        let ends = matches!(wanted, Wanted::All) && !self.needs_description;
+        matches!(self.progress, Progress::Bound(..))
+            && self.statement.parsed().may_be_held()
+            && (ends || self.statement.columns().is_none())
     }
 
     /// What is left of one that may be held, once it has run after this savepoint.
@@ -181,11 +185,11 @@ impl Connection<'_> {
 
     pub async fn execute(&mut self, execute: Execute) -> Result {
         let name = execute.name.unwrap_or_default();
-        if name.is_empty() && self.hold_portal().await? {
-            return Ok(());
-        }
         let limit = u64::try_from(execute.max_rows).ok().and_then(NonZeroU64::new);
         let wanted = limit.map_or(Wanted::All, Wanted::Sent);
+        if name.is_empty() && self.hold_portal(wanted).await? {
+            return Ok(());
+        }
         if !self.portals.contains_key(&name)
             && let Some(columns) = self.session.cursor_columns(&name)
         {
@@ -203,6 +207,19 @@ impl Connection<'_> {
         // No query is bound while statements are held, so only the first finds any to start.
         Box::pin(self.start_queries_before(portal.statement.parsed())).await?;
         Ok(Box::pin(self.session.hold_prepared(&portal.statement, values)).await?)
+    }
+
+    /// Puts out the rows of the statement that has just been held, if it returns any. False if that
+    /// would fail or take much, which only the ordinary way can deal with.
+    pub(super) fn put_held_rows(&mut self, portal: &Portal) -> bool {
+        match self.session.take_held_rows() {
+            Some((rows, columns)) => {
+                probe!("gateway: a held statement returns rows");
+                are_described(&columns, &portal.statement)
+                    && self.put_small_batch(&rows, &columns, &portal.formats)
+            }
+            None => portal.statement.columns().is_none(),
+        }
     }
 
     /// Runs `statement` if it is a `MOVE` of a portal, which is how asyncpg skips a cursor's rows.
@@ -343,16 +360,19 @@ fn formats(codes: &[i16], count: usize) -> std::result::Result<Vec<Format>, SqlE
 /// A table can change even between a statement's `Bind` and its `Execute`, and the client would
 /// then misread the rows.
 fn check_columns(response: &Response, statement: &Prepared) -> Result {
-    fn label(column: &ResultColumn) -> (&str, u32) {
-        (&column.name, column.sql_type.oid())
-    }
-    let described = statement.columns().unwrap_or_default().iter().map(label);
     match response {
-        Response::Rows(rows) if !rows.columns().iter().map(label).eq(described) => {
+        Response::Rows(rows) if !are_described(rows.columns(), statement) => {
             Err(changed_result().into())
         }
         _ => Ok(()),
     }
+}
+
+fn are_described(columns: &[ResultColumn], statement: &Prepared) -> bool {
+    fn label(column: &ResultColumn) -> (&str, u32) {
+        (&column.name, column.sql_type.oid())
+    }
+    columns.iter().map(label).eq(statement.columns().unwrap_or_default().iter().map(label))
 }
 
 fn describe_rows(

@@ -22,6 +22,7 @@ use understudy_sql::{Joining, MessageTurn, Prepared, TransactionStatus};
 use super::Connection;
 use super::extended::Portal;
 use super::preparation::{Preparation, is_named};
+use super::results::Wanted;
 use crate::Result;
 use crate::inbox::Inbox;
 
@@ -87,13 +88,13 @@ impl Connection<'_> {
 
     /// Holds the unnamed portal's statement if it can, and says whether that has dealt with the
     /// `Execute`. If not, nothing is held, and the portal is to be run.
-    pub(super) async fn hold_portal(&mut self) -> Result<bool> {
+    pub(super) async fn hold_portal(&mut self, wanted: Wanted) -> Result<bool> {
         if self.in_turn > 0 {
             self.in_turn -= 1;
             return Ok(false);
         }
         if self.rewind.is_some() {
-            let joining = self.join().await?;
+            let joining = self.join(wanted).await?;
             if joining == Joining::Joined || !Box::pin(self.release()).await? {
                 return Ok(true);
             } else if joining == Joining::Alone {
@@ -102,11 +103,11 @@ impl Connection<'_> {
         }
         let may_be_followed = (!self.is_sync_next || self.may_pass_sync())
             && matches!(self.preparation, Preparation::Over);
-        Ok(may_be_followed && self.join().await? == Joining::Joined)
+        Ok(may_be_followed && self.join(wanted).await? == Joining::Joined)
     }
 
-    async fn join(&mut self) -> Result<Joining> {
-        if !self.portals.get("").is_some_and(Portal::may_be_held) {
+    async fn join(&mut self, wanted: Wanted) -> Result<Joining> {
+        if !self.portals.get("").is_some_and(|portal| portal.may_be_held(wanted)) {
             return Ok(Joining::Alone);
         }
         let mut portal = self.portals.remove("").expect("it has just been found");
@@ -116,6 +117,11 @@ impl Connection<'_> {
             return Ok(joining);
         }
         self.portals.insert(String::new(), portal.ended(self.session.last_savepoint()));
+        self.outbox.begin_held_answer();
+        if !self.put_held_rows(&portal) {
+            probe!("gateway: a held statement's rows cannot be put aside");
+            self.session.give_up_held();
+        }
         self.outbox.leave_gap();
         let rewind = self.rewind.get_or_insert_with(|| {
             let unnamed_statement = self.session.named_statement("").ok();
@@ -146,7 +152,7 @@ impl Connection<'_> {
         }
         let Rewind { portal, unnamed_statement, messages, statements, .. } = *rewind;
         self.preparation = Preparation::Over;
-        self.outbox.withdraw_from_first_gap();
+        self.outbox.withdraw_held_answers();
         self.session.restore_unnamed_statement(unnamed_statement);
         (self.unread, self.in_turn, self.current) =
             (Some(messages), statements, portal.excerpt.clone());

@@ -17,6 +17,8 @@ use crate::encoding::TextIn;
 
 /// The rows of a batch of this size are each checked against the statement's budget.
 const LARGE_BYTES: usize = 4 << 20;
+/// So much may wait for a held statement's tag.
+const SMALL_BYTES: usize = 256 << 10;
 /// A byte may be encoded as two hexadecimal digits, and the output buffer may double as it grows.
 const MAX_ENCODED_GROWTH: usize = 4;
 
@@ -45,6 +47,15 @@ impl Unsent {
 
 pub fn move_tag(rows: u64) -> String {
     format!("MOVE {rows}")
+}
+
+fn bytes_of(batch: &RecordBatch) -> usize {
+    batch.columns().iter().map(|column| held_bytes(column)).sum()
+}
+
+/// The most that one row may gain by it.
+fn padding_of(columns: &[ResultColumn]) -> usize {
+    columns.iter().map(|column| column.sql_type.max_padding()).sum()
 }
 
 fn code_of(format: Format) -> i16 {
@@ -168,30 +179,49 @@ impl Connection<'_> {
         columns: &[ResultColumn],
         formats: &[Format],
     ) -> Result {
-        let time_zone = self.session.context().time_zone;
-        let padding = columns.iter().map(|column| column.sql_type.max_padding()).sum();
+        let padding = padding_of(columns);
         // Arrow's view arrays can repeat one long value in many rows, so a batch may encode to
         // far more than it occupies. Memory is therefore reserved one row at a time.
-        let is_large =
-            batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>() > LARGE_BYTES;
-        let encoders = (batch.columns().iter().zip(columns).zip(formats))
-            .map(|((array, column), &format)| {
-                let text = TextIn::of(column.sql_type, format, self.outbox.encoding);
-                ColumnEncoder::new(array, column.sql_type, format, time_zone)
-                    .map(|encoder| (encoder, text))
-            })
-            .collect::<std::result::Result<Vec<_>, _>>()?;
+        let is_large = bytes_of(batch) > LARGE_BYTES;
+        let encoders = self.encoders_of(batch, columns, formats)?;
         for row in 0..batch.num_rows() {
             reserve(padding)?;
             if is_large {
-                let bytes: usize =
-                    batch.slice(row, 1).columns().iter().map(|it| held_bytes(it)).sum();
-                reserve(padding + MAX_ENCODED_GROWTH * bytes)?;
+                reserve(padding + MAX_ENCODED_GROWTH * bytes_of(&batch.slice(row, 1)))?;
             }
             self.outbox.put_row(&encoders, row)?;
             self.send_rows_if_full().await?;
         }
         Ok(())
+    }
+
+    /// Sends nothing yet. False if the rows are large, or some cannot be encoded.
+    pub(super) fn put_small_batch(
+        &mut self,
+        batch: &RecordBatch,
+        columns: &[ResultColumn],
+        formats: &[Format],
+    ) -> bool {
+        self.outbox.encoding = self.session.encoding();
+        bytes_of(batch) + batch.num_rows() * padding_of(columns) <= SMALL_BYTES
+            && self.encoders_of(batch, columns, formats).is_ok_and(|encoders| {
+                (0..batch.num_rows()).all(|row| self.outbox.put_row(&encoders, row).is_ok())
+            })
+    }
+
+    fn encoders_of(
+        &self,
+        batch: &RecordBatch,
+        columns: &[ResultColumn],
+        formats: &[Format],
+    ) -> Result<Vec<(ColumnEncoder, TextIn)>> {
+        let time_zone = self.session.context().time_zone;
+        let all = batch.columns().iter().zip(columns).zip(formats);
+        all.map(|((array, column), &format)| {
+            let text = TextIn::of(column.sql_type, format, self.outbox.encoding);
+            Ok((ColumnEncoder::new(array, column.sql_type, format, time_zone)?, text))
+        })
+        .collect()
     }
 
     /// The statement keeps its locks and its memory while the client is slow, so it can be stopped.

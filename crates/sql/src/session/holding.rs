@@ -9,13 +9,15 @@
 //! While any is held, the session may prepare and bind, but may not run anything or commit.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Instant;
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use understudy_host::probe;
 use understudy_syntax::Parsed;
 use understudy_transaction::Joining;
-use understudy_values::{Result, SqlState};
+use understudy_values::{Result, ResultColumn, SqlState};
 
 use super::run::{Execution, Retries, lifted_shortcut};
 use super::{Prepared, Session};
@@ -27,15 +29,17 @@ pub(super) struct Holding {
     held: Held,
     /// When the first of them arrived.
     arrived: Instant,
-    /// The transaction has been restarted, or has taken another catalog, since they were planned.
-    pub is_outdated: bool,
+    /// They must be run in turn, as when the transaction has been restarted, or has taken another
+    /// catalog, since they were planned.
+    is_outdated: bool,
 }
 
 impl Session {
     /// Evaluates a statement of a simple query, and holds it if it can go with those that are held.
     /// Otherwise it has had no effect. An error is to be reported once the others are released.
     pub async fn hold(&mut self, parsed: &Parsed) -> Result<Joining> {
-        match parsed.truncated_names.is_empty() {
+        let returns_rows = parsed.command.change().is_some_and(|it| !it.returning.is_empty());
+        match parsed.truncated_names.is_empty() && !returns_rows {
             true => self.hold_execution(Execution::of(parsed)).await,
             false => Ok(Joining::Alone),
         }
@@ -48,6 +52,18 @@ impl Session {
         values: &[ScalarValue],
     ) -> Result<Joining> {
         self.hold_execution(prepared.with(values)).await
+    }
+
+    /// The rows that the statement which has just been held returns, and their columns. They must
+    /// not reach the client unless the release gives its tag.
+    pub fn take_held_rows(&mut self) -> Option<(RecordBatch, Arc<[ResultColumn]>)> {
+        let held = &mut self.holding.as_mut()?.held;
+        held.shown.take().zip(held.statements.last()?.1.columns.clone())
+    }
+
+    /// Has the release send nothing, so that the statements are run in turn.
+    pub fn give_up_held(&mut self) {
+        self.holding.iter_mut().for_each(|holding| holding.is_outdated = true);
     }
 
     /// Whether so much is held that it should be released now.

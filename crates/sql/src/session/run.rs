@@ -327,7 +327,7 @@ impl Session {
         retries: &mut Retries,
     ) -> bool {
         retries.failures += 1;
-        self.holding.iter_mut().for_each(|holding| holding.is_outdated = true);
+        self.give_up_held();
         match error.state {
             _ if retries.failures > MAX_RESTARTS || self.has_used_advisory_locks() => false,
             SqlState::SNAPSHOT_TOO_OLD => {

@@ -8,16 +8,17 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::array::RecordBatch;
 use understudy_catalog::Table;
 use understudy_catalog::error::failed;
 use understudy_catalog::sequences::{Counters, Drawn};
 use understudy_compiler::expression::Arguments;
-use understudy_compiler::keyed::SerialSource;
+use understudy_compiler::keyed::{Evaluated, SerialSource};
 use understudy_compiler::plan::{ExecutionPath, Plan};
 use understudy_compiler::scope::LastSequenceValues;
 use understudy_host::probe;
 use understudy_syntax::Parsed;
-use understudy_transaction::{Joining, Operations, StatementHistory, Together, Transaction};
+use understudy_transaction::{Joining, Together, Transaction};
 use understudy_values::{Result, SqlState};
 
 use super::execute::{Candidate, admit};
@@ -33,6 +34,8 @@ pub struct Held {
     pub statements: Vec<(Parsed, Arc<Plan>)>,
     /// The table that they all insert into, if their rows must be checked against others.
     checked: Option<Arc<Table>>,
+    /// The rows that the latest returns, if it has a `RETURNING`.
+    pub shown: Option<RecordBatch>,
     drawn: Vec<Drawn>,
     /// What `currval` and `lastval` gave before anything was drawn.
     last_values: Option<LastSequenceValues>,
@@ -48,7 +51,7 @@ impl Held {
         &mut self,
         transaction: &Transaction,
         table: &Arc<Table>,
-        (operations, history): (Operations, &StatementHistory),
+        Evaluated { operations, history, shown }: Evaluated,
     ) -> Joining {
         let needs_checks = operations.columns.is_empty() && table.has_cross_row_constraints();
         let has_room = self.together.rows() + operations.rows.len() <= MAX_CHECKED_ROWS;
@@ -63,6 +66,7 @@ impl Held {
         if needs_checks && joining == Joining::Joined {
             self.checked = Some(table.clone());
         }
+        self.shown = shown;
         joining
     }
 

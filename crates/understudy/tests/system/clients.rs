@@ -95,6 +95,7 @@ fn transactions_that_arrive_whole_get_postgresqls_answers() {
         "inserts share a lock call",
         "inserts share their checks",
         "statements are held past a Sync",
+        "a held statement returns rows",
     ] {
         assert!(logs.contains(path), "it never happened that {path}");
     }
