@@ -128,6 +128,8 @@ the chosen option was built, so that no measurement decided it.
 | --- | --- | --- | --- |
 | [How do short queries go first?](priority-pools.md) | Tasks move to threads of lower priority as they use processor time | Reasoned; starting reports lower took the quick pool from 3.8 cores to 2.5 | Yes, with other allowances |
 | [How are threads scheduled?](threads.md) | One thread for commits and one for queries, no pinning, and reports in the idle class | Dashboard p50: about 10 ms before, 8 after; later the idle class took p99 from 32 to 14 | Yes, but for the idle class, which [starved batches](bugs/starved-batch.md) |
+| [What does a dashboard's visit cost?](windows.md) | A flat copy of a period's few rows in each slice | For each worker, 0.14 ms before and 0.105 after; the goal is 0.04 | Yes |
+| [Which packets can go?](fewer-packets.md) | Gathered calls get one reply packet, and acknowledgements ride on frames | A gateway's bare acknowledgements to each process: 14 a second before, 9 after | Yes |
 | [What do messages and syncs cost?](cost-of-messages.md) | Fewer hand-offs: the commit thread syncs the log, and callers write their own frames | A sync: 85 processor µs through another thread, 37 in place | Yes |
 | [How few syncs does a commit need?](fewer-syncs.md) | One on each worker that it visits, and those of a majority of the council | A basket on 4 workers: 11.5 syncs before and 5 after, but only 11% less processor time | Yes |
 | [How is the batch kept from slowing dashboards?](pacing-the-batch.md) | It is confined to half of the cores | Dashboard p99 beside it: 26 ms before, 11 after | Yes |
@@ -187,6 +189,8 @@ the chosen option was built, so that no measurement decided it.
 | [How are files loaded and exported?](files.md) | A job of byte ranges for a load, and an operator for an export | 10 million rows with a key: 3 s, against DuckDB's 9 to 12; without one, 3.5 against 1 | Yes; the aim of twice is missed without a key |
 | [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
 | [Where does a restored time get its catalog?](catalog-history.md) | From the catalog's before-images, which each backup stores | Reasoned | Yes |
+| [How is what has changed found?](changes.md) | Two reads `AS OF`, each of which leaves out what the other sees | Reasoned | Yes |
+| [How does a second site follow the first?](second-site.md) | It applies each incremental backup in one transaction | Reasoned | Yes |
 | [What does an incremental backup store?](incremental-backup.md) | The versions of rows since the last backup, and not segments | 1.7% of the bytes after 1% more rows | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
 | [How does a new release open what an old one stored?](upgrades.md) | Bytes keep their format, and nothing is rewritten | One byte more for each entry of a log | Yes |

@@ -51,8 +51,12 @@ pub enum Service {
     Backup,
     /// Clients' cancel requests, from the gateway that they reached to their sessions'.
     Cancel,
+    /// Slots for costly queries, from the gateway that keeps them.
+    Admission,
     /// A ping of all the nodes of one process. The network answers it itself.
     RollCall,
+    /// To a worker, a question about its machine's [speed](crate::Speeds).
+    Speed,
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
@@ -93,8 +97,10 @@ impl Service {
             }
             Service::Query
             | Service::Lookup
+            | Service::Admission
             | Service::Admin
             | Service::Crashes
+            | Service::Speed
             | Service::Cancel => Channel::Queries,
             Service::Bulk | Service::Transfer | Service::Files | Service::Backup => Channel::Bulk,
         }

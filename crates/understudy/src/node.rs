@@ -227,6 +227,8 @@ async fn start_gateway(
             workers => crate::runtimes::cores() as f64 / f64::from(workers),
         },
         gateways: system.topology.machines.iter().map(|machine| u64::from(machine.gateways)).sum(),
+        // No process has two workers of one cluster.
+        workers_per_process: (chosen.workers_per_process() as u64).min(workers.div_ceil(2)),
         memory_bytes: memory_bytes as usize,
         spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: system.topology.settings.disk_reserve_bytes(),
@@ -253,6 +255,7 @@ async fn start_gateway(
     monitor.database.get_or_init(|| database.clone());
     database.set_monitor(monitor);
     console.database.get_or_init(|| database.clone());
+    database.share_slots_among(lifecycle.gateways.subscribe());
     let relay = CancelRelay::start(&database, lifecycle.gateways.subscribe());
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,

@@ -128,7 +128,11 @@ impl Lookup {
             }
             lookup.terms.extend(term);
         }
-        Ok(Some(lookup))
+        // A key's value is compiled without the table, and would not see a variable's namesake.
+        let is_used = |name: &str| compiler.binder.has_used_variable(name);
+        let may_be_ambiguous =
+            is_used(&lookup.alias) || lookup.table.columns.iter().any(|it| is_used(&it.name));
+        Ok((!may_be_ambiguous).then_some(lookup))
     }
 
     pub fn tables(&self) -> Vec<RowTable<'_>> {

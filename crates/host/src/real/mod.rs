@@ -28,6 +28,7 @@ mod riding_acks;
 mod roll_call;
 mod scouts;
 mod sockets;
+mod speedometer;
 mod switchboard;
 mod thread_table;
 mod threads;

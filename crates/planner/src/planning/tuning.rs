@@ -1,11 +1,21 @@
 //! The planner's thresholds.
 
+use understudy_dispatch::Machines;
 use understudy_host::miniature::scaled;
+use understudy_operators::{Exchange, RowPartitioning};
 
 /// The more workers there are, the more an exchange costs. So for each this many, a cached
 /// broadcast may be as large again as an inline one, up to a limit.
 const WORKERS_PER_ALLOWANCE: f64 = 16.0;
 const MAX_CACHED_ALLOWANCE: f64 = 4.0;
+
+/// A task that reads from more machines than this must have more rows, in proportion.
+const STREAMS_OF_USUAL_TASK: f64 = 8.0;
+
+/// A node may be sent this many times the rows that were expected, or that would have been few.
+pub(super) const MAX_UNDERESTIMATE: f64 = 8.0;
+const FEW_RECEIVED_ROWS: f64 = 1e6;
+const MIN_GAIN_IN_READERS: usize = 4;
 
 const MAX_EXCHANGING_TASKS: usize = 400;
 
@@ -64,6 +74,10 @@ pub struct Tuning {
     /// Whether the joins that run at the gateway go through its disk, as those on workers do once a
     /// query has run out of memory. That is left to a [cautious](Self::cautious) plan.
     pub spills_at_gateway: bool,
+    /// Set in a [distrustful](Self::distrustful) plan.
+    pub distrusts_estimates: bool,
+    /// Whether an attempt ends once it brings one node far more rows than were expected.
+    pub limits_rows: bool,
     /// Runs even fragments without exchanges as stages. It gains nothing, and is off because short
     /// queries take 1.15 to 1.7 times as long. Turn it on to measure what sending them straight
     /// saves. See `journal/distributing-plans.md`.
@@ -93,6 +107,8 @@ impl Default for Tuning {
             rows_per_stream: 20e3,
             always_spools: false,
             spills_at_gateway: false,
+            distrusts_estimates: false,
+            limits_rows: true,
             always_staged: false,
         }
     }
@@ -103,6 +119,32 @@ impl Tuning {
     pub fn max_exchanging_tasks(&self, rows: f64) -> usize {
         let streams = (rows / self.rows_per_stream) as usize;
         streams.max(self.min_streams).isqrt().min(MAX_EXCHANGING_TASKS)
+    }
+
+    /// How many tasks should share so many rows that come from these machines. Each costs a stream
+    /// from every machine, which takes as long to serve as some thousand rows do.
+    pub fn readers_for(&self, rows: f64, machines: &Machines) -> usize {
+        let streams = (machines.count() as f64 / STREAMS_OF_USUAL_TASK).max(1.0);
+        (rows / (self.rows_per_task * streams)) as usize
+    }
+
+    /// The most rows that one of so many `readers` may get of an exchange, if a plan without trust
+    /// in its estimate would give each far fewer.
+    pub fn max_received(
+        &self,
+        exchange: &Exchange,
+        readers: usize,
+        processes: usize,
+    ) -> Option<usize> {
+        let expected = match exchange.partitioning {
+            _ if !self.limits_rows => return None,
+            RowPartitioning::Broadcast => exchange.rows,
+            RowPartitioning::Shuffle(..) if readers * MIN_GAIN_IN_READERS > processes => {
+                return None;
+            }
+            RowPartitioning::Shuffle(..) => exchange.rows / readers as f64,
+        };
+        Some((MAX_UNDERESTIMATE * expected.max(scaled(FEW_RECEIVED_ROWS))) as usize)
     }
 
     /// The most that may go to so many workers as a cached broadcast, if it may be used only once.
@@ -127,6 +169,18 @@ impl Tuning {
             max_percentile_values: 0.0,
             spills_at_gateway: true,
             ..self.clone()
+        }
+    }
+
+    /// For a query that has brought one node far more rows than were expected. Nothing is then
+    /// gathered, or shuffled to few tasks, only because it is thought to be small.
+    pub fn distrustful(self) -> Tuning {
+        Tuning {
+            gather_rows: 0.0,
+            gather_bytes: 0.0,
+            distrusts_estimates: true,
+            limits_rows: false,
+            ..self
         }
     }
 
@@ -177,5 +231,21 @@ impl Tuning {
     /// workers.
     pub fn spooling() -> Tuning {
         Tuning { always_spools: true, ..Tuning::relaying() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_host::MachineId;
+
+    use super::*;
+
+    #[test]
+    fn the_streams_to_a_stage_follow_its_rows_however_many_machines_send_them() {
+        for (count, rows, readers) in [(1, 8e5, 16), (8, 8e5, 16), (200, 3e7, 24), (200, 1e6, 0)] {
+            let machines =
+                Machines::new(&Vec::from_iter((0..16 * count).map(|it| MachineId(it / 16))));
+            assert_eq!(Tuning::default().readers_for(rows, &machines), readers);
+        }
     }
 }

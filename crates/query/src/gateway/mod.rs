@@ -25,6 +25,7 @@
 mod admission;
 mod attempt;
 mod costs;
+mod crowd;
 mod delivery;
 mod demand;
 mod direct;
@@ -38,6 +39,7 @@ mod pushback;
 mod query;
 mod redo;
 mod routing;
+mod shared_slots;
 mod sizes;
 mod small_tables;
 mod stages;
@@ -46,7 +48,7 @@ mod timed_queue;
 mod usage;
 
 use admission::Admission;
-pub use admission::Queueing;
+pub use admission::{Queueing, Sharing};
 use attempt::Attempt;
 use engine::Gateway;
 pub use engine::{Engine, Reuse, Rows, WriteError};

@@ -53,6 +53,8 @@ pub struct TableView {
     pub(super) archive: Option<Box<Archive>>,
     /// The rows that the reader sees with additions which their stored versions lack.
     pub(super) sums: Option<Arc<Part>>,
+    /// If present, the only stored versions that it shows.
+    pub(super) only: Option<Arc<BTreeMap<PartId, Arc<RoaringBitmap>>>>,
     horizon: Timestamp,
     history_horizon: Timestamp,
     latest_resolved: Timestamp,
@@ -202,11 +204,22 @@ impl TableView {
             escrow: tablet.map(|tablet| tablet.escrow.clone()).unwrap_or_default(),
             archive,
             sums: None,
+            only: None,
             horizon: state.horizon,
             history_horizon,
             latest_resolved,
             watched: Vec::new(),
         })
+    }
+
+    /// This view of the past at an earlier timestamp. Its amounts have yet to be added.
+    pub(super) fn rewound(&self, snapshot: Timestamp) -> Result<TableView> {
+        check_horizon(snapshot, self.history_horizon)?;
+        let mut reader = Reader::clone(&self.reader);
+        reader.snapshot = reader.snapshot.min(snapshot);
+        reader.learned.retain(|(at, _)| *at <= snapshot);
+        reader.superseded.clear();
+        Ok(TableView { reader: Arc::new(reader), sums: None, ..self.clone() })
     }
 
     /// The columns that the reader asked for, which need not be those that the rows were written
@@ -324,6 +337,23 @@ impl TableView {
         self.parts_since(query, self.reader.snapshot)
     }
 
+    /// One of its tablet's present parts.
+    pub(super) fn part(&self, id: PartId) -> PartView {
+        self.view_of((id, &self.parts[&id], false))
+    }
+
+    /// These of its tablet's present parts, and its sums.
+    pub(super) fn listed_parts(&self, ids: &[PartId]) -> Vec<PartView> {
+        let sums = self.sums.iter().map(|sums| self.view_of((SUMS, sums, false)));
+        ids.iter().map(|&id| self.part(id)).chain(sums).collect()
+    }
+
+    fn view_of(&self, (id, part, is_located): (PartId, &Arc<Part>, bool)) -> PartView {
+        let (reader, positions) = (self.reader.clone(), 0..part.rows());
+        let only = self.only.as_ref().and_then(|only| only.get(&id).cloned());
+        PartView { reader, positions, id, part: part.clone(), is_located, only }
+    }
+
     /// With the archived parts that any snapshot from `earliest` on may see.
     pub(super) fn parts_since(&self, query: &ScanPlan, earliest: Timestamp) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
@@ -334,15 +364,9 @@ impl TableView {
             .filter(|(_, part)| part.newest_change() > earliest && query.may_match(part));
         possible
             .chain(archived.map(|(id, part)| (*id, part, false)))
+            .filter(|(id, ..)| self.only.as_ref().is_none_or(|only| only.contains_key(id)))
             .chain(self.sums.iter().map(|sums| (SUMS, sums, false)))
-            .map(|(id, part, is_located)| PartView {
-                reader: self.reader.clone(),
-                positions: 0..part.rows(),
-                id,
-                part: part.clone(),
-                is_located,
-                only: None,
-            })
+            .map(|it| self.view_of(it))
             .collect()
     }
 
@@ -485,6 +509,11 @@ impl PartView {
         PartView { only: Some(versions), ..self.clone() }
     }
 
+    /// The same part, as another view of the table sees it.
+    pub(super) fn seen_by(&self, other: &TableView) -> PartView {
+        PartView { reader: other.reader.clone(), ..self.clone() }
+    }
+
     /// Whether its file must be read to find out which rows are visible.
     fn needs_stamps(&self) -> bool {
         self.part.has_stamps_after(self.reader.snapshot)
@@ -531,6 +560,22 @@ impl PartView {
             Some(candidates) => Visible::Only(candidates - &*hidden),
             None => Visible::AllBut(hidden),
         })
+    }
+
+    /// Keeps those of some `rows` that the reader sees. They are in order of their positions, which
+    /// lie within `span`.
+    pub(super) fn keep_visible(
+        &self,
+        span: Range<u32>,
+        rows: &mut Vec<u32>,
+        position: impl Fn(u32) -> u32 + Copy,
+    ) -> Result<()> {
+        // Many commits are undone more quickly for a few rows than for all.
+        let among = self.is_far_behind().then(|| rows.iter().copied().map(position).collect());
+        if !rows.is_empty() {
+            self.visible(span, among)?.retain(rows, position);
+        }
+        Ok(())
     }
 
     /// The unresolved changes to this part that the reader sees.

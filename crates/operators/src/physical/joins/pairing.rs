@@ -14,6 +14,7 @@ use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_join_schema};
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use understudy_rows::ColumnType;
 
 use crate::physical::{Expression, Plan};
 
@@ -69,10 +70,10 @@ impl Pairing {
         Pairing { kind, on, nulls, filter, has_filter, filter_schema, columns, no_rows }
     }
 
-    /// Whether the join gives this column of its left side, or its filter reads it.
-    pub fn needs_left_column(&self, index: usize) -> bool {
+    /// Whether the join gives this column of a side, or its filter reads it.
+    pub fn needs_column(&self, side: JoinSide, index: usize) -> bool {
         let mut all = self.columns.iter().chain(self.filter.column_indices());
-        all.any(|it| it.side == JoinSide::Left && it.index == index)
+        all.any(|it| it.side == side && it.index == index)
     }
 
     /// Those of some pairs of rows that pass the filter.
@@ -148,6 +149,11 @@ impl Pairing {
     pub fn filter_input(&self, sides: [Taken; 2], rows: usize) -> Result<RecordBatch> {
         assemble(&self.filter_schema, self.filter.column_indices(), sides, rows, None)
     }
+}
+
+/// Values of any other type can be equal in a join and yet stored apart.
+pub(super) fn is_stored_as_compared(column: ColumnType) -> bool {
+    !matches!(column, ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval)
 }
 
 fn assemble(
