@@ -96,8 +96,8 @@ impl Client {
     }
 
     /// The unsettled transactions with timestamps up to `upto`, on one slice or on all. None is
-    /// missing up to the newest timestamp or early stamp that this client has obtained. A request that
-    /// carries them must take its epochs from the map *afterwards*.
+    /// missing up to the newest timestamp or early stamp that this client has obtained. A request
+    /// that carries them must take its epochs from the map *afterwards*.
     pub fn outcomes(&self, slice: Option<SliceId>, upto: Timestamp) -> Outcomes {
         self.cache.unsettled.read().outcomes(slice, upto)
     }

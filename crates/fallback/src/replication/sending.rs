@@ -2,8 +2,8 @@
 //!
 //! One task sends for all slices, so everything that is waiting for one worker travels in one
 //! request. Entries that need only be received travel apart from those that must be synced, so that
-//! a row lock never waits for another slice's disk. So do those that nobody waits for, which leave with
-//! the next packet that this process sends to the other.
+//! a row lock never waits for another slice's disk. So do those that nobody waits for, which leave
+//! with the next packet that this process sends to the other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
