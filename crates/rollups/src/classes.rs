@@ -9,9 +9,10 @@
 //! [`Classes::suit`] tests that on the lookup itself. A value that is in no class represents
 //! itself, so a product that is added later changes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::hash::Hash;
 
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -112,11 +113,13 @@ impl Classes {
             return None;
         }
         // A key that is new here joins the first class that has its label.
-        let mut first_with = BTreeMap::new();
-        for (key, &class) in self.keys().zip(&self.class_of) {
+        let has_new = greatest.abs_diff(least) >= self.class_of.len() as u64;
+        let mut first_with = HashMap::with_hasher(FixedState::default());
+        for (key, &class) in self.keys().zip(&self.class_of).take_while(|_| has_new) {
             first_with.entry(lookup.label(key)).or_insert(u32::from(class));
         }
-        let (mut numbers, mut class_of, mut representatives) = (BTreeMap::new(), vec![], vec![]);
+        let mut numbers = HashMap::with_hasher(FixedState::default());
+        let (mut class_of, mut representatives) = (vec![], vec![]);
         for key in least..=greatest {
             let label = lookup.label(key);
             let former = self.class_of(key).or_else(|| first_with.get(&label).copied());

@@ -29,7 +29,7 @@ const FEW_GROUPS_OF_LEVEL: usize = 4096;
 const MAX_GROUPS: usize = 256 << 10;
 const CACHE_BYTES_PER_GROUP: u64 = 2 << 10;
 /// A band may have so many files' worth, since it stands for several workers.
-const BAND_FILES: usize = 2;
+const BAND_FILES: usize = 4;
 /// A level is made of at most so many segments that have no groups, and so many files' worth of
 /// groups. That keeps each step short.
 const MAX_PIECES: usize = 64;
@@ -203,7 +203,7 @@ impl Rollup {
         // This order spreads the rollups over the workers.
         stretch.sort_by_key(|segment| segment.name() ^ self.name);
         let worthwhile = FEW_GROUPS.max(stored_rows(&stretch) / self.definition.rows_per_group);
-        let most = worthwhile.min(BAND_FILES * self.most_groups());
+        let most = worthwhile.min(BAND_FILES * self.most_groups()).min(2 * MAX_GROUPS);
         let (name, rows) = (name_of(&stretch), stretch.iter().map(|it| it.part.clone()));
         let group = |it: &dyn Grouper| it.group(&self.classes, &Vec::from_iter(rows), &[], most);
         match self.grouper().and_then(group) {
@@ -258,7 +258,7 @@ impl Rollup {
             &self.classes,
             rows,
             others,
-            2 * BAND_FILES * self.most_groups(),
+            (BAND_FILES + 1) * self.most_groups(),
         ) {
             Err(Refusal::Lasting) => Ok(None),
             grouped => grouped.map(Some),
