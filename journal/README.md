@@ -115,6 +115,7 @@ the chosen option was built, so that no measurement decided it.
 | [Which side of a join is looked up?](dimension-tables.md) | A dimension table, whatever the estimates | A report of 49 days sends 49 kB, and not 4,145 | Yes |
 | [How are tables sampled among thousands of workers?](samples.md) | Several workers' samples are pooled | Ten regions were taken for 12,327 | Yes |
 | [How does a report cost only what is new?](rollups.md) | Stored groups in levels, whose keys may be labels; workers choose them | Reports by label cost 4 to 8 times less than with warm caches, and outlive a restart | Yes |
+| [Can a rollup pay where a slice has few rows?](bands.md) | The slices of a process share their groups | Reports by label cost 2 to 3 times less on a machine of the full size | Yes |
 | [How many tasks does a process get?](tasks-of-processes.md) | One or a few, for long work and stages too | At full size, a shuffle of two rows had cost 2.5 s of processor time | Yes |
 | [How is the slowest machine kept from setting the pace?](slowest-machine.md) | Hedge stragglers early, and avoid a process that keeps losing | Beside a slowed machine, dashboard p99 was 46 ms, against 42 without | Yes |
 | [How are large joins and distinct counts computed?](own-hash-join.md) | Packed keys behind a Bloom filter, and bitmaps that are shuffled as words | The join with stock: 123 ns a row before, 81 after | Yes; both miss their goals |
