@@ -45,10 +45,13 @@ optimizer turns `BETWEEN d AND d` into an equality, and the generic plan's filte
 So if a gateway's first store dashboard was of one day, as most are, the plan was rejected for good.
 A range of one value is now an equality in every filter.
 
-| one such query on 4 workers and 5,000 rows, at the median | ms |
-| --- | --- |
-| first run for one day | 4.4 |
-| first run for four days | 1.0 |
+| 200 runs of such a query, on 4 workers and 5,000 rows | plans made | median ms, in two tries |
+| --- | --- | --- |
+| before, if the first was for one day | about 200 | 4.4; 2.1 |
+| before, if the first was for four days | 3 | 1.0; 0.9 |
+| after, if the first was for one day | under 8 | not timed in that profile |
+
+The figures for windows, above, were both taken with this fault.
 
 Earlier figures for the day's dashboards are of one kind or the other, by their seeds.
 
@@ -64,6 +67,10 @@ dashboards queued for 4.5 s, since admission let only four wide ones run at once
 | the quick pools | 1.6, of which bounded reads 0.8 |
 | long queries, with their transfers and writes | 1.5 |
 | the gateway; the council | 1.7; 0.6 |
+
+At `75bb52a1` the same run was held, on 10.0 cores, with dashboards at 4.6 ms and 48 at p99. That has
+windows and fewer packets, but also new admission, rollups and a cheaper feed. It still sent 71,000
+packets a second, against 67,000. Each is one run of 26 s.
 
 ## One way to ask
 
