@@ -111,6 +111,7 @@ impl Rig {
                 access: None,
                 throttle: Default::default(),
                 relay: Default::default(),
+                drain: Default::default(),
             },
         }
     }

@@ -8,6 +8,7 @@ mod access;
 mod allowances;
 mod cancel;
 mod connection;
+mod drain;
 mod encoding;
 mod failures;
 mod inbox;
@@ -31,6 +32,7 @@ use understudy_values::{SqlError, SqlState};
 
 pub use access::{Access, check_password};
 pub use cancel::CancelRelay;
+pub use drain::Drain;
 pub use failures::errors_by_class;
 pub use listener::{Arrival, LoginLimits, accept_clients};
 pub use throttle::Throttle;
@@ -60,6 +62,7 @@ pub struct Gateway {
     /// Shared with the console, so that a guesser gains nothing by using both.
     pub throttle: Arc<Throttle>,
     pub relay: CancelRelay,
+    pub drain: Drain,
 }
 
 /// Serves one client that has no network in between, until it leaves.

@@ -14,6 +14,7 @@ use tokio_rustls::TlsAcceptor;
 use understudy_sql::{Account, CancelKey, Login, Session};
 use understudy_values::{SqlError, SqlState};
 
+use crate::drain::Stay;
 use crate::inbox::{Inbox, Stage, violation};
 use crate::outbox::Outbox;
 use crate::scram::{MECHANISM, Verifier};
@@ -74,7 +75,7 @@ fn refuse<T>(state: SqlState, reason: impl Into<String>) -> Result<T> {
 
 impl Newcomer<'_> {
     /// The client's user name and session, or `None` if it came only to cancel another's statement.
-    pub async fn greet(mut self, gateway: &Gateway) -> Result<Option<(String, Session)>> {
+    pub async fn greet(mut self, gateway: &Gateway) -> Result<Option<(String, Session, Stay)>> {
         let login = match self.inbox.next(Stage::Greeting).await? {
             Message::Startup(startup) => self.negotiate(startup)?,
             Message::CancelRequest(request) => {
@@ -88,14 +89,17 @@ impl Newcomer<'_> {
             _ => return Err(violation("expected a startup message")),
         };
         self.arrival.note_user(&login.user);
+        // Before the password, as in PostgreSQL. Only a session holds up the drain, though.
+        gateway.drain.admit()?;
         let account = self.identify(&login.user, gateway).await?;
+        let stay = gateway.drain.admit()?;
         let user = login.user.clone();
         let session =
             gateway.database.connect(login, account).await.map_err(Interruption::Fatal)?;
         let CancelKey { process_id, secret } = session.cancel_key();
         self.outbox.put(Authentication::Ok)?;
         self.outbox.put(BackendKeyData::new(process_id, SecretKey::I32(secret)))?;
-        Ok(Some((user, session)))
+        Ok(Some((user, session, stay)))
     }
 
     /// With credentials everybody must prove a password. Without, only a role that has one,

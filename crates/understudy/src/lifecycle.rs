@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use understudy_council::{Client, Fleet, MemberAddress, Seating, Seats};
+use understudy_gateway::Drain;
 use understudy_host::real::{AddressBook, Life, LifeId};
 use understudy_placement::{GatewayId, NodeId, Site};
 
@@ -112,6 +113,8 @@ pub struct Lifecycle {
     pub seating: Seating,
     pub worker_sites: watch::Sender<Vec<Site>>,
     pub gateways: watch::Sender<Vec<GatewayId>>,
+    /// Only a gateway has any.
+    pub clients: Drain,
     departing: AtomicBool,
     farewell: Notify,
 }
@@ -138,6 +141,7 @@ impl Lifecycle {
             },
             worker_sites: watch::Sender::new(system.worker_sites()),
             gateways: watch::Sender::new(gateways_of(system)),
+            clients: Drain::default(),
             departing,
             farewell: Notify::new(),
         }))
@@ -157,6 +161,7 @@ impl Lifecycle {
         self.departing.store(true, Relaxed);
         tokio::spawn(async move {
             _ = tokio::time::timeout(FAREWELL_LIMIT, self.farewell.notified()).await;
+            self.clients.run().await;
             let stops = departure == Departure::Stop;
             self.exit.end(if stops { Ending::Stopped } else { Ending::Restarting });
         });

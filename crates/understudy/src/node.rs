@@ -257,7 +257,13 @@ async fn start_gateway(
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,
         limits(pending_sql),
-        Gateway { database: database.clone(), access, throttle, relay },
+        Gateway {
+            database: database.clone(),
+            access,
+            throttle,
+            relay,
+            drain: lifecycle.clients.clone(),
+        },
     ));
     Ok(database)
 }

@@ -23,6 +23,7 @@ use understudy_values::{SqlError, SqlState};
 use self::extended::Portal;
 use self::pipeline::Rewind;
 use self::preparation::Preparation;
+use crate::drain::Stay;
 use crate::failures::{self, Excerpt};
 use crate::inbox::{Inbox, Unreadable, has_hung_up, violation};
 use crate::outbox::Outbox;
@@ -31,7 +32,7 @@ use crate::vanishing::until_vanished;
 use crate::{Arrival, Gateway, Interruption, Result, Socket};
 
 /// A client that does not read its last error must not keep what is still unsent.
-const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
+pub const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECOUNTED_BYTES: usize = 256 << 10;
 const RECOUNT_AFTER: Duration = Duration::from_millis(50);
 
@@ -63,6 +64,8 @@ pub struct Connection<'o> {
     unread: Option<BytesMut>,
     /// How many of the next statements are not to be held, since that has been tried.
     in_turn: usize,
+    /// Nothing has been read since the client was told that it is in no transaction.
+    is_idle: bool,
 }
 
 /// What the connection has to deal with next.
@@ -89,9 +92,12 @@ pub async fn converse(
 ) -> Result {
     let (mut inbox, mut outbox, encrypted) =
         startup::secure(socket, gateway.access.as_ref()).await?;
+    // It must last until the client has been told why its session has ended.
+    let mut kept = None;
     let conversation = async {
         let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, arrival };
-        let Some((user, session)) = newcomer.greet(gateway).await? else { return Ok(()) };
+        let Some((user, session, stay)) = newcomer.greet(gateway).await? else { return Ok(()) };
+        let stay = &*kept.insert(stay);
         arrival.note_authenticated();
         let portals = HashMap::new();
         let (terminated, budget) = (session.terminated(), session.budget());
@@ -117,18 +123,17 @@ pub async fn converse(
             rewind: None,
             unread: None,
             in_turn: 0,
+            is_idle: false,
         };
-        let running = Box::pin(connection.run(&mut inbox, descriptor));
+        let running = Box::pin(connection.run(&mut inbox, descriptor, stay));
         let mut ended = tokio::select! {
             biased;
-            () = terminated => {
-                let reason = "terminating connection due to administrator command";
-                Err(Interruption::Fatal(SqlState::ADMIN_SHUTDOWN.error(reason)))
-            }
+            () = terminated => Err(termination()),
             ended = budget.clone().attach_session(running) => ended,
             // It may be in the middle of a message, in either direction, so nothing less will do.
             reason = budget.until_in_the_way() => Err(Interruption::Fatal(reason.into())),
             () = until_vanished(descriptor) => Ok(()),
+            () = stay.until_overdue() => Err(termination()),
         };
         if let Err(Interruption::Fatal(error)) = &mut ended {
             if may_have_committed() {
@@ -147,6 +152,11 @@ pub async fn converse(
     ended
 }
 
+fn termination() -> Interruption {
+    let reason = "terminating connection due to administrator command";
+    Interruption::Fatal(SqlState::ADMIN_SHUTDOWN.error(reason))
+}
+
 async fn unless_idle<T>(
     limit: Option<Duration>,
     wait: impl Future<Output = Result<T>>,
@@ -159,10 +169,17 @@ async fn unless_idle<T>(
 }
 
 impl Connection<'_> {
-    async fn run(mut self, inbox: &mut Inbox, descriptor: Option<RawFd>) -> Result {
+    async fn run(mut self, inbox: &mut Inbox, descriptor: Option<RawFd>, stay: &Stay) -> Result {
         self.ready().await?;
+        let mut leaving = std::pin::pin!(stay.until_asked_to_leave());
         loop {
-            let input = self.next_input(inbox).await?;
+            let may_leave = self.is_idle && self.rewind.is_none() && self.unread.is_none();
+            let input = tokio::select! {
+                biased;
+                () = &mut leaving, if may_leave => return Err(termination()),
+                input = self.next_input(inbox) => input?,
+            };
+            self.is_idle &= matches!(input, Input::Pause);
             if matches!(input, Input::Message(Message::Terminate(_))) {
                 return Ok(());
             }
@@ -370,6 +387,7 @@ impl Connection<'_> {
         let status = match self.session.status() {
             TransactionStatus::Idle => {
                 self.portals.clear();
+                self.is_idle = true;
                 WireStatus::Idle
             }
             TransactionStatus::InTransaction => WireStatus::Transaction,

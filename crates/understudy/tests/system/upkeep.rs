@@ -3,9 +3,12 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use tempfile::{NamedTempFile, TempDir};
+use tokio_postgres::NoTls;
 
+use crate::backup::succeed_aside;
 use crate::support::{System, eventually, fail, free_port, rows, succeed, understudy};
 
 const ACCOUNTS: &str = "CREATE TABLE account (id int PRIMARY KEY, balance int, changes int);
@@ -64,7 +67,7 @@ fn a_drained_worker_stays_down_and_a_last_copy_cannot_be_drained() {
         assert!(log_of(&system, "worker-0").contains("worker-1, which is being drained"));
         assert!(fail(system.command("drain").arg("worker-2")).contains("only current copy"));
         assert!(fail(&mut system.command("restart")).contains("worker-1"));
-        std::thread::sleep(std::time::Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(1));
         assert!(system.node("worker-1")["pid"].is_null());
         system.launch("worker-1");
         system.wait_until_serving();
@@ -95,6 +98,38 @@ fn a_rolling_restart_fails_no_request() {
     succeed(system.command("restart").arg("--gateways"));
     assert_eq!(starts("gateway-0"), 2);
     assert_eq!(psql(&system, "SELECT sum(balance) FROM account"), "100000\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_lets_its_transactions_end_before_it_restarts() {
+    let system = System::start(&["--workers", "2"]);
+    let (idle, writer, runner) = tokio::join!(system.connect(), system.connect(), system.connect());
+    let (stuck, ending) = tokio_postgres::connect(&system.url(), NoTls).await.unwrap();
+    let ending = tokio::spawn(ending);
+    rows(&idle, "CREATE TABLE t (k int PRIMARY KEY)").await;
+    rows(&writer, "BEGIN; INSERT INTO t VALUES (1)").await;
+    rows(&stuck, "BEGIN; INSERT INTO t VALUES (2)").await;
+    let mut restart = system.command("restart");
+    restart.arg("--gateways");
+    let finishing = async {
+        while !idle.is_closed() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let refused = tokio_postgres::connect(&system.url(), NoTls).await.err().unwrap();
+        assert_eq!(refused.code().unwrap().code(), "57P03");
+        rows(&writer, "INSERT INTO t VALUES (3)").await;
+        rows(&writer, "COMMIT").await;
+        assert!(writer.simple_query("INSERT INTO t VALUES (4)").await.is_err());
+    };
+    // This one is running, outside any block, when the drain begins.
+    let waiting = rows(
+        &runner,
+        "DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM t) LOOP
+        PERFORM pg_sleep(0.05); COMMIT; END LOOP; INSERT INTO t VALUES (5); END $$",
+    );
+    tokio::join!(succeed_aside(restart), finishing, waiting);
+    assert_eq!(ending.await.unwrap().unwrap_err().code().unwrap().code(), "57P01");
+    assert_eq!(rows(&system.connect().await, "SELECT k FROM t ORDER BY k").await, ["1", "3", "5"]);
 }
 
 /// Each loopback address stands in for a machine.
