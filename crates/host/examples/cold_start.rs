@@ -24,7 +24,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::time::{sleep, timeout};
-use understudy_host::real::{self, Peers, Tls};
+use understudy_host::real::{self, CurrentTls, Peers, Tls};
 use understudy_host::{Host, Service};
 use understudy_placement::{GatewayId, Layout, Map, NodeId, WorkerId};
 
@@ -113,7 +113,7 @@ async fn call_all(host: Host, workers: &[NodeId]) -> Result<()> {
     Ok(())
 }
 
-fn tls(directory: &Path) -> Result<Tls> {
+fn tls(directory: &Path) -> Result<CurrentTls> {
     let mut authorities = RootCertStore::empty();
     authorities.add(CertificateDer::from_pem_file(directory.join("authority.pem"))?)?;
     let chain = vec![CertificateDer::from_pem_file(directory.join("node.pem"))?];
@@ -129,8 +129,9 @@ fn tls(directory: &Path) -> Result<Tls> {
     let server = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_client_cert_verifier(verifier);
-    Ok(Tls {
+    let tls = Tls {
         client: Arc::new(client.with_client_auth_cert(chain.clone(), key.clone_key())?),
         server: Arc::new(server.with_single_cert(chain, key)?),
-    })
+    };
+    Ok(Arc::new(move || tls.clone()))
 }

@@ -9,9 +9,11 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -25,8 +27,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use sha2::{Digest, Sha256};
-use understudy_host::real::Tls;
-use understudy_host::real::privacy;
+use understudy_host::real::{CurrentTls, Tls, privacy};
 
 /// A large system opens hundreds of thousands of connections, and P-384 makes each handshake many
 /// times dearer.
@@ -87,7 +88,29 @@ impl Credentials {
         })
     }
 
-    pub fn between_nodes(&self) -> Result<Tls> {
+    /// It follows the files. While they do not fit together, as halfway through a copy, it keeps
+    /// what they last gave.
+    pub fn current_between_nodes(self) -> Result<CurrentTls> {
+        let last = Mutex::new((self.stamps(), self.between_nodes()?));
+        Ok(Arc::new(move || {
+            let (stamps, (seen, tls)) = (self.stamps(), &mut *last.lock());
+            if stamps != *seen {
+                match self.between_nodes() {
+                    Ok(renewed) => (*seen, *tls) = (stamps, renewed),
+                    Err(error) => tracing::debug!(%error, "keeping the earlier certificates"),
+                }
+            }
+            tls.clone()
+        }))
+    }
+
+    fn stamps(&self) -> [Option<(u64, u64, i64, i64)>; 3] {
+        let stamp = |it: fs::Metadata| (it.ino(), it.size(), it.ctime(), it.ctime_nsec());
+        ["authority.pem", "node.pem", "node.key"]
+            .map(|it| fs::metadata(self.0.join(it)).ok().map(stamp))
+    }
+
+    fn between_nodes(&self) -> Result<Tls> {
         let mut authorities = RootCertStore::empty();
         self.certificates("authority.pem")?
             .into_iter()
@@ -168,23 +191,48 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn nodes_agree_their_keys_cheaply_and_at_the_first_attempt() {
-        let folder = tempfile::tempdir().unwrap();
-        Credentials::create(folder.path(), vec!["localhost".into()]).unwrap();
-        let tls = Credentials(folder.path().to_owned()).between_nodes().unwrap();
-        let mut client = ClientConnection::new(tls.client, Tls::NAME.try_into().unwrap()).unwrap();
-        let mut server = ServerConnection::new(tls.server).unwrap();
+    fn shake_hands(caller: Tls, callee: Tls) -> Result<ServerConnection> {
+        let mut client = ClientConnection::new(caller.client, Tls::NAME.try_into().unwrap())?;
+        let mut server = ServerConnection::new(callee.server)?;
         while server.is_handshaking() {
             let (mut request, mut reply) = (Vec::new(), Vec::new());
             client.write_tls(&mut request).unwrap();
             server.read_tls(&mut &request[..]).unwrap();
-            server.process_new_packets().unwrap();
+            server.process_new_packets()?;
             server.write_tls(&mut reply).unwrap();
             client.read_tls(&mut &reply[..]).unwrap();
-            client.process_new_packets().unwrap();
+            client.process_new_packets()?;
         }
+        Ok(server)
+    }
+
+    fn new_set() -> (tempfile::TempDir, CurrentTls) {
+        let folder = tempfile::tempdir().unwrap();
+        Credentials::create(folder.path(), vec!["localhost".into()]).unwrap();
+        let tls = Credentials(folder.path().to_owned()).current_between_nodes().unwrap();
+        (folder, tls)
+    }
+
+    #[test]
+    fn nodes_agree_their_keys_cheaply_and_at_the_first_attempt() {
+        let (_folder, tls) = new_set();
+        let server = shake_hands(tls(), tls()).unwrap();
         assert_eq!(server.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
         assert_eq!(server.handshake_kind(), Some(HandshakeKind::Full));
+    }
+
+    #[test]
+    fn a_certificate_is_trusted_only_while_its_authority_is_in_the_file() {
+        let ((old_folder, old), (new_folder, new)) = (new_set(), new_set());
+        let files = [&old_folder, &new_folder].map(|it| it.path().join("authority.pem"));
+        let texts = files.each_ref().map(|it| fs::read(it).unwrap());
+        let accepted = || [shake_hands(old(), new()).is_ok(), shake_hands(new(), old()).is_ok()];
+        assert_eq!(accepted(), [false; 2]);
+        files.iter().for_each(|file| fs::write(file, texts.concat()).unwrap());
+        assert_eq!(accepted(), [true; 2]);
+        fs::write(&files[1], "").unwrap();
+        assert_eq!(accepted(), [true; 2], "a file that is being copied changes nothing");
+        fs::write(&files[1], &texts[1]).unwrap();
+        assert_eq!(accepted(), [false; 2]);
     }
 }

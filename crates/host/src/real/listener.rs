@@ -119,7 +119,7 @@ async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Re
     let stream = match &peers.tls {
         Some(tls) => {
             socket.readable_bytes = Some(MAX_HANDSHAKE_BYTES);
-            let accepting = TlsAcceptor::from(tls.server.clone()).accept(socket);
+            let accepting = TlsAcceptor::from(tls().server).accept(socket);
             let mut secured = timeout(GREETING_LIMIT, accepting).await??;
             secured.get_mut().0.readable_bytes = None;
             Either::Left(Box::new(secured))

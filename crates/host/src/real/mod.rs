@@ -43,7 +43,7 @@ pub use format_mark::{awaits_upgrade, format_of};
 pub use frame::exercise_frames;
 pub use life::{Life, LifeId, PANIC_STATUS};
 pub use log_ration::LogRation;
-pub use network::{AddressBook, Peers, Tls};
+pub use network::{AddressBook, CurrentTls, Peers, Tls};
 pub use other_release::refusal_as_other_release;
 pub use pool::{ConnectionPool, Slot};
 pub use priority::Priority;

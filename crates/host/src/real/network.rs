@@ -35,7 +35,7 @@ pub struct Peers {
     pub system: u64,
     /// `host:port` for each node.
     pub addresses: Arc<HashMap<NodeId, String>>,
-    pub tls: Option<Tls>,
+    pub tls: Option<CurrentTls>,
 }
 
 impl Peers {
@@ -144,7 +144,9 @@ impl Destination {
 }
 
 /// Mutual authentication. Every node's certificate bears [`Tls::NAME`], so a node can move to a new
-/// address.
+/// address. It is asked for each handshake, so certificates can be replaced in service.
+pub type CurrentTls = Arc<dyn Fn() -> Tls + Send + Sync>;
+
 #[derive(Clone)]
 pub struct Tls {
     pub client: Arc<rustls::ClientConfig>,

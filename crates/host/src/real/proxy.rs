@@ -374,7 +374,7 @@ async fn shake_hands(
     let packet_bytes = sockets::packet_bytes(&socket)?;
     let name = ServerName::try_from(Tls::NAME).expect("a valid name");
     let mut stream: Box<dyn Stream> = match &peers.tls {
-        Some(tls) => Box::new(TlsConnector::from(tls.client.clone()).connect(name, socket).await?),
+        Some(tls) => Box::new(TlsConnector::from(tls().client).connect(name, socket).await?),
         None => Box::new(socket),
     };
     frame::write_one(&mut stream, greeting.frame(purpose)).await?;

@@ -262,7 +262,7 @@ impl System {
 
     pub fn peers(&self) -> Result<Peers> {
         let system = xxhash_rust::xxh3::xxh3_64(self.topology.name.as_bytes());
-        let tls = self.credentials()?.map(|credentials| credentials.between_nodes()).transpose()?;
+        let tls = self.credentials()?.map(Credentials::current_between_nodes).transpose()?;
         // Whoever first ran the system made this folder. Root may have made the one above it.
         if let Ok(folder) = fs::metadata(self.directory.join("run")) {
             real::local_users::trust(folder.uid());

@@ -61,6 +61,44 @@ fn with_credentials_clients_need_tls_and_the_password() {
 }
 
 #[test]
+fn the_certificates_are_replaced_while_the_system_serves() {
+    let (used, old, new) = (credentials(), TempDir::new().unwrap(), credentials());
+    let copy = |from: &TempDir, to: &TempDir, files: &[&str]| {
+        for file in files {
+            std::fs::copy(from.path().join(file), to.path().join(file)).unwrap();
+        }
+    };
+    copy(&used, &old, &["authority.pem"]);
+    let system = System::start(&["--workers", "2", "--credentials", used.path().to_str().unwrap()]);
+    let password = std::fs::read_to_string(used.path().join("password")).unwrap();
+    let psql = |trusted: &TempDir, sql: &str| {
+        let mut psql = Command::new("psql");
+        psql.args([&system.url(), "-qAtwc", sql]).env("PGPASSWORD", password.trim());
+        psql.env("PGSSLMODE", "verify-full")
+            .env("PGSSLROOTCERT", trusted.path().join("authority.pem"));
+        psql
+    };
+    let both = [&old, &new].map(|it| std::fs::read(it.path().join("authority.pem")).unwrap());
+    std::fs::write(used.path().join("authority.pem"), both.concat()).unwrap();
+    succeed(&mut psql(&used, "CREATE TABLE t AS SELECT generate_series(1, 100) n"));
+
+    // Halfway through the copy, the nodes keep the earlier pair.
+    copy(&new, &used, &["node.pem"]);
+    succeed(&mut psql(&used, "INSERT INTO t SELECT -n FROM t"));
+    copy(&new, &used, &["node.key", "gateway.pem", "gateway.key"]);
+    assert!(system.nodes().iter().all(|node| node["state"] == "serving"));
+    system.kill("worker-1");
+    system.launch("worker-1");
+    system.wait_until_serving();
+
+    copy(&new, &used, &["authority.pem"]);
+    succeed(system.command("restart").arg("--gateways"));
+    assert_eq!(succeed(&mut psql(&new, "SELECT count(*) FROM t")), "200\n");
+    assert!(fail(&mut psql(&old, "SELECT 1")).contains("certificate verify failed"));
+    system.check();
+}
+
+#[test]
 fn off_loopback_a_system_refuses_to_start_without_credentials() {
     let directory = TempDir::new().unwrap();
     let file = directory.path().join("exposed.toml");
