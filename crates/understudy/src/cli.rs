@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use clap::{Parser, Subcommand};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use understudy_files::Location;
+use understudy_jobs::backup::{Unsigned, sign_with_keys_in};
 use understudy_placement::NodeId;
 use understudy_sql::TableChoice;
 
@@ -116,6 +117,10 @@ enum Command {
         /// Let --verify pass although an earlier release may have stored wrong rows
         #[arg(long, requires = "verify", conflicts_with_all = ["to", "prune"])]
         accept_doubt: bool,
+        /// Have --verify check the signatures too, by a system's backup.key
+        #[arg(long, value_name = "FILE", requires = "verify", conflicts_with_all = ["to", "prune"])]
+        #[arg(value_parser = existing_file)]
+        key: Option<PathBuf>,
         /// Remove the older chains of incremental backups in PATH; needs no system
         #[arg(long, value_name = "PATH", value_parser = location, requires = "keep")]
         prune: Option<Location>,
@@ -147,6 +152,9 @@ enum Command {
         /// Restore a backup in which an earlier release may have stored wrong rows
         #[arg(long, conflicts_with = "discard")]
         accept_doubt: bool,
+        /// Restore a backup that no key in this system's backup.key has signed
+        #[arg(long, conflicts_with_all = ["discard", "follow"])]
+        accept_unsigned: bool,
         /// Go on applying each new incremental backup in PATH, and refuse writes until `promote`
         #[arg(long, conflicts_with_all = ["at", "discard", "table", "new_name", "accept_doubt"])]
         follow: bool,
@@ -248,7 +256,8 @@ impl Cli {
             }
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => call_nodes(&directory, async |it| check::run(it).await),
-            Command::Backup { verify: Some(path), accept_doubt, .. } => {
+            Command::Backup { verify: Some(path), accept_doubt, key, .. } => {
+                key.into_iter().for_each(sign_with_keys_in);
                 block_on(backup::verify(&path, accept_doubt))
             }
             Command::Backup { prune: Some(path), keep: Some(chains), .. } => {
@@ -268,7 +277,16 @@ impl Cli {
             Command::Promote(directory) => {
                 call_nodes(&directory, async |it| backup::run(it, Job::Promote).await)
             }
-            Command::Restore { directory, from, at, table, new_name, accept_doubt, .. } => {
+            Command::Restore {
+                directory,
+                from,
+                at,
+                table,
+                new_name,
+                accept_doubt,
+                accept_unsigned,
+                ..
+            } => {
                 let choice = table
                     .map(|saved| TableChoice { new: new_name.unwrap_or(saved.clone()), saved });
                 let job = from.map_or(Job::DiscardRestores, |from| Job::Restore {
@@ -276,6 +294,7 @@ impl Cli {
                     at,
                     choice,
                     accepts_doubt: accept_doubt,
+                    unsigned: if accept_unsigned { Unsigned::Accepted } else { Unsigned::Refused },
                 });
                 call_nodes(&directory, async |it| backup::run(it, job).await)
             }
@@ -295,6 +314,10 @@ impl Cli {
             }
         }
     }
+}
+
+fn existing_file(text: &str) -> std::io::Result<PathBuf> {
+    std::fs::canonicalize(text)
 }
 
 /// The nodes have working directories of their own. A URL would pass for a relative path.

@@ -5,6 +5,7 @@
 //! node.pem, node.key     every node's, shown at both ends of a connection between nodes
 //! gateway.pem, .key      shown to clients; may be replaced by any other that they trust
 //! password               of the user `understudy`
+//! backup.key             if the operator has made one, the keys that sign backups
 //! ```
 
 use std::fs;
@@ -146,6 +147,10 @@ impl Credentials {
             Ok(text) => Ok(text.trim().to_owned()),
             Err(source) => Err(CredentialsError::File { path, source }),
         }
+    }
+
+    pub fn backup_keys(&self) -> PathBuf {
+        self.0.join("backup.key")
     }
 
     /// A secret that every node has and no client does. It is derived from the nodes' key.

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use understudy_files::{Location, aside};
 use understudy_formats::Format;
 use understudy_jobs::Workers;
-use understudy_jobs::backup::{self, JobId, Manifest, Progress, RESTORING, RestorePlan, Series};
+use understudy_jobs::backup::{
+    self, JobId, Manifest, Progress, RESTORING, RestorePlan, Series, Unsigned,
+};
 use understudy_sql::{Database, TableChoice, entry_of_unnumbered_backup, table_in_entry};
 use understudy_values::{Result, SqlState};
 
@@ -33,6 +35,7 @@ pub enum Job {
         at: Option<i64>,
         choice: Option<TableChoice>,
         accepts_doubt: bool,
+        unsigned: Unsigned,
     },
     DiscardRestores,
     Follow(Location),
@@ -123,7 +126,7 @@ impl Jobs {
                 progress.lock().covers = Some(covers);
                 warnings
             }
-            &Job::Restore { ref from, at, ref choice, accepts_doubt } => {
+            &Job::Restore { ref from, at, ref choice, accepts_doubt, unsigned } => {
                 let (workers, choice) = (&workers, choice.as_ref());
                 return Restore {
                     database,
@@ -133,6 +136,7 @@ impl Jobs {
                     at,
                     choice,
                     accepts_doubt,
+                    unsigned,
                     progress,
                 }
                 .run()
@@ -163,6 +167,7 @@ struct Restore<'r> {
     at: Option<i64>,
     choice: Option<&'r TableChoice>,
     accepts_doubt: bool,
+    unsigned: Unsigned,
     progress: &'r Mutex<Progress>,
 }
 
@@ -201,7 +206,8 @@ impl Restore<'_> {
         Ok([found.warnings, warnings].concat())
     }
 
-    async fn load_series(self, series: Series, found: &mut Findings) -> Result<()> {
+    async fn load_series(self, mut series: Series, found: &mut Findings) -> Result<()> {
+        series.unsigned = self.unsigned;
         let (at, only) = (self.at, self.choice.map(|choice| choice.saved.clone()));
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
         let (listed, name) = (series.clone(), only.clone());
@@ -266,11 +272,11 @@ impl Restore<'_> {
     }
 
     async fn load_full(self, found: &mut Findings) -> Result<()> {
-        let Restore { database, workers, id, from, choice, progress, .. } = self;
+        let Restore { database, workers, id, from, choice, unsigned, progress, .. } = self;
         let (root, numbered) = (from.clone(), |key: &str, bytes: Vec<u8>| {
             entry_of_unnumbered_backup(key, bytes.into())
         });
-        let mut manifest = aside(move || Manifest::read(&root, numbered)).await?;
+        let mut manifest = aside(move || Manifest::read(&root, numbered, unsigned)).await?;
         if let Some(choice) = choice {
             manifest.tables.retain(|it| choice.is(&it.schema, &it.name));
             manifest.tables.iter_mut().for_each(|it| (it.schema, it.name) = choice.new.clone());

@@ -48,6 +48,9 @@ impl Commons {
     /// For the process of `node`. Unless that is shared, call it on the node's own runtime.
     pub fn start(system: &System, node: NodeId, is_shared: bool) -> Result<Commons> {
         system.close_to_others();
+        if let Some(credentials) = system.credentials()? {
+            understudy_jobs::backup::sign_with_keys_in(credentials.backup_keys());
+        }
         let sharers = is_shared.then(|| system.workers_planned_beside(node)).transpose()?;
         understudy_budget::share_among(sharers.unwrap_or(1));
         let (addresses, carriers) = (Addresses::of(system)?, carriers(system, node, sharers));

@@ -17,6 +17,7 @@ use understudy_values::{SqlError, SqlState};
 
 use super::checksum::{CheckedFile, Summary, hexadecimal, open_uncached};
 use super::image::Image;
+use super::signing::{self, Unsigned};
 use super::{At, Result, damaged, old_formats};
 
 pub const NAME: &str = "manifest.json";
@@ -28,6 +29,8 @@ pub const REQUESTS_AT_ONCE: usize = 16;
 struct Sealed {
     format: Format,
     checksum: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signature: Option<String>,
     backup: Value,
 }
 
@@ -107,9 +110,13 @@ impl Manifest {
         self.image.decode(directory)
     }
 
-    pub fn read(directory: &Location, numbered: old_formats::Numbering) -> Result<Manifest> {
+    pub fn read(
+        directory: &Location,
+        numbered: old_formats::Numbering,
+        unsigned: Unsigned,
+    ) -> Result<Manifest> {
         let path = directory.join(NAME);
-        let (format, mut backup) = match unseal(&path) {
+        let (format, mut backup) = match unseal(&path, unsigned) {
             Err(error) if error.state == SqlState::UNDEFINED_FILE => {
                 let message = format!("{directory} holds no complete backup: it has no manifest");
                 return Err(error.state.error(message));
@@ -132,10 +139,12 @@ impl Manifest {
     }
 }
 
-/// Its JSON, with the format and a checksum.
+/// Its JSON, with the format, a checksum, and a signature if there is a key.
 pub fn seal(contents: &impl Serialize) -> Result<Vec<u8>> {
     let mut backup = serde_json::to_value(contents).map_err(SqlError::internal)?;
-    let sealed = Sealed { format: Format::CURRENT, checksum: checksum(&mut backup), backup };
+    let (format, checksum) = (Format::CURRENT, checksum(&mut backup));
+    let sealed =
+        Sealed { format, signature: signing::signature(format, &checksum)?, checksum, backup };
     serde_json::to_vec_pretty(&sealed).map_err(SqlError::internal)
 }
 
@@ -155,10 +164,10 @@ fn unreadable(path: &Location, error: serde_json::Error) -> SqlError {
     damaged(path, format!("is unreadable: {error}"))
 }
 
-pub fn unseal(path: &Location) -> Result<(Format, Value)> {
+pub fn unseal(path: &Location, unsigned: Unsigned) -> Result<(Format, Value)> {
     let (file, unreadable) = (path.open()?, |error| unreadable(path, error));
     // It is read only as far as it makes sense, since a damaged file may have any size.
-    let Sealed { format, checksum: stated, mut backup } =
+    let Sealed { format, checksum: stated, signature, mut backup } =
         match serde_json::from_reader(BufReader::with_capacity(1 << 20, file)) {
             Err(error) if error.is_io() => return Err(error).at(path),
             parsed => parsed.map_err(unreadable)?,
@@ -176,6 +185,9 @@ pub fn unseal(path: &Location) -> Result<(Format, Value)> {
     };
     if found != stated {
         return Err(damaged(path, "does not match its checksum"));
+    }
+    if unsigned == Unsigned::Refused {
+        signing::check(path, format, &found, signature.as_deref())?;
     }
     Ok((format, backup))
 }
@@ -262,7 +274,7 @@ mod tests {
         let mut manifest = Manifest::new(Image { entries: Vec::new(), next_id }, 0);
         manifest.tables.push(SavedTable { schema: "s".to_owned(), name: "t".to_owned(), files });
         write_checked(&directory.join(NAME), &seal(&manifest).unwrap()).unwrap();
-        Manifest::read(&directory, |_, _| None)
+        Manifest::read(&directory, |_, _| None, Unsigned::Refused)
             .err()
             .map(|error| error.to_string())
             .unwrap_or_default()

@@ -20,6 +20,7 @@ mod old_formats;
 mod restoring;
 mod saving;
 mod series;
+mod signing;
 mod verifying;
 mod versions;
 
@@ -38,6 +39,7 @@ pub use series::{
     Applied, Increment, RESTORING, RestorePlan, Series, add_to_series, discard_unfinished,
     doubt_about, is_too_large, last_salvage, prune, show_coverage, show_time,
 };
+pub use signing::{Unsigned, sign_with_keys_in};
 pub use verifying::{Verified, verify};
 
 fn damaged(path: &Location, flaw: impl std::fmt::Display) -> SqlError {

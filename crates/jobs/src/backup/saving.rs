@@ -21,7 +21,7 @@ use super::destination::{Destination, Owner, TABLES, UNFINISHED};
 use super::files::{Direction, FileTask, Outcome, numbered};
 use super::image::{Image, NamedTable, Tables};
 use super::manifest::{Manifest, SavedTable, within};
-use super::{JobId, Progress, Result, Summary};
+use super::{JobId, Progress, Result, Summary, Unsigned};
 use crate::{TRY_AGAIN, Workers};
 
 /// The `snapshot` is taken once the destination has been claimed.
@@ -34,7 +34,8 @@ pub async fn save(
 ) -> Result<()> {
     let root = to.clone();
     if job.attempt > 0
-        && let Ok(manifest) = aside(move || Manifest::read(&root, |_, _| None)).await
+        && let Ok(manifest) =
+            aside(move || Manifest::read(&root, |_, _| None, Unsigned::Refused)).await
         && manifest.command == Some(job.command)
     {
         // The gateway of an earlier attempt died before it could say that it had finished.

@@ -8,7 +8,7 @@ use understudy_values::SqlError;
 use super::manifest::{Manifest, flaws_in_files};
 use super::old_formats::Numbering;
 use super::series::Series;
-use super::{Progress, Result, Summary};
+use super::{Progress, Result, Summary, Unsigned};
 
 /// What was found of one backup.
 #[derive(Default)]
@@ -30,7 +30,7 @@ pub async fn verify(
 ) -> Result<()> {
     let Some(series) = Series::find(root).await? else {
         let path = root.clone();
-        let manifest = aside(move || Manifest::read(&path, numbered)).await?;
+        let manifest = aside(move || Manifest::read(&path, numbered, Unsigned::Refused)).await?;
         report(verify_files(root, manifest.files()).await);
         return Ok(());
     };

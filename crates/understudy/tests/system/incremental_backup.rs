@@ -6,6 +6,7 @@ mod following;
 mod interruptions;
 mod random;
 mod room;
+mod signing;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -29,7 +29,7 @@ use crate::backup::image::{Image, NamedTable, Tables};
 use crate::backup::manifest::{self, REQUESTS_AT_ONCE, SavedImage, SavedValue, check_files};
 use crate::backup::saving::save_slice;
 use crate::backup::versions::{Columns, Layer, LayerEnd, LayerStart, RECEIPT_ENDING, Receipt};
-use crate::backup::{JobId, Progress};
+use crate::backup::{JobId, Progress, Unsigned};
 use crate::{Workers, council_failure};
 
 /// Most tables have few changes, and one after another they would each cost a round trip.
@@ -232,7 +232,7 @@ async fn receipts_in(folder: Location, is_usable: impl Fn(&Receipt) -> bool) -> 
     // One that was half written, or by another release, only costs its layer.
     let read = |path: Location| {
         aside(move || {
-            let (format, contents) = manifest::unseal(&path)?;
+            let (format, contents) = manifest::unseal(&path, Unsigned::Refused)?;
             (format == Format::CURRENT).then(|| manifest::parse(&path, contents)).transpose()
         })
     };

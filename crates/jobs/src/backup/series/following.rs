@@ -48,11 +48,6 @@ pub async fn last_salvage(workers: &Workers) -> Result<Timestamp> {
 }
 
 impl Series {
-    /// One that has not been listed, which would cost more than reading a backup does.
-    fn at(root: &Location) -> Series {
-        Series { root: root.clone(), numbers: Vec::new() }
-    }
-
     pub fn last(&self) -> Option<u64> {
         self.numbers.last().copied()
     }

@@ -52,7 +52,7 @@ use tables::{Name, StoredTable};
 
 use super::manifest::{self, SavedImage, SavedValue};
 use super::versions::Layer;
-use super::{At, Result, Summary, damaged};
+use super::{At, Result, Summary, Unsigned, damaged};
 use crate::{Workers, council_failure};
 
 const BACKUPS: &str = "backups";
@@ -104,15 +104,21 @@ pub struct Series {
     pub(super) root: Location,
     /// In order.
     pub(super) numbers: Vec<u64>,
+    pub unsigned: Unsigned,
 }
 
 impl Series {
+    /// One that has not been listed, which would cost more than reading a backup does.
+    fn at(root: &Location) -> Series {
+        Series { root: root.clone(), numbers: Vec::new(), unsigned: Unsigned::Refused }
+    }
+
     pub fn list(root: &Location) -> Result<Series> {
         let found = root.join(BACKUPS).contents()?;
         let number = |name: &str| name.strip_suffix(".json")?.parse::<u32>().ok().map(u64::from);
         let mut numbers =
             BTreeSet::from_iter(found.iter().filter_map(|it| number(it.location.name())));
-        let series = Series { root: root.clone(), numbers: Vec::new() };
+        let series = Series::at(root);
         // A store's listing leaves out empty objects, and so a manifest that has lost its bytes.
         let beside = |number: u64| [number.saturating_sub(1).max(1), number + 1];
         let mut unlisted = Vec::from_iter(numbers.iter().copied().flat_map(beside).chain([1]));
@@ -141,10 +147,11 @@ impl Series {
 
     pub(super) fn read(&self, number: u64) -> Result<Backup> {
         let path = self.manifest_of(number);
-        let (format, contents) = manifest::unseal(&path).map_err(|error| match error.state {
-            SqlState::UNDEFINED_FILE => damaged(&path, "is missing"),
-            _ => error,
-        })?;
+        let (format, contents) =
+            manifest::unseal(&path, self.unsigned).map_err(|error| match error.state {
+                SqlState::UNDEFINED_FILE => damaged(&path, "is missing"),
+                _ => error,
+            })?;
         let backup: Backup = match format {
             format_9::FORMAT => format_9::convert(manifest::parse(&path, contents)?, &path)?,
             _ => manifest::parse(&path, contents)?,
