@@ -85,6 +85,7 @@ the chosen option was built, so that no measurement decided it.
 | [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and kept on disk | A lookup beyond the cache: 1,269 ms before, 16 after | Yes |
 | [How is the oldest month deleted?](expiring-history.md) | By the segment, from zone maps, and outside the undo budget | 6 million rows: 1,525 ms before, 66 after | Yes |
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
+| [How is a deleted row erased from every disk?](erasing.md) | Hurry the rewrites, trims and sweeps that there are, and wait for them | Reasoned | Yes |
 | [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Workers use 1.5% more processor time, and 20 bytes of disk for each change | Yes; measured for 11 minutes at most |
 | [How does one time always give the same rows?](time-in-timestamps.md) | Timestamps carry the council's clock, and grants and conversions are dated by their commits | A busy hour is exact to the microsecond, in under 1 KiB | Yes |
 | [What is history charged, and what do idle tables cost?](limits-of-history.md) | The blocks and the memory that it takes; only tablets with something to trim are visited | An idle worker with 4,000 tables: 6.9% of a core before, 0.4% after | Yes |

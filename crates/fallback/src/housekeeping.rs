@@ -65,7 +65,8 @@ pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: boo
         }
         // The newest file is spared, in case a peer has just failed and its missed-change record
         // has yet to begin.
-        let spared = usize::from(!rewrite).min(sealed.len());
+        let is_retired = sealed.last().is_some_and(|it| local.node.log.files.is_retired(it));
+        let spared = usize::from(!rewrite && !is_retired).min(sealed.len());
         let checkpointed = checkpointed_files(&local, &sealed[..sealed.len() - spared]).await;
         let unneeded = before_missed_changes(&local, &sealed[..checkpointed]).await;
         if let Some(last) = sealed[..unneeded].last() {

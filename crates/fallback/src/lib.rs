@@ -30,6 +30,7 @@
 //! | modules | what they do |
 //! | --- | --- |
 //! | `service` | starts everything, and answers other workers' requests |
+//! | `purge` | rids the disk of all that the copies' present states do not need |
 //! | `former_directory` | says when a directory that a worker has left may be deleted |
 //! | `catch_up`, `last_copy` | make a stale copy current, with or without a current one to copy from |
 //! | `failover` | asks the council to change a slice's roles |
@@ -65,6 +66,7 @@ mod messages;
 mod missed_changes;
 mod node;
 mod old_formats;
+mod purge;
 mod recovery;
 mod remains;
 mod replication;
@@ -91,6 +93,7 @@ pub use files::transfer::{room_for, ship};
 pub use former_directory::{Examination, FormerDirectory, Need};
 pub use last_copy::salvage::{Assessment, Loss, assess, salvage};
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
+pub use purge::Obstacle;
 pub use remains::Remains;
 pub use service::Fallback;
 pub use service::status::{Progress, Status};

@@ -49,6 +49,8 @@ pub enum Service {
     Crashes,
     /// To a worker, a file of a backup to write or to restore.
     Backup,
+    /// To a worker, a step of `VACUUM FULL`.
+    Erasure,
     /// Clients' cancel requests, from the gateway that they reached to their sessions'.
     Cancel,
     /// A ping of all the nodes of one process. The network answers it itself.
@@ -96,7 +98,11 @@ impl Service {
             | Service::Admin
             | Service::Crashes
             | Service::Cancel => Channel::Queries,
-            Service::Bulk | Service::Transfer | Service::Files | Service::Backup => Channel::Bulk,
+            Service::Bulk
+            | Service::Transfer
+            | Service::Files
+            | Service::Backup
+            | Service::Erasure => Channel::Bulk,
         }
     }
 }

@@ -9,6 +9,8 @@ pub enum Bug {
     AcknowledgeBeforeFallbackSyncs,
     /// A delete takes whole segments, though some of their rows lie outside its range.
     DeleteAnySegment,
+    /// A purge leaves the checkpoints that it finds, and so the log after them.
+    PurgeOnlyFiles,
     /// A reader takes a view's groups as they were kept, though it sees other rows.
     TrustKeptGroups,
     /// A stale copy answers reads.

@@ -4,6 +4,7 @@
 //! know SQL. The `sql` crate gives it a transaction and tables, and decodes the rows of a load.
 
 pub mod backup;
+pub mod erasure;
 pub mod export;
 pub mod pieces;
 mod rounds;

@@ -88,6 +88,8 @@ impl Workload {
     ];
 }
 
+/// The seeds from this one up to the next kind erase rows, as `VACUUM FULL` does.
+pub const FIRST_ERASURE_SEED: u64 = 8_000_000_000;
 /// The seeds from this one up to the lossy ones read segments through an incremental view.
 pub const FIRST_VIEW_SEED: u64 = 9_000_000_000;
 /// The seeds from this one up have a lossy machine. Their systems are larger and their faults last
@@ -136,6 +138,7 @@ pub struct Plan {
     /// The clocks of the council's members are set back and forth.
     pub has_wrong_clocks: bool,
     pub has_views: bool,
+    pub has_erasures: bool,
     pub scrub_rest: Duration,
     pub rebuild_bytes_per_second: u64,
 }
@@ -150,7 +153,10 @@ impl Plan {
         if seed < FIRST_LOSSY_SEED {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
-            return Plan { machines, has_views: seed >= FIRST_VIEW_SEED, ..plan };
+            let has_erasures = (FIRST_ERASURE_SEED..FIRST_VIEW_SEED).contains(&seed);
+            // Half of those have rollups to erase too.
+            let has_views = seed >= FIRST_VIEW_SEED || has_erasures && seed % 4 < 2;
+            return Plan { machines, has_views, has_erasures, ..plan };
         }
         if seed >= FIRST_STALE_LIST_SEED {
             let (regime, undo_budget) = (Regime::StaleLists, Plan::AMPLE_BYTES);
@@ -296,6 +302,7 @@ impl Plan {
             history_retention: Duration::ZERO,
             has_wrong_clocks: false,
             has_views: false,
+            has_erasures: false,
             scrub_rest: Duration::from_millis(dice.pick(&[200, 2_000, 600_000])),
             rebuild_bytes_per_second: u64::MAX,
         }

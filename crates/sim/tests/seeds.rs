@@ -1,10 +1,11 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
 use understudy_sim::{
-    Bug, FIRST_DAMAGE_SEED, FIRST_HEALING_BESIDE_DAMAGE_SEED, FIRST_HEALING_SEED,
-    FIRST_INTERRUPTED_HEALING_SEED, FIRST_INTERRUPTED_RESIZING_SEED, FIRST_LOSSY_SEED,
-    FIRST_RESIZING_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_STALE_LIST_SEED, FIRST_VIEW_SEED,
-    FIRST_WEAK_THIRD_COPY_SEED, FIRST_WRONG_EVICTION_SEED, Violation, simulate, specimens, sweep,
+    Bug, FIRST_DAMAGE_SEED, FIRST_ERASURE_SEED, FIRST_HEALING_BESIDE_DAMAGE_SEED,
+    FIRST_HEALING_SEED, FIRST_INTERRUPTED_HEALING_SEED, FIRST_INTERRUPTED_RESIZING_SEED,
+    FIRST_LOSSY_SEED, FIRST_RESIZING_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_STALE_LIST_SEED,
+    FIRST_VIEW_SEED, FIRST_WEAK_THIRD_COPY_SEED, FIRST_WRONG_EVICTION_SEED, Violation, simulate,
+    specimens, sweep,
 };
 
 const SEEDS: u64 = 400;
@@ -249,6 +250,25 @@ fn an_incremental_view_equals_its_table_under_every_fault() {
     ] {
         assert!(totals.counts.contains_key(path), "no seed reached {path}");
     }
+}
+
+#[test]
+fn an_erasure_leaves_no_row_and_costs_no_commit_under_every_fault() {
+    let totals = sweep(FIRST_ERASURE_SEED..FIRST_ERASURE_SEED + 40, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for path in [
+        "clients: a row was erased",
+        "probes: an erasure is taken up by another copy",
+        "probes: worker: a part is rewritten for an erasure",
+    ] {
+        assert!(totals.counts.contains_key(path), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn catches_an_erasure_that_leaves_the_log() {
+    let is_wrong = |it: &Violation| it.to_string().contains("an erased row is left");
+    catches_as(FIRST_ERASURE_SEED, Bug::PurgeOnlyFiles, is_wrong);
 }
 
 #[test]

@@ -109,7 +109,7 @@ pub use change::{Change, Indexed, Rewritten, Written};
 pub use encoding::{Integers, Lanes, Packed, Shape, StoredColumn};
 pub use error::{Result, StorageError};
 pub use history_usage::{HistoryPiece, HistoryWeight};
-pub use maintenance::{FinishedJob, Job, Maintenance};
+pub use maintenance::{DroppedColumns, Erasure, FinishedJob, Job, Maintenance};
 pub use read::{
     Allowance, Chosen, Coded, Codes, Concatenator, Few, Lifetime, Narrow, PartIdentity, PartView,
     Scan, Seen, Selection, Selector, TableView, Versions, Zone, passing, sums_of_runs,

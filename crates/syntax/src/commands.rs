@@ -261,11 +261,12 @@ impl Reader<'_> {
     }
 
     fn maintain(&mut self, tag: &'static str) -> Result<Command> {
-        self.optional_list(|reader| match reader.take_any(&["FREEZE", "ANALYZE"]) {
-            Some(option) => reader.switch(option),
+        let known = &["FULL", "FREEZE", "ANALYZE"][usize::from(tag != "VACUUM")..];
+        let options = self.optional_list(|reader| match reader.take_any(known) {
+            Some(option) => reader.switch(option).map(|is_on| is_on && option == "FULL"),
             None => Err(reader.unsupported(tag)),
         })?;
-        self.refuse(&["FULL"], tag)?;
+        let is_full = options.contains(&true) || tag == "VACUUM" && self.take("FULL");
         self.take("FREEZE");
         self.refuse(&["VERBOSE"], tag)?;
         self.take("ANALYZE");
@@ -274,10 +275,8 @@ impl Reader<'_> {
             // Statistics are forgotten for a whole table, which covers any of its columns.
             reader.optional_list(Self::identifier).map(|_| name)
         };
-        Ok(Command::Maintain {
-            tag,
-            tables: if self.is_at_end() { Vec::new() } else { self.list(table)? },
-        })
+        let tables = if self.is_at_end() { Vec::new() } else { self.list(table)? };
+        Ok(if is_full { Command::Erase(tables) } else { Command::Maintain { tag, tables } })
     }
 
     fn prepare(&mut self) -> Result<Command> {

@@ -208,6 +208,8 @@ pub enum Command {
         tag: &'static str,
         tables: Vec<Name>,
     },
+    /// `VACUUM FULL`, likewise.
+    Erase(Vec<Name>),
     /// `None` restores the default.
     Set {
         name: String,

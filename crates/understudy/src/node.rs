@@ -178,6 +178,7 @@ async fn start_worker(
     let (threads, executor) = (queries.threads, commons.executor.get_or_init(new).clone());
     let serving = understudy_query::serve(worker.clone(), queries, executor);
     understudy_jobs::backup::serve(worker.clone());
+    understudy_jobs::erasure::serve(worker.clone());
     understudy_sql::serve_loads(worker.clone(), serving, memory_bytes as usize, threads);
     Ok(worker)
 }

@@ -110,7 +110,7 @@ impl Worker {
         loop {
             self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
             horizon = horizon.max(self.council.horizon());
-            self.advance_horizon(horizon);
+            self.advance_horizon(horizon, false);
             if store.has_dropped_files() {
                 let store = store.clone();
                 self.host.compute(move || store.evict_dropped_files()).await;
@@ -314,9 +314,9 @@ impl Worker {
         }
     }
 
-    /// Logs nothing for a slice that has nothing to give up, so that an idle worker leaves its disk
-    /// alone.
-    fn advance_horizon(&self, horizon: Timestamp) {
+    /// Unless it `insists`, it logs nothing for a slice that has nothing to give up, so that an idle
+    /// worker leaves its disk alone.
+    pub(crate) fn advance_horizon(&self, horizon: Timestamp, insists: bool) {
         for copy in self.fallback.copies() {
             let Ok(mut state) = copy.primary(Epoch::default()) else { continue };
             let dropped = self.council.dropped_among(state.rows().table_numbers());
@@ -325,7 +325,7 @@ impl Worker {
             // empty.
             let horizon = horizon.max(self.council.horizon());
             let history_horizon = self.council.history_horizon().min(horizon);
-            let (rows, drops) = (state.rows(), !dropped.is_empty());
+            let (rows, drops) = (state.rows(), insists || !dropped.is_empty());
             let expires = rows.history_horizon() < history_horizon && (drops || rows.has_history());
             if expires || (rows.horizon() < horizon && (drops || rows.undo_bytes() > 0)) {
                 let entry =

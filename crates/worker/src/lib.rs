@@ -10,6 +10,7 @@
 //! garbage collection of old versions and dropped tables. It knows nothing of SQL. The query engine
 //! reads through [`Worker::open_view`].
 
+pub mod erasure;
 mod history;
 mod maintenance;
 mod rollups;
@@ -17,6 +18,7 @@ mod salvage;
 mod settings;
 mod status;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_council::{Client, CouncilError};
@@ -75,6 +77,9 @@ pub struct Worker {
     fallback: Fallback<SliceState>,
     participant: Participant,
     rollups: Arc<Rollups>,
+    store: Arc<Store>,
+    /// For each slice, held from when a flush or a compaction is chosen until it has ended.
+    job_turns: Arc<BTreeMap<SliceId, tokio::sync::Mutex<()>>>,
 }
 
 impl Worker {
@@ -122,7 +127,17 @@ impl Worker {
             budgets,
         );
 
-        let worker = Worker { id, host, council, fallback, participant, rollups };
+        let job_turns = Arc::new(fallback.copies().map(|it| (it.slice(), ().into())).collect());
+        let worker = Worker {
+            id,
+            host,
+            council,
+            fallback,
+            participant,
+            rollups,
+            store: store.clone(),
+            job_turns,
+        };
         for copy in worker.fallback.copies() {
             worker.host.spawn(worker.clone().maintain(copy.clone()));
         }

@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
-enum JobError {
+pub(crate) enum JobError {
     #[error(transparent)]
     NotPrimary(#[from] NotPrimary),
     #[error(transparent)]
@@ -34,6 +34,7 @@ impl Worker {
         let (started, mut role) = (Instant::now(), copy.role());
         let mut maintenance = Maintenance::default();
         while role.wait_for(|role| *role == Role::Acting).await.is_ok() {
+            let turn = self.job_turns[&copy.slice()].lock().await;
             let (rows, now) = (
                 copy.primary(Epoch::default())
                     .ok()
@@ -46,6 +47,7 @@ impl Worker {
             let job;
             (job, maintenance) = self.host.compute_over(parts, choose).await;
             let Some(job) = job else {
+                drop(turn);
                 self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
                 continue;
             };
@@ -56,7 +58,11 @@ impl Worker {
         }
     }
 
-    async fn run_job(&self, copy: &SliceCopy<SliceState>, job: Job) -> Result<(), JobError> {
+    pub(crate) async fn run_job(
+        &self,
+        copy: &SliceCopy<SliceState>,
+        job: Job,
+    ) -> Result<(), JobError> {
         if job.is_flush() {
             probe!("worker: recent rows are flushed")
         } else if job.is_indexing() {

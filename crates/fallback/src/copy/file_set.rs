@@ -61,6 +61,16 @@ impl FileSet {
         self.leases.insert(file.to_owned(), Instant::now() + LEASE);
     }
 
+    /// Has the sweeps reach these files soon, unless something still uses them.
+    pub fn hasten(&mut self, files: &BTreeSet<FilePath>, lease: Duration) {
+        let leases = self.leases.iter_mut().filter(|(file, _)| files.contains(*file));
+        leases.for_each(|(_, expiry)| *expiry = Instant::min(*expiry, Instant::now() + lease));
+        // Marked files must wait for the log to be durable as far as their sweep saw it.
+        if self.marked.is_empty() {
+            self.swept = None;
+        }
+    }
+
     /// Forgets the last sweep. After the machine is replaced, it may name any of the marked files.
     pub fn clear_marks(&mut self) {
         (self.marked, self.swept) = (BTreeSet::new(), None);

@@ -106,6 +106,8 @@ struct State {
     written: u64,
     active_since: Instant,
     spares: VecDeque<Writable>,
+    /// The files below this number take no more batches, and are never reused.
+    retired_below: u64,
 }
 
 impl LogFiles {
@@ -129,6 +131,7 @@ impl LogFiles {
                 written: 0,
                 active_since: Instant::now(),
                 spares,
+                retired_below: 0,
             }),
             numbering: tokio::sync::Mutex::new(number + 1),
             spare_wanted: Notify::new(),
@@ -142,7 +145,8 @@ impl LogFiles {
         contents: &Contents,
     ) -> (FileName, Arc<dyn File>, u64) {
         let state = &mut *self.state.lock();
-        if state.written + bytes > state.active.described.bytes
+        let LogFile { name, bytes: room, .. } = state.active.described;
+        if (state.written + bytes > room || name.number < state.retired_below)
             && let Some(spare) = state.spares.pop_front()
         {
             state.sealed.push_back(std::mem::replace(&mut state.active, spare).described);
@@ -183,6 +187,30 @@ impl LogFiles {
         let growth = if state.active_since.elapsed() < FAST_FILL_TIME { GROWTH } else { 1 };
         (state.spares.is_empty() && state.written > bytes / 2)
             .then(|| (bytes * growth).min(self.max_file_bytes))
+    }
+
+    /// Has the next batch begin a new file, and every present one deleted when it is trimmed. The
+    /// spares go at once, since a reused one still has its old bytes. Gives the new file's number.
+    pub async fn retire(&self) -> io::Result<u64> {
+        let mut number = self.numbering.lock().await;
+        let (first, bytes) = (*number, self.state.lock().active.described.bytes);
+        *number += 1;
+        let fresh = prewrite(&self.host, first, bytes.min(self.max_file_bytes)).await?;
+        let spares = {
+            let state = &mut *self.state.lock();
+            state.retired_below = first;
+            std::mem::replace(&mut state.spares, [fresh].into())
+        };
+        let (disk, names) =
+            (self.host.disk.clone(), spares.into_iter().map(|it| it.described.name));
+        self.host
+            .compute(move || names.into_iter().try_for_each(|it| disk.remove(&it.path())))
+            .await?;
+        Ok(first)
+    }
+
+    pub fn is_retired(&self, file: &LogFile) -> bool {
+        file.name.number < self.state.lock().retired_below
     }
 
     /// The files that are no longer written, oldest first.
@@ -237,6 +265,7 @@ impl LogFiles {
         let mut reused = Vec::new();
         for old in trimmed {
             if old.name.number >= self.first_own
+                && !self.is_retired(&old)
                 && old.bytes == self.max_file_bytes
                 && reused.len() < room
             {

@@ -73,6 +73,8 @@ pub struct Node {
     /// An operator is draining this worker.
     pub leaving: AtomicBool,
     pub failovers: AtomicU64,
+    /// That of the latest summary. A later one must not name a file that has been trimmed.
+    pub first_file: AtomicU64,
 }
 
 impl Node {
@@ -128,7 +130,7 @@ impl Node {
                 format: Format::CURRENT,
                 writer: self.me,
                 system: self.council.system(),
-                first_file,
+                first_file: self.first_file.fetch_max(first_file, Relaxed).max(first_file),
                 third_copies: copies.records.clone(),
             }))
         };

@@ -26,6 +26,7 @@ use crate::missed_changes::Budget;
 use crate::node::Node;
 use crate::node::stall_detector::StallDetector;
 use crate::node::timers::AlignedTimers;
+use crate::purge::{self, Obstacle};
 use crate::recovery::{Recovered, recover};
 use crate::replication::{receiving, sending};
 use crate::scrub;
@@ -99,6 +100,7 @@ impl<M: Machine> Fallback<M> {
             disk_space: Default::default(),
             leaving: Default::default(),
             failovers: Default::default(),
+            first_file: Default::default(),
         });
         let copies = copies.into_iter().map(|(slice, recovered)| {
             let candidates =
@@ -150,6 +152,12 @@ impl<M: Machine> Fallback<M> {
     /// All of this worker's copies, current or stale, in the order of their slices.
     pub fn copies(&self) -> impl Iterator<Item = &Arc<SliceCopy<M>>> {
         self.local.copies()
+    }
+
+    /// Returns once the disk has nothing from before the call, but for what the copies' states
+    /// name. It fails if that makes no progress for as long as `patience`.
+    pub async fn purge(&self, patience: Duration) -> Result<(), Obstacle> {
+        purge::purge(&self.local, patience).await
     }
 
     /// Returns up every copy, so that the worker can be stopped without a failure being seen.

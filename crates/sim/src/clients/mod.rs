@@ -4,6 +4,7 @@
 //! bugs are, and only tick over in between.
 
 mod counters;
+mod erasures;
 mod fills;
 mod medley;
 mod migrations;
@@ -49,6 +50,9 @@ pub fn start(system: &Arc<System>, gateway: &Coordinator) {
     }
     gateway.host().spawn(time_small_requests(system.clone(), gateway.clone()));
     gateway.host().spawn(ask_what_has_changed(system.clone(), gateway.clone()));
+    if system.plan.has_erasures {
+        gateway.host().spawn(erasures::erase_rows(system.clone(), gateway.clone()));
+    }
     if !system.plan.history_retention.is_zero() {
         gateway.host().spawn(past::ask_about_the_past(system.clone(), gateway.clone()));
     }

@@ -158,13 +158,19 @@ impl StatementContext<'_> {
 
     /// Fails in a read-only transaction, which may change only the rows of temporary tables. `what`
     /// names the statement in the error.
-    pub fn may_write(&self, what: &str, table: Option<&Table>) -> Result<()> {
+    pub fn refuse_if_read_only(&self, what: &str, table: Option<&Table>) -> Result<()> {
         if self.client.variables.is_on("transaction_read_only")
             && !table.is_some_and(|table| table.is_temporary)
         {
             let message = format!("cannot execute {what} in a read-only transaction");
             return Err(SqlState::READ_ONLY_SQL_TRANSACTION.error(message));
         }
+        Ok(())
+    }
+
+    /// The same, and it also fails in a system that follows another's backups.
+    pub fn may_write(&self, what: &str, table: Option<&Table>) -> Result<()> {
+        self.refuse_if_read_only(what, table)?;
         understudy_catalog::refuse_on_follower(self.transaction.catalog(), what)
     }
 

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use understudy_compiler::expression::{Arguments, Compiler, Inputs};
 use understudy_parser::ast;
 use understudy_syntax::variables::ROLE_VARIABLES;
-use understudy_syntax::{Command, Discard};
+use understudy_syntax::{Command, Discard, Name};
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::run::Execution;
@@ -15,8 +15,8 @@ use super::{Prepared, Session};
 use crate::activity::TransactionStatus;
 use crate::results::{Rows, text_columns};
 use crate::statements::{
-    CopyIn, CopyOut, Response, current_plan, define, drop_temporary_relations, explain, export,
-    load, lock_tables, maintain,
+    CopyIn, CopyOut, Response, current_plan, define, drop_temporary_relations, erase, explain,
+    export, load, lock_tables, maintain, tables_to_erase,
 };
 
 /// The one column of `SHOW CREATE`.
@@ -125,6 +125,7 @@ impl Session {
             Command::Maintain { tag, tables } => {
                 maintain(&mut self.statement_context().await?, tables).await.map(|()| *tag)?
             }
+            Command::Erase(tables) => self.erase(tables).await.map(|()| "VACUUM")?,
             Command::Set { name, .. } | Command::Reset(Some(name))
                 if let Err(refusal) = self.client.calls.may_set(name) =>
             {
@@ -212,16 +213,28 @@ impl Session {
         (1..).zip(written).zip(types).map(value).collect()
     }
 
+    fn require_own_transaction(&self, what: &str) -> Result<()> {
+        let is_alone =
+            !self.request.is_script && self.open.as_ref().is_none_or(|it| it.is_unseen());
+        if self.status() != TransactionStatus::Idle || !is_alone || self.client.calls.depth > 0 {
+            let message = format!("{what} cannot run inside a transaction block");
+            return Err(SqlState::ACTIVE_SQL_TRANSACTION.error(message));
+        }
+        Ok(())
+    }
+
+    /// `VACUUM FULL`. It waits for every older snapshot to end, and so must give up its own.
+    async fn erase(&mut self, names: &[Name]) -> Result<()> {
+        self.require_own_transaction("VACUUM FULL")?;
+        let tables = tables_to_erase(&mut self.statement_context().await?, names)?;
+        self.end_transaction(false, false).await?;
+        erase(&self.services, &tables, self.client.variables.lock_timeout).await
+    }
+
     async fn discard(&mut self, what: Discard) -> Result<&'static str> {
         if what == Discard::All {
             // It commits at once, and must not take other statements with it.
-            let is_alone =
-                !self.request.is_script && self.open.as_ref().is_none_or(|it| it.is_unseen());
-            if self.status() != TransactionStatus::Idle || !is_alone || self.client.calls.depth > 0
-            {
-                return Err(SqlState::ACTIVE_SQL_TRANSACTION
-                    .error("DISCARD ALL cannot run inside a transaction block"));
-            }
+            self.require_own_transaction("DISCARD ALL")?;
             self.statements.retain(|name, _| name.is_empty());
             self.reset_all()?;
             ROLE_VARIABLES.iter().try_for_each(|name| self.set(name, None, false))?;

@@ -1,13 +1,22 @@
 //! `LOCK TABLE`, `ANALYZE` and `VACUUM`.
 
+use std::time::Duration;
+
 use understudy_catalog::error::failed;
 use understudy_catalog::{self as catalog, Body, Table};
+use understudy_compiler::services::Services;
+use understudy_jobs::Workers;
+use understudy_jobs::erasure::{self, DroppedColumns};
+use understudy_rows::TableId;
 use understudy_syntax::{Name, Privileges};
 use understudy_values::{Result, SqlState};
 
 use understudy_transaction::LockMode;
 
 use crate::context::StatementContext;
+
+/// How long `VACUUM FULL` waits for whatever is in its way, unless `lock_timeout` is set.
+const ERASURE_PATIENCE: Duration = Duration::from_secs(30);
 
 pub async fn lock_tables(
     context: &mut StatementContext<'_>,
@@ -49,4 +58,39 @@ pub async fn maintain(context: &mut StatementContext<'_>, names: &[Name]) -> Res
         context.services.engine().measure(&Table::new(relation)?.shape, view.clone()).await;
     }
     Ok(())
+}
+
+/// For `VACUUM FULL`. Without names, they are all the lasting tables that the user owns.
+pub fn tables_to_erase(
+    context: &mut StatementContext<'_>,
+    names: &[Name],
+) -> Result<Vec<(TableId, DroppedColumns)>> {
+    let (scope, mut tables) = (context.scope(), Vec::new());
+    // It changes no row, so a follower allows it. But it ends history.
+    context.refuse_if_read_only("VACUUM FULL", None)?;
+    let mut relations = names.iter().map(|name| scope.require(name)).collect::<Result<Vec<_>>>()?;
+    if names.is_empty() {
+        relations = catalog::relations(&scope.catalog)?;
+        relations.retain(|it| it.table().is_some() && !it.is_temporary());
+        relations.retain(|it| scope.must_own_relation(it).is_ok());
+    }
+    for relation in relations {
+        scope.must_own_relation(&relation)?;
+        let Table { shape, definition, .. } = &*Table::new(relation)?;
+        let except = shape.columns.iter().map(|column| column.id).collect();
+        tables.push((shape.id, DroppedColumns { below: definition.next_column.0, except }));
+    }
+    Ok(tables)
+}
+
+pub async fn erase(
+    services: &Services,
+    tables: &[(TableId, DroppedColumns)],
+    patience: Option<Duration>,
+) -> Result<()> {
+    if tables.is_empty() {
+        return Ok(());
+    }
+    let workers = Workers { host: services.host().clone(), council: services.council().clone() };
+    erasure::erase(&workers, tables, patience.unwrap_or(ERASURE_PATIENCE)).await
 }

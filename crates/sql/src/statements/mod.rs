@@ -37,7 +37,7 @@ pub use explain::{explain, explain_columns};
 pub use generic::{make_generic, shared_candidate};
 pub use held::Held;
 pub use integrity::{validate_foreign_key, validate_unique_index};
-pub use maintenance::{lock_tables, maintain};
+pub use maintenance::{erase, lock_tables, maintain, tables_to_erase};
 pub use planning::{current_plan, declared, find_plan};
 pub use response::Response;
 pub use skew::skew_warnings;

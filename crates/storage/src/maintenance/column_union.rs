@@ -56,6 +56,12 @@ impl<'a> ColumnUnion<'a> {
         true
     }
 
+    /// No more rows may be added afterwards.
+    pub fn retain(&mut self, is_kept: impl Fn(&Column) -> bool) {
+        self.columns.retain(|column| is_kept(column));
+        self.known.retain(|column| is_kept(column));
+    }
+
     /// A shape with these columns, and with the key and the order of the table's `latest` shape.
     pub fn shape(&self, latest: &TableShape) -> TableShape {
         let is_kept = |position: &usize| {

@@ -7,11 +7,13 @@
 //! same way.
 
 mod column_union;
+mod erasing;
 mod indexing;
 mod job;
 mod merging;
 mod policy;
 mod rewrite;
 
+pub use erasing::{DroppedColumns, Erasure};
 pub use job::{FinishedJob, Job};
 pub use policy::Maintenance;

@@ -30,6 +30,7 @@ use roaring::RoaringBitmap;
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, TableId, TableShape};
 
+use super::DroppedColumns;
 use super::column_union::mergeable_sets;
 use crate::archive::{Archive, write_late};
 use crate::change::paths;
@@ -62,6 +63,7 @@ pub(super) struct Rewrite {
     inputs: Vec<Input>,
     /// Whether the inputs are parts of the archive.
     is_of_archive: bool,
+    dropped: DroppedColumns,
 }
 
 struct Input {
@@ -109,7 +111,13 @@ impl Rewrite {
             archive: tablet.archive.clone(),
             inputs: ids.iter().map(input).collect(),
             is_of_archive: false,
+            dropped: DroppedColumns::default(),
         }
+    }
+
+    /// The same job, whose outputs lack these columns.
+    pub(super) fn without(self, dropped: DroppedColumns) -> Rewrite {
+        Rewrite { dropped, ..self }
     }
 
     /// A job that merges parts of the archive.
@@ -150,7 +158,8 @@ impl Rewrite {
 
         // There are several sets only if a run has rows from before and after many added columns.
         let (mut segments, mut archived) = (Vec::<Arc<Segment>>::new(), Vec::new());
-        for (columns, spans) in mergeable_sets(spans, &self.store.settings) {
+        for (mut columns, spans) in mergeable_sets(spans, &self.store.settings) {
+            columns.retain(|column| !self.dropped.include(column.id));
             let shape = columns.shape(&self.shape);
             let kept = || {
                 let spans = spans.iter();

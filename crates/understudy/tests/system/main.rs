@@ -18,6 +18,7 @@ mod commands;
 mod constraints;
 mod copy;
 mod delegation;
+mod erasing;
 mod expiry;
 mod exported_snapshots;
 mod fair_shares;
