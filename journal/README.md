@@ -186,8 +186,8 @@ the chosen option was built, so that no measurement decided it.
 | [How are files loaded and exported?](files.md) | A job of byte ranges for a load, and an operator for an export | 10 million rows with a key: 3 s, against DuckDB's 9 to 12; without one, 3.5 against 1 | Yes; the aim of twice is missed without a key |
 | [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
 | [Where does a restored time get its catalog?](catalog-history.md) | From the catalog's before-images, which each backup stores | Reasoned | Yes |
-| [How is what has changed found?](changes.md) | Two reads `AS OF`, each of which leaves out what the other sees | Reasoned | Yes |
-| [How does a second site follow the first?](second-site.md) | It applies each incremental backup in one transaction | Reasoned | Yes |
+| [How is what has changed found?](changes.md) | Two reads `AS OF`, each of which leaves out what the other sees | One change in 100 million rows in about 50 ms | Yes |
+| [How does a second site follow the first?](second-site.md) | It applies each incremental backup in one transaction | A lag of at most 12 s beside 31,000 changes a second | Yes |
 | [What does an incremental backup store?](incremental-backup.md) | The versions of rows since the last backup, and not segments | 1.7% of the bytes after 1% more rows | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
 | [How does a new release open what an old one stored?](upgrades.md) | Bytes keep their format, and nothing is rewritten | One byte more for each entry of a log | Yes |

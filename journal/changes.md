@@ -16,6 +16,9 @@ rewritten tables need no code of their own, and every rule of `AS OF` holds by c
 other time travels in the table's shape, as a column that no file has. So no message changed, and
 every cache that is keyed by a shape tells such a scan from a plain one.
 
+**Measured.** One updated row among 100 million, on 4 workers: 303 ms for the first call, and 45 to
+59 ms for four more. That was a development build on a shared, busy machine, with files in memory.
+
 **What is given up.** It gives net changes, and not each commit. The planner takes each side for the
 whole table, so admission counts a small answer as a large query.
 

@@ -19,4 +19,9 @@
   changes that pass the undo budget.
 - **A damaged backup stops it.** Skipping one would show a state that the first system never had.
 
+**Measured,** once, with a development build on a shared, busy machine, and files in memory. 16
+workers followed 8 that ran the small day with 31,000 changes a second, which was all that they could
+do of the 50,000 that were asked. With a backup every 10 s, the lag was 1 to 12 s. After the feed had
+stopped, the last backup and `promote` took 0.7 s, and every table's hash was the same at both sites.
+
 **What is given up.** Commits since the last backup are lost. Nothing fences the first site.

@@ -62,7 +62,8 @@ async fn erase_a_row(system: &Arc<System>, gateway: &Coordinator) -> Result<()> 
             let is_last = matches!(step, Step::Purge { .. });
             worker.erase(step).await.map(|()| is_last.then(|| file_with(&worker, &secret)))
         });
-        found.lock().extend(stepped.await??.map(|file| (id, file)));
+        let searched = stepped.await??;
+        found.lock().extend(searched.map(|file| (id, file)));
         Ok(())
     };
     if erase(gateway.council(), &tables, PATIENCE, ask).await.is_ok() {
