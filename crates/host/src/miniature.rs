@@ -45,6 +45,7 @@ macro_rules! shortcuts {
 shortcuts! {
     AdaptiveIndex,
     CoveringCopy,
+    Window,
     ZoneMapAsAnswer,
     TopRowsInScan,
     CachedAggregate,
@@ -55,6 +56,8 @@ shortcuts! {
     CorrectedRollup,
     RollupLevel,
     CorrectedRollupLevel,
+    RollupBand,
+    CorrectedRollupBand,
     LabelledRollup,
     RollupOfOtherLabels,
     AutomaticRollup,
@@ -73,6 +76,11 @@ shortcuts! {
     RangedJoin,
     DistinctBits,
     SearchingJoin,
+    JoinBySlice,
+    HoistedJoinFilter,
+    MergedBitmaps,
+    PartitionTotals,
+    RecountedSide,
     NearestMatches,
     WholeSegmentDeleted,
 }

@@ -34,6 +34,8 @@ fn select(count: usize, mut passes: impl FnMut(usize) -> bool) -> Vec<u32> {
     passing
 }
 
+/// A short list is written as if it had so many items, which spares a branch on its length.
+const LISTED_AT_ONCE: usize = 8;
 /// A loop that must branch first touches the slots of so many rows.
 const ROWS_FETCHED: usize = 256;
 /// It need not if its table is smaller than this.

@@ -68,7 +68,8 @@ impl<'a> Lowering<'a> {
             let groups = Bounds::of_sizes(machines.groups(size, &top.tasks).map(<[_]>::len));
             let (sources, tasks) = self.combined(top, groups, 1);
             top = if shrinks {
-                let merging = merge_again(plan, Receive(sources).plan(plan.schema(), Vec::new()))?;
+                let receive = Receive { sources, max_rows: None };
+                let merging = merge_again(plan, receive.plan(plan.schema(), Vec::new()))?;
                 self.running(attempt.context.next_fragment(), &merging, None, tasks)?
             } else {
                 self.relay(sources, tasks)
@@ -88,7 +89,9 @@ impl<'a> Lowering<'a> {
         tasks.sort_by_key(|(worker, _)| *worker);
         let lower = |node: Plan| {
             let Some(exchange) = Exchange::of(&node) else { return Ok(Transformed::no(node)) };
-            let receive = Receive(self.exchange(exchange, &tasks)?);
+            let (tuning, peers) = (&self.attempt.context.tuning, &self.attempt.node().peers);
+            let max_rows = tuning.max_received(exchange, tasks.len(), peers.processes());
+            let receive = Receive { sources: self.exchange(exchange, &tasks)?, max_rows };
             Ok(Transformed::yes(receive.plan(node.schema(), Vec::new())))
         };
         let plan = plan.transform_up(lower).data()?;
@@ -171,9 +174,10 @@ impl<'a> Lowering<'a> {
             return Ok(self.crossed(producer, Bounds::singly(0..readers.len())));
         };
         // Combining relays run on the first worker of their group, so these take the last.
-        let last = |group| (readers[groups.members(group).end - 1].0, Vec::new());
+        let last = |group| self.relay_among(readers[groups.members(group)].iter().rev());
+        let tasks = (0..groups.groups()).map(last).collect();
         let sources = self.crossed(producer, groups.clone());
-        let relay = self.relay(sources, (0..groups.groups()).map(last).collect());
+        let relay = self.relay(sources, tasks);
         let each = readers.len().div_ceil(groups.groups());
         Ok(self.close(relay, Lanes::ToMembers(groups.clone()), Wiring::Spread(groups), each))
     }
@@ -206,11 +210,18 @@ impl<'a> Lowering<'a> {
         groups: Bounds,
         consumers: usize,
     ) -> (Sources, Vec<Assignment>) {
-        let first = |group| (producer.tasks[groups.members(group).start].0, Vec::new());
+        let first = |group| self.relay_among(producer.tasks[groups.members(group)].iter());
         let tasks = Vec::from_iter((0..groups.groups()).map(first));
         let each = producer.tasks.len().div_ceil(tasks.len());
         let lanes = Lanes::ToGroups(Bounds::of_sizes([consumers]));
         (self.close(producer, lanes, Wiring::Combined(groups), each), tasks)
+    }
+
+    /// A task beside the first of a group that is not on a slow machine, if any is not.
+    fn relay_among<'t>(&self, group: impl Iterator<Item = &'t Assignment>) -> Assignment {
+        let speeds = self.attempt.node().speeds();
+        let worker = group.map(|(worker, _)| *worker).min_by_key(|&it| speeds.is_slow(it));
+        (worker.expect("a group has a task"), Vec::new())
     }
 
     fn relay(&self, sources: Sources, tasks: Vec<Assignment>) -> Producer {
