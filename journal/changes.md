@@ -23,4 +23,6 @@ every cache that is keyed by a shape tells such a scan from a plain one.
 whole table, so admission counts a small answer as a large query.
 
 **What failed.** A materialized view could store a call, which its later refreshes could not bind.
-That is now refused.
+That is now refused. A review found that a row with an unfolded addition was always given, and one
+with none left out. So a fold between the two scans gave half of a change that never was. Such a row
+is now left out too, unless a commit between the times has touched it.

@@ -18,6 +18,7 @@ use crate::Result;
 use crate::column::check_types;
 use crate::escrow::{Address, EscrowRow, add_amounts};
 use crate::journal::{Addition, UndoJournal};
+use crate::key::IndexKey;
 use crate::part::{Body, Part};
 use crate::recent::{Run, project};
 
@@ -27,6 +28,23 @@ struct Unfolded<'v> {
     row: &'v EscrowRow,
     /// The stored version that the reader sees is sure to be the one in `row`.
     is_on_newest: bool,
+}
+
+/// A row with the additions that the reader sees.
+pub(super) struct Sum {
+    stored: Address,
+    additions: usize,
+    values: Row,
+}
+
+pub(super) type Sums = BTreeMap<IndexKey, Sum>;
+
+impl Sum {
+    /// Whether no commit has touched the row between the two readers' snapshots. Over one stored
+    /// version, the later reader sees every addition that the earlier does.
+    pub fn is_same_as(&self, other: &Sum) -> bool {
+        (self.stored, self.additions) == (other.stored, other.additions)
+    }
 }
 
 impl TableView {
@@ -41,9 +59,12 @@ impl TableView {
     /// Makes the view show the additions that its reader sees, in the rows that may pass one of the
     /// filters. Call it once, after the last outcome has been learned and before any scan.
     pub fn add_amounts(&mut self, filters: &[Filter]) -> Result<()> {
+        self.show_sums(self.sums_among(filters)?, |_| true)
+    }
+
+    pub(super) fn sums_among(&self, filters: &[Filter]) -> Result<Sums> {
         assert!(self.sums.is_none(), "amounts are added once");
-        let shape = self.shape().clone();
-        let mut sums = BTreeMap::new();
+        let (shape, mut sums) = (self.shape(), Sums::new());
         let (store, snapshot) = (&self.reader.store, self.reader.snapshot);
         let archived = self.archive.as_ref().map(|it| it.late_between(store, snapshot, snapshot));
         let archived = archived.transpose()?;
@@ -63,24 +84,38 @@ impl TableView {
                 } else {
                     self.stored_version(row)?
                 };
-                sums.extend(stored.map(|stored| (addition.key.clone(), stored)));
+                let sum = stored.map(|(stored, values)| Sum { stored, additions: 0, values });
+                sums.extend(sum.map(|sum| (addition.key.clone(), sum)));
             }
-            if let Some((_, values)) = sums.get_mut(&addition.key) {
-                add_amounts(&shape, values, &addition.amounts);
+            if let Some(sum) = sums.get_mut(&addition.key) {
+                add_amounts(shape, &mut sum.values, &addition.amounts);
+                sum.additions += 1;
             }
         }
+        Ok(sums)
+    }
+
+    /// Hides the stored versions of all these rows, and shows the sums of some.
+    pub(super) fn show_sums(
+        &mut self,
+        sums: Sums,
+        is_shown: impl Fn(&IndexKey) -> bool,
+    ) -> Result<()> {
         if sums.is_empty() {
             return Ok(());
         }
+        let shape = self.shape().clone();
         let (reader, mut rows) = (Arc::make_mut(&mut self.reader), Vec::with_capacity(sums.len()));
-        for ((part, position), values) in sums.into_values() {
+        for (key, Sum { stored: (part, position), values, .. }) in sums {
             check_types(&values, shape.columns.iter().map(|column| column.column_type))?;
             reader.superseded.entry(part).or_default().replaced.insert(position);
-            rows.push(values.into());
+            rows.extend(is_shown(&key).then(|| values.into()));
         }
-        let mut run = Run::default();
-        run.append(&shape.columns, &rows);
-        self.sums = Some(Arc::new(Part::new(Body::Recent(run))));
+        if !rows.is_empty() {
+            let mut run = Run::default();
+            run.append(&shape.columns, &rows);
+            self.sums = Some(Arc::new(Part::new(Body::Recent(run))));
+        }
         Ok(())
     }
 

@@ -139,15 +139,14 @@ impl History {
         let table = self.oracle.table_at(after);
         let first = Vec::from_iter(table.values().flatten().map(|it| row_of(&self.shape, it)));
         // So do the two sides of a comparison with that time.
-        let [gone, new] = [(after.0, as_of), (as_of, after.0)].map(|(own, other)| {
-            let shape = self.shape.compared(own, other).into();
-            let (mut view, filters) =
-                (copy.view(shape, now, None, |_| false).unwrap(), [filter.clone()]);
-            view.add_amounts(&filters).unwrap();
-            let mut rows = view.compare(&filters).unwrap().rows(&filter).unwrap();
-            rows.iter_mut().for_each(|row| *row = row[..row.len() - 1].into());
-            rows
-        });
+        let side = |(own, other)| {
+            let view = copy.view(self.shape.compared(own, other).into(), now, None, |_| false);
+            let view = view.unwrap().compare(std::slice::from_ref(&filter)).unwrap();
+            let rows = view.rows(&filter).unwrap();
+            Vec::from_iter(rows.iter().map(|row| Row::from(&row[..row.len() - 1])))
+        };
+        let [gone, new] = [(after.0, as_of), (as_of, after.0)].map(side);
+        assert!(side((as_of, as_of)).is_empty(), "a row that nothing has touched is on a side");
         let kept = first.iter().filter(|row| filter.passes(&self.shape, row)).cloned();
         let before_and_new = sorted(kept.chain(new).collect());
         assert_eq!(before_and_new, sorted([rows, gone].concat()), "{filter:?} {after:?} {as_of}");

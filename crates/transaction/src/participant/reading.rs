@@ -128,8 +128,7 @@ impl SliceRequest<'_> {
         let additions = view.unfolded_additions();
         if table.comparison().is_some() {
             let filters = filters.to_vec();
-            let compare = move || view.add_amounts(&filters).and_then(|()| view.compare(&filters));
-            return self.read(false, compare).await;
+            return self.read(false, move || view.compare(&filters)).await;
         } else if additions == 0 || self.host().planted(Bug::SkipPendingAmounts) {
             return Ok(view);
         }

@@ -82,6 +82,31 @@ async fn random_changes_are_the_difference_of_two_earlier_reads() {
     assert!(total > 10_000, "only {total} rows differed");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_is_not_given_because_its_addition_is_folded_meanwhile() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    let create = "CREATE TABLE stock (k int PRIMARY KEY, n int NOT NULL);
+        INSERT INTO stock SELECT k, 0 FROM generate_series(0, 39) k";
+    rows(&client, create).await;
+    let mut adders = tokio::task::JoinSet::<()>::new();
+    for first in 0..6 {
+        let adder = system.connect().await;
+        adders.spawn(async move {
+            for k in (first..).step_by(7) {
+                let add = |k| format!("UPDATE stock SET n = n + 1 WHERE k = {};", k % 40);
+                _ = adder.batch_execute(&(add(k) + &add(k + 11))).await;
+            }
+        });
+    }
+    for _ in 0..200 {
+        let (from, to) = (now(&client).await, now(&client).await);
+        let none = format!("SELECT * FROM understudy.changes('stock', {to}, {to})");
+        assert_eq!(rows(&client, &none).await, [""; 0]);
+        compare(&client, "stock", (&from, &now(&client).await), "true").await;
+    }
+}
+
 #[tokio::test]
 async fn it_reads_only_the_rows_that_have_changed() {
     let system = System::start(&["--workers", "4"]);
