@@ -26,6 +26,8 @@ const LISTING_GAP: Duration = Duration::from_secs(20);
 const PATH_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a command tries again after a fault of the system's own.
 const MAX_FAILURES: u32 = 5;
+/// Fewer, since a promotion waits for these when the path has been lost.
+const MAX_PATH_FAILURES: u32 = 2;
 
 /// What a gateway says of the following.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,7 +169,12 @@ impl Follower {
             Err(error) => Err(error),
         };
         match outcome {
-            Err(error) if !is_of_path(&error) => return Err(error),
+            Err(error) if !is_of_path(&error) => {
+                return Err(error.with_hint(format!(
+                    "The system still follows. Mend that and run it again. To do without the later \
+                     backups, move them out of {from}."
+                )));
+            }
             Err(error) => {
                 warnings.push(format!("later backups may be left out: {}", error.message))
             }
@@ -214,7 +221,10 @@ impl Follower {
                         return Ok(());
                     }
                 }
-                Err(error) if is_of_path(&error) || failures == MAX_FAILURES => return Err(error),
+                Err(error) if is_of_path(&error) && failures >= MAX_PATH_FAILURES => {
+                    return Err(error);
+                }
+                Err(error) if failures == MAX_FAILURES => return Err(error),
                 Err(_) => failures += 1,
             }
             sleep(POLL_GAP * failures).await;
@@ -251,7 +261,9 @@ impl Follower {
                 let increment = aside(plan).await?;
                 changed.extend(increment.changed());
                 increment.check_files().await?;
-                self.database.apply_backup(&self.workers, &following, &increment, progress).await?;
+                let applied =
+                    self.database.apply_backup(&self.workers, &following, &increment, progress);
+                applied.await.map_err(of_one_worker)?;
                 Ok::<_, SqlError>(increment.applied.time)
             };
             match applying.await {
@@ -266,7 +278,7 @@ impl Follower {
                     );
                     findings.too_large = Some((number, changed));
                 }
-                Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                Err(error) if backup::is_unusable(&error) => {
                     number = findings.later_chain(from, number).await?.ok_or(error)?;
                 }
                 Err(error) => return Err(error),
@@ -311,4 +323,13 @@ fn is_of_path(error: &SqlError) -> bool {
     use SqlState as State;
     [State::DATA_CORRUPTED, State::IO_ERROR, State::UNDEFINED_FILE, State::INSUFFICIENT_PRIVILEGE]
         .contains(&error.state)
+}
+
+/// The gateway has just found every file. So if a worker cannot read one, the backup is not lost.
+fn of_one_worker(error: SqlError) -> SqlError {
+    if error.state == SqlState::DATA_CORRUPTED || !is_of_path(&error) {
+        return error;
+    }
+    let message = format!("a worker cannot read what the gateway can: {}", error.message);
+    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message)
 }

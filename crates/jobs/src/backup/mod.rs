@@ -46,6 +46,11 @@ fn damaged(path: &Location, flaw: impl std::fmt::Display) -> SqlError {
     SqlState::DATA_CORRUPTED.error(format!("the backup is damaged: {path} {flaw}"))
 }
 
+/// Whether the error is of one backup, so that others of its series may still do.
+pub fn is_unusable(error: &SqlError) -> bool {
+    [SqlState::DATA_CORRUPTED, signing::UNTRUSTED].contains(&error.state)
+}
+
 trait At<T> {
     fn at(self, path: &Location) -> Result<T>;
 }

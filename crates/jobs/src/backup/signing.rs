@@ -18,6 +18,9 @@ use understudy_values::{Result, SqlState};
 /// Anybody who can read a backup can try to guess its key.
 const MIN_KEY_BYTES: usize = 32;
 
+/// It is not damage: the backup is whole, for whoever is given its key.
+pub const UNTRUSTED: SqlState = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
+
 static KEY_FILE: OnceLock<PathBuf> = OnceLock::new();
 
 /// What becomes of a backup that none of the keys has signed.
@@ -69,10 +72,8 @@ pub fn check(
     }
     let flaw =
         if signature.is_some() { "is not signed by a key in backup.key" } else { "is not signed" };
-    Err(SqlState::DATA_CORRUPTED
-        .error(format!("the backup cannot be trusted: {path} {flaw}"))
-        .with_hint(
-            "Add the key that signed it. If nobody else can have written to it, restore it with \
+    Err(UNTRUSTED.error(format!("the backup cannot be trusted: {path} {flaw}")).with_hint(
+        "Add the key that signed it. If nobody else can have written to it, restore it with \
          --accept-unsigned.",
-        ))
+    ))
 }

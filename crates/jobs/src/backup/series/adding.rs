@@ -29,7 +29,7 @@ use crate::backup::image::{Image, NamedTable, Tables};
 use crate::backup::manifest::{self, REQUESTS_AT_ONCE, SavedImage, SavedValue, check_files};
 use crate::backup::saving::save_slice;
 use crate::backup::versions::{Columns, Layer, LayerEnd, LayerStart, RECEIPT_ENDING, Receipt};
-use crate::backup::{JobId, Progress, Unsigned};
+use crate::backup::{JobId, Progress, Unsigned, is_unusable};
 use crate::{Workers, council_failure};
 
 /// Most tables have few changes, and one after another they would each cost a round trip.
@@ -191,7 +191,7 @@ impl Series {
         for &number in self.numbers.iter().rev() {
             match self.read(number) {
                 Ok(backup) if backup.begins_chain() => return Ok(backup.command == command),
-                Err(error) if error.state == SqlState::DATA_CORRUPTED => break,
+                Err(error) if is_unusable(&error) => break,
                 other => drop(other?),
             }
         }
@@ -215,7 +215,7 @@ fn open(root: &Location, system: SystemId, begins_chain: bool) -> Result<(Series
             .error(format!("{root} holds the backups of another system"))
             .with_hint("Each system needs a path of its own, and so does one that was restored.")),
         Ok(last) => Ok((series, Some(last))),
-        Err(error) if error.state != SqlState::DATA_CORRUPTED => Err(error),
+        Err(error) if !is_unusable(&error) => Err(error),
         Err(_) if begins_chain => Ok((series, None)),
         Err(error) => Err(error.with_hint("A backup with --new-chain needs no earlier one.")),
     }

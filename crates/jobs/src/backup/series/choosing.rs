@@ -9,6 +9,7 @@ use understudy_placement::Timestamp;
 use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Name, Series, show_coverage, show_time};
+use crate::backup::is_unusable;
 
 /// How far a backup's time may be ahead of the restorer's clock, in microseconds, before one of the
 /// two is taken to be wrong.
@@ -43,7 +44,7 @@ impl Series {
         for &number in &self.numbers {
             match self.account_of(number, time, only) {
                 // It must not keep the backups that do not need it from being restored.
-                Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                Err(error) if is_unusable(&error) => {
                     hint = Some(format!("Also, {}.", error.message));
                 }
                 account => accounts.push(account?),

@@ -67,6 +67,7 @@ fn only_what_a_known_key_has_signed_is_restored_or_followed() {
     succeed(&mut add(&first, &series));
     let problem = || second.status()["following_problem"].as_str().unwrap_or("").to_owned();
     eventually("the follower stops", || problem().contains("not signed by a key"));
+    assert!(fail(&mut second.command("promote")).contains("not signed by a key"));
     assert_eq!(psql(&second, &sets[1], "SELECT count(*) FROM t"), "100\n");
     fs::copy(&keys[0], &keys[1]).unwrap();
     eventually("it goes on", || psql(&second, &sets[1], "SELECT count(*) FROM t") == "0\n");
