@@ -61,10 +61,7 @@ pub(crate) async fn purge<M: Machine>(
     patience: Duration,
 ) -> Result<(), Obstacle> {
     let (node, host) = (&local.node, &local.node.host);
-    require_two_copies(local)?;
-    if !list(local, SET_ASIDE).await?.is_empty() {
-        return Err(Obstacle::SetAside);
-    }
+    may_purge(local).await?;
     let mut left = Leftovers::default();
     for copy in local.copies() {
         let directory = directory_of(copy.slice());
@@ -99,6 +96,11 @@ pub(crate) async fn purge<M: Machine>(
         }
     }
     Ok(())
+}
+
+pub(crate) async fn may_purge<M: Machine>(local: &LocalCopies<M>) -> Result<(), Obstacle> {
+    require_two_copies(local)?;
+    list(local, SET_ASIDE).await?.is_empty().then_some(()).ok_or(Obstacle::SetAside)
 }
 
 fn require_two_copies<M: Machine>(local: &LocalCopies<M>) -> Result<(), Obstacle> {

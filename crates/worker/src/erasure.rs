@@ -34,6 +34,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// What a gateway asks of a worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
+    /// Says whether a purge is sure to fail.
+    Check,
     /// Brings the horizons of these slices up to the council's, if it is their acting primary. With
     /// the columns, it then rewrites the table's parts.
     Clean { table: TableId, slices: Vec<SliceId>, dropped: Option<DroppedColumns> },
@@ -50,6 +52,9 @@ pub enum Hindrance {
     /// Somebody can still read the rows.
     #[error("a transaction that began earlier is still open")]
     Snapshot,
+    /// The files that it has copied ahead are no worker's yet.
+    #[error("a resize is running")]
+    Resize,
     /// It is down, or its disk must keep old bytes for now.
     #[error("{0} {1}")]
     Worker(WorkerId, String),
@@ -67,7 +72,7 @@ pub async fn erase<Asked: Future<Output = Done>>(
 ) -> Result<(), Hindrance> {
     let (ask, ids) = (&ask, Vec::from_iter(tables.iter().map(|(table, _)| *table)));
     // Nothing is given up for an erasure that could not end.
-    retrying(patience, || epochs_of_whole_system(council)).await?;
+    retrying(patience, || ask_whole_system(council, Step::Check, ask)).await?;
     for rewrites in [true, false] {
         let upto = until_unread(council, patience).await?;
         council.cut_history(ids.iter().map(|&table| (table, upto)).collect()).await?;
@@ -76,22 +81,28 @@ pub async fn erase<Asked: Future<Output = Done>>(
             clean_everywhere(council, (*table, dropped), patience, ask).await?;
         }
     }
-    let ids = &ids;
-    let purge = || async move {
-        let before = epochs_of_whole_system(council).await?;
-        let workers = Vec::from_iter(council.map().layout.workers());
-        let step = Step::Purge { tables: ids.clone(), patience };
-        let outcomes = join_all(workers.iter().map(|&worker| ask(worker, step.clone()))).await;
-        for (worker, done) in workers.into_iter().zip(outcomes) {
-            done.map_err(|why| Hindrance::Worker(worker, why))?;
-        }
-        let after = epochs_of_whole_system(council).await?;
-        match before.into_iter().zip(after).find(|(before, after)| before != after) {
-            Some(((worker, _), _)) => Err(Hindrance::Worker(worker, "keeps changing roles".into())),
-            None => Ok(()),
-        }
-    };
-    retrying(patience, purge).await
+    let purge = Step::Purge { tables: ids, patience };
+    retrying(patience, || ask_whole_system(council, purge.clone(), ask)).await
+}
+
+/// Fails unless every slice has had the same two copies throughout.
+async fn ask_whole_system<Asked: Future<Output = Done>>(
+    council: &Client,
+    step: Step,
+    ask: &impl Fn(WorkerId, Step) -> Asked,
+) -> Result<(), Hindrance> {
+    let before = epochs_of_whole_system(council).await?;
+    let workers = Vec::from_iter(council.map().layout.workers());
+    let asked = Vec::from_iter(workers.iter().map(|&worker| ask(worker, step.clone())));
+    let outcomes = join_all(asked).await;
+    for (worker, done) in workers.into_iter().zip(outcomes) {
+        done.map_err(|why| Hindrance::Worker(worker, why))?;
+    }
+    let after = epochs_of_whole_system(council).await?;
+    match before.into_iter().zip(after).find(|(before, after)| before != after) {
+        Some(((worker, _), _)) => Err(Hindrance::Worker(worker, "keeps changing roles".into())),
+        None => Ok(()),
+    }
 }
 
 /// Begins no attempt after `patience` has passed.
@@ -110,6 +121,9 @@ async fn retrying<T, Attempt: Future<Output = Result<T, Hindrance>>>(
 
 /// Each slice's primary and epoch, if every slice has two current copies.
 async fn epochs_of_whole_system(council: &Client) -> Result<Vec<(WorkerId, Epoch)>, Hindrance> {
+    if council.healing().await?.1.moves.is_some() {
+        return Err(Hindrance::Resize);
+    }
     let (map, mut epochs) = (council.refresh_map().await?, Vec::new());
     for slice in map.layout.slices() {
         let roles = map.roles(slice.id);
@@ -176,6 +190,7 @@ impl Worker {
     /// This worker's part in [`erase`].
     pub async fn erase(&self, step: Step) -> Done {
         match step {
+            Step::Check => self.fallback.may_purge().await.map_err(|it| it.to_string())?,
             Step::Clean { table, slices, dropped } => {
                 // This brings the horizon, the cut, and the former tables that went with it.
                 let refreshed = self.council.refresh_own_slices().await;

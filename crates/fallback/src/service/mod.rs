@@ -155,6 +155,11 @@ impl<M: Machine> Fallback<M> {
         self.local.copies()
     }
 
+    /// Fails if a [purge](Self::purge) would do so at once.
+    pub async fn may_purge(&self) -> Result<(), Obstacle> {
+        purge::may_purge(&self.local).await
+    }
+
     /// Returns once the disk has nothing from before the call, but for what the copies' states
     /// name. It fails if that makes no progress for as long as `patience`.
     pub async fn purge(&self, patience: Duration) -> Result<(), Obstacle> {

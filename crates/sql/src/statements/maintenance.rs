@@ -9,7 +9,7 @@ use understudy_jobs::Workers;
 use understudy_jobs::erasure::{self, DroppedColumns};
 use understudy_rows::TableId;
 use understudy_syntax::{Name, Privileges};
-use understudy_values::{Result, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use understudy_transaction::LockMode;
 
@@ -76,6 +76,10 @@ pub fn tables_to_erase(
     }
     for relation in relations {
         scope.must_own_relation(&relation)?;
+        // Every user may have one, and a purge costs every worker a checkpoint.
+        if relation.is_temporary() {
+            return Err(SqlError::unsupported("VACUUM FULL of a temporary table"));
+        }
         let Table { shape, definition, .. } = &*Table::new(relation)?;
         let except = shape.columns.iter().map(|column| column.id).collect();
         tables.push((shape.id, DroppedColumns { below: definition.next_column.0, except }));

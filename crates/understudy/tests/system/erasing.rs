@@ -132,7 +132,10 @@ async fn it_names_what_is_in_its_way() {
     assert_eq!(refusal(&connect(&url_for(&system, "ann")).await, "VACUUM FULL t").await.0, "42501");
     assert_eq!(refusal(&client, "VACUUM FULL v").await.0, "42809");
     assert_eq!(refusal(&client, "DELETE FROM t; VACUUM FULL t").await.0, "25001");
+    rows(&client, "CREATE TEMP TABLE scratch (k int)").await;
+    assert_eq!(refusal(&client, "VACUUM FULL scratch").await.0, "0A000");
 
+    let before = as_of_now(&client).await;
     rows(&reader, "BEGIN; SELECT 1 FROM t").await;
     rows(&client, "DELETE FROM t WHERE k = 1; SET lock_timeout = '2s'").await;
     let (state, message) = refusal(&client, "VACUUM FULL t").await;
@@ -141,7 +144,8 @@ async fn it_names_what_is_in_its_way() {
 
     let aside = PathBuf::from(system.node("worker-1")["dir"].as_str().unwrap()).join("set-aside");
     std::fs::create_dir_all(&aside).and_then(|()| std::fs::write(aside.join("kept"), "1")).unwrap();
-    rows(&client, "SET lock_timeout = '10s'").await;
+    rows(&client, "SET lock_timeout = '3s'").await;
     let (state, message) = refusal(&client, "VACUUM FULL t").await;
     assert!(state == "55000" && message.contains("worker-1 has files in set-aside"), "{message}");
+    assert_eq!(rows(&client, &format!("SELECT count(*) FROM t {before}")).await, ["2"]);
 }
