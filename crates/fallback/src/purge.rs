@@ -1,8 +1,9 @@
 //! Ridding a worker's disk of what its copies' states no longer hold, for `VACUUM FULL`.
 //!
-//! That is in the log, in the checkpoints, in files that nothing names, and in what the worker keeps
-//! as a third worker. A purge deletes none of it itself. It writes checkpoints, moves the log to a
-//! new file, and then waits for the usual trimming and sweeps, whose rules of safety are unchanged.
+//! That is in the log, in the checkpoints, in files that nothing names, and in what the worker
+//! keeps as a third worker. A purge deletes none of it itself. It writes checkpoints, moves the log
+//! to a new file, and then waits for the usual trimming and sweeps, whose rules of safety are
+//! unchanged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -314,8 +314,8 @@ impl Worker {
         }
     }
 
-    /// Unless it `insists`, it logs nothing for a slice that has nothing to give up, so that an idle
-    /// worker leaves its disk alone.
+    /// Unless it `insists`, it logs nothing for a slice that has nothing to give up, so that an
+    /// idle worker leaves its disk alone.
     pub(crate) fn advance_horizon(&self, horizon: Timestamp, insists: bool) {
         for copy in self.fallback.copies() {
             let Ok(mut state) = copy.primary(Epoch::default()) else { continue };

@@ -1,4 +1,5 @@
-//! `understudy.changes(table, from, to)`: the rows that a table had at one time and not at the other.
+//! `understudy.changes(table, from, to)`: the rows that a table had at one time and not at the
+//! other.
 //!
 //! It is `EXCEPT ALL` both ways round, in one aggregation. Values that are equal in SQL but are
 //! shown differently, as `1.0` and `1.00` are, count as different.

@@ -1,7 +1,7 @@
 //! Signatures of manifests and receipts, which have the SHA-256 of every other file.
 //!
-//! The keys are the lines of a file among the credentials. The first signs, and any may have signed.
-//! Without that file nothing is signed, and no signature is checked.
+//! The keys are the lines of a file among the credentials. The first signs, and any may have
+//! signed. Without that file nothing is signed, and no signature is checked.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;

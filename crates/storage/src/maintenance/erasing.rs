@@ -1,8 +1,8 @@
 //! The rewrites of `VACUUM FULL`, after which no part of a tablet stores a row that had been
 //! deleted, or a column that had been dropped.
 //!
-//! Any rewrite drops the versions that both horizons have passed. So once they have, it is enough to
-//! rewrite the parts that have replaced versions at that moment, unless other jobs do so first.
+//! Any rewrite drops the versions that both horizons have passed. So once they have, it is enough
+//! to rewrite the parts that have replaced versions at that moment, unless other jobs do so first.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
