@@ -87,12 +87,16 @@ async fn it_takes_every_kind_of_change_and_is_then_promoted() {
     let began = now(&copy).await;
     for change in [
         "UPDATE item SET units = units + 1 WHERE id % 3 = 0; UPDATE item SET id = -id WHERE id < 9",
-        "CREATE USER ann; GRANT SELECT ON item TO ann; CREATE VIEW few AS SELECT count(*) FROM item",
+        "CREATE USER ann; GRANT SELECT ON item TO ann;
+        CREATE VIEW few AS SELECT count(*) FROM item",
         "new chain",
-        "ALTER TABLE item DROP note, ADD price numeric(8,2) DEFAULT 1.5; DELETE FROM item WHERE id = 20",
-        "TRUNCATE log; INSERT INTO log VALUES (9, '{}'); CREATE MATERIALIZED VIEW kept AS TABLE log",
+        "ALTER TABLE item DROP note, ADD price numeric(8,2) DEFAULT 1.5;
+        DELETE FROM item WHERE id = 20",
+        "TRUNCATE log; INSERT INTO log VALUES (9, '{}');
+        CREATE MATERIALIZED VIEW kept AS TABLE log",
         "lose a gateway",
-        "ALTER TABLE log RENAME TO old; CREATE TABLE log (a serial); INSERT INTO log DEFAULT VALUES",
+        "ALTER TABLE log RENAME TO old; CREATE TABLE log (a serial);
+        INSERT INTO log DEFAULT VALUES",
         "restart",
         "REFRESH MATERIALIZED VIEW kept; ALTER TABLE log ALTER a TYPE bigint USING a * 7",
         "DROP TABLE old CASCADE; ALTER SEQUENCE item_id_seq RESTART 9000",
@@ -196,7 +200,8 @@ async fn changes_that_pass_its_undo_budget_are_loaded_whole() {
         (first.connect().await, second.connect().await, TempDir::new().unwrap());
     let tables = "CREATE TABLE tick (n int); INSERT INTO tick VALUES (0);
         CREATE TABLE wide (k int PRIMARY KEY, body text);
-        INSERT INTO wide SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(1, 60000) n";
+        INSERT INTO wide SELECT n, md5(n::text) || md5((-n)::text)
+        FROM generate_series(1, 60000) n";
     rows(&client, tables).await;
     succeed(&mut add(&first, &series));
     succeed(&mut follow(&second, &series));
