@@ -87,6 +87,7 @@ the chosen option was built, so that no measurement decided it.
 | [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and kept on disk | A lookup beyond the cache: 1,269 ms before, 16 after | Yes |
 | [How is the oldest month deleted?](expiring-history.md) | By the segment, from zone maps, and outside the undo budget | 6 million rows: 1,525 ms before, 66 after | Yes |
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
+| [How is a deleted row erased from every disk?](erasing.md) | Hurry the rewrites, trims and sweeps that there are, and wait for them | Reasoned | Yes |
 | [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Workers use 1.5% more processor time, and 20 bytes of disk for each change | Yes; measured for 11 minutes at most |
 | [How does one time always give the same rows?](time-in-timestamps.md) | Timestamps carry the council's clock, and grants and conversions are dated by their commits | A busy hour is exact to the microsecond, in under 1 KiB | Yes |
 | [What is history charged, and what do idle tables cost?](limits-of-history.md) | The blocks and the memory that it takes; only tablets with something to trim are visited | An idle worker with 4,000 tables: 6.9% of a core before, 0.4% after | Yes |
@@ -192,8 +193,8 @@ the chosen option was built, so that no measurement decided it.
 | [How are files loaded and exported?](files.md) | A job of byte ranges for a load, and an operator for an export | 10 million rows with a key: 3 s, against DuckDB's 9 to 12; without one, 3.5 against 1 | Yes; the aim of twice is missed without a key |
 | [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
 | [Where does a restored time get its catalog?](catalog-history.md) | From the catalog's before-images, which each backup stores | Reasoned | Yes |
-| [How is what has changed found?](changes.md) | Two reads `AS OF`, each of which leaves out what the other sees | Reasoned | Yes |
-| [How does a second site follow the first?](second-site.md) | It applies each incremental backup in one transaction | Reasoned | Yes |
+| [How is what has changed found?](changes.md) | Two reads `AS OF`, each of which leaves out what the other sees | One change in 100 million rows in about 50 ms | Yes |
+| [How does a second site follow the first?](second-site.md) | It applies each incremental backup in one transaction | A lag of at most 12 s beside 31,000 changes a second | Yes |
 | [What does an incremental backup store?](incremental-backup.md) | The versions of rows since the last backup, and not segments | 1.7% of the bytes after 1% more rows | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
 | [How does a new release open what an old one stored?](upgrades.md) | Bytes keep their format, and nothing is rewritten | One byte more for each entry of a log | Yes |

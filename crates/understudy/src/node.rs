@@ -48,6 +48,9 @@ impl Commons {
     /// For the process of `node`. Unless that is shared, call it on the node's own runtime.
     pub fn start(system: &System, node: NodeId, is_shared: bool) -> Result<Commons> {
         system.close_to_others();
+        if let Some(credentials) = system.credentials()? {
+            understudy_jobs::backup::sign_with_keys_in(credentials.backup_keys());
+        }
         let sharers = is_shared.then(|| system.workers_planned_beside(node)).transpose()?;
         understudy_budget::share_among(sharers.unwrap_or(1));
         let (addresses, carriers) = (Addresses::of(system)?, carriers(system, node, sharers));
@@ -175,6 +178,7 @@ async fn start_worker(
     let (threads, executor) = (queries.threads, commons.executor.get_or_init(new).clone());
     let serving = understudy_query::serve(worker.clone(), queries, executor);
     understudy_jobs::backup::serve(worker.clone());
+    understudy_jobs::erasure::serve(worker.clone());
     understudy_sql::serve_loads(worker.clone(), serving, memory_bytes as usize, threads);
     Ok(worker)
 }
@@ -260,7 +264,13 @@ async fn start_gateway(
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,
         limits(pending_sql),
-        Gateway { database: database.clone(), access, throttle, relay },
+        Gateway {
+            database: database.clone(),
+            access,
+            throttle,
+            relay,
+            drain: lifecycle.clients.clone(),
+        },
     ));
     Ok(database)
 }

@@ -376,7 +376,7 @@ async fn shake_hands(
     let name = ServerName::try_from(Tls::NAME).expect("a valid name");
     let mut stream: Box<dyn Stream> = match &peers.tls {
         Some(tls) => {
-            let connector = TlsConnector::from(tls.client.clone());
+            let connector = TlsConnector::from(tls().client);
             Box::new(connector.connect(name, RidingAcks::new(socket)).await?)
         }
         None => Box::new(socket),
