@@ -68,9 +68,9 @@ dashboards queued for 4.5 s, since admission let only four wide ones run at once
 | long queries, with their transfers and writes | 1.5 |
 | the gateway; the council | 1.7; 0.6 |
 
-At `75bb52a1` the same run was held, on 10.0 cores, with dashboards at 4.6 ms and 48 at p99. That has
-windows and fewer packets, but also new admission, rollups and a cheaper feed. It still sent 71,000
-packets a second, against 67,000. Each is one run of 26 s.
+At `75bb52a1` the same run was held, on 10.0 cores, with dashboards at 4.6 ms and 48 at p99. That
+has windows and fewer packets, but also new admission, rollups and a cheaper feed. It still sent
+71,000 packets a second, against 67,000. Each is one run of 26 s.
 
 ## One way to ask
 

@@ -97,6 +97,7 @@ mod slice;
 mod snapshot;
 mod sorting;
 mod store;
+mod subjects;
 mod tablet;
 mod tablet_index;
 mod temporary_usage;

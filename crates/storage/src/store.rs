@@ -26,7 +26,7 @@ use understudy_placement::{Incarnation, SliceId, WorkerId};
 
 use crate::derived::{DerivedFiles, RESERVES_TO_KEEP, RESERVES_TO_WRITE};
 use crate::file::{FileId, FileKind, HEADER_BYTES, Piece, header_for, is_intact};
-use crate::read::Subjects;
+use crate::subjects::Subjects;
 use crate::{Result, Settings, StorageError};
 
 /// What a read does when a piece is not in the cache. It is a type parameter so that code under the

@@ -3,8 +3,8 @@
 //! A task of the connection's writes them, and gathers all that are waiting into one system call.
 //! But waking that task may mean waking a thread, which costs more than the write itself. So a
 //! caller that finds the connection idle writes its own frame. One that has many calls to make
-//! [gathers](gather) them first, and then writes once to each connection. Those calls are a *bundle*,
-//! whose early replies are [held](Outbox::hold) for the last.
+//! [gathers](gather) them first, and then writes once to each connection. Those calls are a
+//! *bundle*, whose early replies are [held](Outbox::hold) for the last.
 //!
 //! The routine calls of a shared process are the exception. Its nodes make them [in
 //! step](crate::in_step), on the connection's own runtime. So the task lets all others that are

@@ -16,11 +16,12 @@ use understudy_budget::free_memory_bytes;
 use understudy_rows::{Column, ColumnId, Filter};
 
 use super::scan::Cursor;
-use super::window::{Contents, Subject, Window};
+use super::window::{Contents, Window};
 use super::{PartView, ScanPlan, TableView, Visible};
 use crate::column::missing_values;
 use crate::encoding::{StoredColumn, gather};
 use crate::store::Decoded;
+use crate::subjects::Subject;
 use crate::{Result, StorageError};
 
 /// Opening a part or a block takes about as long as testing this many rows.

@@ -34,5 +34,4 @@ pub use selector::{Concatenator, Scan, Selector};
 pub use versions::{Lifetime, Versions};
 pub use view::{PartIdentity, PartView, Seen, TableView};
 pub(crate) use visible::Visible;
-pub(crate) use window::Subjects;
 pub use zone::Zone;

@@ -15,14 +15,10 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::concat_batches;
-use foldhash::fast::FixedState;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, UnitWeighter};
 use understudy_host::miniature::{Shortcut, scaled};
 use understudy_rows::{Column, ColumnType, Condition, Filter, Test};
 
@@ -31,6 +27,7 @@ use super::{ScanPlan, TableView, Visible, stored};
 use crate::encoding::StoredColumn;
 use crate::part_id::PartId;
 use crate::store::Decoded;
+use crate::subjects::Subject;
 use crate::{Result, StorageError};
 
 /// Beyond this many, a search of the segment itself is as quick.
@@ -38,32 +35,9 @@ const MAX_ROWS: usize = 4 << 10;
 const MAX_COLUMNS: usize = 8;
 /// Groups of segments are better at pruning more.
 const MAX_PARTS: usize = 64;
-/// Making a window takes about as long as this many reads without it.
-const READS_TO_EARN: u64 = 3;
-const SUBJECTS_REMEMBERED: usize = 64;
 
 /// The cache's keys count down from this, which is the offset of no piece.
 const WINDOW_KEY: u64 = u64::MAX - (3 << 60);
-
-/// What a window is of: a range of the first column of a table's order, and some columns.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) struct Subject {
-    range: (Column, Test),
-    /// The projected ones, and then those that are only tested.
-    columns: Vec<Column>,
-}
-
-/// The subjects that one worker has lately been asked about.
-pub(crate) struct Subjects {
-    known: Cache<Subject, Arc<Interest>, UnitWeighter, FixedState>,
-    numbered: AtomicU64,
-}
-
-pub(crate) struct Interest {
-    /// No other subject of its worker's has had the same.
-    number: u64,
-    reads: AtomicU64,
-}
 
 pub(super) struct Window {
     generation: u64,
@@ -87,32 +61,6 @@ struct Copied {
     end: usize,
     /// The blocks that they are from.
     span: Range<u32>,
-}
-
-impl Default for Subjects {
-    fn default() -> Subjects {
-        let options = OptionsBuilder::new()
-            .shards(1)
-            .weight_capacity(SUBJECTS_REMEMBERED as u64)
-            .estimated_items_capacity(SUBJECTS_REMEMBERED)
-            .build()
-            .expect("both capacities are given");
-        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
-        let known = Cache::with_options(options, UnitWeighter, hasher, lifecycle);
-        Subjects { known, numbered: 0.into() }
-    }
-}
-
-impl Subjects {
-    /// Notes a read. Gives the subject's number if it has earned its windows.
-    pub fn note(&self, subject: &Subject) -> Option<u64> {
-        let Some(interest) = self.known.get(subject) else {
-            let number = self.numbered.fetch_add(1, Ordering::Relaxed);
-            self.known.insert(subject.clone(), Arc::new(Interest { number, reads: 1.into() }));
-            return None;
-        };
-        (interest.reads.fetch_add(1, Ordering::Relaxed) >= READS_TO_EARN).then_some(interest.number)
-    }
 }
 
 impl Subject {
