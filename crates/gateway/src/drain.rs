@@ -8,11 +8,12 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use understudy_values::SqlState;
 
-use crate::connection::FAREWELL_TIMEOUT;
 use crate::{Interruption, Result};
 
 /// New clients are refused for that long, and a system may have only one gateway.
 const GRACE: Duration = Duration::from_secs(15);
+/// A client that does not read its last error must not keep what is still unsent.
+pub const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Clones share everything.
 #[derive(Clone, Default)]

@@ -23,7 +23,7 @@ use understudy_values::{SqlError, SqlState};
 use self::extended::Portal;
 use self::pipeline::Rewind;
 use self::preparation::Preparation;
-use crate::drain::Stay;
+use crate::drain::{FAREWELL_TIMEOUT, Stay};
 use crate::failures::{self, Excerpt};
 use crate::inbox::{Inbox, Unreadable, has_hung_up, violation};
 use crate::outbox::Outbox;
@@ -31,8 +31,6 @@ use crate::startup::{self, Newcomer};
 use crate::vanishing::until_vanished;
 use crate::{Arrival, Gateway, Interruption, Result, Socket};
 
-/// A client that does not read its last error must not keep what is still unsent.
-pub const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECOUNTED_BYTES: usize = 256 << 10;
 const RECOUNT_AFTER: Duration = Duration::from_millis(50);
 
