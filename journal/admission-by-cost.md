@@ -117,3 +117,38 @@ longer for their 8 short slots, which those reports held. So only the large slot
 to 6 of each class, of which 2 may be costly and 1 of the costliest. **That combination was not
 itself timed.** On `e243599f`, dividing only the costly queries' slots took the fifth line's
 dashboards from 492; 3,313 to 377; 2,820.
+
+## With rollups, and with many gateways
+
+These ran on half a box: 8 workers and 50 million lines on 16 cores, with 25,000 changes a second.
+The other cores were compiling. Each is one run, and like runs differ by a factor of two.
+
+| load | program | queries a second | dashboard p50; p99, ms | timeouts |
+| --- | --- | --- | --- | --- |
+| 150 queries a second, with 16 times the heavy ones | `ba73b2f1` | | 6.6; 43 | 18 |
+| | what starts in the steady pool takes a large slot | | 8.1; 73 | 47 |
+| a stampede of 750 | `ba73b2f1` | 1,620 | 56; 237 | 15 |
+| | the same rule | 1,600 and 1,680 | 58; 233 and 56; 273 | 2 and 69 |
+| | all that follows, with other changes | 1,130 | 31; 165 | 36 |
+
+Rollups had already made most reports cheap, and the feed was held in every run. **So the suggested
+rule showed no gain, and the crowded day's goal is missed.** The rule stays, because without rollups
+it is those reports that filled the short slots. None of the following was timed by itself.
+
+- **A waiting query is judged again.** In the stampede, reports that cost 15 ms waited 15 s. They
+  had come in the first seconds, when only their rows were known, and every later one passed them.
+  At first any fall in cost moved a query, so three runs with a rare value let a large one in. Its
+  shape must now have proved brief.
+- **Reports make way for a crowd.** Clients that never pause must wait somewhere. If reports are
+  short too, they all wait in the dashboards' queue.
+- **Short slots count tasks.** They counted workers, so on the wide day only four queries could
+  visit all the processes at once.
+- **Gateways share slots for costly queries.** Each of 36 could run two joins with stock, which is
+  no limit at all. A smaller share would make a gateway's second one wait while the workers idled.
+  Slots in the council would put scheduling in the way of commits. So one gateway leases them.
+  Silent keepers were first forgiven after ten seconds, and with eight of them a query went round
+  for ever. They are now probed in the background. With 9 of 11 paused, one query took 3.2 s and the
+  next 0.2.
+
+A gateway on a machine without workers still takes each worker to have a core. On 200 machines that
+is four times too many, so its thresholds for costly queries are too high.

@@ -42,6 +42,10 @@ repays its groups after about a hundred queries. It still read an eighth of its 
 slice had one small segment that seems to span all the days, and their band has too few rows for
 each group.
 
+On the 200 machines themselves, in one run of each program, the median of categories fell from 1.9
+processor seconds to 0.8, and that of a category by region from 3.6 to 1.9. A store's day, which
+only visits them, cost 0.3 in both.
+
 ## What failed
 
 - **Leaving small segments out,** since a merge would spoil their band, left categories at 9 ms.

@@ -103,3 +103,24 @@ day](late-day.md) has what they gain. The standard day was not run without them.
 
 Moving one product makes the whole rollup again, and until then reports read rows. Making only the
 segments whose range of keys has that product would seldom help, since most have all.
+
+## The late and deep days
+
+These are single runs from a restart, with a quarter of the rows and of the feed and all 300 queries
+a second. Four workers, the gateway and the bench shared eight cores, while the others compiled. No
+answer was wrong, and the tables matched.
+
+**The late day is held from about its 13th second.** From then on, the slowest dashboard of a second
+took 15 to 56 ms. Before that, 60 requests timed out, among them one product's day. That query
+has no rollup, and searches 181 million rows until its adaptive indexes have been made. Five rollups
+took 131 MB of the workers' 3,600.
+
+**The deep day is not held.** In its second run dashboards took 18 ms at p50 and 220 at p99, and 129
+requests timed out. The workers were short of processor time: long queries got 1.1 cores and need
+about 4, and the profile was flat. Reading files was under a twentieth of it, so no queue for the
+disk was built, though waits for the disk were not measured. Ten cores, on a busier machine, did no
+better. Rollups took 250 MB of 3,300.
+
+[A patch](trials/without-each-cache.patch) turns each of the older caches off. Its runs were swamped
+by other programs, so **it is still unknown whether the standard day needs them,** and all stay.
+What rollups cost the feed and the batch, and a worker's death on these days, were not measured.

@@ -133,13 +133,17 @@ impl Attempt {
         Ok((demand, self.enter(plan, demand).await?))
     }
 
-    /// Ends, with its new demand, if others of its shape show that the query was misjudged. After
-    /// a start all are, and each would otherwise be passed by every later one until it timed out.
+    /// Ends, with its new demand, if the query was misjudged and its shape proves brief. After a
+    /// start all are, and each would otherwise be passed by every later one until it timed out.
     async fn until_cheaper(&self, plan: &Plan, demand: Demand) -> Demand {
         let queued_at = self.cost().time;
         loop {
             tokio::time::sleep(REVIEW_INTERVAL).await;
             self.review_cost();
+            // A run or two with other constants show nothing about this one.
+            if !self.cost().is_brief {
+                continue;
+            }
             let now = self.demand_of(plan);
             if now < Demand::Scanning || self.cost().time < queued_at / MISJUDGED_BY {
                 return now.min(demand);
