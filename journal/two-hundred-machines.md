@@ -205,3 +205,72 @@ Once, beside the light feed, no change committed for 1.5 s while reads went on.
 **The question.** Hedges are now bounded for each receiver, reads follow the machines' speeds, the
 council's leader has less to do, and the heavy queries move less. Is the whole day held, with more
 tills if need be? If so, what do a silent machine and the nightly batch cost?
+
+The first attempt to get machines failed. The second had `c8abf4cf`, 36 gateways and the seed 75.
+`up` took 5 s, the `COPY` 5 s and the rest of the load 68 s. In that, 38 copies on nine machines
+were evicted although they were alive. The feed was whole in each of the days below, with 1,024
+connections for each shape. No answer was wrong, and nothing went unsent.
+
+| day | heavy queries | tills | dashboard | the empty request | report | basket | failed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 40 s, just after the load | all | 32 | 91; 1,503 | 55; 345 | 627; 6,046 | 96; 2,112 | 38 |
+| 75 s, with a machine lost | half | 32 | 59; 613 | 69; 409 | 348; 1,757 | 80; 4,805 | 15 |
+| 32 s | half | 64 | 35; 220 | 39; 201 | 139; 618 | 69; 348 | 0 |
+
+Every failure was the join with stock, with no reply in 30 s. In the first two days the busiest
+store's tills fell up to 10 s behind. The last had no growing queue.
+
+| in the first day | cores: computing; kernel and network; stolen; idle | our own segments a second: all; with data | our own MB a second |
+| --- | --- | --- | --- |
+| workers | 1.1; 0.9; 0.1; 1.9 | 3,100; 2,200 | 11 |
+| gateways | 0.4; 0.8; 0.1; 2.8 | 5,700; 3,500 | 2.4 |
+| the council's leader | 0.9; 1.3; under 0.1; about 1.8 | 7,800; 6,200 | 10 |
+
+| a worker's machine, in that day | share of its busy time | what the work needs |
+| --- | --- | --- |
+| the heavy pool, nearly all of it the join with stock | 22% | about a fifth of that, if it merged |
+| the quick pool: dashboards and reports | 19% | a tenth of that, at the floor of a visit |
+| commit threads | 17% | |
+| the tunnel's process | 11% | none, on a real network |
+| the steady pool; exchanges' threads | 7%; 6% | |
+
+| processor seconds for each query, under load | third run | fourth |
+| --- | --- | --- |
+| the join with stock | 153, alone in the second run | 90 for 60 days, alone or not |
+| distinct counts | 27 | 30 |
+| the scratch table | 14 | 14 |
+| the store ranking | 7.9 | 8.1 |
+| all history | 9.0 | 2.2 |
+| a category by region | 3.6 | 1.9 |
+| categories | 1.9 | 0.8 |
+
+**The storm of hedges was gone,** and machines with 2.5 cores stolen were left with almost no reads.
+Putting back the stock after the whole feed took under 15 s, with the rest of `--reuse`.
+
+**The lost machine** was cut off for about 15 s, lost its power meanwhile, and was started again.
+The slowest dashboard of each of those seconds took up to 1.3 s, against 1.1 s before and 1.4 s long
+after. No request got an error for it, and all 3,200 workers were serving at the end.
+
+**The nightly batch** of 4.03 billion rows committed in 24.6 s, with no fault. Dashboards beside it
+took 36; 847. This program let bulk writes have all of a starved machine's cores, which was [taken
+back](slowest-machine.md).
+
+**What stands in the way,** from the largest:
+
+1. **Saturated machines that do not seem slow.** Three or four machines computed for 1.8 cores where
+   the median did 1.1, and had 0.3 idle, with little stolen. We infer that their processors were
+   slower, and some also had a starved peer's reads. A speed counts only stolen time, so they kept
+   their work. The join with stock takes 1.0 s alone and needs 0.45 s of each machine, so such a
+   machine can finish about one in three seconds. The day sends one in 1.7 s. Routing should follow
+   the time that a machine has to spare.
+2. **That join's cost.** It probes with all 4 billion rows of stock, at 20 ns each, although stock
+   is in the order of the join's keys. It is 80 of the 90 s.
+3. **Two starved machines among four peers** leave slices with no good copy, and each commit there
+   waits for them.
+4. **Evictions in the load,** which need a window for each receiver.
+
+## The fifth run at full size
+
+**The question.** With each store kept on four workers, as the manual recommends, a basket touches
+few machines and a store's dashboard visits four. Is the whole day held in that layout, with the
+standard four tills? And is the standard layout's whole day held with 64, on other machines?
