@@ -127,6 +127,7 @@ The other cores were compiling. Each is one run, and like runs differ by a facto
 | --- | --- | --- | --- | --- |
 | 150 queries a second, with 16 times the heavy ones | `ba73b2f1` | | 6.6; 43 | 18 |
 | | what starts in the steady pool takes a large slot | | 8.1; 73 | 47 |
+| 300 a second, with 8 times the heavy ones | `ba73b2f1` | | 11; 164, of those never repeated | 60 |
 | a stampede of 750 | `ba73b2f1` | 1,620 | 56; 237 | 15 |
 | | the same rule | 1,600 and 1,680 | 58; 233 and 56; 273 | 2 and 69 |
 | | all that follows, with other changes | 1,130 | 31; 165 | 36 |
