@@ -224,7 +224,7 @@ store's tills fell up to 10 s behind. The last had no growing queue.
 | --- | --- | --- | --- |
 | workers | 1.1; 0.9; 0.1; 1.9 | 3,100; 2,200 | 11 |
 | gateways | 0.4; 0.8; 0.1; 2.8 | 5,700; 3,500 | 2.4 |
-| the council's leader | 0.9; 1.3; under 0.1; about 1.8 | 7,800; 6,200 | 10 |
+| the council's leader | 0.9; 1.3; 0.0; 1.8 | 7,800; 6,200 | 10 |
 
 | a worker's machine, in that day | share of its busy time | what the work needs |
 | --- | --- | --- |
@@ -258,11 +258,10 @@ back](slowest-machine.md).
 **What stands in the way,** from the largest:
 
 1. **Saturated machines that do not seem slow.** Three or four machines computed for 1.8 cores where
-   the median did 1.1, and had 0.3 idle, with little stolen. We infer that their processors were
-   slower, and some also had a starved peer's reads. A speed counts only stolen time, so they kept
-   their work. The join with stock takes 1.0 s alone and needs 0.45 s of each machine, so such a
-   machine can finish about one in three seconds. The day sends one in 1.7 s. Routing should follow
-   the time that a machine has to spare.
+   the median did 1.1, and had 0.3 idle, with little stolen. Two of them had slow processors, since
+   the load took them 1.7 and 2.1 times the usual time. For two others we found no cause. A speed
+   counts only stolen time, so they all kept their work. The join with stock takes 1.0 s alone and
+   needs 0.45 s of a usual machine, and the day sends one in 1.7 s. It queued behind them, we infer.
 2. **That join's cost.** It probes with all 4 billion rows of stock, at 20 ns each, although stock
    is in the order of the join's keys. It is 80 of the 90 s.
 3. **Two starved machines among four peers** leave slices with no good copy, and each commit there
@@ -271,6 +270,11 @@ back](slowest-machine.md).
 
 ## The fifth run at full size
 
-**The question.** With each store kept on four workers, as the manual recommends, a basket touches
-few machines and a store's dashboard visits four. Is the whole day held in that layout, with the
-standard four tills? And is the standard layout's whole day held with 64, on other machines?
+**The questions.**
+
+1. Is the standard layout's whole day held with 64 tills, on other machines?
+2. Would it be, if a machine's speed counted its processor's too? A script times a fixed loop on
+   each machine, and adds the excess to the stolen time that the nodes read. That tries the idea on
+   the same machines, without building it.
+3. With each store kept on four workers, as the manual recommends, a basket touches few machines and
+   a store's dashboard visits four. Is the whole day held in that layout, with the standard tills?
