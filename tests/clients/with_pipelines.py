@@ -136,7 +136,9 @@ class Client:
                 messages.append(parse(text))
             portal = "p" + str(len(messages)) if self.random.random() < 0.02 else ""
             messages.append(bind(values, name, portal))
-            messages += [describe(portal)] * self.random.randrange(2) + [execute(portal)]
+            is_described = self.random.randrange(2)
+            messages += [describe(portal)] * is_described + [execute(portal)]
+            messages += [describe(portal)] * (not is_described and len(messages) % 5 == 0)
             messages += [FLUSH] * (self.random.random() < 0.02)
             messages += [SYNC] * syncs_each
         return messages if syncs_each else [*messages, SYNC]

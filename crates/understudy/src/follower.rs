@@ -162,7 +162,7 @@ impl Follower {
                 .ok_or_else(|| refusal.error("the system follows nothing"));
         };
         let root = from.clone();
-        let outcome = match in_time(&from, move || Series::list(&root)).await {
+        let outcome = match in_time(&from, move || list_patiently(&root)).await {
             Ok(series) => {
                 self.catch_up(&mut findings, series.last().unwrap_or(u64::MAX), progress).await
             }
@@ -206,13 +206,13 @@ impl Follower {
         last: u64,
         progress: &Mutex<Progress>,
     ) -> Result<()> {
-        let (mut failures, mut total) = (0, Progress::default());
+        let (mut failures, mut path_failures, mut total) = (0, 0, Progress::default());
         loop {
             *progress.lock() = Progress { rows: 0, bytes: 0, ..total };
             match self.advance(findings, progress).await {
                 Ok(has_advanced) => {
                     let Progress { rows, bytes, .. } = total;
-                    (failures, total) = (0, *progress.lock());
+                    (failures, path_failures, total) = (0, 0, *progress.lock());
                     (total.rows, total.bytes) = (total.rows + rows, total.bytes + bytes);
                     *progress.lock() = total;
                     let applied = self.database.following().and_then(|it| it.applied);
@@ -221,13 +221,14 @@ impl Follower {
                         return Ok(());
                     }
                 }
-                Err(error) if is_of_path(&error) && failures >= MAX_PATH_FAILURES => {
-                    return Err(error);
-                }
+                Err(error) if is_of_path(&error) => match path_failures {
+                    MAX_PATH_FAILURES => return Err(error),
+                    _ => path_failures += 1,
+                },
                 Err(error) if failures == MAX_FAILURES => return Err(error),
                 Err(_) => failures += 1,
             }
-            sleep(POLL_GAP * failures).await;
+            sleep(POLL_GAP * (failures + path_failures)).await;
         }
     }
 
@@ -308,6 +309,17 @@ impl Findings {
 
 fn no_chain(from: &Location) -> SqlError {
     SqlState::DATA_CORRUPTED.error(format!("no backup in {from} that begins a chain can be read"))
+}
+
+/// Blocks. A promotion gives up the backups that it cannot list, so one failure is not believed.
+fn list_patiently(root: &Location) -> Result<Series> {
+    for failures in 1..=MAX_PATH_FAILURES {
+        if let Ok(series) = Series::list(root) {
+            return Ok(series);
+        }
+        std::thread::sleep(POLL_GAP * failures);
+    }
+    Series::list(root)
 }
 
 async fn in_time<T: Send + 'static>(

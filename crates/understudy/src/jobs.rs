@@ -227,7 +227,7 @@ impl Restore<'_> {
             };
             let has_other = numbers.last() != Some(&number);
             match loaded {
-                Err(error) if error.state == SqlState::DATA_CORRUPTED && has_other => {
+                Err(error) if backup::is_unusable(&error) && has_other => {
                     found.warnings.push(format!("backup {number} is not used: {}", error.message));
                     if let Ok(plan) = plan {
                         plan.discard(self.workers, self.database.coordinator()).await?;

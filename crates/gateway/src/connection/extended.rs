@@ -58,7 +58,7 @@ impl Portal {
     /// What is left of one that may be held, once it has run after this savepoint.
     pub fn ended(&self, savepoint: SavepointNumber) -> Portal {
         let (statement, excerpt) = (self.statement.clone(), self.excerpt.clone());
-        let (formats, progress) = (Vec::new(), Progress::Ended);
+        let (formats, progress) = (self.formats.clone(), Progress::Ended);
         Portal { statement, excerpt, formats, needs_description: false, progress, savepoint }
     }
 }

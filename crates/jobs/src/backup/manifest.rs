@@ -175,11 +175,11 @@ pub fn unseal(path: &Location, unsigned: Unsigned) -> Result<(Format, Value)> {
     let found = match format {
         old_formats::UNNUMBERED => old_formats::unnumbered_checksum(&backup).map_err(unreadable)?,
         _ if format > Format::CURRENT => {
-            let later = format!(
-                "it has format {format}, and this program reads none after {}",
+            // The backup is whole, so this is no fault of its path.
+            return Err(SqlState::FEATURE_NOT_SUPPORTED.error(format!(
+                "cannot use {path}: it has format {format}, and this program reads none after {}",
                 Format::CURRENT
-            );
-            return Err(later).at(path);
+            )));
         }
         _ => checksum(&mut backup),
     };

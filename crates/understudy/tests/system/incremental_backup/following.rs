@@ -184,8 +184,26 @@ async fn damage_stops_it_at_the_last_good_state_until_it_is_mended_or_a_chain_be
     new_chain.arg("--new-chain");
     pass_on(&client, new_chain, &copy).await;
 
+    // A backup from a later release is whole, so no promotion may give it up.
+    let manifest = series.path().join("backups/000007.json");
+    let set_format = |format| {
+        let mut sealed: serde_json::Value =
+            serde_json::from_slice(&fs::read(&manifest).unwrap()).unwrap();
+        let before = std::mem::replace(&mut sealed["format"], format);
+        fs::write(&manifest, sealed.to_string()).unwrap();
+        before
+    };
+    let format = std::cell::Cell::default();
+    unseen(1, &|| format.set(set_format(99.into()))).await;
+    stopped_by("format 99");
+    let refused = second.command("promote").output().unwrap();
+    let says = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && says.contains("still follows"), "{refused:?}");
+    set_format(format.take());
+    pass_on(&client, add(&first, &series), &copy).await;
+
     fs::remove_dir_all(series.path().join("backups")).unwrap();
-    stopped_by("has lost backup 6");
+    stopped_by("has lost backup 8");
     let promoted = second.command("promote").output().unwrap();
     assert!(promoted.status.success() && !promoted.stderr.is_empty(), "{promoted:?}");
     assert_eq!(everything(&copy).await, everything(&client).await);
