@@ -243,3 +243,93 @@ impl fmt::Display for DistinctBits {
         formatter.write_str("Bitmaps")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use datafusion::arrow::array::AsArray;
+    use datafusion::arrow::datatypes::{Int32Type, Int64Type};
+    use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
+    use datafusion::physical_plan::empty::EmptyExec;
+    use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+    use super::*;
+
+    /// For one key and two arguments.
+    fn tables(pool: &Arc<dyn MemoryPool>) -> Result<Tables> {
+        let input = Schema::new(vec![Field::new("", DataType::Int64, true); 3]);
+        let schema = DistinctBits { keys: 1 }.over(Arc::new(EmptyExec::new(input.into()))).schema();
+        let column = |it| Arc::new(Column::new("", it)) as Expression;
+        Ok(Tables {
+            keys: vec![column(0)],
+            arguments: vec![column(1), column(2)],
+            groups: Groups::new(&schema.fields()[..1])?,
+            bitmaps: vec![Bitmaps::default(), Bitmaps::default()],
+            memory: MemoryConsumer::new("").register(pool),
+            schema,
+            batch_rows: 100,
+        })
+    }
+
+    /// Each thread meets other groups, in another order. The first argument is dense, the second is
+    /// not, and group 0 has only nulls.
+    #[test]
+    fn the_last_thread_gives_the_dense_words_of_all_under_their_own_keys() -> Result<()> {
+        for seed in 0..200 {
+            let mut drawn = 0_u64;
+            let mut below = |end: u64| {
+                drawn += 1;
+                (xxh3_64_with_seed(&drawn.to_le_bytes(), seed) % end) as i64
+            };
+            let (threads, has_room) = (2 + below(4) as usize, seed % 4 > 0);
+            let pool: Arc<dyn MemoryPool> =
+                Arc::new(GreedyMemoryPool::new(if has_room { 1 << 30 } else { 0 }));
+            let bequests = Bequests(Mutex::new(Threads { running: threads, left: Vec::new() }));
+            let (mut expected, mut found) = (BTreeSet::new(), BTreeSet::new());
+            let (mut groups, mut given_groups, mut dense) =
+                (BTreeSet::new(), BTreeSet::new(), vec![]);
+            for thread in 1..=threads {
+                let (count, first) = ([0, 3, 400][below(3) as usize], below(5));
+                let rows = Vec::from_iter((0..count).map(|_| {
+                    let key = Some(first + below(6)).filter(|&it| it != 4);
+                    let values = [below(900) - 300, below(1 << 50)];
+                    let [near, far] = values.map(|it| (key != Some(0) && it % 7 > 0).then_some(it));
+                    [key, near, far]
+                }));
+                for &[key, near, far] in &rows {
+                    groups.insert(key);
+                    let values = [(0, near), (1, far)].into_iter();
+                    expected.extend(values.filter_map(|(nth, value)| Some((key, nth, value?))));
+                }
+                let column = |nth: usize| {
+                    Arc::new(Int64Array::from_iter(rows.iter().map(|it| it[nth]))) as _
+                };
+                let mut own = tables(&pool)?;
+                if count > 0 {
+                    own.add(&Rows::of_arrays((0..3).map(column).collect(), count))?;
+                }
+                for batch in own.finish(&bequests)? {
+                    let batch = batch?;
+                    let [keys, words, bits] =
+                        [0, 2, 3].map(|it| batch.column(it).as_primitive::<Int64Type>());
+                    for (row, key) in keys.iter().enumerate() {
+                        let nth = batch.column(1).as_primitive::<Int32Type>().value(row);
+                        let (word, bits) = (words.value(row), bits.value(row));
+                        let ones = (0..64).filter(|bit| bits >> bit & 1 == 1);
+                        found.extend(ones.map(|bit| (key, nth, 64 * word + bit)));
+                        given_groups.insert(key);
+                        if nth == 0 && bits != 0 {
+                            assert_eq!(thread, threads, "seed {seed}: they are left to the last");
+                            dense.push((key, word));
+                        }
+                    }
+                }
+            }
+            assert_eq!((found, given_groups), (expected, groups), "seed {seed}");
+            assert!(!has_room || BTreeSet::from_iter(&dense).len() == dense.len(), "seed {seed}");
+            assert_eq!(pool.reserved(), 0);
+        }
+        Ok(())
+    }
+}
