@@ -231,7 +231,7 @@ These four entries were written after the fact.
 | [What does the standard day hide?](five-days.md) | Late, deep, wide and crowded days beside it | The wide day completes 221 of 300 queries a second | Yes |
 | [What did the benchmarks measure before `c70c74a5`?](benchmarks-before-c70c74a5.md) | A record, and not a decision | Dashboard p99 of 13 to 46 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [What happened on fifty machines?](fifty-machines.md) | A record, and not a decision | The batch of 4 billion rows in 35 s on 3,200 workers | [In short](../docs/scale.md) |
-| [Where does the time go on 200 machines?](two-hundred-machines.md) | A record, and not a decision | 3,200 workers start, and load 7.2 billion rows | [In short](../docs/scale.md) |
+| [Where does the time go on 200 machines?](two-hundred-machines.md) | A record, and not a decision | 3,200 workers hold the whole day with more tills, on calm machines | [In short](../docs/scale.md) |
 | [Why had the standard day become slower?](standard-day-regained.md) | A reused report missed the lookup of labels | Reports' p99: 266 to 417 ms before, 95 to 126 after | Yes |
 | [What did `bench day` measure before the council decided commits?](earlier-benchmarks.md) | A record, and not a decision | Dashboard p99 of 40 to 66 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
 | [How is the query engine divided?](query-crates.md) | Into `dispatch`, `operators`, `planner` and `query` | Reasoned | Yes |

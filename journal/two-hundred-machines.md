@@ -278,3 +278,46 @@ back](slowest-machine.md).
    the same machines, without building it.
 3. With each store kept on four workers, as the manual recommends, a basket touches few machines and
    a store's dashboard visits four. Is the whole day held in that layout, with the standard tills?
+
+This was `d4653c99` with one small fix of admission, and the seeds 76 and 77. These machines were
+calmer: in the first day only one had over 1.2 cores stolen, where the fourth run had eight. So the
+gain over that run is mostly theirs, since the programs differ little. `up` took 6 s, the `COPY` 4 s
+and the rest of the load 38 s, in which six live copies were evicted.
+
+Each day had every query and the whole feed. No request failed, no answer was wrong, and the tables
+matched.
+
+| day | tills | dashboard | the empty request | report | ad hoc | basket | held |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 60 s | 64 | 27; 219 | 22; 230 | 72; 446 | 503; 6,460 | 43; 368 | yes |
+| 30 s | 4 | 26; 241 | 28; 109 | 81; 331 | 698; 4,784 | 46; 9,734 | no: 20 baskets went unsent |
+| 65 s, with a machine lost | 64 | 28; 257 | | 99; 511 | 1,188; 19,641 | 47; 356 | yes |
+| 60 s, each store on four workers | 4 | 10; 89 | 19; 101 | 42; 235 | 236; 3,134 | 29; 2,472 | not shown: the slowest baskets' wait rose to 5 s |
+
+| in the first day | cores: computing; kernel and network; stolen; idle | MB a second |
+| --- | --- | --- |
+| workers | 0.9; 0.6; 0.1; 2.3 | 7.1 |
+| gateways | 0.3; 0.5; 0.1; 3.2 | 2.2 |
+| the council's leader | 0.7; 1.1; 0.3; 1.9 | 7.9 |
+
+The join with stock was still the largest cost, at 96 processor seconds each. In 70 s it took 3,210,
+a category by region 710, and distinct counts 492. The seed gave it 29 turns in the measured minute,
+where 36 are usual.
+
+**The lost machine** was cut off for about 16 s, killed meanwhile, and started again. The dashboards'
+p99 in the worst 10 s was 432 ms, against 316 in the first day. Commits waited up to 2.5 s.
+
+**The nightly batch** of 4.03 billion rows committed in 16.2 s, at its first attempt, although one
+machine's processes were killed about 4 s into it. Dashboards beside it took 26; 475, and 607 in the
+worst 10 s.
+
+**The second question was not tried,** since no machine was saturated. The loop took 34 to 68 µs,
+and 50 on the median machine. The nodes read their times through the script, which added nothing.
+
+**What is left:**
+
+1. The fourth run's saturated machines and the join's cost, which these machines only hid.
+2. The busiest store's four tills need a mean basket under 33 ms. It was over 40, and about 29 with
+   each store on four workers.
+3. The dashboards' p99 is twice the goal of 100 ms. Even a read by key has one of 110 to 190 ms, and
+   the empty request's is as long, so we suspect pauses of single machines.

@@ -138,7 +138,7 @@ class Client:
             messages.append(bind(values, name, portal))
             is_described = self.random.randrange(2)
             messages += [describe(portal)] * is_described + [execute(portal)]
-            messages += [describe(portal)] * (not is_described and len(messages) % 5 == 0)
+            messages += [describe(portal)] * (not is_described and "RETURNING" in text)
             messages += [FLUSH] * (self.random.random() < 0.02)
             messages += [SYNC] * syncs_each
         return messages if syncs_each else [*messages, SYNC]
@@ -152,6 +152,7 @@ class Client:
         answers = self.wire.ask(*messages)
         for _ in range(syncs - 1):
             answers += self.wire.ask()
+        assert all(columns for kind, columns in answers if kind == "T"), (what, answers)
         # Values are compared by the rows themselves, and plans may fail at different steps.
         print(what, "->", [it for it in answers if it[0] in "CDEZ!1"])
         # After an error PostgreSQL restores the zone sooner, so only a sound block is compared.
