@@ -298,14 +298,15 @@ matched.
 | --- | --- | --- |
 | workers | 0.9; 0.6; 0.1; 2.3 | 7.1 |
 | gateways | 0.3; 0.5; 0.1; 3.2 | 2.2 |
-| the council's leader | 0.7; 1.1; 0.3; 1.9 | 7.9 |
+| the council's leader | 0.7; 1.1; 0.3; 1.8 | 7.9 |
 
 The join with stock was still the largest cost, at 96 processor seconds each. In 70 s it took 3,210,
 a category by region 710, and distinct counts 492. The seed gave it 29 turns in the measured minute,
 where 36 are usual.
 
-**The lost machine** was cut off for about 16 s, killed meanwhile, and started again. The dashboards'
-p99 in the worst 10 s was 432 ms, against 316 in the first day. Commits waited up to 2.5 s.
+**The lost machine** was cut off for about 16 s, killed meanwhile, and started again. The
+dashboards' p99 in the worst 10 s was 432 ms, against 316 in the first day. Commits waited up to 2.5
+s.
 
 **The nightly batch** of 4.03 billion rows committed in 16.2 s, at its first attempt, although one
 machine's processes were killed about 4 s into it. Dashboards beside it took 26; 475, and 607 in the
