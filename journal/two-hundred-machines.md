@@ -322,3 +322,9 @@ and 50 on the median machine. The nodes read their times through the script, whi
    each store on four workers.
 3. The dashboards' p99 is twice the goal of 100 ms. Even a read by key has one of 110 to 190 ms, and
    the empty request's is as long, so we suspect pauses of single machines.
+
+## A rehearsal for the basket's wait
+
+**The question.** A basket's nine rounds explain about half of its 43 ms. Where does the rest go on
+real machines, and what would a basket that is sent whole take? 32 machines give a basket as many
+peers as 200 do.
