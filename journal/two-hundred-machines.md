@@ -328,3 +328,23 @@ and 50 on the median machine. The nodes read their times through the script, whi
 **The question.** A basket's nine rounds explain about half of its 43 ms. Where does the rest go on
 real machines, and what would a basket that is sent whole take? 32 machines give a basket as many
 peers as 200 do.
+
+This was `8c5037bc` with six gateways, `--districts 64 --changes-per-second 8000` and the seed 81.
+The days lasted 8 to 20 s, in this order. None had a failure or a wrong answer.
+
+| queries | feed | connections for it | basket | dashboard | an empty request: the median machine's p50 |
+| --- | --- | --- | --- | --- | --- |
+| almost none | in turn | 128 | 32; 111 | | 2.2 |
+| dashboards | in turn | 128 | 28; 77 | 13; 65 | 2.2 |
+| all | in turn | 128 | 34; 108 | 14; 83 | 2.2 |
+| all | whole | 128 | 34; 96 | 20; 134 | 2.7 |
+| dashboards | in turn | 32 | 68; 224 | 28; 104 | 3.6 |
+| dashboards | whole | 32 | 33; 92 | 21; 79 | 7.5 |
+| dashboards | in turn | 32 | 38; 114 | 16; 52 | 2.6 |
+| dashboards | whole | 32 | 23; 58 | 15; 67 | 2.9 |
+
+**The queries add little to a basket, and the machines' other tenants add much.** The same load took
+28, 68 and 38 ms within five minutes. A sync of 300 bytes had a median of 0.2 to 1.4 ms on six
+machines, and a p99 of 0.8 to 20. On the two workers' machines that we sampled, the commit threads
+waited for a core two thirds as long as they ran. So a basket that is sent in turn cannot stay under
+33 ms here, even on idle machines. One that is sent whole may.
