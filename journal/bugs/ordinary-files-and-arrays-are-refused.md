@@ -9,7 +9,7 @@ did not know a cursor that `DECLARE` had made.
 
 **Cause.** Each was a case that had not been built.
 
-**Fix.** All are accepted. [The manual](../../docs/sql.md#files) says when.
+**Fix.** All are accepted. [The manual](../../docs/files.md) says when.
 
 **Test.** `copy`, `files`, `array_equality.slt` and `with_messages.py`.
 

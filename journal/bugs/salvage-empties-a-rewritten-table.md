@@ -75,7 +75,7 @@ and reads it at least three times, or five if it has no key. A table without a k
 redistributed after lost inserts no longer gets its rows back, since those look like a reload. Nor
 does one whose owner may not use the sequence from which an administrator filled a column.
 
-**What is left.** [The manual](../../docs/operations.md#salvage) lists the cases in which the rows
+**What is left.** [The manual](../../docs/repair.md#salvage) lists the cases in which the rows
 are not put back. Nor are they after a rewrite by an earlier release. If the rewriting transaction
 deleted rows, a row that is absent was either deleted or lost, and only the lost disks knew which.
 Putting back all that belong in the salvaged slices would be no worse than a salvage without a
